@@ -2,8 +2,10 @@
 
 import pytest
 
+from samebits.cluster.protocol import messages as m
 from samebits.errors import Refused
 from tests.cluster.simulation.scenes import TIMEOUT, last_hosts, training
+from tests.cluster.simulation.schedules import ILLNESSES
 from tests.cluster.simulation.world import Host
 
 
@@ -29,3 +31,50 @@ def test_its_record_passes_to_the_next_host_on_its_machine(fault):
     assert len(joins) <= 6
     repaired = Host(world, address="bad", joining=True)
     assert world.run(40 * TIMEOUT, lambda: repaired.name in last_hosts(world))
+
+
+def on_machine(world, address, hostname):
+    me = m.Peer(f"h{len(world.hosts):03d}", address, (1,), hostname=hostname)
+    return Host(world, address=address, joining=True, me=me)
+
+
+def crashes_until_restarted(world, host):
+    host.illness = ILLNESSES["crashes"]
+
+
+def joins_in(world, seconds, fault, hostname):
+    """How many generations a bad host gets into, if it is started again after every time-out."""
+    before, ends = len(world.promises.generations), world.now + seconds
+    while world.now < ends:
+        fault(world, host := on_machine(world, f"bad-{len(world.hosts)}", hostname))
+        world.run(TIMEOUT, lambda: not host.alive)
+        host.kill()
+        world.run(3)
+    generations = world.promises.generations[before:]
+    return sum(any(h.address.startswith("bad") for h in g.hosts) for g in generations)
+
+
+@pytest.mark.parametrize("fault", [cannot_load, crashes_until_restarted])
+def test_so_it_does_beside_a_sound_host_which_trains_on(fault):
+    world = training(3)
+    neighbour = on_machine(world, "neighbour", "shared")
+    world.run(TIMEOUT)
+    assert joins_in(world, 20 * TIMEOUT, fault, "shared") <= 12
+    assert neighbour.name in last_hosts(world)
+
+
+def test_a_sound_host_does_not_pay_for_one_bad_neighbour():
+    world = training(3)
+    on_machine(world, "neighbour", "shared")
+    assert joins_in(world, 1, crashes_until_restarted, "shared")
+    sound = on_machine(world, "sound", "shared")
+    assert world.run(TIMEOUT, lambda: sound.name in last_hosts(world))
+
+
+@pytest.mark.parametrize("fault", [cannot_load, dies_at_work, crashes_until_restarted])
+def test_a_new_leader_learns_as_quickly_as_the_first(fault):
+    world = training(5)
+    for _ in range(3):
+        assert joins_in(world, 20 * TIMEOUT, fault, "bad") <= 6
+        world.leader.kill()
+        world.run(TIMEOUT)

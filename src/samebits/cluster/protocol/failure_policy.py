@@ -100,7 +100,8 @@ class FailurePolicy:
         """The hosts that made the last checkpoint, under another leader."""
         self._proven = set(savers)
 
-    def on_saved(self, workers: Iterable[str]) -> None:
+    def on_saved(self, workers: Collection[str]) -> None:
+        self._membership.note_first_save(set(workers) - self._proven)
         self._proven, self._link_ends = set(workers), set()
         self.spares = Spares()
         self._cases = {key: c for key, c in self._cases.items() if not RULES[key[0]].until_saved}
@@ -124,6 +125,10 @@ class FailurePolicy:
         lineups = [best, hosts, large] if len(large) >= needed else [best, hosts]
         return list(dict.fromkeys(map(self._turned, lineups)))
 
+    def move_round(self) -> None:
+        """Give every host another place in the next lineup."""
+        self._turn += 1
+
     def on_placed(self, offered: Iterable[m.Peer], hosts: Collection[m.Peer]) -> None:
         """A host that was passed over for its memory is left out like any other."""
         for host in offered:
@@ -135,6 +140,7 @@ class FailurePolicy:
         """Quarantine hosts. Returns the words that say so, to follow the reason."""
         if not names or len(self._membership.members.keys() | names) == 1:
             return ""
+        self._membership.note_faults(names)
         seconds = max(self.quarantine.add(name, summary(reason), cost) for name in names)
         return f", so {some(names)} {'are' if names[1:] else 'is'} left out for {seconds:g} s"
 
@@ -145,6 +151,7 @@ class FailurePolicy:
 
     def on_failed_join(self, name: str, reason: str) -> None:
         """It ends with its error. If it is started again and fails again, the next try waits."""
+        self._membership.note_faults([name])
         if self.quarantine.strike(name, "could not join", allowed=1):
             self.leave_out([name], reason)
 
@@ -178,7 +185,7 @@ class FailurePolicy:
             return self._judge_shared(case, plan, trouble, state)
         if not alike:
             return Verdict(failure.text, failure if case.tries >= RULES[way[0]].tries else None)
-        self._turn += 1
+        self.move_round()
         if self._confirms(case, plan, alike, RULES[way[0]]):
             self.quarantine.acquit(case.witnesses.keys() | case.on_trial)
             return self._on_confirmed(case, plan, trouble, cause, state)

@@ -6,6 +6,8 @@ from dataclasses import dataclass
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Context
 
+FAULTS_IN_A_ROW = 3  # of new hosts on a shared machine, before the next is taken for the last
+
 
 @dataclass
 class Member:
@@ -29,7 +31,8 @@ class Membership:
         self.walled_off: set[str] = set()
         self._refused: set[str] = set()
         self._first_names: dict[str, str] = {}
-        self._last_arrived: dict[str, str] = {}  # on each machine
+        self._arrivals: dict[str, list[str]] = {}  # first names on each machine, the latest last
+        self._at_fault: set[str] = set()  # first names
         # How each host was lost, since the last generation was planned.
         self.losses: dict[str, str] = {}
         self.last_arrival = context.now
@@ -68,13 +71,29 @@ class Membership:
         """What a host was called before it was started again, as far as this leader has seen."""
         return self._first_names.get(name, name)
 
+    def note_faults(self, names: Iterable[str]) -> None:
+        """These hosts could not join, or were left out."""
+        self._at_fault.update(map(self.first_name, names))
+
+    def note_first_save(self, names: Iterable[str]) -> None:
+        """New hosts can work on these hosts' machines."""
+        firsts = set(map(self.first_name, names))
+        for arrivals in self._arrivals.values():
+            if not firsts.isdisjoint(arrivals):
+                self._at_fault.difference_update(arrivals)
+
     def _note_restart(self, name: str, hostname: str) -> None:
-        """Where a machine has several hosts, nothing says whose place a new one takes."""
-        alone = all(each.pong.host.hostname != hostname for each in self.members.values())
-        if hostname and alone and (last := self._last_arrived.get(hostname)):
-            self._first_names.setdefault(name, self.first_name(last))
-        self._first_names.setdefault(name, name)
-        self._last_arrived[hostname] = name
+        """Where a machine has other hosts, only a row of faults says whose place a new one has."""
+        arrivals = self._arrivals.setdefault(hostname, [])
+        if all(each.pong.host.hostname != hostname for each in self.members.values()):
+            ended = arrivals
+        else:
+            free = self._at_fault - set(map(self.first_name, [*self.members, *self.absent]))
+            ended = [first for first in arrivals if first in free]
+            if len(ended) < FAULTS_IN_A_ROW:
+                ended = []
+        first = self._first_names.setdefault(name, ended[-1] if hostname and ended else name)
+        self._arrivals[hostname] = [*(each for each in arrivals if each != first), first]
 
     def on_gone(self, address: str) -> None:
         names = [
