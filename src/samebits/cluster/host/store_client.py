@@ -66,12 +66,11 @@ class StoreClient:
                 self._log = RunLog(self._store)
                 spec = self._log.spec() if self._log.state.start else self._spec
                 return self._log.state, None if spec == self._spec else spec
-            case requests.ReadDigests(after, voided):
-                if voided:
-                    newest_first = self._log.newest_first()
-                    records = backtracking.first_try_after(voided, self._log.state, newest_first)
-                else:
-                    records = self._log.steps_after(after)
+            case requests.FindVoidedTry(checkpoint):
+                log = self._log
+                return backtracking.first_try_after(checkpoint, log.state, log.newest_first())
+            case requests.ReadDigests(after):
+                records = self._log.steps_after(after)
                 digests = {step: record.digest for step, record in records.items()}
                 return digests, times_at(self._log, after, time.time())
             case requests.ReadPast():

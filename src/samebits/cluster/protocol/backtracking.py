@@ -1,17 +1,60 @@
-"""The search for a barred host's first wrong step, which may be older than its last sweep.
+"""The search for a bad host's first wrong step, which may be older than its last sweep.
 
-After the void, the steps before it are redone and compared with the log. If one differs, either the
-barred host passed some checks by luck, or a host of the redo is wrong too. Only when spot checks
-have cleared the second try does the run go further back. It ends when a redo agrees.
+After the void, the steps before it are redone and compared with the log. If there are none, the
+first voided step stands in. The search keeps two rules, which the simulator checks:
+
+1. No step is committed on top of one that the host spoiled, if it spoiled all from that one on.
+   So the search goes on until a redo agrees, through amendments, other voids and restarts.
+2. The run goes further back only for a fault of the first try. So the second must pass the spot
+   checks, and come out the same again with every host in another place. Only a redo that was too
+   short for the checks goes back without that, which gives them room.
 """
 
 from collections.abc import Iterable, Iterator
 from itertools import dropwhile, takewhile
+from typing import NamedTuple
 
-from samebits.results.record import StepRecord
+from samebits.cluster.protocol.membership import some
+from samebits.cluster.protocol.messages import Failure, GenerationPlan
+from samebits.errors import Diverged
 from samebits.store.entries import Amended, Checkpoint, Rewound, RunState, Steps
 from samebits.store.faults import Fault
 from samebits.store.records import Record
+
+
+class VoidedTry(NamedTuple):
+    """A voided step that stands in for a redo. If its spec `is_outdated`, a generation takes that
+    one step with the `amendments` that it had, and commits nothing."""
+
+    digest: str
+    amendments: tuple[Amended, ...]
+    is_outdated: bool
+
+
+class Redo(NamedTuple):
+    """The first step of a generation that differed from the log, and the digest that it had."""
+
+    plan: GenerationPlan
+    step: int
+    digest: str
+
+    def can_judge(self, plan: GenerationPlan) -> bool:
+        """Whether `plan` redoes the same steps, and a bad core would err on other values in it."""
+        pairs = zip(self.plan.workers, plan.workers, strict=False)
+        moved = len(plan.workers) == 1 or all(before != now for before, now in pairs)
+        return moved and plan.checkpoint == self.plan.checkpoint
+
+    def contradiction(self, later: "Redo") -> Failure | None:
+        """For a `later` one that doesn't repeat it. With other hosts, it proves nothing."""
+        hosts = sorted(self.plan.workers)
+        if not self.can_judge(later.plan) or hosts != sorted(later.plan.workers):
+            return None
+        return Failure(
+            f"Step {min(self.step, later.step)} was redone twice by {some(hosts)}, and had two"
+            " results. So one of them computes wrongly, in a way that no spot check has found."
+            " Neither result was committed. Go on with other machines, or with only some of these.",
+            Diverged.exit_code,
+        )
 
 
 def depth(state: RunState) -> int:
@@ -21,7 +64,7 @@ def depth(state: RunState) -> int:
     """
     step = state.step
     for count, fault in enumerate(reversed(state.checks.faults), 1):
-        if fault.kept != step or fault.stops:
+        if fault.kept != step:
             break
         if fault.hosts:
             return count
@@ -55,22 +98,23 @@ def compares_voided_step(state: RunState, start: int) -> bool:
 
 def first_try_after(
     checkpoint: Checkpoint, state: RunState, newest_first: Iterable[Record]
-) -> dict[int, StepRecord]:
-    """The oldest record of the step after it that faults voided, under the spec that it has now.
+) -> VoidedTry | None:
+    """The oldest try of the step after it that faults voided, if possible with its present spec.
 
     The oldest is the likeliest to be from before a fault began.
     """
     spec = _spec_hash(state, state.amendments_through(checkpoint.step))
-    found: dict[int, StepRecord] = {}
-    tried: dict[int, StepRecord] = {}  # The next entry that carries its state has their spec.
+    tries: list[VoidedTry] = []
+    digests: list[str] = []  # The next entry that carries its state has their spec.
     for record in _voided_since(checkpoint, state.checks.faults[-1], newest_first):
         if isinstance(entry := record.entry, Steps):
-            tried |= {r.step: r for r in entry.records if r.step == checkpoint.step + 1}
+            digests += [r.digest for r in entry.records if r.step == checkpoint.step + 1]
         if then := record.state:
-            if _spec_hash(then, then.amendments[: then.followed]) == spec:
-                found |= tried
-            tried = {}
-    return found
+            amendments = then.amendments[: then.followed]
+            is_outdated = _spec_hash(then, amendments) != spec
+            tries += [VoidedTry(digest, amendments, is_outdated) for digest in digests]
+            digests = []
+    return min(reversed(tries), key=lambda each: each.is_outdated, default=None)
 
 
 def _voided_since(

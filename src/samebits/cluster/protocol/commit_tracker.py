@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.backtracking import Redo
 from samebits.errors import Diverged
 from samebits.results.digest import finish
 from samebits.results.held_out import is_due
@@ -34,6 +35,7 @@ class CommitTracker:
 
     A redone step that differs ends the generation. If it `checks_second_try`, the ranks first train
     on, with nothing committed, until the spot checks have cleared that step or have named a host.
+    That is not needed if it repeats an `earlier` redo. One that `only_compares` commits nothing.
     """
 
     def __init__(
@@ -46,6 +48,8 @@ class CommitTracker:
         times: Times | None = None,
         last_step: int = 0,
         checks_second_try: bool = False,
+        earlier: Redo | None = None,
+        only_compares: bool = False,
     ) -> None:
         self.plan = plan
         self.workers = plan.workers
@@ -54,8 +58,10 @@ class CommitTracker:
         self.digests: dict[int, str] = {}
         self.failure: m.Failure | None = None
         self.differing: m.Finding | None = None  # the first redone step that did
-        self.second_try_cleared = False
-        self._checks_second_try = checks_second_try
+        self.redo: Redo | None = None  # of that step
+        self.second_try_cleared = self.repeats_earlier = False
+        self._checks_second_try, self._earlier = checks_second_try, earlier
+        self.only_compares = only_compares
         self.stopping = False
         self.stopped = False
         self.stalls = self._stalls_timed = 0  # how often a step was overdue
@@ -225,9 +231,15 @@ class CommitTracker:
                 f" {logged[:16]}."
             )
             self.differing = m.Finding(self.plan.generation, record.step, (), text)
+            self.redo = Redo(self.plan, record.step, digest)
+            if (earlier := self._earlier) and earlier.can_judge(self.plan):
+                self.repeats_earlier = (earlier.step, earlier.digest) == (record.step, digest)
             self._written, self.saving_since = {}, None
         if self.differing:
             self._after_difference(self.differing, record.step, checks.cleared if checks else 0)
+            return
+        if self.only_compares:
+            self.stopped = True
             return
         self.whole_step = record.step
         self._step_seconds.append(record.seconds)
@@ -246,5 +258,6 @@ class CommitTracker:
     def _after_difference(self, differing: m.Finding, step: int, cleared: int) -> None:
         self.whole_step = step
         self.second_try_cleared = cleared > differing.step
-        if self.second_try_cleared or step == self.plan.until or not self._checks_second_try:
+        settled = self.second_try_cleared or self.repeats_earlier
+        if settled or step == self.plan.until or not self._checks_second_try:
             self.failure = m.Failure(differing.text, Diverged.exit_code)

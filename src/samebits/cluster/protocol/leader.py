@@ -7,15 +7,18 @@ is announced until it is in the log.
 from collections.abc import Callable, Mapping
 from functools import partial
 
+from msgspec.structs import replace
+
 from samebits.cluster.protocol import backtracking, requests, wrong_hosts
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.admission import Admission
+from samebits.cluster.protocol.backtracking import Redo, VoidedTry
 from samebits.cluster.protocol.commit_tracker import CommitTracker, SaveCost
 from samebits.cluster.protocol.context import Context, Setup
 from samebits.cluster.protocol.failure_policy import FailurePolicy
 from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
-from samebits.cluster.protocol.monitor import GenerationMonitor
+from samebits.cluster.protocol.monitor import AMENDED, GenerationMonitor
 from samebits.cluster.protocol.placement import Placement, choose, next_generation
 from samebits.errors import Diverged
 from samebits.results.times import Times
@@ -47,6 +50,8 @@ class Leader:
         self._policy = FailurePolicy(context, self.membership)
         self._monitor: GenerationMonitor | None = None
         self._save_costs: list[SaveCost] = []
+        self._redo: Redo | None = None  # that the next generation is to repeat
+        self._compared: log.Checkpoint | None = None  # with a voided try of an outdated spec
         self._steps_down = False
         self._fruitless = 0
         self._start_at = self._log_at = self._look_at = self._leave_at = 0.0
@@ -81,15 +86,24 @@ class Leader:
                 self._context.send(name, envelope.address, m.Barred())
                 self.membership.remove(name, "computes wrongly")
             case m.Pong() as pong:
-                self.membership.on_pong(name, pong)
-                if pong.spec and self._log.state.start and name in self.membership.members:
-                    self.membership.dismiss(name, self._setup.refusal(self._setup.spec, pong.spec))
+                self._on_pong(name, pong)
             case m.Bye():
                 self.membership.remove(name, "left")
             case m.Ready() | m.Stepped() | m.Written() as report if self._monitor:
                 self._monitor.on_report(name, report)
             case m.Stacks() as stacks if self._monitor:
                 self._monitor.overdue.on_stacks(name, stacks)
+
+    def _on_pong(self, name: str, pong: m.Pong) -> None:
+        membership, state = self.membership, self._log.state
+        was_member = name in membership.members
+        membership.on_pong(name, pong)
+        if name not in membership.members:
+            return
+        if pong.spec and state.start:
+            membership.dismiss(name, self._setup.refusal(self._setup.spec, pong.spec))
+        elif state.fault and pong.veteran and not was_member:  # The last leader may not have said.
+            membership.tell(name, wrong_hosts.notice_of(state.fault, state))
 
     def resign(self, cause: str, hold: float = 0.0) -> None:
         if not self.resignation:
@@ -184,6 +198,9 @@ class Leader:
             self._on_difference(tracker.differing, tracker)
             return
         verdict = monitor.verdict(state)
+        if tracker.only_compares and (tracker.stopped or verdict.end):
+            self._on_compared(tracker.plan, verdict.end)
+            return
         if verdict.end:
             self._end(verdict.end)
             return
@@ -241,15 +258,30 @@ class Leader:
         elif len(pongs) < needed or (outnumbered and not self._yielded):
             self._give_way(len(pongs))
         else:
-            lineups = self._policy.lineups([pong.host for pong in pongs])
             membership.losses.clear()
             state = self._log.state
-            checkpoint = self._policy.checkpoint(state)
-            context.amendments = state.amendments_through(checkpoint.step if checkpoint else 0)
-            # An amended layout holds for hosts that keep their line, as far as it fits them.
-            lenient = resizing or any(key.startswith("layout.") for key in state.settings)
-            request = requests.ChooseLayout(partial(choose, self._setup, lineups, lenient))
-            self._log.ask(request, partial(self._start, pongs, resizing))
+            checkpoint, place = (
+                self._policy.checkpoint(state),
+                partial(self._place, pongs, resizing),
+            )
+            if checkpoint and backtracking.compares_voided_step(state, checkpoint.step):
+                self._log.ask(requests.FindVoidedTry(checkpoint), place)
+            else:
+                place(None)
+
+    def _place(self, pongs: list[m.Pong], resizing: bool, tried: VoidedTry | None) -> None:
+        context, state = self._context, self._log.state
+        checkpoint = self._policy.checkpoint(state)
+        if tried and tried.is_outdated and checkpoint == self._compared:
+            tried = None
+        context.amendments = state.amendments_through(checkpoint.step if checkpoint else 0)
+        if tried:
+            context.amendments = tried.amendments
+        # An amended layout holds for hosts that keep their line, as far as it fits them.
+        lenient = resizing or any(key.startswith("layout.") for key in state.settings)
+        lineups = self._policy.lineups([pong.host for pong in pongs])
+        request = requests.ChooseLayout(partial(choose, self._setup, lineups, lenient))
+        self._log.ask(request, partial(self._start, pongs, resizing, tried))
 
     def _lacks_checkpoint(self) -> bool:
         """After damage, look for spares. With no checkpoint left to try, end the job."""
@@ -289,7 +321,13 @@ class Leader:
         hold = self._context.timeout * (0.5 + missing / (hosts + missing))
         self.resign(cause if missing else self._cause, hold)
 
-    def _start(self, pongs: list[m.Pong], resizing: bool, placed: Placement | m.Failure) -> None:
+    def _start(
+        self,
+        pongs: list[m.Pong],
+        resizing: bool,
+        tried: VoidedTry | None,
+        placed: Placement | m.Failure,
+    ) -> None:
         state = self._log.state
         if isinstance(placed, m.Failure):
             if resizing:
@@ -303,7 +341,7 @@ class Leader:
                 self._end(placed)
             return
         if state.start is None:
-            self._log.start_run(partial(self._start, pongs, resizing, placed))
+            self._log.start_run(partial(self._start, pongs, resizing, tried, placed))
             return
         checkpoint = self._policy.checkpoint(state)
         self._policy.on_placed((pong.host for pong in pongs), placed.hosts)
@@ -313,16 +351,21 @@ class Leader:
         plan, entry = next_generation(
             self._setup, state, placed, checkpoint, until, self._cause, out, skipped
         )
+        if tried and tried.is_outdated:
+            cause = f"to compare step {plan.step + 1} with its voided try, under that try's spec"
+            plan = replace(plan, amendments=tried.amendments, until=plan.step + 1, cause=cause)
+            entry = replace(entry, cause=cause)
         begin = m.Begin(plan, self._admission.given(), state.settings)
-        voided = checkpoint if backtracking.compares_voided_step(state, plan.step) else None
         self._log.ask(
-            requests.ReadDigests(plan.step, voided),
+            requests.ReadDigests(plan.step),
             lambda past: self._log.propose(
-                entry, partial(self._begin, begin, *past), afresh=self._gather
+                entry, partial(self._begin, begin, tried, *past), afresh=self._gather
             ),
         )
 
-    def _begin(self, begin: m.Begin, logged: dict[int, str], times: Times) -> None:
+    def _begin(
+        self, begin: m.Begin, tried: VoidedTry | None, logged: dict[int, str], times: Times
+    ) -> None:
         plan = begin.plan
         for out in self._policy.quarantine.entries(self.membership.members):
             if all(host.name != out.name for host in plan.hosts):
@@ -333,7 +376,9 @@ class Leader:
         streaks = self._log.state.current.streaks if self._log.state.current else ()
         now, steps = self._context.now, self._setup.steps
         checked = backtracking.checks_second_try(self._log.state)
-        tracker = CommitTracker(plan, logged, self._save_costs, now, streaks, times, steps, checked)
+        logged = {plan.step + 1: tried.digest} if tried else logged
+        search = checked, self._redo, bool(tried and tried.is_outdated)
+        tracker = CommitTracker(plan, logged, self._save_costs, now, streaks, times, steps, *search)
         self._monitor = GenerationMonitor(self._context, self.membership, self._policy, tracker)
         self._log.collect_later()
         self._yielded, self._has_begun, self._has_loaded = False, True, False
@@ -358,15 +403,36 @@ class Leader:
     def _is_barred(self, host: m.Peer | log.Host) -> bool:
         return bool(self._log.state.checks.against(host.name, host.hostname, confirmed=True))
 
+    def _on_compared(self, plan: m.GenerationPlan, failure: m.Failure | None) -> None:
+        """The old spec's data may be gone, and that must not end a job which needs it no more."""
+        self._compared, self._cause = plan.checkpoint, AMENDED
+        if failure:
+            text = f"Step {plan.step + 1} could not be compared with its voided try: {failure.text}"
+            self.membership.tell_all(m.Notice(text))
+
     def _on_difference(self, finding: m.Finding, tracker: CommitTracker) -> None:
+        state = self._log.state
         steps = tracker.plan.step, finding.step, tracker.whole_step
-        if tracker.second_try_cleared or backtracking.goes_back_unchecked(self._log.state, *steps):
+        unchecked = backtracking.goes_back_unchecked(state, *steps)
+        is_cut_short = backtracking.checks_second_try(state) and not tracker.second_try_cleared
+        if tracker.repeats_earlier or (unchecked and is_cut_short):
             self._void(partial(wrong_hosts.void_for_first_try, finding, tracker.plan))
+            return
+        if tracker.redo and (tracker.second_try_cleared or unchecked):
+            self._repeat(tracker.redo)
             return
         untils = (member.pong.until for member in self.membership.members.values())
         job_ends = min(max(untils, default=0), self._setup.steps_in(self._log.state))
         if not self._void(partial(wrong_hosts.void_for_redo, finding, tracker.plan, job_ends)):
             self._end(wrong_hosts.advice_for_redo(finding, self._log.state))
+
+    def _repeat(self, redo: Redo) -> None:
+        """One of its hosts may err where no check looks. In another place it errs otherwise."""
+        if self._redo and (failure := self._redo.contradiction(redo)):
+            self._end(failure)
+            return
+        self._redo, self._cause = redo, f"to redo step {redo.step} once more"
+        self._policy.move_round()
 
     def _void(self, entry_for: Callable[[log.RunState], log.Rewound | None]) -> bool:
         """One entry voids the steps and bars the host, so a crash can't come between the two."""
@@ -379,11 +445,10 @@ class Leader:
     def _on_void(self) -> None:
         state, membership = self._log.state, self.membership
         fault = state.checks.faults[-1]
-        self._cause = fault.cause
+        self._cause, self._redo = fault.cause, None
         self._policy.spares = Spares()  # They may be of voided steps.
         self._log.collect_later()
-        advice = f" {fault.advice}" if fault.hosts and not fault.stops else ""
-        notice = m.Voided(fault.text + advice, fault.kept, state.saved)
+        notice = wrong_hosts.notice_of(fault, state)
         self._context.actions.append(m.Show(notice))  # This host may be about to stand aside.
         membership.tell_all(notice)
         if ending := state.ending:
@@ -490,6 +555,8 @@ class Leader:
 
     def _on_steps(self, tracker: CommitTracker, entry: log.Steps) -> None:
         tracker.committed = entry.records[-1].step
+        if self._redo and tracker.committed >= self._redo.step:  # This time it agreed.
+            self._redo = None
         news = m.Committed(
             entry.generation, tracker.orders, entry.records, None, self._log.state.entries
         )

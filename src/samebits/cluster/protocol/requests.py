@@ -50,13 +50,15 @@ class ReadLog(Request, frozen=True):
 
 
 class ReadDigests(Request, frozen=True):
-    """Answers with the logged digests of the steps after this one, and the run's times.
-
-    If those are `voided`, it has the first one's, as it first followed that checkpoint.
-    """
+    """Answers with the logged digests of the steps after this one, and the run's times."""
 
     step: int
-    voided: Checkpoint | None = None
+
+
+class FindVoidedTry(Request, frozen=True):
+    """Answers with the `VoidedTry` of the step after this checkpoint, or with None."""
+
+    checkpoint: Checkpoint
 
 
 class ReadPast(Request, frozen=True):

@@ -33,7 +33,9 @@ def finding_of(plan: m.GenerationPlan, difference: Difference) -> m.Finding:
         )
     else:
         text = f"In {piece}, {some([peer.name for peer in peers])} gave different results."
-        if len(peers) > 1:
+        if len(peers) == JUDGES and len({r.machine for r in results if r}) == JUDGES - 1:
+            text += " They are on two machines, and it takes a third to tell which is wrong."
+        elif len(peers) > 1:
             text += " There are too few hosts to tell which is wrong."
 
     def suspect(peer: m.Peer) -> Suspect:
@@ -127,6 +129,11 @@ def _void(finding: m.Finding, kept: int, stops: bool, state: RunState) -> Rewoun
     found = finding.generation, finding.step, finding.hosts, text
     fault = Fault(*found, kept, state.step, gone, state.generation, stops, aside)
     return Rewound(kept, text, fault=fault, settles=True)
+
+
+def notice_of(fault: Fault, state: RunState) -> m.Voided:
+    advice = f" {fault.advice}" if fault.hosts and not fault.stops else ""
+    return m.Voided(fault.text + advice, fault.kept, state.saved)
 
 
 def doubt_among(hosts: Sequence[m.Peer], state: RunState) -> Fault | None:
