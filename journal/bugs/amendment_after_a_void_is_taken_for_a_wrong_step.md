@@ -9,8 +9,8 @@ Sound hosts then voided sound steps, or ended with code 4, at every restart. No 
 
 **Fix:** A try counts only if its generation had the spec that the step has now, which the log's states tell. That covers
 withdrawals, and a rewind to the void's step. Skipping the comparison after any amendment would have been simpler, but
-a change of `cluster.min_hosts` would then end the search for older wrong steps. After a change of spec there is nothing
-to compare, and the search does end.
+a change of `cluster.min_hosts` would then end the search for older wrong steps. After a change of spec, the step is
+[taken once more as it was](amended_next_step_ends_the_search_for_wrong_steps.md).
 
 **Test:** `tests/cluster/protocol/test_after_a_void.py`.
 

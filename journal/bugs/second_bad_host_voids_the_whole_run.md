@@ -11,7 +11,7 @@ before any spot check can name its host.
 **Fix:** After such a difference the ranks train on, and nothing is committed, until the spot checks name a host or
 clear the step. Only a cleared second try sends the run further back (`cluster/protocol/backtracking.py`). If the
 generation is cut short, the redo is repeated. If it reaches its last step first, the rules for any other differing redo
-apply. A second host that errs only where no spot check looks still passes for sound.
+apply. A second host that errs only where no spot check looks [took another fix](unseen_second_bad_host_voids_the_run_backwards.md).
 
 **Test:** `tests/cluster/protocol/test_voiding.py`.
 
