@@ -28,6 +28,7 @@ from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, StrPath, runner_for
 from samebits.inference.sampling import Sampling, choose
 from samebits.runtime.decoding import Decoder, position_limit, vocabulary
+from samebits.runtime.likelihood import require_trained_output
 from samebits.system import shared
 
 DEFAULT_TOKENS = 100
@@ -109,6 +110,7 @@ def generate(
     counts = {"ranks": ranks, "tp": tp, "threads": threads}
     runner = runner_for(source, step=step, tokenizer=tokenizer, precision=precision, **counts)
     graph = runner.trained.graph
+    require_trained_output(graph)
     vocab = vocabulary(graph)
     stop_tokens, strings = _stops(stop, vocab)
     needs_text = strings or any(map(has_text, given))

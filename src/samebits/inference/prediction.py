@@ -14,6 +14,7 @@ from samebits.graph.graph import Graph, needed_nodes
 from samebits.graph.nodes import Field
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, StrPath, runner_for
+from samebits.runtime.likelihood import require_trained_output
 from samebits.runtime.program import Forward
 from samebits.system import shared
 from samebits.trained_model.model import Trained
@@ -37,6 +38,7 @@ def predict(
     graph = runner.graph_for(_as_in_training(trained, dataset.fields))
     if graph.output is None:
         raise Refused(f"{trained.name} predicts nothing: no nn.output(x) leads to its loss.")
+    require_trained_output(graph)
     for node in map(graph.nodes.__getitem__, needed_nodes(graph.nodes, [graph.output])):
         if node.op == "input" and dataset.fields.get(node.name) != graph.fields[node.name]:
             raise Refused(

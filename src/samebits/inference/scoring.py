@@ -22,6 +22,7 @@ from samebits.inference import prompts
 from samebits.inference.ranks import Arrangement, RankState, micro_batch
 from samebits.inference.runner import Runner, StrPath, counting, runner_for
 from samebits.runtime.decoding import position_limit
+from samebits.runtime.likelihood import require_trained_output
 from samebits.system import shared
 
 _LEAST_PADDED = 16
@@ -67,6 +68,7 @@ def score(
     """
     counts = {"ranks": ranks, "tp": tp, "threads": threads}
     runner = runner_for(source, step=step, tokenizer=tokenizer, precision=precision, **counts)
+    require_trained_output(runner.trained.graph)
     rows: list[_Row] = []
     groups: Sequence[tuple[datasets.Dataset, Sequence[int]]]
     if isinstance(items, datasets.Dataset | Mapping):
@@ -187,7 +189,10 @@ def _work(by_replica: Sequence[Sequence[_Batch]], rank: RankState) -> dict[int, 
     for graph, data, indices, numbers in by_replica[rank.replica]:
         _, *entropy = rank.scorer(graph, len(indices)).run(data.read(indices))
         if not entropy:
-            raise Refused("The model's loss has no cross-entropy, so it gives no likelihood.")
+            raise Refused(
+                "The model's loss has no cross-entropy of all its targets at once, so it gives no "
+                "likelihood."
+            )
         for number, loss, count in zip(numbers, *entropy[0], strict=False):
             found[number] = Likelihood(0.0 - float(loss), int(count))
         rank.tell(len(numbers))

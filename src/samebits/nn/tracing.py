@@ -10,7 +10,14 @@ from msgspec.structs import replace
 
 from samebits.config import Train
 from samebits.errors import Refused
-from samebits.graph.graph import Graph, degrees_of, input_type, needed_nodes, stored_parameters
+from samebits.graph.graph import (
+    Graph,
+    degrees_of,
+    input_type,
+    learning_nodes,
+    needed_nodes,
+    stored_parameters,
+)
 from samebits.graph.nodes import Field, Node
 from samebits.graph.ops import OPS
 from samebits.graph.ops.base import require
@@ -134,7 +141,7 @@ def _graph_of(tape: Tape, loss: int, mask: int, fields: Mapping[str, Field], tra
     nodes = [tape.nodes[i] for i in kept]
     nodes = [replace(node, inputs=tuple(number[i] for i in node.inputs)) for node in nodes]
     grain = math.lcm(*degrees_of(nodes, types, train.max_tp))
-    declared, output = tape.parameters.values(), _output(tape, for_loss)
+    declared, output = tape.parameters.values(), _output(tape, loss, for_loss)
     graph = Graph(
         batch=train.batch,
         leaf_rows=train.leaf_rows,
@@ -154,11 +161,16 @@ def _graph_of(tape: Tape, loss: int, mask: int, fields: Mapping[str, Field], tra
     return with_selecting_relus(graph) if mended() else graph
 
 
-def _output(tape: Tape, for_loss: list[int]) -> int | None:
-    """What the model marked, or else gave to the first built-in loss that is part of its own."""
+def _output(tape: Tape, loss: int, for_loss: list[int]) -> int | None:
+    """What the model marked, or else gave to the first built-in loss that is part of its own.
+
+    One that trains comes before a frozen reference's.
+    """
     if tape.output is not None:
         return tape.output
-    return next((x for x, values in tape.predictions if values in for_loss or not mended()), None)
+    found = [x for x, values in tape.predictions if values in for_loss or not mended()]
+    trained = learning_nodes(tape.nodes, tape.types, loss) if mended() else []
+    return next((x for x in found if x in trained), next(iter(found), None))
 
 
 def _require_only_reading(tape: Tape, for_loss: list[int], max_tp: int) -> None:

@@ -23,6 +23,7 @@ from samebits.models.pytorch.calls import (
     depending_on_parameters,
     in_order,
     unforeseen,
+    with_gradient,
 )
 from samebits.models.pytorch.elementwise import ELEMENTWISE, LOSSES, REDEFINED
 from samebits.models.pytorch.folding import fold, numbers_rows
@@ -205,12 +206,12 @@ class Imported(Placed):
     def forward(self, batch: Mapping[str, nn.Tensor]) -> nn.Loss:
         require(self._calls, "A model from from_torch can only be given to a Job, as it is.")
         scope, on = Scope(batch, self._parameters, self.splits), tape.current()
-        output = None
+        output, predicting = None, self._predicting()
         for call in self._calls:
             if call.op != "constant" and not numbers_rows(call):
                 on.layer = call.layer
                 with call.read_whole():
-                    if output is None and call.op in (*LOSSES, "cross_entropy_loss"):
+                    if output is None and call in predicting:
                         output = self._mark_output(scope, call)
                     scope.made[call] = self._translated(scope, call)
         on.layer = ""
@@ -222,6 +223,20 @@ class Imported(Placed):
             self._report(scope, name, root)
         on.output, on.predictions = output, []
         return loss
+
+    def _predicting(self) -> list[Call]:
+        """The loss functions, without a frozen reference's if there are others."""
+        functions = [call for call in self._calls if call.op in (*LOSSES, "cross_entropy_loss")]
+        thawed, reached = tape.current().thawed, with_gradient(self._calls[-1])
+        training = {
+            name for name, x in self._parameters.items() if x.requires_grad or name in thawed
+        }
+
+        def trains(function: Call) -> bool:
+            sources = with_gradient(function) if function in reached else ()
+            return any(call.op == "parameter" and call["name"] in training for call in sources)
+
+        return (mended() and list(filter(trains, functions))) or functions
 
     def _mark_output(self, scope: Scope, call: Call) -> int | None:
         """Marks what the model gives to a loss function: rows first, then PyTorch's axes."""

@@ -1,0 +1,115 @@
+"""Finds in a graph the cross-entropy that is its model's likelihood, and the targets that count."""
+
+from typing import NamedTuple
+
+from samebits.errors import Refused
+from samebits.graph.graph import Graph, learning_nodes, needed_nodes
+from samebits.graph.ops import OPS
+from samebits.graph.ops.elementwise import Elementwise
+
+
+class Mask(NamedTuple):
+    """It keeps the targets at which a node's value is not 0, or those at which it is."""
+
+    node: int
+    keeps_zeros: bool = False
+
+
+class Masked(NamedTuple):
+    node: int
+    masks: list[Mask]
+
+
+def require_trained_output(graph: Graph) -> None:
+    if _has_frozen_output(graph):
+        raise Refused(
+            "What this model gives to its first loss function comes from layers that it never "
+            "trained, such as a frozen reference's. Export the run, or load its state_dict, and "
+            "use the part that trained."
+        )
+
+
+def _has_frozen_output(graph: Graph) -> bool:
+    if graph.output is None:
+        return False
+    trainable = {info.name for info in graph.parameters if info.trainable}
+    return bool(trainable) and trainable.isdisjoint(_sources(graph, graph.output, "parameter"))
+
+
+def _sources(graph: Graph, index: int, op: str) -> dict[str, int]:
+    """The parameters or the inputs that a node is computed from, by name."""
+    needed = needed_nodes(graph.nodes, [index])
+    return {graph.nodes[i].name: i for i in needed if graph.nodes[i].op == op}
+
+
+def likelihood(graph: Graph) -> Masked | None:
+    """The first cross-entropy of the model's output, unless its targets aren't the loss's."""
+    nodes, types = graph.nodes, graph.types
+    every = (i for i, node in enumerate(nodes) if node.op == "cross_entropy")
+    own = (i for i in every if graph.output in needed_nodes(nodes, nodes[i].inputs[:1]))
+    index = next(own, None)
+    if index is None or _has_frozen_output(graph) or _is_a_chunk(graph, index):
+        return None
+    if (masks := _later_masks(graph, index)) is None:
+        return None
+    if types[graph.mask].size == types[index].size:
+        masks.add(Mask(graph.mask))
+    targets = nodes[nodes[index].inputs[1]]
+    # nn.cross_entropy puts a constant in place of each target that it leaves out.
+    replaced = targets.op == "where" and nodes[targets.inputs[2]].op == "constant"
+    if replaced and types[targets.inputs[0]].batch:
+        masks.add(Mask(targets.inputs[0]))
+    return Masked(index, sorted(masks))
+
+
+def _is_a_chunk(graph: Graph, index: int) -> bool:
+    """Whether it takes a part of a field's targets, and another cross-entropy takes more."""
+    nodes, types = graph.nodes, graph.types
+    fields = _sources(graph, nodes[index].inputs[1], "input")
+    # A row's first token is no target, if the model shifts them itself.
+    in_part = {
+        name for name, i in fields.items() if types[index].size < types[i].size - graph.batch
+    }
+    trained = learning_nodes(nodes, types, graph.loss)
+    others = (nodes[i] for i in trained if i != index and nodes[i].op == "cross_entropy")
+    return any(in_part & _sources(graph, node.inputs[1], "input").keys() for node in others)
+
+
+def _later_masks(graph: Graph, entropy: int) -> set[Mask] | None:
+    """Those on every way from a cross-entropy to the loss. None if a slice leaves out targets."""
+    nodes, types = graph.nodes, graph.types
+    passed: dict[int, set[Mask]] = {entropy: set()}  # for nodes that have a value for each target
+    at_the_ends = []
+    for index in needed_nodes(nodes, [graph.loss]):
+        node = nodes[index]
+        if not (before := [passed[i] for i in node.inputs if i in passed]):
+            continue
+        if node.op == "slice":
+            return None
+        in_place = node.op == "reshape" or isinstance(OPS[node.op], Elementwise)
+        if not in_place or types[index].size != types[entropy].size:
+            at_the_ends += before
+        elif node.op == "multiply":  # One factor of 0 is enough.
+            factors = {Mask(i) for i in node.inputs if _is_data(graph, i, like=index)}
+            passed[index] = factors.union(*before)
+        else:
+            passed[index] = set.intersection(*before) | _condition(graph, index)
+    at_the_ends += [passed[graph.loss]] if graph.loss in passed else []
+    return set.intersection(*at_the_ends) if at_the_ends else set()
+
+
+def _condition(graph: Graph, index: int) -> set[Mask]:
+    """That of a `where` which puts a constant in place of some values."""
+    node = graph.nodes[index]
+    if node.op != "where" or not _is_data(graph, node.inputs[0], like=index):
+        return set()
+    condition, *choices = node.inputs
+    first, second = (graph.nodes[i].op == "constant" for i in choices)
+    return {Mask(condition, keeps_zeros=first)} if first or second else set()
+
+
+def _is_data(graph: Graph, index: int, like: int) -> bool:
+    """Whether a node has a value for each of `like`'s, that the batch alone decides."""
+    kind = graph.types[index]
+    fits = kind.batch and kind.size == graph.types[like].size
+    return fits and not _sources(graph, index, "parameter")

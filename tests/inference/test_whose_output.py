@@ -1,0 +1,148 @@
+"""Inference answers with the model that trained, and scores the targets that its loss counts."""
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits import Job, Refused, Train, nn
+from samebits.nn.mending import unmended
+from tests import needs
+
+VOCAB = 11
+_TOKENS = np.random.default_rng(0).integers(0, VOCAB, (8, 7))
+MASK = np.arange(6) >= np.arange(8)[:, None] % 5
+DATA = {"inputs": _TOKENS[:, :-1], "targets": _TOKENS[:, 1:], "mask": MASK}
+UNMASKED = {name: DATA[name] for name in ("inputs", "targets")}
+
+
+class Bigrams(nn.Module):
+    def __init__(self):
+        self.embed, self.head = nn.Embedding(VOCAB, 8), nn.Linear(8, VOCAB, bias=False)
+
+    def forward(self, inputs, targets):
+        return nn.cross_entropy(self.head(self.embed(inputs)), targets).values
+
+
+class Own(nn.Module):
+    def __init__(self, loss):
+        self.reference, self.policy, self.loss = Bigrams().requires_grad_(False), Bigrams(), loss
+
+    def forward(self, batch):
+        return self.loss(self, batch)
+
+
+def imported(loss):
+    torch = needs.module("torch")
+
+    class Layers(torch.nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.embed = torch.nn.Embedding(VOCAB, 8)
+            self.head = torch.nn.Linear(8, VOCAB, bias=False)
+
+        def forward(self, inputs, targets):
+            logits = self.head(self.embed(inputs)).mT
+            return torch.nn.functional.cross_entropy(logits, targets, reduction="none")
+
+    class Module(torch.nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.reference, self.policy = Layers().requires_grad_(False), Layers()
+
+        def forward(self, **batch):
+            return loss(self, batch)
+
+    torch.manual_seed(0)
+    return samebits.from_torch(Module())
+
+
+@pytest.fixture(params=["own", "imported"])
+def job_of(request):
+    def make(loss, data, **options):
+        model, weights = (Own(loss), None) if request.param == "own" else imported(loss)
+        return Job(model, data, Train(1, 8), weights=weights, **options)
+
+    return make
+
+
+def policys_logits(run):
+    weights = samebits.state_dict(run)
+    return weights["policy.embed.weight"][DATA["inputs"]] @ weights["policy.head.weight"].T
+
+
+def policys_losses(run):
+    logits = policys_logits(run)
+    chosen = np.take_along_axis(logits, DATA["targets"][..., None], -1)[..., 0]
+    return np.log(np.exp(logits).sum(-1)) - chosen
+
+
+def reference_first(model, batch):
+    wanted = model.reference(batch["inputs"], batch["targets"])
+    return (model.policy(batch["inputs"], batch["targets"]) - wanted).sigmoid().mean()
+
+
+def test_a_frozen_reference_whose_loss_comes_first_does_not_answer(tmp_path, job_of):
+    samebits.train_reference(job_of(reference_first, UNMASKED), tmp_path)
+    found = samebits.predict(tmp_path, UNMASKED, ranks=1)
+    np.testing.assert_allclose(found, policys_logits(tmp_path), atol=1e-5)
+    scores = [each.log_likelihood for each in samebits.score(tmp_path, UNMASKED, ranks=1)]
+    np.testing.assert_allclose(scores, -policys_losses(tmp_path).sum(1), rtol=1e-5)
+
+
+def test_nor_does_it_in_a_stored_run_which_still_resumes(tmp_path, job_of):
+    with unmended():
+        stored = job_of(reference_first, UNMASKED)
+    samebits.train_reference(stored, tmp_path)
+    samebits.train_reference(job_of(reference_first, UNMASKED), tmp_path)
+    for use, given in [(samebits.predict, UNMASKED), (samebits.score, UNMASKED)]:
+        with pytest.raises(Refused, match="never trained"):
+            use(tmp_path, given, ranks=1)
+    with pytest.raises(Refused, match="never trained"):
+        samebits.generate(tmp_path, [[1]], max_tokens=1, ranks=1)
+    assert samebits.evaluate(tmp_path, UNMASKED, ranks=1).perplexity is None
+
+
+def losses_of(model, batch):
+    return model.policy(batch["inputs"], batch["targets"])
+
+
+def mean_of_each_row(model, batch):
+    mask = batch["mask"].float()
+    return ((losses_of(model, batch) * mask).sum(1) / mask.sum(1)).mean()
+
+
+def filled(model, batch):
+    return losses_of(model, batch).masked_fill(~batch["mask"], 0.0).sum(1).mean()
+
+
+def focal(model, batch):
+    losses = losses_of(model, batch)
+    return ((1 - (-losses).exp()) * (losses * batch["mask"].float())).sum(1).mean()
+
+
+@pytest.mark.parametrize("loss", [mean_of_each_row, filled, focal])
+def test_a_mask_that_is_applied_before_a_rows_sum_counts(tmp_path, job_of, loss):
+    samebits.train_reference(job_of(loss, DATA), tmp_path)
+    losses = policys_losses(tmp_path)
+    scores = samebits.score(tmp_path, DATA, ranks=1)
+    assert [each.tokens for each in scores] == MASK.sum(1).tolist()
+    found = [each.log_likelihood for each in scores]
+    np.testing.assert_allclose(found, -(losses * MASK).sum(1), rtol=1e-5)
+    perplexity = samebits.evaluate(tmp_path, DATA, ranks=1).perplexity
+    assert perplexity == pytest.approx(np.exp(losses[MASK].mean()), rel=1e-4)
+
+
+def in_chunks(model, batch):
+    first, second = (
+        model.policy(batch["inputs"][:, part], batch["targets"][:, part]).sum(1)
+        for part in (slice(0, 3), slice(3, 6))
+    )
+    return (first + second).mean()
+
+
+@pytest.mark.parametrize("loss", [in_chunks, lambda *given: losses_of(*given)[:, 2:].mean()])
+def test_a_cross_entropy_of_other_targets_than_the_losss_gives_no_score(tmp_path, job_of, loss):
+    samebits.train_reference(job_of(loss, UNMASKED), tmp_path)
+    assert samebits.evaluate(tmp_path, UNMASKED, ranks=1).perplexity is None
+    with pytest.raises(Refused, match="no likelihood"):
+        samebits.score(tmp_path, UNMASKED, ranks=1)
