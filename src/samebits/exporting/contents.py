@@ -1,6 +1,7 @@
 """The tensors that an export holds, and their bytes."""
 
 import dataclasses
+import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -21,6 +22,13 @@ from samebits.trained_model.combining import combined
 from samebits.trained_model.model import Trained
 
 EDITION = 2  # of the rules for which tensors an export holds. Up to release 0.3.0 it was 1.
+# Runs of that release show only by their tensors' names that PEFT or torch.compile wrapped a layer.
+_WRAPPED = re.compile(r"(^|\.)(_orig_mod|base_layer|base_model\.model)\.")
+_UNLIKE_CONFIG = (
+    "There is no config.json, since the module's config describes other tensors than it has, as "
+    "when PEFT or torch.compile wraps it. For a folder that transformers loads, load the run's "
+    "state_dict into your module, unwrap or merge it, and call save_pretrained."
+)
 
 
 @dataclass(frozen=True)
@@ -90,12 +98,26 @@ def contents_of(
     if trained.starting and edition == 1:
         return ExportContents(naming.unmended_tensors(trained))
     if trained.imported:
-        return ExportContents(
-            naming.source_tensors(trained), config=trained.sources.get("transformers")
-        )
+        return _of_an_import(trained, notes)
     notes.append("This is a user's own model, so its tensors keep their names and shapes.")
     named = naming.tensors_at(trained, {name: SourceRows(name) for name in trained.base_parameters})
     return ExportContents(named, by_inputs=tuple(sorted(trained.named_by_inputs & named.keys())))
+
+
+def _of_an_import(trained: Trained, notes: list[str]) -> ExportContents:
+    named, config = naming.source_tensors(trained), trained.sources.get("transformers")
+    if not config:
+        return ExportContents(named)
+    if trained.sources.get("unlike_config") or any(map(_WRAPPED.search, named)):
+        notes.append(_UNLIKE_CONFIG)
+        return ExportContents(named)
+    # transformers draws what was tied by hand, unless it is there under each of its names.
+    nodes = trained.graph.nodes
+    tables = {nodes[node.inputs[1]].name for node in nodes if node.op == "embedding"}
+    by_config = tables if config.get("tie_word_embeddings", True) else ()
+    aliases = trained.starting.index.aliases if trained.starting else {}
+    copies = {name: first for name, first in aliases.items() if first not in by_config}
+    return ExportContents(named | {k: named[x] for k, x in copies.items()}, config=config)
 
 
 def _task(trained: Trained, built_in: bool) -> Table:

@@ -116,7 +116,7 @@ def _files_beside(
             contents = contents.with_zeros(llama.zero_biases(contents.model.config))
     elif config and not adapter:
         beside = _tokenizer_files(trained, tokenizer, config, notes)
-        extras = beside.files if beside else {}
+        extras = folder.with_decoder_tokens(beside.files, config) if beside else {}
         # Other models, such as a classifier, compute with the padding token that they trained with.
         if beside and "".join(config.get("architectures") or ()).endswith("ForCausalLM"):
             config = config | {key: id for key, id in beside.ids.items() if id is not None}

@@ -125,6 +125,7 @@ def _check(job: Job, model: Imported, weights: Mapping[str, Array], rows: int) -
     graph = _plain_graph(job, model, train.batch)
     ours = _in_samebits(graph, model, weights, batch)
     theirs = _in_pytorch(graph, model, batch, jitter=False)
+    model.eager.require_plain_loss(batch)
     if not np.isfinite(theirs["loss"]):
         return  # as for rows without targets. What isn't finite is for the step to report.
     tolerance = _SMALL_TOLERANCE if graph.flops < _SMALL_FLOPS else _LARGE_TOLERANCE

@@ -110,3 +110,18 @@ def test_attention_that_is_captured_in_another_form_resumes(tmp_path):
     samebits.train_reference(first, tmp_path / "run", until=1)
     samebits.train_reference(job(fused=True), tmp_path / "run")
     assert digests(tmp_path / "run") == digests(tmp_path / "whole")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="No row or number shows it.")
+def test_an_edit_that_changes_no_number_and_none_of_the_first_rows_is_refused(tmp_path):
+    data = {"x": np.ones((4000, 6)), "y": np.ones((4000, 4))}
+    data["y"][-1] = 2
+
+    def job(target):
+        return job_of(Net(loss=lambda x, y: F.mse_loss(x, target(y))), data, steps=2)
+
+    first = job(lambda y: y * y)
+    first.sources["captured_with"] |= {"torch": "1.0"}
+    samebits.train_reference(first, tmp_path, until=1)
+    with pytest.raises(Refused, match="stored_job"):
+        samebits.train_reference(job(lambda y: y), tmp_path)

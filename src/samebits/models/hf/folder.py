@@ -26,6 +26,7 @@ CONFIG = "config.json"
 ADAPTER_CONFIG, ADAPTER_WEIGHTS = "adapter_config.json", "adapter_model.safetensors"
 PROVENANCE = "samebits.json"
 _GENERATION = "generation_config.json"
+_DECODER_TOKENS = ("decoder_start_token_id", "forced_bos_token_id", "forced_eos_token_id")
 _TOKENIZER_CONFIG = "tokenizer_config.json"
 # What a folder can hold that transformers, or a server, would take for part of the model.
 _OF_A_MODEL = (
@@ -104,6 +105,14 @@ def tokenizer_files(named: TokenizerName, model_type: str, vocab: int) -> Tokeni
     if generation is not None:
         files[_GENERATION] = encoded(generation)
     return TokenizerFiles(files, ids, candidate)
+
+
+def with_decoder_tokens(files: dict[str, bytes], config: Table) -> dict[str, bytes]:
+    """Beside a `generation_config.json`, transformers no longer takes these from `config`."""
+    own = {key: config[key] for key in _DECODER_TOKENS if config.get(key) is not None}
+    if not own or _GENERATION not in files:
+        return files
+    return files | {_GENERATION: encoded(msgspec.json.decode(files[_GENERATION]) | own)}
 
 
 def _as_loaded(files: dict[str, bytes], model_type: str) -> PublishedTokenizer:

@@ -26,6 +26,7 @@ from samebits.models.pytorch.folding import steady
 from samebits.models.pytorch.guards import HOOK, require_capturable
 from samebits.models.pytorch.reading import HIDDEN, Reader, by_name
 from samebits.models.pytorch.rewriting import as_called
+from samebits.nn.mending import mended
 from samebits.nn.state import without_collections
 
 _NOT_THE_USERS = (*torch.__path__, str(Path(__file__).parent), contextlib.__file__, "<")
@@ -46,6 +47,7 @@ class WithLoss(torch.nn.Module):  # type: ignore[misc]
         super().__init__()
         self._adapted = adapted
         self.module, self.arguments = module, _arguments(module, fields, renamed)
+        self._beside = _beside_tokens(module, fields, renamed) if mended() else {}
 
     def tensors(self, batch: Mapping[str, Array]) -> dict[str, Any]:
         """Floats have the type of the parameters, and integers 64 bits."""
@@ -61,8 +63,9 @@ class WithLoss(torch.nn.Module):  # type: ignore[misc]
         if self.arguments is not None:
             output = self.module(**{k: batch[field] for k, field in self.arguments.items()})
             metrics = {f"train/{name}": x for name, x in _metrics_in(output).items()}
-            return {"loss": _loss_in(output)} | metrics
-        logits, targets = self.module(input_ids=batch["inputs"]).logits, batch["targets"]
+            return {"loss": loss_in(output)} | metrics
+        beside = {name: batch[field] for name, field in self._beside.items()}
+        logits, targets = self.module(input_ids=batch["inputs"], **beside).logits, batch["targets"]
         targets = targets.masked_fill(~batch["mask"], _IGNORED) if "mask" in batch else targets
         return {"loss": torch.nn.functional.cross_entropy(logits.flatten(0, 1), targets.flatten())}
 
@@ -77,7 +80,7 @@ def _metrics_in(output: Any) -> Mapping[str, Any]:
     return found or {}
 
 
-def _loss_in(output: Any) -> Any:
+def loss_in(output: Any) -> Any:
     named = output.get("loss") if isinstance(output, Mapping) else getattr(output, "loss", None)
     given = (
         [named] if named is not None else output if isinstance(output, tuple | list) else [output]
@@ -92,11 +95,26 @@ def _loss_in(output: Any) -> Any:
     return scalars[0]
 
 
+def _accepted(module: Any) -> Mapping[str, inspect.Parameter]:
+    """The arguments of forward, which `torch.compile` hides."""
+    inner = getattr(module, "_orig_mod", module) if mended() else module
+    return inspect.signature(inner.forward).parameters
+
+
+def _beside_tokens(
+    module: Any, fields: Mapping[str, Field], renamed: Mapping[str, str]
+) -> dict[str, str]:
+    """The field for each other argument of a language model, such as its `attention_mask`."""
+    named = (fields.keys() & _accepted(module).keys()) - {"inputs", "targets", "mask", "labels"}
+    return {name: name for name in sorted(named.difference(renamed.values()))} | dict(renamed)
+
+
 def _arguments(
     module: Any, fields: Mapping[str, Field], renamed: Mapping[str, str]
 ) -> dict[str, str] | None:
     """The field for each argument of forward. None is for a transformers model on `Tokens`."""
-    accepted = inspect.signature(module.forward).parameters
+    accepted = _accepted(module)
+    _require_fields(module, fields, renamed, renamed)
     unfed = "input_ids" in accepted.keys() - fields.keys() - renamed.keys()
     if unfed and {"inputs", "targets"} <= fields.keys() and hasattr(module, "can_generate"):
         if not module.can_generate() or module.config.is_encoder_decoder or "documents" in fields:
@@ -114,14 +132,20 @@ def _arguments(
         for name, each in accepted.items()
         if each.default is each.empty and each.kind not in (each.VAR_KEYWORD, each.VAR_POSITIONAL)
     ]
-    for name in [*needed, *renamed]:
+    _require_fields(module, fields, arguments, needed)
+    return arguments
+
+
+def _require_fields(
+    module: Any, fields: Mapping[str, Field], arguments: Mapping[str, str], needed: Iterable[str]
+) -> None:
+    for name in needed:
         if arguments.get(name) not in fields:
             raise Refused(
                 f"{type(module).__name__}.forward takes {name}, but the data has "
                 f"{', '.join(fields)}. Name its field: from_torch(module, "
                 f'arguments={{"{name}": "{next(iter(fields))}"}}).'
             )
-    return arguments
 
 
 def _users_line(frames: Iterable[tuple[FrameType, int]]) -> str:

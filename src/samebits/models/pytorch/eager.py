@@ -5,6 +5,7 @@ import inspect
 import os
 import re
 import tempfile
+import threading
 import warnings
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, nullcontext
@@ -20,7 +21,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
 from samebits.models.pytorch.calls import Call, sample
-from samebits.models.pytorch.capture import Capture, WithLoss, current_line
+from samebits.models.pytorch.capture import Capture, WithLoss, current_line, is_users, loss_in
 from samebits.models.pytorch.rewriting import as_called
 from samebits.nn.mending import mended
 from samebits.nn.state import Watch
@@ -29,6 +30,8 @@ from samebits.system import machine
 _SHORT_FLOATS = (torch.float16, torch.bfloat16)
 _PRODUCTS = ("mm", "addmm", "bmm", "baddbmm", "convolution")
 _JITTER = 1e-6  # relative: about what another order of a long float32 sum changes
+# PyTorch's export and some of its modes are the process's, and not a thread's.
+ONE_AT_A_TIME = threading.RLock()
 
 
 class _Plain(TorchDispatchMode):  # type: ignore[misc]
@@ -164,6 +167,11 @@ def _set_attributes(part: Any, attributes: dict[str, Any]) -> None:
     object.__setattr__(part, "__dict__", attributes)  # A compiled module would pass them on.
 
 
+def _convert(parameter: Any, function: Callable[[Any], Any]) -> None:
+    with torch.inference_mode(parameter.is_inference()):  # It works only with data of its kind.
+        parameter.data = function(parameter.data)
+
+
 def _copied(attributes: dict[str, Any]) -> dict[str, Any]:
     """With copies of the containers, which hold the parameters, the buffers and the hooks."""
     return {k: copy.copy(v) if isinstance(v, dict | list) else v for k, v in attributes.items()}
@@ -196,7 +204,7 @@ class Eager:
     @contextmanager
     def as_captured(self) -> Iterator[None]:
         """Whatever runs the module does so inside this, which undoes its changes."""
-        with self._undoing_changes(), _without_callers_modes(), ExitStack() as undo:
+        with ONE_AT_A_TIME, self._undoing_changes(), _without_callers_modes(), ExitStack() as undo:
             undo.enter_context(warnings.catch_warnings(action="ignore"))
             for part, attributes in self._parts.items():
                 _set_attributes(part, _copied(attributes))
@@ -219,7 +227,7 @@ class Eager:
                 yield False
                 return
             for p in {p for x in self._parts if _has_own_modes(x) for p in x.parameters()}:
-                p.data = p.data.clone()
+                _convert(p, torch.clone)
             try:
                 with _Computing() as computing:
                     module.eval()
@@ -236,6 +244,27 @@ class Eager:
                 return
         capture.require_one_mode(training)
 
+    def require_plain_loss(self, batch: Mapping[str, Array]) -> None:
+        """On `inputs` and `targets` a language model gets no labels, so it makes no loss."""
+        parts = [part for part in self._parts if hasattr(part, "can_generate")]
+        own = any(is_users(part) or "_loss_function" in vars(part) for part in parts)
+        if self._wrapped.arguments is not None or not own:
+            return
+        module, ids = self._wrapped.module, self._wrapped.tensors(batch)["inputs"]
+        with torch.no_grad(), _Plain(True, self._ignored, jitter=False):
+            try:
+                logits = module(input_ids=ids).logits[:, :-1].flatten(0, 1)
+                loss = loss_in(module(input_ids=ids, labels=ids))
+            except Exception:  # It takes no labels, or makes no loss of them.
+                return
+        plain = torch.nn.functional.cross_entropy(logits, ids[:, 1:].flatten())
+        if not torch.isclose(loss.float(), plain, equal_nan=True):
+            raise Refused(
+                f"{type(module).__name__} has a loss of its own, but on `inputs` and `targets` a "
+                "language model trains on the cross-entropy of its logits. Give it the fields "
+                "input_ids and labels, or call it from a module that takes inputs and targets."
+            )
+
     def set_weights(self, precision: str) -> dict[str, Array]:
         """Gives the module the weights for the comparison, and returns them."""
         self._ignored = {p.dtype for p in self._trains if precision == "fp32"} or _SHORT_FLOATS
@@ -246,7 +275,7 @@ class Eager:
                     part._buffers[name] = buffer.float()
         for p, trains in self._trains.items():
             if p.dtype in _SHORT_FLOATS:
-                p.data = p.data.float()
+                _convert(p, torch.Tensor.float)
             if trains and not p.any():  # Zeros would hide the gradients of earlier layers.
                 p.data = torch.empty_like(p).normal_(0, 0.02, generator=draws)
         return {name: p.detach().numpy() for name, p in self._wrapped.module.named_parameters()}

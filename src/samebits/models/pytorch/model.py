@@ -79,11 +79,13 @@ class Imported(Placed):
         self._parameters: dict[str, nn.Parameter] = {}
         self.splits: dict[str, splits.Split] = {}
         self.places = {}
+        self.forces_float32 = False  # whether it turns autocast off, in a run that rounds
         # The loss function and its operand that `predict` returns, if laid out as in PyTorch.
         self.predicted: tuple[Call, int] | None = None
         first = {id(value): name for name, value in module.named_parameters()}
         every = module.named_parameters(remove_duplicate=False)
         self.aliases = {name: first[id(p)] for name, p in every if name != first[id(p)]}
+        self.names = set(first.values())
         self.buffers = {name for name, _ in module.named_buffers(remove_duplicate=False)}
 
     def __repr__(self) -> str:
@@ -103,12 +105,13 @@ class Imported(Placed):
     ) -> dict[str, Any]:
         """If it is to be `adapted`, any of its frozen layers may come to learn."""
         from samebits.models.pytorch.capture import Capture, WithLoss, is_users
-        from samebits.models.pytorch.eager import Eager
+        from samebits.models.pytorch.described import unlike_config
+        from samebits.models.pytorch.eager import ONE_AT_A_TIME, Eager
 
         self._rounds = precision != "fp32" and mended()
         wrapped = WithLoss(self._module, fields, self._arguments, adapted and mended())
         arrays = weights.arrays() if isinstance(weights, FromArrays) and mended() else {}
-        with with_buffers(self._module, arrays) as self._own_buffers:
+        with ONE_AT_A_TIME, with_buffers(self._module, arrays) as self._own_buffers:
             self.eager = Eager(wrapped)
         with self.eager.as_captured():
             self.capture = Capture(wrapped, fields)
@@ -122,7 +125,9 @@ class Imported(Placed):
             "architectures": [type(self._module).__name__]
         }
         own = {"own_code": True} if any(map(is_users, self._module.modules())) else {}
-        return {"captured_with": versions, "transformers": keys} | own
+        with ONE_AT_A_TIME:
+            unlike = {"unlike_config": True} if unlike_config(self._module) else {}
+        return {"captured_with": versions, "transformers": keys} | own | unlike
 
     @contextmanager
     def afresh(self) -> Iterator["Imported"]:
@@ -132,8 +137,11 @@ class Imported(Placed):
 
     def read(self, batch: int) -> None:
         """Takes the captured calls, for a batch of this size."""
+        from samebits.models.pytorch.eager import ONE_AT_A_TIME
+
         try:
-            self._read(batch)
+            with ONE_AT_A_TIME:
+                self._read(batch)
         except UNFORESEEN as error:
             name = type(self._module).__name__
             raise Refused(f"Can't import {name}. {unforeseen(error)}") from error
@@ -160,6 +168,7 @@ class Imported(Placed):
 
         transformers turns autocast off for those only if it is on, so an export doesn't show it.
         """
+        self.forces_float32 = self._rounds and any(x.unrounded for x in in_order(roots[0]))
         for calls in map(in_order, roots):
             learned = depending_on_parameters(calls)
             for call in calls:

@@ -38,6 +38,13 @@ def load(
     torch: Any, transformers: Any, folder: Path, origin: Table, keys: Table
 ) -> tuple[Imported, FromArrays]:
     """`keys` replace those of `config.json`. With `num_labels` the model is a classifier."""
+    with torch.inference_mode(False):  # What is made in the caller's can't train.
+        return _load(torch, transformers, folder, origin, keys)
+
+
+def _load(
+    torch: Any, transformers: Any, folder: Path, origin: Table, keys: Table
+) -> tuple[Imported, FromArrays]:
     keys = dict(keys)
     splits, vocab = keys.pop("splits", None), keys.pop("vocab", None)
     try:
@@ -72,7 +79,8 @@ def load(
     model, weights = from_torch(module.train(), splits=splits)
     weights.origin = origin
     resized = {name for name, value in module.named_parameters() if value.shape != shapes[name]}
-    weights.new_tensors = resized | set(report["missing_keys"])
+    weights.drawn = set(report["missing_keys"])
+    weights.new_tensors = resized | weights.drawn
     weights.ambiguity = adapter_beside(folder, origin)
     weights.flaw = link_outside(folder)
     if report["missing_keys"] or report["unexpected_keys"]:
@@ -167,7 +175,7 @@ def _absent(published: Any, module: Any, report: Table, origin: Table) -> dict[s
         warnings.warn(
             f"{len(added)} parameters are missing from the weights, and start from their "
             f"initializers: {first_few(added, 5)}",
-            stacklevel=4,
+            stacklevel=5,
         )
     return absent
 
@@ -192,7 +200,7 @@ def _left_over(published: Any, report: Table, origin: Table) -> str | None:
             )
     if left:  # such as the head of another task
         unused = first_few(sorted(left.values()), 5)
-        warnings.warn(f"{len(left)} published tensors are not used: {unused}", stacklevel=4)
+        warnings.warn(f"{len(left)} published tensors are not used: {unused}", stacklevel=5)
     return None
 
 

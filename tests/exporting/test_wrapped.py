@@ -1,0 +1,97 @@
+"""An export has a config.json only if transformers then loads the model that trained."""
+
+import json
+
+import numpy as np
+import pytest
+
+import samebits
+from tests import needs
+from tests.data.tokenizers import byte_level
+from tests.models.pytorch.modules import VOCAB, small, torch
+from tests.models.pytorch.test_check import job_of
+
+IDS = np.random.default_rng(0).integers(3, VOCAB, (8, 6))
+DATA = {"input_ids": IDS, "labels": IDS}
+
+
+def llama(**keys):
+    return small("llama", **keys)
+
+
+def with_peft():
+    peft = needs.module("peft")
+    return peft.get_peft_model(llama(), peft.LoraConfig(r=2, task_type="CAUSAL_LM"))
+
+
+def with_an_adapter():
+    module = llama()
+    module.add_adapter(needs.module("peft").LoraConfig(r=2))
+    return module
+
+
+def with_another_head():
+    module = llama()
+    module.lm_head = torch.nn.Sequential(module.lm_head)
+    return module
+
+
+class Holder(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.inner = llama()
+        self.config = self.inner.config
+
+    def forward(self, input_ids, labels):
+        return self.inner(input_ids=input_ids, labels=labels)
+
+
+def compiled():
+    return torch.compile(llama())
+
+
+def exported(module, folder, recorded=True):
+    job = job_of(module, DATA)
+    if not recorded:  # as in a run of 0.3.0
+        job.sources.pop("unlike_config", None)
+    samebits.train_reference(job, folder / "run")
+    return samebits.export(folder / "run", folder / "out")
+
+
+@pytest.mark.parametrize(
+    ("make", "recorded"),
+    [(make, False) for make in (with_peft, with_an_adapter, compiled)]
+    + [(make, True) for make in (with_peft, with_another_head, Holder)],
+)
+def test_a_config_that_names_other_tensors_is_left_out(tmp_path, make, recorded):
+    notes = exported(make(), tmp_path, recorded).notes
+    assert not (tmp_path / "out/config.json").exists()
+    assert any("save_pretrained" in note for note in notes)
+
+
+@pytest.mark.parametrize("by_config", [False, True])
+def test_weights_that_were_tied_by_hand_are_all_there(tmp_path, by_config):
+    module = llama(tie_word_embeddings=by_config)
+    module.lm_head.weight = module.model.embed_tokens.weight
+    module.model.layers[1].mlp = module.model.layers[0].mlp
+    exported(module, tmp_path)
+    assert json.loads((tmp_path / "out/config.json").read_text())["model_type"] == "llama"
+    loaded = needs.module("transformers").AutoModelForCausalLM.from_pretrained(tmp_path / "out")
+    wanted = loaded(input_ids=torch.tensor(IDS)).logits.detach().numpy()
+    np.testing.assert_allclose(samebits.predict(tmp_path / "run", DATA, ranks=1), wanted, atol=1e-4)
+    assert samebits.verify_export(tmp_path / "out").ok
+
+
+def test_a_compiled_language_model_takes_tokens():
+    data = {"inputs": IDS, "targets": IDS}
+    assert len(job_of(compiled(), data).graph.nodes) == len(job_of(llama(), data).graph.nodes)
+
+
+def test_a_decoder_starts_from_the_token_that_it_trained_with(tmp_path):
+    sizes = {"decoder_layers": 1, "encoder_ffn_dim": 8, "decoder_ffn_dim": 8, "vocab_size": 400}
+    module = small("bart", "Seq2SeqLM", decoder_start_token_id=7, forced_eos_token_id=9, **sizes)
+    byte_level(tmp_path / "tokenizer")
+    samebits.train_reference(job_of(module, DATA), tmp_path / "run")
+    samebits.export(tmp_path / "run", tmp_path / "out", tokenizer=tmp_path / "tokenizer")
+    loaded = needs.module("transformers").GenerationConfig.from_pretrained(tmp_path / "out")
+    assert (loaded.decoder_start_token_id, loaded.forced_eos_token_id) == (7, 9)

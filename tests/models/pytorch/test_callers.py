@@ -1,0 +1,57 @@
+"""What the caller does around an import, in its modes and its threads, changes nothing."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits.reference.imports import require_as_in_pytorch
+from tests.models.pytorch.modules import VOCAB, small, torch
+from tests.models.pytorch.test_check import F, job_of, points
+
+IDS = np.random.default_rng(0).integers(3, VOCAB, (8, 6))
+
+
+class Teacher(torch.nn.Linear):
+    def train(self, mode=True):
+        return super().train(False)
+
+
+class Student(torch.nn.Module):
+    def __init__(self, teacher):
+        super().__init__()
+        self.layer, self.teacher = torch.nn.Linear(6, 4, dtype=teacher.weight.dtype), teacher
+
+    def forward(self, x):
+        return F.mse_loss(self.layer(x), self.teacher(x))
+
+
+@pytest.mark.parametrize(
+    ("kind", "dtype"), [(Teacher, torch.float32), (torch.nn.Linear, torch.bfloat16)]
+)
+def test_a_frozen_teacher_may_be_made_under_inference_mode(kind, dtype):
+    with torch.inference_mode():
+        teacher = kind(6, 4, dtype=dtype).requires_grad_(False)
+    require_as_in_pytorch(job_of(Student(teacher), points()))
+    assert (teacher.weight.is_inference(), teacher.weight.dtype) == (True, dtype)
+
+
+def test_a_published_model_may_be_loaded_under_inference_mode(tmp_path):
+    small("gpt_neox").save_pretrained(tmp_path)
+    with torch.inference_mode():
+        model, weights = samebits.pretrained(tmp_path, num_labels=2)
+    data = {"input_ids": IDS, "labels": IDS[:, 0] % 2}
+    require_as_in_pytorch(samebits.Job(model, data, samebits.Train(1, 8), weights=weights))
+
+
+def test_modules_may_be_imported_in_several_threads():
+    def graph(module):
+        job = job_of(module, {"input_ids": IDS, "labels": IDS})
+        require_as_in_pytorch(job)
+        return job.graph
+
+    modules = [small("llama", num_hidden_layers=1) for _ in range(4)]
+    alone = graph(modules.pop())
+    with ThreadPoolExecutor(3) as pool:
+        assert list(pool.map(graph, modules)) == [alone] * 3

@@ -1,0 +1,50 @@
+"""A language model of transformers on `inputs` and `targets` loses neither a mask nor a loss."""
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits.reference.imports import require_as_in_pytorch
+from tests import needs
+from tests.models.pytorch.modules import VOCAB, small, torch
+from tests.models.pytorch.test_check import F, job_of
+
+IDS = np.random.default_rng(0).integers(3, VOCAB, (8, 7))
+DATA = {"inputs": IDS[:, :-1], "targets": IDS[:, 1:]}
+
+
+@pytest.mark.parametrize("field", ["attention_mask", "real"])
+def test_it_gets_the_other_fields_that_it_takes(tmp_path, field):
+    module, real = small("llama"), np.broadcast_to(np.arange(6) != 2, (8, 6))
+    model, weights = samebits.from_torch(
+        module, arguments={"attention_mask": field} if field == "real" else None
+    )
+    job = samebits.Job(model, DATA | {field: real}, samebits.Train(1, 8), weights=weights)
+    samebits.train_reference(job, tmp_path)
+    logits = module(torch.tensor(DATA["inputs"]), torch.tensor(real)).logits
+    wanted = F.cross_entropy(logits.mT, torch.tensor(DATA["targets"])).item()
+    assert samebits.committed_steps(tmp_path)[0].loss == pytest.approx(wanted, rel=1e-5)
+
+
+def with_own_loss(how, z):
+    def loss(logits, labels, **_):
+        plain = F.cross_entropy(logits[:, :-1].mT, labels[:, 1:])
+        return plain + z * logits.logsumexp(-1).square().mean()
+
+    class Own(needs.module("transformers").LlamaForCausalLM):
+        def forward(self, input_ids, labels=None):
+            output = super().forward(input_ids=input_ids)
+            return output if labels is None else {"loss": loss(output.logits, labels)}
+
+    module = small("llama")
+    if how == "subclass":
+        return Own(module.config)
+    module.loss_function = loss
+    return module
+
+
+@pytest.mark.parametrize("how", ["subclass", "loss_function"])
+def test_a_loss_of_its_own_is_refused_unless_it_is_the_same(how):
+    require_as_in_pytorch(job_of(with_own_loss(how, 0.0), DATA))
+    with pytest.raises(samebits.Refused, match="has a loss of its own"):
+        require_as_in_pytorch(job_of(with_own_loss(how, 1e-4), DATA))
