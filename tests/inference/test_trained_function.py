@@ -113,3 +113,13 @@ def test_so_is_a_completion_that_went_on_after_one(tmp_path):
     samebits.generate(tmp_path, [[0]], max_tokens=1, **options)
     with pytest.raises(Refused, match="The completion of prompt 1"):
         samebits.generate(tmp_path, [[0]], max_tokens=9, **options)
+
+
+@pytest.mark.parametrize("kind", ["gpt_neox", "nemotron", "persimmon", "phi", "stablelm"])
+def test_a_family_that_turns_whole_heads_generates_past_its_rows(tmp_path, kind):
+    share = {"rotary_pct" if kind == "gpt_neox" else "partial_rotary_factor": 1.0}
+    module = modules.small(kind, num_key_value_heads=4, **share)
+    module = trained(module, {"input_ids": IDS, "labels": IDS}, tmp_path)
+    (ours,) = samebits.generate(tmp_path, [[5]], max_tokens=14, stop=[], logits=True, ranks=1)
+    theirs = module(input_ids=torch.tensor([[5, *ours.tokens]])).logits[0, :-1]
+    np.testing.assert_allclose(ours.logits, theirs.detach(), atol=1e-4)

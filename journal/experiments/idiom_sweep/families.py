@@ -30,11 +30,15 @@ OWN = {
     "helium": {"head_dim": 8},
     "smollm3": WINDOW | {"use_sliding_window": True, "no_rope_layer_interval": 2},
 }
+# With a smaller share, which is their default, these keep a table of positions.
+WHOLE_ROTARY = dict.fromkeys("phi stablelm nemotron persimmon".split(), "partial_rotary_factor")
+WHOLE_ROTARY["gpt_neox"] = "rotary_pct"
 
 
 def verdict(kind, run):
     torch.manual_seed(0)
-    config = transformers.AutoConfig.for_model(kind, **SIZES | OWN.get(kind, {}))
+    whole = {WHOLE_ROTARY[kind]: 1.0} if kind in WHOLE_ROTARY else {}
+    config = transformers.AutoConfig.for_model(kind, **SIZES | OWN.get(kind, {}) | whole)
     module = transformers.AutoModelForCausalLM.from_config(config).train()
     ids = np.random.default_rng(0).integers(3, 50, (8, 6))
     model, weights = samebits.from_torch(module)

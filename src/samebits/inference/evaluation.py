@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from samebits import data as datasets
 from samebits.arithmetic import elementary
@@ -22,6 +23,7 @@ from samebits.data.prepare import prepare
 from samebits.data.table import held_out_files, held_out_rows
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
+from samebits.inference.masks import require_masks_followed
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, runner_for
 from samebits.results import held_out, metrics
@@ -119,7 +121,7 @@ def _score(
         fields.pop("documents", None)  # The run's own data is read as the run read it.
     graph = runner.graph_for(fields)
     rows = len(dataset) if rows is None else min(rows, len(dataset))
-    parts = runner.over_rows(graph, rows, partial(_totals, graph, dataset), on_progress)
+    parts = runner.over_rows(graph, rows, partial(_totals, graph, dataset, own), on_progress)
     loss, *rest = map(metrics.add, zip(*parts, strict=True))
     if not loss.targets:
         raise Refused(f"No target in {name} counts: every one is masked.")
@@ -132,9 +134,11 @@ def _score(
 
 
 def _totals(
-    graph: Graph, dataset: datasets.Dataset, rank: RankState, rows: Span
+    graph: Graph, dataset: datasets.Dataset, own: bool, rank: RankState, rows: Span
 ) -> list[metrics.Total]:
     """The loss of some rows, their cross-entropy if any, and the model's metrics."""
+    if not own:  # The run's own data is read as the run read it.
+        require_masks_followed(graph, dataset, np.arange(*rows))
     scorer_for = partial(rank.scorer, graph, metrics=True)
     return held_out.score(scorer_for, dataset, rows, graph.leaf_rows)
 

@@ -11,8 +11,9 @@ from samebits.trained_model.model import Trained
 # by journal/experiments/idiom_sweep/families.py. A new graph has their `sliding_window`.
 _COMPARED = (
     "arcee biogpt bitnet cwm exaone exaone4 falcon gemma gemma2 gemma3_text gpt2 gpt_bigcode "
-    "gpt_neo granite hyperclovax internlm3 iquestcoder jais2 lfm2 llama ministral mistral olmo "
-    "olmo2 olmo3 opt phi3 qwen2 qwen3 seed_oss smollm3 starcoder2 vaultgemma"
+    "gpt_neo gpt_neox granite hyperclovax internlm3 iquestcoder jais2 lfm2 llama ministral mistral "
+    "nemotron olmo olmo2 olmo3 opt persimmon phi phi3 qwen2 qwen3 seed_oss smollm3 stablelm "
+    "starcoder2 vaultgemma"
 )
 
 

@@ -12,6 +12,7 @@ from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
 from samebits.graph.graph import Graph, needed_nodes
 from samebits.graph.nodes import Field
+from samebits.inference.masks import OF_TOKENS, require_masks_followed
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, StrPath, runner_for
 from samebits.runtime.likelihood import require_trained_output
@@ -63,6 +64,7 @@ def _as_in_training(trained: Trained, fields: Mapping[str, Field]) -> Mapping[st
 def _outputs(
     graph: Graph, node: int, dataset: datasets.Dataset, rank: RankState, rows: Span
 ) -> NDArray[np.float32]:
+    require_masks_followed(graph, dataset, np.arange(*rows), OF_TOKENS)
     # A program takes whole leaves. Copies of the last row fill them out.
     size = math.ceil(rows.size / graph.leaf_rows) * graph.leaf_rows
     make = partial(Forward, graph, [node], size, rank.group, rank.weights)

@@ -19,6 +19,7 @@ from samebits.data.messages import Chat
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference import prompts
+from samebits.inference.masks import require_masks_followed
 from samebits.inference.ranks import Arrangement, RankState, micro_batch
 from samebits.inference.runner import Runner, StrPath, counting, runner_for
 from samebits.runtime.decoding import position_limit
@@ -187,6 +188,7 @@ def _divided(batches: Sequence[_Batch], replicas: int) -> list[list[_Batch]]:
 def _work(by_replica: Sequence[Sequence[_Batch]], rank: RankState) -> dict[int, Likelihood]:
     found = {}
     for graph, data, indices, numbers in by_replica[rank.replica]:
+        require_masks_followed(graph, data, indices)
         _, *entropy = rank.scorer(graph, len(indices)).run(data.read(indices))
         if not entropy:
             raise Refused(

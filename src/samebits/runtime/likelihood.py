@@ -111,5 +111,5 @@ def _condition(graph: Graph, index: int) -> set[Mask]:
 def _is_data(graph: Graph, index: int, like: int) -> bool:
     """Whether a node has a value for each of `like`'s, that the batch alone decides."""
     kind = graph.types[index]
-    fits = kind.batch and kind.size == graph.types[like].size
+    fits = bool(kind.batch) and kind.size == graph.types[like].size
     return fits and not _sources(graph, index, "parameter")

@@ -140,6 +140,8 @@ class Trained:
         train = msgspec.structs.replace(self.train, precision=precision or self.train.precision)
         train, needs = convert(train, Train), self.graph.fields
         fits = train == self.train and all(fields.get(name) == needs[name] for name in needs)
+        if self.table and "mask" in fields.keys() - needs.keys():
+            fits = False
         unread = "documents" in fields and "documents" not in needs and "inputs" in needs
         # A model that trained on packed rows without reading their documents has no use for them.
         if fits and (not unread or (self.table is None and recorded_ends(self.sources))):

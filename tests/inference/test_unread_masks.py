@@ -1,0 +1,39 @@
+"""A mask that training lacked is followed, or refused."""
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits import Job, Refused, Train
+from samebits.models.llama import Llama, LlamaConfig
+from tests import needs
+from tests.inference.test_whose_output import DATA, MASK, UNMASKED, VOCAB, Own, losses_of
+
+
+def test_a_built_in_model_follows_it(tmp_path):
+    model = Llama(LlamaConfig(8, 1, 2, 8, VOCAB))
+    samebits.train_reference(Job(model, UNMASKED, Train(1, 8)), tmp_path)
+    assert samebits.evaluate(tmp_path, DATA, ranks=1).tokens == MASK.sum()
+    assert [x.tokens for x in samebits.score(tmp_path, DATA, ranks=1)] == MASK.sum(1).tolist()
+
+
+def test_another_model_takes_only_one_that_hides_nothing(tmp_path):
+    model = Own(lambda *given: losses_of(*given).mean())
+    samebits.train_reference(Job(model, UNMASKED, Train(1, 8)), tmp_path)
+    for use in (samebits.evaluate, samebits.score):
+        with pytest.raises(Refused, match="doesn't follow the batch's mask"):
+            use(tmp_path, DATA, ranks=1)
+        whole = UNMASKED | {"mask": np.ones_like(MASK)}
+        assert use(tmp_path, whole, ranks=1) == use(tmp_path, UNMASKED, ranks=1)
+    assert len(samebits.predict(tmp_path, DATA, ranks=1)) == 8  # No logit depends on it.
+
+
+def test_padding_is_refused_by_a_model_that_trained_on_full_rows(tmp_path):
+    needs.module("torch")
+    from tests.models.pytorch.modules import small
+
+    model, weights = samebits.from_torch(small("bert", "SequenceClassification"))
+    data = {"input_ids": DATA["inputs"], "labels": DATA["targets"][:, 0] % 2}
+    samebits.train_reference(Job(model, data, Train(1, 8), weights=weights), tmp_path)
+    with pytest.raises(Refused, match="doesn't follow the batch's attention_mask"):
+        samebits.predict(tmp_path, data | {"attention_mask": MASK}, ranks=1)
