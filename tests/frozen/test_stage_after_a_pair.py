@@ -6,7 +6,7 @@ import samebits
 from samebits import Job, Train, nn
 from samebits.data import Zipf
 from samebits.nn.mending import unmended
-from tests.frozen.mended_models import STORED
+from tests.frozen.mended_models import STORED, steps_of
 
 DATA, TRAIN = Zipf(seq=5, vocab=11), Train(2, 2)
 pytestmark = pytest.mark.filterwarnings("ignore:.*(not used|missing)")
@@ -40,6 +40,14 @@ def test_from_the_run_alone(folder):
     assert len(samebits.committed_steps(folder / "second")) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=samebits.Refused, reason="Job finds none of its weights.")
 def test_with_its_script(folder):
+    with unmended():
+        samebits.train_reference(second_stage(folder), folder / "whole")
     samebits.train_reference(second_stage(folder), folder / "second")
+    assert steps_of(folder / "second") == steps_of(folder / "whole")
+    assert samebits.replay(folder / "second", job=second_stage(folder), ranks=1).equal == 2
+
+
+def test_a_new_stage_does_not_begin_from_the_reference(folder):
+    with pytest.raises(samebits.Refused, match="doesn't say which one is meant"):
+        samebits.train_reference(second_stage(folder), folder / "third")
