@@ -3,13 +3,15 @@
 import copy
 import gc
 import itertools
+import os
 import random
 import sys
 import threading
 import time
 import types
 import warnings
-from collections import OrderedDict
+from collections import ChainMap, OrderedDict, UserDict, UserList
+from contextvars import ContextVar
 
 import numpy as np
 import pytest
@@ -124,6 +126,45 @@ def after_an_import(model):
 def test_what_changes_from_pass_to_pass_is_refused_before_it_shows(number, message):
     with pytest.raises(Refused, match=message):
         harness.trace(Model(number), BATCH)
+
+
+def by_key(holder, key):
+    holder[key] += 1
+    return holder[key]
+
+
+@pytest.mark.parametrize(
+    ("holder", "key"),
+    [(UserDict(n=0), "n"), (ChainMap({"n": 0}), "n"), (UserList([0]), 0), (bytearray(1), 0)],
+)
+def test_so_is_a_counter_in_a_container_of_the_standard_library(holder, key):
+    with pytest.raises(Refused, match="changes each time"):
+        harness.trace(Model(lambda model: by_key(holder, key)), BATCH)
+
+
+@pytest.mark.parametrize("place", ["thread", "context", "environment"])
+def test_so_is_one_that_is_kept_by_the_thread_or_the_process(place, monkeypatch):
+    local, variable = threading.local(), ContextVar("calls", default=0)
+    monkeypatch.setenv("CALLS", "0")
+
+    def number(model):
+        if place == "thread":
+            local.calls = getattr(local, "calls", 0) + 1
+        elif place == "context":
+            variable.set(variable.get() + 1)
+        else:
+            os.environ["CALLS"] = str(int(os.environ["CALLS"]) + 1)
+        return 0
+
+    with pytest.raises(Refused, match="changes each time"):
+        harness.trace(Model(number), BATCH)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Every pass is before it.")
+def test_so_is_a_threshold_on_the_clock():
+    start = time.monotonic()
+    with pytest.raises(Refused):
+        harness.trace(Model(lambda model: time.monotonic() - start), BATCH)
 
 
 def test_a_copy_of_a_generator_draws_the_same_in_every_pass():

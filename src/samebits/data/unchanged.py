@@ -1,6 +1,7 @@
 """A folder's tokenizer can be replaced after a run began. A commit on the hub can't."""
 
 from contextlib import suppress
+from typing import NamedTuple
 
 import msgspec
 
@@ -12,6 +13,17 @@ from samebits.errors import Refused
 from samebits.userfiles import opened, read_text
 
 _TEMPLATES = "{} templates"  # the key of their hash, beside that of a tokenizer's path
+# What saving a tokenizer again notes in its files, and no tokens here depend on.
+_NOTES = frozenset(
+    {"is_local", "local_files_only", "name_or_path", "transformers_version"}
+    | {"truncation", "max_length", "stride", "truncation_side", "truncation_strategy"}
+    | {"padding", "padding_side", "pad_to_multiple_of", "pad_token_type_id"}
+)
+
+
+class _Hashes(NamedTuple):
+    exact: str
+    without_notes: str
 
 
 class TokenizerChanged(Refused):
@@ -22,9 +34,9 @@ def tokenizer_hashes(sources: Table) -> dict[str, str]:
     """The hash of the tokenizer on disk that `sources` name, by its path, for a run to record."""
     named = tokenizer_of(sources)
     with suppress(Refused):  # Training on token files doesn't need it.
-        if named and not named.kept and (found := _hash(named)):
-            hashes = {str(named.source): found}
-            if templates := _templates_hash(named):  # The token files may be chats.
+        if named and (found := _hashes(named)):
+            hashes = {str(named.source): found.without_notes}
+            if templates := _templates_hash(named):  # Token files may be chats too.
                 hashes[_TEMPLATES.format(named.source)] = templates
             return hashes
     return {}
@@ -34,12 +46,13 @@ def unchanged_tokenizer(sources: Table) -> TokenizerName | None:
     """The tokenizer of a run with these sources, if they name one."""
     if (named := tokenizer_of(sources)) is None:
         return None
-    recorded = sources.get("tokenizer_hashes", {}).get(named.source)
+    recorded = {sources.get("tokenizer_hashes", {}).get(named.source)}
     if named.kept:
-        recorded = msgspec.json.decode(named.kept, type=built.Built).files
+        recorded.add(msgspec.json.decode(named.kept, type=built.Built).files)
     templates = sources.get("tokenizer_hashes", {}).get(_TEMPLATES.format(named.source))
-    found = _hash(named) if recorded else None
-    if found and (found != recorded or (templates and templates != _templates_hash(named))):
+    found = _hashes(named) if any(recorded) else None
+    other_templates = found and templates and templates != _templates_hash(named)
+    if found and (recorded.isdisjoint(found) or other_templates):
         raise TokenizerChanged(
             f"The tokenizer in {named.source}, or its chat template, has changed since the run "
             "began. Restore it, or pass --tokenizer with the folder to use."
@@ -58,11 +71,18 @@ def _templates_hash(named: TokenizerName) -> str | None:
     return built.hash_of(b"", {"files": {file.name: read_text(file, 1) for file in files}})
 
 
-def _hash(named: TokenizerName) -> str | None:
+def _hashes(named: TokenizerName) -> _Hashes | None:
     if named.source == BYTES or not hub.is_local(named.source, named.revision):
         return None
     path = find_tokenizer(named.source)
     if not path.exists():
         return None
     with opened(path) as file:
-        return built.hash_of(file.read(), settings_beside(path))
+        content, files = file.read(), settings_beside(path)
+    exact = built.hash_of(content, files)
+    try:
+        files[path.name] = msgspec.json.decode(content, type=Table)
+    except msgspec.MsgspecError:
+        return _Hashes(exact, exact)
+    plain = {name: {k: keys[k] for k in keys.keys() - _NOTES} for name, keys in files.items()}
+    return _Hashes(exact, built.hash_of(b"", plain))

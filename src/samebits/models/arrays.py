@@ -104,6 +104,7 @@ class FromArrays:
         self._buffers: Collection[str] = ()
         self._quantized = {name for name, value in arrays.items() if _is_quantized(value)}
         self.new_tensors: set[str] = set()  # those that aren't as the base model has them
+        self.drawn: set[str] = set()  # those of them that its files lack
         self.tied: dict[str, list[SourceRows]] = {}  # a parameter's other places in the source
         self.flaw: str | None = None
         self.absent: dict[str, str] = {}  # for made-up tensors, the flaw if the graph reads them

@@ -2,6 +2,7 @@
 
 import math
 import re
+import warnings
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -20,6 +21,7 @@ from samebits.models.files import read_arrays
 from samebits.models.hf.folder import ADAPTER_CONFIG, ADAPTER_WEIGHTS
 from samebits.models.hf.load import PublishedWeights, link_outside
 from samebits.models.places import SourceRows
+from samebits.text import first_few
 
 PREFIX = "base_model.model."
 Floats = NDArray[np.float32]
@@ -67,6 +69,7 @@ class FromAdapter(FromArrays):
         self.held = set(own)  # the tensors that it has whole
         if isinstance(base, FromArrays):
             self.absent = {name: why for name, why in base.absent.items() if name not in own}
+            self.drawn = base.drawn - own.keys() - base.absent.keys()
         self._copies = {name for name in own if self._is_copy(lora.layer_of(name))}
         self.flaw = link_outside(folder, [folder / ADAPTER_CONFIG, folder / ADAPTER_WEIGHTS])
         self.flaw = self.flaw or base.flaw
@@ -88,6 +91,12 @@ class FromAdapter(FromArrays):
         placed._arrays, placed._places = dict(self._arrays), dict(self._places)
         placed._rows = dict(self._rows)
         by_inputs = graph.by_inputs
+        if missing := sorted(self.drawn & {part.tensor for part in self._places.values()}):
+            warnings.warn(
+                f"{len(missing)} parameters are missing from both the adapter and its base, and "
+                f"start from their initializers: {first_few(missing, 5)}",
+                stacklevel=3,
+            )
         for name in _tied_embeddings(graph):
             if name in self and (tensor := self._places[name].tensor) in self._copies:
                 placed.flaw = self.flaw or (

@@ -11,12 +11,14 @@ import os
 import random
 import re
 import sys
+import threading
 import time
 import traceback
 import zlib
-from collections import deque
+from collections import ChainMap, UserDict, UserList, deque
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from functools import partial
 from itertools import count, islice, repeat
 from operator import length_hint
@@ -191,6 +193,8 @@ class Watch:
                     yield f"{number}:import {name}", name, sys.modules.get(name)
         if (torch := sys.modules.get("torch")) and any(map(_TORCH_DRAWS.fullmatch, names)):
             yield "torch", "torch", torch.default_generator
+        if "environ" in names:
+            yield "environ", "os.environ", sorted(os.environ.items())
 
 
 @contextmanager
@@ -249,7 +253,8 @@ class _Walker:
             stored.update(vars(base))
         if kind is not value:
             with suppress(AttributeError):
-                stored.update(object.__getattribute__(value, "__dict__"))
+                owner: Any = threading.local if _is(value, threading.local) else object
+                stored.update(owner.__getattribute__(value, "__dict__"))
         found = {}
         # PyTorch's own code names what its objects keep, such as a scheduler's count.
         theirs = kind is not value and kind.__module__.startswith("torch.optim")
@@ -292,6 +297,10 @@ def _globals_of(value: Any) -> dict[str, Any]:
 def _items(value: Any) -> Any:
     if _is(value, dict):
         return dict.values(value)
+    if _is(value, UserDict, UserList, ChainMap):
+        return _items(vars(value).get("maps" if _is(value, ChainMap) else "data"))
+    if _is(value, ContextVar):
+        return [value.get(None)]
     return value if _is(value, list, tuple, set, deque) else None
 
 
@@ -326,7 +335,7 @@ def _summary(value: Any) -> object:
         value = dense.view(torch.uint8).numpy()
     if _is(value, np.ndarray):
         return zlib.crc32(np.asarray(value).tobytes()) if value.nbytes < _LARGEST_ARRAY else 0
-    if _is(value, int, float, str, np.generic, count):
+    if _is(value, int, float, str, bytearray, np.generic, count):
         return repr(value)
     if _is(value, repeat):
         return length_hint(value)
