@@ -21,7 +21,7 @@ class Masked(NamedTuple):
 
 
 def require_trained_output(graph: Graph) -> None:
-    if _has_frozen_output(graph):
+    if has_frozen_output(graph):
         raise Refused(
             "What this model gives to its first loss function comes from layers that it never "
             "trained, such as a frozen reference's. Export the run, or load its state_dict, and "
@@ -29,7 +29,7 @@ def require_trained_output(graph: Graph) -> None:
         )
 
 
-def _has_frozen_output(graph: Graph) -> bool:
+def has_frozen_output(graph: Graph) -> bool:
     if graph.output is None:
         return False
     trainable = {info.name for info in graph.parameters if info.trainable}
@@ -48,7 +48,7 @@ def likelihood(graph: Graph) -> Masked | None:
     every = (i for i, node in enumerate(nodes) if node.op == "cross_entropy")
     own = (i for i in every if graph.output in needed_nodes(nodes, nodes[i].inputs[:1]))
     index = next(own, None)
-    if index is None or _has_frozen_output(graph) or _is_a_chunk(graph, index):
+    if index is None or has_frozen_output(graph) or _is_a_chunk(graph, index):
         return None
     if (masks := _later_masks(graph, index)) is None:
         return None
