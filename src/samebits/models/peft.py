@@ -31,6 +31,7 @@ _HANDLED = re.compile(
     r"|lora_(alpha|dropout)|(target|exclude)_modules|modules_to_save|layers_(to_transform|pattern)"
     r"|(rank|alpha)_pattern|fan_in_fan_out|use_rslora|megatron_core|qalora_group_size|eva_config"
 )
+_WRAPPERS = re.compile(r"\.(base_layer|modules_to_save)\.")
 _BASE_UNCHANGED = (True, False, "gaussian", "eva", "orthogonal")  # of init_lora_weights
 
 
@@ -45,8 +46,9 @@ class FromAdapter(FromArrays):
         if keys.get("pretrained", name) == name and revision:
             keys = {"revision": revision} | keys
         own = {
-            name.removeprefix(PREFIX).replace(".base_layer.", "."): array.astype(np.float32)
+            _WRAPPERS.sub(".", name.removeprefix(PREFIX)): array.astype(np.float32)
             for name, array in read_arrays(folder / ADAPTER_WEIGHTS).items()
+            if ".original_module." not in name  # the base's layer, beside the copy that trained
         }
         if "pretrained" not in keys:
             keys = _named(name, keys) | self._labels(own)

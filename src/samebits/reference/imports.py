@@ -50,6 +50,7 @@ def require_as_in_pytorch(job: Job) -> None:
     _require_masks_read(job)
     batch = job.graph.batch
     with model.eager.as_captured():
+        model.capture.require_steady_constants()
         model.capture.require_any_batch(batch)
         if job.draft.train.ramp:
             _require_mean(job, model)

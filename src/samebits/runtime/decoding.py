@@ -14,7 +14,7 @@ from samebits.calls.builder import Builder, Decoding
 from samebits.calls.group import Group, GroupRank
 from samebits.calls.views import View
 from samebits.errors import Refused
-from samebits.graph.graph import Graph, needed_nodes
+from samebits.graph.graph import PRODUCTS, Graph, needed_nodes
 from samebits.graph.nodes import padded_size
 from samebits.graph.ops import OPS
 from samebits.graph.ops.base import require
@@ -179,6 +179,7 @@ def _path(graph: Graph) -> list[int]:
         f"{_NO_LANGUAGE_MODEL} It must make logits of shape [batch, length, vocabulary] "
         "from one array of tokens of shape [batch, length], and nothing else.",
     )
+    _require_logits(graph, logits)
     readers = [i for i in needed if sources[0] in nodes[i].inputs]
     match [(nodes[i].op, nodes[i].ints) for i in readers]:
         case [("slice", (1, 0, _, 1))]:  # The model drops the last token itself.
@@ -192,6 +193,24 @@ def _path(graph: Graph) -> list[int]:
             "do so. Keep tensors as [batch, length, ...], and take positions from nn.positions.",
         )
     return [sources[-1], *path]
+
+
+def _require_logits(graph: Graph, output: int) -> None:
+    """If the loss has cross-entropies for each token, one must take the output's own layer."""
+    nodes, types = graph.nodes, graph.types
+
+    def last_product(index: int) -> int | None:
+        return max(
+            (i for i in needed_nodes(nodes, [index]) if nodes[i].op in PRODUCTS), default=None
+        )
+
+    entropies = (i for i in needed_nodes(nodes, [graph.loss]) if nodes[i].op == "cross_entropy")
+    layers = [last_product(nodes[i].inputs[0]) for i in entropies if types[i].size > graph.batch]
+    require(
+        not layers or last_product(output) in layers,
+        "This model can't generate, because what it gives to its first loss function is not the "
+        "logits of its cross-entropy. Export it, or train it with the cross-entropy first.",
+    )
 
 
 def _by_position(graph: Graph, index: int, tokens: tuple[int, ...]) -> bool:

@@ -23,7 +23,7 @@ from samebits.models.arrays import as_array
 from samebits.models.pytorch import gradients
 from samebits.models.pytorch.calls import ONE_MODE, ROWS, Call
 from samebits.models.pytorch.folding import steady
-from samebits.models.pytorch.guards import HOOK, require_capturable
+from samebits.models.pytorch.guards import HOOK, require_capturable, require_own_memory
 from samebits.models.pytorch.reading import HIDDEN, Reader, by_name
 from samebits.models.pytorch.rewriting import as_called
 from samebits.nn.mending import mended
@@ -353,6 +353,13 @@ class Capture:
             if step != other:
                 lines = " and ".join(dict.fromkeys(filter(None, (line, place))))
                 raise Refused(f"The module computes otherwise after eval(), at {lines}. {ONE_MODE}")
+
+    def require_steady_constants(self) -> None:
+        """Refuses a plain attribute that forward reads, if it is a view of a weight that trains."""
+        parameters = dict(self._wrapped.module.named_parameters())
+        for name, value in self._programs[0].constants.items():
+            if isinstance(value, torch.Tensor):
+                require_own_memory(parameters | {name.removeprefix("module."): value.detach()})
 
     def require_any_batch(self, batch: int) -> None:
         """Refuses a module that treats this batch otherwise than the two small ones suggest."""

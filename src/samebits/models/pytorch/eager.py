@@ -180,10 +180,13 @@ def _copied(attributes: dict[str, Any]) -> dict[str, Any]:
 class Eager:
     """Remembers the module as it is, since exports and a script's next job may change it."""
 
-    def __init__(self, wrapped: WithLoss) -> None:
+    def __init__(self, wrapped: WithLoss, trains: Mapping[str, bool]) -> None:
+        """`trains` has the parameters whose `requires_grad` is to be another."""
         self._wrapped = wrapped
         self._parts = {part: _copied(vars(part)) for part in wrapped.module.modules()}
-        self._trains = {p: p.requires_grad for p in wrapped.parameters()}
+        self._trains = {
+            p: trains.get(name, p.requires_grad) for name, p in wrapped.module.named_parameters()
+        }
 
     @contextmanager
     def _undoing_changes(self) -> Iterator[None]:

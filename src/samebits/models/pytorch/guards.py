@@ -1,5 +1,6 @@
 """Refuses what a captured graph can't hold, and what comparing one step could miss."""
 
+from collections.abc import Mapping
 from itertools import pairwise
 from typing import Any
 
@@ -25,11 +26,10 @@ def require_capturable(module: Any) -> None:
         require(not hooked, f"{name or 'The module'} has a backward hook. {HOOK}")
     hooked = any(getattr(torch.nn.modules.module, f"_global{kind}", None) for kind in _HOOKS)
     require(not hooked, f"A backward hook is registered for all modules. {HOOK}")
-    _require_own_memory(module)
+    require_own_memory(dict(module.named_parameters()) | dict(module.named_buffers()))
 
 
-def _require_own_memory(module: Any) -> None:
-    tensors = dict(module.named_parameters()) | dict(module.named_buffers())
+def require_own_memory(tensors: Mapping[str, Any]) -> None:
     spans = []
     for name, x in tensors.items():
         if x.numel() and x.layout is torch.strided:

@@ -7,11 +7,13 @@ from contextlib import contextmanager
 from dataclasses import replace
 from typing import Any
 
+import numpy as np
+
 from samebits import nn
 from samebits.errors import Refused
 from samebits.graph.nodes import Field
 from samebits.graph.ops.base import require
-from samebits.models.arrays import FromArrays
+from samebits.models.arrays import FromArrays, as_array
 from samebits.models.places import Placed, SourceRows
 from samebits.models.pytorch import attention, losses, patterns, splits
 from samebits.models.pytorch.buffers import with_buffers
@@ -64,7 +66,20 @@ def from_torch(
         "The module was made under torch.inference_mode(), so it can't train. Make it outside.",
     )
     model = Imported(module, splits or {}, arguments or {})
-    return model, FromArrays(module.state_dict(), model.aliases)
+    weights = FromArrays(state := module.state_dict(), model.aliases)
+    for name, parameter in module.named_parameters():
+        if name in state and not _same_values(state[name], parameter):
+            weights.absent[name] = (
+                f"The module's state_dict has other values for {name} than the parameter has. "
+                "Remove the hook that changes them while you import it."
+            )
+    return model, weights
+
+
+def _same_values(saved: Any, parameter: Any) -> bool:
+    if hasattr(saved, "is_set_to") and not saved.is_sparse and saved.is_set_to(parameter):
+        return True
+    return np.array_equal(as_array(saved), as_array(parameter), equal_nan=True)
 
 
 class Imported(Placed):
@@ -76,7 +91,16 @@ class Imported(Placed):
         self._module, self._wishes, self._arguments = module, dict(wishes), dict(arguments)
         self._calls: list[Call] = []
         self._metrics: dict[str, Call] = {}
-        self._parameters: dict[str, nn.Parameter] = {}
+        # Until a Job declares the real ones, these are only there to be frozen.
+        self._parameters = {
+            name: nn.Parameter(tuple(p.shape) or 1, requires_grad=p.requires_grad)
+            for name, p in module.named_parameters()
+            if p.numel()
+        }
+        for name, parameter in self._parameters.items():
+            parameter.kept_name = name
+        self._as_declared = {name: p.requires_grad for name, p in self._parameters.items()}
+        self._wanted: dict[str, bool] = {}  # each `requires_grad` that was changed on this model
         self.splits: dict[str, splits.Split] = {}
         self.places = {}
         self.forces_float32 = False  # whether it turns autocast off, in a run that rounds
@@ -108,11 +132,12 @@ class Imported(Placed):
         from samebits.models.pytorch.described import unlike_config
         from samebits.models.pytorch.eager import ONE_AT_A_TIME, Eager
 
+        self._take_freezing()
         self._rounds = precision != "fp32" and mended()
         wrapped = WithLoss(self._module, fields, self._arguments, adapted and mended())
         arrays = weights.arrays() if isinstance(weights, FromArrays) and mended() else {}
         with ONE_AT_A_TIME, with_buffers(self._module, arrays) as self._own_buffers:
-            self.eager = Eager(wrapped)
+            self.eager = Eager(wrapped, self._wanted)
         with self.eager.as_captured():
             self.capture = Capture(wrapped, fields)
         self.read(batch)
@@ -129,10 +154,19 @@ class Imported(Placed):
             unlike = {"unlike_config": True} if unlike_config(self._module) else {}
         return {"captured_with": versions, "transformers": keys} | own | unlike
 
+    def _take_freezing(self) -> None:
+        for name, parameter in self._parameters.items():
+            if mended() and parameter.requires_grad != self._as_declared[name]:
+                source = self.places[name].tensor if self.places else name
+                self._wanted = self._wanted | {source: parameter.requires_grad}
+        self._own = {name: p.requires_grad for name, p in self._module.named_parameters()}
+
     @contextmanager
     def afresh(self) -> Iterator["Imported"]:
         """Another import of the module as it was given, for use inside the context."""
         with self.eager.as_captured(), with_buffers(self._module, self._own_buffers):
+            for name in self._wanted:  # The context's end undoes this.
+                self._module.get_parameter(name).requires_grad = self._own[name]
             yield Imported(self._module, self._wishes, self._arguments)
 
     def read(self, batch: int) -> None:
@@ -197,6 +231,7 @@ class Imported(Placed):
             if call["bias"] and chosen[name] != "row":
                 chosen[call["bias"]["name"]] = chosen[name]
         trainable = {name: p.requires_grad for name, p in self._module.named_parameters()}
+        trainable |= self._wanted
         self._parameters, self.places = {}, {}
         for call in self._calls:
             if call.op == "parameter":
@@ -211,6 +246,7 @@ class Imported(Placed):
                     requires_grad=trainable[source],
                 )
                 parameter.kept_name = name
+        self._as_declared = {name: p.requires_grad for name, p in self._parameters.items()}
 
     def forward(self, batch: Mapping[str, nn.Tensor]) -> nn.Loss:
         require(self._calls, "A model from from_torch can only be given to a Job, as it is.")

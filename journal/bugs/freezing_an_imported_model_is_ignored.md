@@ -1,0 +1,16 @@
+# Freezing an imported model did nothing
+
+**Found by:** a model that tested the connectors (`connectors/freezing_an_imported_model_is_ignored`).
+
+**How it showed:** After `pretrained` of a BERT or a Gemma, `requires_grad_(False)` and the loop over `named_parameters()`
+were ignored, and every weight trained.
+
+**Cause:** An import had no parameters until a `Job` captured it, and then took `requires_grad` from the PyTorch module
+alone.
+
+**Fix:** It has a stand-in for each from the start. What is changed on those, or on the declared ones after a `Job`, holds
+for the capture and the check. The PyTorch module is left as it was, and a run of 0.3.0 resumes unfrozen.
+
+**Test:** `tests/models/pytorch/test_own_tensors.py`.
+
+**Cost:** The script of a stored run that froze everything, and had no LoRA, is now refused, so that run needs `stored_job`.

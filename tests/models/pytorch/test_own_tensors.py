@@ -1,0 +1,103 @@
+"""An import trains the module's own tensors, and only those that are to train."""
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits import Job, Refused, Train
+from samebits.nn.mending import unmended
+from samebits.reference.imports import require_as_in_pytorch
+from tests import needs
+from tests.models.pytorch.modules import VOCAB, small, torch
+from tests.models.pytorch.test_check import F, Net, job_of, points
+
+IDS = np.random.default_rng(0).integers(3, VOCAB, (8, 6))
+
+
+def trainable(job):
+    return {info.name for info in job.graph.parameters if info.trainable}
+
+
+def test_the_model_can_be_frozen_as_any_other_before_and_after_a_job():
+    model, weights = samebits.from_torch(module := Net())
+    for layer in ("down.", "up."):
+        for name, parameter in model.named_parameters():
+            parameter.requires_grad = name.startswith(layer)
+        job = Job(model, points(), Train(1, 8), weights=weights)
+        require_as_in_pytorch(job)
+        assert trainable(job) == {f"{layer}weight", f"{layer}bias"}
+    with pytest.raises(Refused, match="no parameter that can be trained"):
+        Job(model.requires_grad_(False), points(), Train(1, 8), weights=weights)
+    assert all(parameter.requires_grad for parameter in module.parameters())
+
+
+def test_a_run_whose_freezing_was_ignored_resumes(tmp_path):
+    def job():
+        model, weights = samebits.from_torch(Net())
+        for name, parameter in model.named_parameters():
+            parameter.requires_grad = name.startswith("down.")
+        return Job(model, points(), Train(2, 8), weights=weights)
+
+    with unmended():
+        stored = job()
+    assert len(trainable(stored)) == 4
+    samebits.train_reference(stored, tmp_path, until=1)
+    samebits.train_reference(job(), tmp_path)
+    assert len(samebits.committed_steps(tmp_path)) == 2
+
+
+def test_an_attribute_that_follows_a_weight_is_refused_if_it_is_read():
+    def setup(module):
+        module.view = module.down.weight.detach()
+
+    require_as_in_pytorch(job_of(Net(setup=setup)))
+    with pytest.raises(Refused, match=r"down\.weight .*share memory"):
+        require_as_in_pytorch(job_of(Net(lambda m, h: h + m.view[0], setup=setup)))
+
+
+def test_a_state_dict_with_other_values_than_the_parameters_is_refused(tmp_path):
+    def doubled(module, tensors, *_):
+        tensors["up.weight"] = 2 * tensors["up.weight"]
+
+    (module := Net()).register_state_dict_post_hook(doubled)
+    with pytest.raises(Refused, match=r"state_dict has other values for up\.weight"):
+        samebits.train_reference(job_of(module), tmp_path)
+
+
+def test_a_state_dict_with_other_names_is_refused_for_that():
+    wrappers = needs.module("torch.distributed.algorithms._checkpoint.checkpoint_wrapper")
+    module = Net()
+    module.up = wrappers.checkpoint_wrapper(module.up)
+    with pytest.raises(Refused, match="checkpoint_wrapper"):
+        job_of(module)
+
+
+def test_a_hidden_state_in_the_first_loss_is_not_taken_for_logits(tmp_path):
+    class Distilled(torch.nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.embed, self.head = torch.nn.Embedding(VOCAB, VOCAB), torch.nn.Linear(VOCAB, VOCAB)
+
+        def forward(self, inputs, targets):
+            h = self.embed(inputs)
+            return F.mse_loss(h, torch.ones_like(h)) + F.cross_entropy(self.head(h).mT, targets)
+
+    samebits.train_reference(job_of(Distilled(), {"inputs": IDS, "targets": IDS}), tmp_path)
+    with pytest.raises(Refused, match="not the logits"):
+        samebits.generate(tmp_path, [[5]], max_tokens=1, ranks=1)
+
+
+def test_an_adapter_may_hold_all_biases_and_a_head(tmp_path):
+    peft = needs.module("peft")
+    small("bert", "SequenceClassification").save_pretrained(base := tmp_path / "base")
+    loaded = needs.module("transformers").AutoModelForSequenceClassification.from_pretrained(base)
+    module = peft.get_peft_model(loaded, peft.LoraConfig(task_type="SEQ_CLS", bias="all"))
+    for parameter in module.parameters():
+        parameter.data += 0.1 * torch.randn_like(parameter) * parameter.requires_grad
+    module.save_pretrained(tmp_path / "adapter")
+    data = {"input_ids": IDS, "labels": IDS[:, 0] % 2}
+    job = Job(samebits.pretrained(base)[0], data, Train(1, 8), weights=tmp_path / "adapter")
+    samebits.train_reference(job, tmp_path / "run")
+    wanted = module.eval()(input_ids=torch.tensor(IDS)).logits.detach()
+    found = samebits.predict(tmp_path / "run", data, step=0, ranks=1)
+    np.testing.assert_allclose(found, wanted, atol=1e-4)
