@@ -146,3 +146,16 @@ def test_a_cross_entropy_of_other_targets_than_the_losss_gives_no_score(tmp_path
     assert samebits.evaluate(tmp_path, UNMASKED, ranks=1).perplexity is None
     with pytest.raises(Refused, match="no likelihood"):
         samebits.score(tmp_path, UNMASKED, ranks=1)
+
+
+def test_a_teachers_tokens_are_not_the_targets_that_are_scored(tmp_path):
+    def loss(model, batch):
+        teacher, student = (
+            x.head(x.embed(batch["inputs"])) for x in (model.reference, model.policy)
+        )
+        taught = nn.cross_entropy(student, nn.argmax(teacher, -1))
+        return taught + nn.cross_entropy(student, batch["targets"])
+
+    samebits.train_reference(Job(Own(loss), UNMASKED, Train(1, 8)), tmp_path)
+    scores = [each.log_likelihood for each in samebits.score(tmp_path, UNMASKED, ranks=1)]
+    np.testing.assert_allclose(scores, -policys_losses(tmp_path).sum(1), rtol=1e-5)

@@ -47,7 +47,7 @@ def likelihood(graph: Graph) -> Masked | None:
     nodes, types = graph.nodes, graph.types
     every = (i for i, node in enumerate(nodes) if node.op == "cross_entropy")
     own = (i for i in every if graph.output in needed_nodes(nodes, nodes[i].inputs[:1]))
-    index = next(own, None)
+    index = next((i for i in own if _has_given_targets(graph, i)), None)
     if index is None or has_frozen_output(graph) or _is_a_chunk(graph, index):
         return None
     if (masks := _later_masks(graph, index)) is None:
@@ -60,6 +60,14 @@ def likelihood(graph: Graph) -> Masked | None:
     if replaced and types[targets.inputs[0]].batch:
         masks.add(Mask(targets.inputs[0]))
     return Masked(index, sorted(masks))
+
+
+def _has_given_targets(graph: Graph, index: int) -> bool:
+    """Unlike a teacher's best tokens. Which of them count may still depend on the model."""
+    targets = graph.nodes[index].inputs[1]
+    while graph.nodes[targets].op == "where":
+        targets = graph.nodes[targets].inputs[1]
+    return not _sources(graph, targets, "parameter")
 
 
 def _is_a_chunk(graph: Graph, index: int) -> bool:

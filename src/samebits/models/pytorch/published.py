@@ -5,7 +5,7 @@ import re
 import tempfile
 import warnings
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -49,10 +49,12 @@ def _load(
     splits, vocab = keys.pop("splits", None), keys.pop("vocab", None)
     try:
         with _checked_files(folder) as checked:
-            read = transformers.AutoConfig.from_pretrained
-            config, unknown = read(
-                checked, return_unused_kwargs=True, trust_remote_code=False, **keys
+            read = partial(
+                transformers.AutoConfig.from_pretrained, checked, trust_remote_code=False
             )
+            as_published = read()
+            as_written = _with_written(type(as_published), checked, keys)
+            config, unknown = as_written or read(return_unused_kwargs=True, **keys)
             if strange := unknown.keys() & keys.keys():
                 raise Refused(f"model.{min(strange)} is no setting of {type(config).__name__}.")
             kind = _class_of(transformers, config, "num_labels" in keys)
@@ -64,7 +66,6 @@ def _load(
                 trust_remote_code=False,
                 output_loading_info=True,
             )
-            as_published = read(checked, trust_remote_code=False)
     except (OSError, ValueError, RuntimeError) as error:
         reason = str(error).strip().partition("\n")[0]
         raise Refused(f"transformers can't load {origin['pretrained']}: {reason}") from error
@@ -89,6 +90,20 @@ def _load(
         weights.absent = _absent(published, module, report, origin)
         weights.flaw = weights.flaw or _left_over(published, report, origin)
     return model, weights
+
+
+def _with_written(kind: Any, folder: Path, keys: Table) -> tuple[Any, Table] | None:
+    """The config and the unknown keys, as if the file had the new values of its own keys.
+
+    transformers derives settings from some, but not if they are set on a finished config.
+    """
+    written = kind.get_config_dict(folder)[0]
+    own = {k: x for k, x in keys.items() if k in written and k not in kind.sub_configs}
+    others = {key: value for key, value in keys.items() if key not in own}
+    with suppress(Exception):  # as for fewer layers than it lists types for, which may still work
+        if own:
+            return tuple(kind.from_dict(written | own, return_unused_kwargs=True, **others))
+    return None
 
 
 def drawn(name: str, count: int, deviation: float) -> Array:
