@@ -19,13 +19,3 @@ Model testers saw each of these once, or only read it in the code, while they tr
 - A single message, or `{"messages": ...}`, in JSON text is trained on raw. A named held-out set's own tokenizer isn't pinned.
 - Equal start and end tokens may cut documents wrongly. Masked arrays lose their mask. `score` drops a line with an empty answer.
 - A dataset that reads with obstore in `__setstate__` panics in the ranks.
-
-**Models**
-
-- Counters in `threading.local`, `UserDict` or the environment are frozen, and so is a threshold on the clock.
-- A module that was built under `torch.inference_mode()` ends in a traceback.
-- `gpt_neox`, `phi` and `stablelm` generated rightly past their training rows in 0.3.0, and are now limited to them.
-- AdamW with `lr * weight_decay = 1` turns a weight of minus infinity into NaN.
-- An adapter for a BERT base with no pooler loads with a newly drawn one. `scatter` with repeats has other gradients, and a scale that depends on the row's length generates wrongly.
-- After an upgrade of PyTorch or transformers, an edit can pass if it changes no number, table or comparison, and nothing on 256 rows.
-- A tokenizer that was only saved again counts as changed.

@@ -16,6 +16,8 @@ A language model that had not written it made 554 new idioms from tables, and ju
 | off by 1.2e-5, taken for rounding: `tanh(200 * h)` | 1 | 1 |
 | fails in PyTorch itself | 1 | 1 |
 
+Release 0.4.0 gives 401, 147, 4, 0, 0, 1 and 1 in these rows.
+
 Of the 149, 73 need an operation that isn't there, such as `erf`, `round`, `selu`, `x[mask] = 0`, or `nll_loss` after a transpose.
 
 | Found | Chosen | Why not the other way |
