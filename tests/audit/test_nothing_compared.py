@@ -1,12 +1,18 @@
 """An audit doesn't pass what it has not compared, and its advice can be followed."""
 
+import time
+
 import numpy as np
 import pytest
 
 import samebits
-from samebits import Refused
+from samebits import Refused, nn
+from samebits.audit.activity import condition_of
 from samebits.job import resolve
+from samebits.store import open_store
+from samebits.store.lease import Lease
 from tests.audit.runs import command
+from tests.store.writer import Writer
 
 
 def seeds_of(run):
@@ -71,3 +77,37 @@ def test_eval_says_how_to_score_a_held_out_file_that_has_moved(config, tmp_path)
     with pytest.raises(Refused, match="samebits eval RUN FILE"):
         samebits.evaluate(run, step=4, ranks=1)
     assert samebits.evaluate(run, moved, step=4, ranks=1).loss == loss
+
+
+def test_a_replay_says_for_which_steps_the_code_is_not_checked(tmp_path):
+    def job(layer, batch):
+        class Net(nn.Module):
+            def __init__(self):
+                self.net = nn.Sequential(nn.Linear(2, 16), layer(), nn.Linear(16, 3))
+
+            def forward(self, batch):
+                return nn.cross_entropy(self.net(batch["x"]), batch["y"])
+
+        data = {"x": np.arange(80, dtype="f4").reshape(-1, 2), "y": np.arange(40) % 3}
+        return samebits.Job(Net(), data, samebits.Train(steps=2, batch=batch))
+
+    run, fork, new, events = tmp_path / "run", tmp_path / "fork", job(nn.GELU, 8), []
+    samebits.train_reference(job(nn.Tanh, 4), run, until=1)
+    samebits.fork(run, new, fork)
+    samebits.train_reference(new, fork)
+    samebits.replay(fork, 1, job=new, plain=True, on_event=events.append)
+    assert "operations" in events[0].text and "not checked" in events[0].text
+
+
+@pytest.mark.parametrize(
+    "unused", [{"overrides": {"data.tokenizer": "/nothing"}}, {"parents": ["/nothing"]}]
+)
+def test_a_replay_refuses_what_its_steps_have_no_use_for(run, unused):
+    with pytest.raises(Refused, match="leave out"):
+        samebits.replay(run, plain=True, **unused)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It renews no lease.")
+def test_a_killed_reference_is_down_after_a_time_out(run):
+    log = Writer(open_store(run)).train(13).log
+    assert condition_of(log, Lease(0, released=True), 0.5, time.time() + 21)[0] == "down"

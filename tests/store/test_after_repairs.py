@@ -7,7 +7,7 @@ import pytest
 import samebits
 from samebits.audit.history import step_record
 from samebits.errors import Damaged, Refused
-from samebits.store import Rewound, RunLog
+from samebits.store import Rewound, RunLog, Steps
 from tests.jobs import small_job
 from tests.store.test_restores import (  # noqa: F401
     backup_at,
@@ -17,6 +17,7 @@ from tests.store.test_restores import (  # noqa: F401
     prepare,
     replace_folder,
     run,
+    spoil,
     state_of,
     train,
     unchanged,
@@ -139,3 +140,47 @@ def test_checkpoints_that_are_restored_after_a_skip_are_used(prepare, train, run
     shutil.copytree(backup, run / "checkpoints")
     train(run, 9)
     assert state_of(run).current.checkpoint.step == 8 and samebits.verify(run).ok
+
+
+def test_an_older_log_passes_over_partial_checkpoints_of_a_lost_amendment(lost_batch, job, run):
+    for step in 8, 10:
+        max(path for path in files_of(lost_batch, [step]) if path.suffix == ".shard").unlink()
+    events = []
+    samebits.train_reference(job, lost_batch, until=6, on_event=events.append)
+    assert state_of(lost_batch).current.checkpoint.step == 5
+    assert "without that amendment" in events[0].text
+
+
+def test_a_fork_takes_no_abandoned_state_whose_redone_step_is_lost(prepare, job, run, tmp_path):
+    prepare(run, 4)
+    prepare(run, 5)
+    samebits.rewind(run, 4)
+    samebits.amend(run, {"optimizer.lr": 0.01})
+    prepare(run)
+    steps = [each for each in RunLog.open(run).history() if isinstance(each.entry, Steps)]
+    redone = [each for each in steps if each.entry.records[0].step == 5][-1]
+    entry_files(run)[redone.index].write_bytes(b"")
+    samebits.skip_damaged(run)
+    with pytest.raises(Refused, match="no checkpoint of step 5"):
+        samebits.fork(run, job, tmp_path / "fork", step=5)
+
+
+def test_a_repaired_parent_is_replayed_as_it_was_at_the_fork(prepare, job, run, tmp_path):
+    backup = backup_at(job, run, 4, tmp_path / "backup", until=10)
+    replace_folder(run, backup, "checkpoints")
+    prepare(backup, 10)
+    samebits.fork(backup, job, fork := tmp_path / "fork")
+    prepare(fork)
+    samebits.rewind(backup, 0)
+    samebits.amend(backup, {"optimizer.lr": 0.01})
+    prepare(backup, 8)
+    assert samebits.replay(fork, 1, job=job, plain=True).ok
+
+
+def test_a_replay_in_a_scratch_store_gets_past_a_forks_damaged_origin(prepare, job, run, tmp_path):
+    prepare(run, 10)
+    samebits.fork(run, job, fork := tmp_path / "fork")
+    prepare(fork)
+    spoil(fork, 10)
+    hosts = {"ranks": 1, "scratch": tmp_path / "scratch", "address": "127.0.0.1"}
+    assert samebits.replay(fork, job=job, **hosts).ok

@@ -44,7 +44,7 @@ from samebits.store import (
     probe,
     write_shards,
 )
-from samebits.store.checkpoints import manifest_name
+from samebits.store.checkpoints import amendments_hash, manifest_name
 from samebits.store.contents import CheckpointReader
 from samebits.store.description import describe
 from samebits.store.entries import FOLDER_NAME
@@ -350,9 +350,11 @@ def _rewound(source: RunLog, step: int | None) -> Checkpoint | None:
 
 def _is_abandoned(source: RunLog, voided: Checkpoint) -> bool:
     """Whether the run now has other bits than those that led to it, as far as the run has got."""
-    if not (now := step_record(source, min(voided.step, source.state.step))):
-        return False
-    head, history = when_kept(source, voided)[0], []
+    step = min(voided.step, source.state.step)
+    head, then = when_kept(source, voided)
+    if not (now := step_record(source, step)):  # Its entry may be lost.
+        return amendments_hash(then, step) != amendments_hash(source.state, step)
+    history = []
     for record in source.history():
         history.append(record)
         if record.hash == head:

@@ -26,6 +26,7 @@ from samebits.audit.stretches import (
 from samebits.cluster.events import Notice, Started
 from samebits.cluster.host.launch import require_counts
 from samebits.data.recorded import names_files
+from samebits.data.table import tokenizes
 from samebits.errors import Refused
 from samebits.job.amended import has_spec
 from samebits.job.finding import Stage, stage_after, stages_of
@@ -34,6 +35,8 @@ from samebits.spec import differences
 from samebits.store import RunLog, open_store
 from samebits.system import machine
 from samebits.text import printable
+
+_OTHER_OPERATIONS = " Those steps have other operations, so your code is not checked for them."
 
 
 def replay(
@@ -79,6 +82,7 @@ def replay(
     )
     shared, cluster = computers.scratch, computers.hosts
     log = RunLog.open(run)
+    _require_a_use(log, parents, job is None and "data.tokenizer" in computers.overrides)
     records = list(log.history())
     spec = log.state.start.spec if log.state.start else ""
     if shared:
@@ -157,6 +161,16 @@ def _require_sample(sample: int | None, seed: str | None) -> None:
         )
 
 
+def _require_a_use(log: RunLog, parents: Sequence[Run], names_tokenizer: bool) -> None:
+    """Nothing would be compared with these. A fork's parent may have read text, though."""
+    if log.state.origin:
+        return
+    if parents:
+        raise Refused(f"{log.store.url} is no fork, so leave out --parent.")
+    if names_tokenizer and not any(tokenizes(x.sources.get("data", {})) for x in stages_of(log)):
+        raise Refused("No step of this run read a tokenizer, so leave out data.tokenizer.")
+
+
 def _runs_read(log: RunLog, parents: Sequence[Run]) -> list[str]:
     recorded = log.state.start and log.state.start.parent
     places = [*parents, recorded.url] if recorded else parents
@@ -195,10 +209,11 @@ def brought_inputs(
     if len(others) == len(stages):
         _refuse_job(given, log, stages)
     for stage in others:
-        lines = differences(given.resuming(stage.spec, stage.log.sources).seal(), stage.spec)
-        if lines:
+        own = given.resuming(stage.spec, stage.log.sources).seal()
+        if lines := differences(own, stage.spec):
             since = f"From step {stage.first_step} on, your job against the run"
-            on_event(Notice(f"{since}: {'; '.join(lines)}. The run's values are used."))
+            code = "" if own.graph == stage.spec.graph else _OTHER_OPERATIONS
+            on_event(Notice(f"{since}: {'; '.join(lines)}. The run's values are used.{code}"))
     inputs.add(given)
     return inputs
 

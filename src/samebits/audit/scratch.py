@@ -119,8 +119,8 @@ class Hosts:
             )
             # A try that met a damaged checkpoint stays there, and another of that step needs room.
             began = RunLog(open_store(scratch.path(name))).state.origin
-            if start and began and began.generation != start[1].generation:
-                name += f"-from-generation-{start[1].generation}"
+            if start and began and began != (origin := _checkpoint_of(*start)):
+                name += f"-from-{origin.manifest[:16]}"
             halves = machine.halves() or [machine.cores()] * 2
             results: list[set[str]] = [set(), set()]  # by half
             for number in range(1, MOST_TRIES + 1):

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from samebits.audit.status import Run
 from samebits.errors import Damaged, Refused
 from samebits.results.record import StepRecord
-from samebits.store import Amended, Checkpoint, Parent, Record, RunLog
+from samebits.store import Amended, Checkpoint, Parent, Record, RunLog, RunState
 from samebits.store.checkpoints import manifest_name
 from samebits.store.log import last_good_state
 from samebits.store.retention import kept_for_good
@@ -32,6 +32,7 @@ class Stretch(NamedTuple):
     last: int
     amendments: tuple[Amended, ...] = ()
     parents: Sequence[Run] = ()  # where its run's ancestors are, if they have moved
+    then: RunState | None = None  # the state that `steps` are of, if the run may have left it
 
     @property
     def floor(self) -> int:
@@ -43,7 +44,7 @@ class Stretch(NamedTuple):
         """That of a step's record, or if that was lost, of its checkpoint."""
         if step in self.steps:
             return self.steps[step].digest
-        state = self.log.state
+        state = self.then or self.log.state
         saved = [c.digest for c in (state.origin, *state.checkpoints) if c and c.step == step]
         return saved[-1] if saved else None
 
@@ -120,7 +121,7 @@ def stretches_of(
         state, first = last_good_state(records), max(first, log.state.first_step + 1)
         while first <= last:
             end = min(last, state.boundary(first - 1) or last)
-            yield Stretch(log, steps, first, end, state.amendments_before(first), parents)
+            yield Stretch(log, steps, first, end, state.amendments_before(first), parents, state)
             first = end + 1
 
 

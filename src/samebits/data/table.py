@@ -255,7 +255,7 @@ def _in_source(name: str) -> Iterator[None]:
         raise Refused(f"In data.sources.{name}: {problem}") from None
 
 
-def _tokenizes(table: Table) -> bool:
+def tokenizes(table: Table) -> bool:
     """Whether a resolved table has text, whose tokens are made at each start."""
     tables = table.get("sources", {}).values() or [table]
     return any(own.get("kind") in ("text", "pydoc") for own in tables)
@@ -332,7 +332,7 @@ def pin(table: Table, model: Table, recorded: Table) -> Table:
     try:
         commits = hub.pin(name, table.get("tokenizer_revision"), commits)
     except SamebitsError as error:
-        if _tokenizes(table):
+        if tokenizes(table):
             raise
         # Training on token files doesn't read their tokenizer. But a branch can move, so a new
         # run must learn which commit it stands for.
@@ -342,7 +342,7 @@ def pin(table: Table, model: Table, recorded: Table) -> Table:
                 "data.tokenizer_revision to that commit's full hash, or leave out data.tokenizer."
             ) from None
     table = table | {"commits": commits} if commits else table
-    if not _tokenizes(table) or table["tokenizer_rules"] < 3:
+    if not tokenizes(table) or table["tokenizer_rules"] < 3:
         return table
     revision = hub.pinned(name, table.get("tokenizer_revision"), commits)
     loaded = load_tokenizer(name, revision, kept=recorded.get("tokenizer_built"))
@@ -352,7 +352,7 @@ def pin(table: Table, model: Table, recorded: Table) -> Table:
 def tokenizer_of(sources: Table) -> TokenizerName | None:
     """The tokenizer of a run with these `[model]` and `[data]` tables, if they name one."""
     data, model = sources.get("data", {}), sources.get("model", {})
-    default = BYTES if _tokenizes(data) else model.get("pretrained")
+    default = BYTES if tokenizes(data) else model.get("pretrained")
     if not (name := data.get("tokenizer", default)):
         return None
     inherited = model.get("revision") if name == model.get("pretrained") else None

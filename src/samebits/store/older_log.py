@@ -37,17 +37,14 @@ def catch_up(store: Store, spec: Spec) -> str | None:
     if not later or RunLog(store).head != log.head:  # A live job saves past any log just read.
         return None
     needed = not (state.latest and has_all_files(store, state.latest))
-    newest, manifest = later[0]
-    if manifest.amendments not in (None, amendments_hash(state, newest.step)):
-        lost = (
-            f"The log in {store.url} ends at step {state.step}, and lacks an amendment that the "
-            f"checkpoint of step {newest.step} was trained with, so it is from an older backup."
-        )
-        if needed:
-            raise LostAmendment(f"{lost} {_ways_on(store, state, newest)}")
-        return f"{lost} The run goes on from step {state.saved} without that amendment."
+    lost = _lost_amendment(log, *later[0])
+    if not needed:
+        return lost and f"{lost} The run goes on from step {state.saved} without that amendment."
+    usable = next((each for each in later if has_all_files(store, each[0])), None)
+    if usable and (problem := _lost_amendment(log, *usable)):
+        raise LostAmendment(f"{problem} {_ways_on(store, state, usable[0])}")
     same = [found for found, manifest in later if _has_the_logs_amendments(state, manifest)]
-    best = next((found for found in same if needed and _is_whole(store, spec, found)), None)
+    best = next((found for found in same if _is_whole(store, spec, found)), None)
     if best is None:
         return None
     # A replay starts again at each amendment, so it needs those checkpoints too.
@@ -61,7 +58,18 @@ def catch_up(store: Store, spec: Spec) -> str | None:
         if not log.append(Rewound(log.state.step, reason, settles=True, found=found)):
             return None
     _retire_missing(log)
+    if lost:
+        return f"{lost} The run goes on from step {best.step} without that amendment."
     return reason
+
+
+def _lost_amendment(log: RunLog, checkpoint: Checkpoint, manifest: Manifest) -> str | None:
+    if manifest.amendments in (None, amendments_hash(log.state, checkpoint.step)):
+        return None
+    return (
+        f"The log in {log.store.url} ends at step {log.state.step}, and lacks an amendment that "
+        f"the checkpoint of step {checkpoint.step} was trained with, so it is from an older backup."
+    )
 
 
 def require_rows_known(log: RunLog, state: RunState, origin: Checkpoint, new: Spec) -> None:
