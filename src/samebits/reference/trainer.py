@@ -138,6 +138,7 @@ class Reference:
             rows = Span(first, min(first + most, end))
             totals = held_out.score(scorer_for, dataset, rows, graph.leaf_rows)
             parts += zip(held_out.names(graph), totals, strict=True)
+        self.check()
         return held_out.means(graph, metrics.add_by_name(parts))
 
     def state(self) -> list[tuple[Block, list[Floats]]]:

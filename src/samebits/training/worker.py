@@ -167,7 +167,13 @@ class Worker:
             self._holds_masters = True
         score = partial(self._replica.score, dataset, batches, self._step)
         ours = self.compute.between_passes(score)
-        return held_out.means(self._spec.graph, self._totals.all_reduce(ours).sums)
+        total = self._totals.all_reduce(ours)
+        # The next step's checks would come after these scores had been committed.
+        for all_gather in self._all_gathers:
+            all_gather.wait_for_all()
+            all_gather.check_now()
+        self.optimizer.check_all(self._memory.turn_of(self._step))
+        return held_out.means(self._spec.graph, total.sums)
 
     def all_flags(self, flags: int) -> int:
         """Those of all ranks, OR-ed, after a held-out pass: orders may have come during it."""

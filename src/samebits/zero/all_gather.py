@@ -321,5 +321,9 @@ class WeightAllGather:
         self._uses += 1
         if self._received:
             self._copy.used.wait(0, self._uses, self._spin)
+        self.check_now()
+
+    def check_now(self) -> None:
+        """The same rows, once all have arrived and the caller knows that no rank reads them."""
         for checksum in self._received:
             checksum.check()
