@@ -198,7 +198,9 @@ def _prepare(
     layout = settings.layout.with_options(**layout_keys)
     if layout.tp is not None:
         job.graph.check_degree(layout.tp)  # Before any time is spent on fingerprints.
-    return job_for(open_store(run), job, settings, on_event), replace(settings, layout=layout)
+    store = open_store(run)
+    store.timeout = settings.cluster.timeout
+    return job_for(store, job, settings, on_event), replace(settings, layout=layout)
 
 
 def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None) -> Job:

@@ -110,6 +110,7 @@ def run_hosts(
         raise Refused(f"Each host needs at least one rank, but they have {list(ranks_per_host)}.")
     job.seal()
     store = store if isinstance(store, Store) else open_store(store)
+    store.timeout = settings.cluster.timeout
     if caught_up := catch_up(copy.copy(store), job.spec):
         on_event(Notice(caught_up))
     launch = Launch(

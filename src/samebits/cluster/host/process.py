@@ -87,7 +87,6 @@ class Host:
     def __init__(self, loop: Loop, launch: Launch, index: int, tell: processes.Tell) -> None:
         self._loop, self._launch, self._index, self._tell = loop, launch, index, tell
         self._timeout = launch.settings.cluster.timeout
-        launch.store.timeout = self._timeout
         self._events: list[Any] = []
         self._agent: Agent | None = None
         self._result: m.Outcome | m.Failure | None = None

@@ -1,0 +1,14 @@
+# A starting host waited a minute for one lost request
+
+**Found by:** a model that followed up [two stalls of about a minute](../promise-check.md), both on MinIO. It has no script.
+
+**How it showed:** With `cluster.timeout = 4`, a `join` whose first request was never answered sent the next after 60.0 s. It now does after 4.0 s.
+That fits the host that showed nothing for 62 s in seed 356. Neither stall's requests were recorded, so it is not proven to be their cause.
+
+**Cause:** Only the agent gave its store the job's time-out. The launcher's earlier requests had a command's, of 60 s.
+
+**Fix:** They have the job's as soon as it is known. A host that must first read its settings or pinned sources from the run still has 60 s for that.
+
+**Test:** `tests/cluster/test_lost_request.py`.
+
+**Cost:** none.
