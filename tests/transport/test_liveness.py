@@ -74,3 +74,16 @@ def test_a_cut_is_noticed_though_the_rank_was_late_before_it(pair):
         lose_packets(probe)
         wait_for(lambda: network.failures, "the cut to be noticed")
     assert f"{network.addresses[1]} did not answer" in str(network.failures[0])
+
+
+def test_a_links_own_time_out_is_endless_and_does_not_overflow(pair):
+    """Linux takes it from a packet's age in 32 signed bits, and pacing can make that negative."""
+    _, mesh, _ = pair
+    (link,) = mesh._links.values()
+    day = 86_400_000
+
+    def time_out():
+        return link._sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT)
+
+    wait_for(lambda: time_out() > day, "the link to take over its time-out")
+    assert time_out() + day < 2**31
