@@ -107,7 +107,8 @@ class Generation(Struct, frozen=True, tag="generation"):
     After a restore, folders may have numbers that the log doesn't know, which are `skipped`. If no
     kept checkpoint is whole, the log keeps a `revived` one again, which has its step's digest.
 
-    The `thinned` machines had several hosts in the last generation, and have fewer now. A
+    `cores` says which ones each machine's hosts have, or last had. The `thinned` machines had
+    several hosts in the last generation and have fewer now, or are back on other cores. A
     generation with no spot checks hands on the `marks` of the machines that came before it.
     """
 
@@ -127,6 +128,7 @@ class Generation(Struct, frozen=True, tag="generation"):
     thinned: tuple[str, ...] = ()
     held_out: Hash | None = None  # of a file, if its hosts brought other than the run's first
     marks: dict[str, Number] = {}
+    cores: dict[str, tuple[str, ...]] = {}
 
     @property
     def hostnames(self) -> dict[str, None]:

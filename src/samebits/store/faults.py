@@ -159,11 +159,13 @@ class Checks(Struct, frozen=True, omit_defaults=True):
         return replace(self, gaps=_joined((*self.gaps, Gap(1, self.cleared))))
 
     def after_thinning(self, hostnames: Collection[str], last: int) -> "Checks":
-        """These machines have lost one of several hosts, whose cores no other's sweep checks."""
+        """These machines have lost cores that did their work, which no later sweep checks."""
         if not hostnames:
             return self
-        left = (Gap(self._unswept_from(name), last) for name in hostnames)
-        return replace(self, gaps=_joined((*self.gaps, *left)))
+        away = self.machines.keys() - self.since if self.since else set()  # They have their gaps.
+        left = (Gap(self._unswept_from(name), last) for name in hostnames if name not in away)
+        gaps = (replace(gap, machine="") if gap.machine in hostnames else gap for gap in self.gaps)
+        return replace(self, gaps=_joined((*gaps, *left)))
 
     def after_start(self, hostnames: Collection[str], step: int, last: int) -> "Checks":
         """A generation begins at `step`, of a run that has got to `last`.

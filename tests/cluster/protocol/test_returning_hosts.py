@@ -1,9 +1,35 @@
 """What a host is cleared of, and is told, when it or its leader has been away."""
 
+import pytest
+
 from samebits.cluster.protocol import messages as m
 from samebits.config import Cluster
-from tests.cluster.protocol.test_wrong_hosts import caught, checked
+from samebits.store import RunLog
+from tests.cluster.protocol.test_voiding import run_to
+from tests.cluster.protocol.test_wrong_hosts import SWEEP, caught, checked
 from tests.cluster.simulation.scenes import TIMEOUT, members
+from tests.cluster.simulation.world import Host
+
+
+@pytest.mark.parametrize("min_hosts", [1, 3], ids=["the job trains on", "it waits"])
+@pytest.mark.parametrize("cores", ["0-3", "4-7"])
+def test_only_a_sweep_on_the_same_cores_clears_a_hosts_last_steps(cores, min_hosts):
+    def on(cores):
+        me = m.Peer(f"h{len(world.hosts):03d}", "n17", (1,), computer=cores, hostname="n17")
+        return Host(world, address="n17", joining=True, me=me)
+
+    world = checked(2, cluster=Cluster(min_hosts=min_hosts))
+    leaving = on("0-3")
+    run_to(world, 80)
+    leaving.terminate()
+    assert world.run(TIMEOUT, lambda: not leaving.alive)
+    left = leaving.result.saved
+    world.run(TIMEOUT)
+    on(cores)
+    run_to(world, left + 150)
+    checks = RunLog(world.store).state.checks
+    assert checks.is_checked(left) == (cores == "0-3")
+    assert not checks.unchecked(left, left + 100) and checks.is_checked(left - 2 * SWEEP)
 
 
 def test_hosts_hear_of_a_void_though_its_leader_dies_at_once():

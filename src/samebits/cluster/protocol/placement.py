@@ -68,6 +68,11 @@ def next_generation(
         Host(h.name, len(h.ports), h.address, h.machine, h.hostname if h.name in checked else "")
         for h in hosts
     )
+    cores = _cores([host for host in hosts if host.name in checked])
+    earlier = state.current.cores if state.current else {}
+    earlier = {name: ids for name, ids in earlier.items() if name in state.checks.machines}
+    moved = (name for name, ids in cores.items() if Counter(earlier.get(name, ())) - Counter(ids))
+    thinned = {*_thinned(state.current.hosts if state.current else (), named), *moved}
     return plan, Generation(
         number,
         setup.me.name,
@@ -82,9 +87,18 @@ def next_generation(
         not_default(settings),
         skipped,
         revived=checkpoint is not None and checkpoint not in state.checkpoints,
-        thinned=_thinned(state.current.hosts if state.current else (), named),
+        thinned=tuple(sorted(thinned)),
         marks={} if checked else state.checks.marks_before(state.step),
+        cores=earlier | cores,
     )
+
+
+def _cores(hosts: Sequence[m.Peer]) -> dict[str, tuple[str, ...]]:
+    """A scheduler may put a machine's next host on other cores."""
+    cores: dict[str, tuple[str, ...]] = {}
+    for host in hosts:
+        cores[host.hostname] = (*cores.get(host.hostname, ()), host.computer)
+    return cores
 
 
 def _thinned(before: Sequence[Host], after: Sequence[Host]) -> tuple[str, ...]:
