@@ -8,9 +8,6 @@ Model testers saw each of these once, or only read it in the code, while they tr
 
 **Spot checks**
 
-- A second bad host that errs only where no check looks can still have a run voided backwards.
-- If a void lands on a checkpoint and the next step is amended, the search for older wrong steps has nothing to compare.
-- A restarted host escapes quarantine if its machine has other hosts in the job, or after a change of leader.
 - Nobody but their author has planted a fault in the adding of integer sums, let a rank's checks lapse, or altered frames.
 
 **Data**

@@ -1,11 +1,11 @@
 # Problems that were seen, and have no test yet
 
-**Open.** Each is known from an older entry. Nobody has tried to reproduce them since release 0.3.0.
+**Open.** Each is known from an older entry. [Some were tried again](../leads_that_held/cluster.md), and didn't show.
 
 | Problem | Where it is told |
 |---|---|
 | Links between live hosts timed out five times on real machines, and the last fix is a guess | [late-or-cut](../late-or-cut.md) |
-| Three stalls of about a minute | [promise-check](../promise-check.md) |
+| A `rewind` had not got the lease after a minute. Two other such stalls fit [a bug that is fixed](starting_host_waits_a_minute_for_one_request.md) | [retention-and-readers](../retention-and-readers.md) |
 | A leader's loop stood still for 56 s on a crowded machine | [starvation](../starvation.md) |
 | Kills by a cgroup were never tried, since we had no machine on which to make one. Tests send SIGKILL themselves | [schedulers-and-clouds](../schedulers-and-clouds.md) |
 | A save's durability on a MinIO with several drives is unproven | [formats](../../docs/reference/formats.md) |
