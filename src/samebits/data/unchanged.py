@@ -46,6 +46,9 @@ def unchanged_tokenizer(sources: Table) -> TokenizerName | None:
     """The tokenizer of a run with these sources, if they name one."""
     if (named := tokenizer_of(sources)) is None:
         return None
+    model, is_named = sources.get("model", {}), "tokenizer" in sources.get("data", {})
+    if "vocab" in model and named.source == model.get("pretrained") and not is_named:
+        return None  # It may have added tokens, which the published tokenizer lacks.
     recorded = {sources.get("tokenizer_hashes", {}).get(named.source)}
     if named.kept:
         recorded.add(msgspec.json.decode(named.kept, type=built.Built).files)

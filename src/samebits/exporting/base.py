@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -11,12 +12,14 @@ from samebits.config import Table
 from samebits.data import hub
 from samebits.errors import Refused
 from samebits.models.architecture import table_of
+from samebits.models.files import from_files
 from samebits.models.hf.folder import CONFIG
 from samebits.models.hf.load import Folder
 from samebits.models.places import SourceRows
 from samebits.models.pytorch.published import drawn
 from samebits.models.table import build
 from samebits.trained_model.model import Trained
+from samebits.trained_model.naming import source_places, tensors_at
 
 # Keys of `[model]` with which a model still computes, in inference, what its base does with the
 # layers that an adapter holds.
@@ -24,6 +27,7 @@ _SAME_BASE = re.compile(
     r"pretrained|revision|commits|ignore|fresh|beside|splits|vocab|init_std|initializer_range"
     r"|num_labels|id2label|label2id|problem_type|use_cache|pad_token|\w*(drop|implementation)\w*"
 )
+_REWRITTEN = {"dtype", "torch_dtype", "transformers_version", "_name_or_path", "vocab_size"}
 _COMPARED = 8  # values, by which a matrix is known for one that was drawn
 
 
@@ -42,6 +46,9 @@ def base_keys(trained: Trained, notes: list[str]) -> Table:
         return unnamed
     if trained.forked and (doubt := _other_weights(trained, origin)):
         notes.append(f"The adapter names no base. The run is a fork, and {doubt}")
+        return unnamed
+    if hub.is_local(name, commit) and (tensor := _replaced(trained, origin)):
+        notes.append(f"The adapter names no base. {name} has another {tensor} than it trained on.")
         return unnamed
     return {"base_model_name_or_path": name, "revision": commit}
 
@@ -76,8 +83,10 @@ def _changed_settings(trained: Trained, origin: Table, commit: str | None) -> Ta
             folder = Folder(origin["pretrained"], commit)
             theirs = table_of(build(folder.table(origin.get("ignore", ()))))
             ours = table_of(found[1])
-        elif not all(map(_SAME_BASE.fullmatch, origin)):
+        elif "adapter_base" in trained.sources or not all(map(_SAME_BASE.fullmatch, origin)):
             theirs = hub.read_json(hub.fetch(origin["pretrained"], [CONFIG], commit) / CONFIG)
+            if "adapter_base" in trained.sources:  # Its model came from elsewhere.
+                ours = _plain_settings(trained.sources.get("transformers", {}), theirs) | origin
     except Refused:
         pass
     return {
@@ -87,17 +96,49 @@ def _changed_settings(trained: Trained, origin: Table, commit: str | None) -> Ta
     }
 
 
+def _plain_settings(config: Table, published: Table) -> Table:
+    """Those in both that transformers doesn't fill in or rewrite as it loads a model."""
+    return {
+        key: config[key]
+        for key in sorted((config.keys() & published.keys()) - _REWRITTEN)
+        if isinstance(published[key], int | float | str)
+    }
+
+
+def _replaced(trained: Trained, origin: Table) -> str | None:
+    """A frozen tensor that has other values in the base's folder, unless that can't be read."""
+    trainable = {info.name for info in trained.graph.parameters if info.trainable}
+    with suppress(Refused):
+        if not trained.starting:
+            return _other_parameter(trained, models.from_table(origin, Path())[1])
+        places, held = source_places(trained), trained.sources.get("adapter_held", ())
+        changed = {places[name].tensor for name in trainable & places.keys()}.union(held)
+        theirs = from_files(Path(origin["pretrained"])).arrays()
+        for name, ours in tensors_at(trained, places).items():
+            comparable = name not in changed and name in theirs and theirs[name].shape == ours.shape
+            if comparable and not np.array_equal(ours.read(), theirs[name], equal_nan=True):
+                return name
+    return None
+
+
+def _other_parameter(trained: Trained, weights: models.Weights | None) -> str | None:
+    """A frozen parameter that has other values in `weights`."""
+    weights = weights and weights.fitted(trained.graph.parameters)
+    own = set(trained.base_parameters)
+    for info in trained.graph.parameters:
+        if weights and info.name in own and info.name in weights and not info.trainable:
+            ours, theirs = (x.read(info.name, 0, info.rows) for x in (trained.weights, weights))
+            if not np.array_equal(ours, theirs, equal_nan=True):
+                return info.name
+    return None
+
+
 def _other_weights(trained: Trained, origin: Table) -> str | None:
     """A fork has its parent's frozen weights, whichever starting weights its own job named."""
     try:
         weights = trained.starting or models.from_table(origin, Path())[1]
-        weights = weights and weights.fitted(trained.graph.parameters)
-        own = set(trained.base_parameters)
-        for info in trained.graph.parameters:
-            if weights and info.name in own and info.name in weights and not info.trainable:
-                ours, theirs = (x.read(info.name, 0, info.rows) for x in (trained.weights, weights))
-                if not np.array_equal(ours, theirs, equal_nan=True):
-                    return f"its frozen {info.name} is not that of {origin['pretrained']}."
+        if name := _other_parameter(trained, weights):
+            return f"its frozen {name} is not that of {origin['pretrained']}."
     except Refused as refusal:
         return f"its frozen weights can't be compared with the base's. {refusal}"
     return None

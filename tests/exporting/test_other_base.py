@@ -1,0 +1,58 @@
+"""An export names no base, and has no tokenizer, that may not be what the run trained with."""
+
+import json
+
+import pytest
+
+import samebits
+from samebits.data import Zipf
+from tests import needs
+from tests.data.tokenizers import byte_level
+from tests.models.pytorch.modules import VOCAB, small
+
+
+def base_of(kind, **keys):
+    return small(kind, num_key_value_heads=4, head_dim=8, **keys)
+
+
+def trained(run, model, weights, **options):
+    job = samebits.Job(
+        model, Zipf(seq=6, vocab=VOCAB), samebits.Train(1, 2), weights=weights, **options
+    )
+    samebits.train_reference(job, run)
+
+
+def named_base(folder):
+    samebits.export(folder / "run", folder / "out", adapter=True, overwrite=True)
+    return json.loads((folder / "out/adapter_config.json").read_text())["base_model_name_or_path"]
+
+
+@pytest.mark.parametrize("kind", ["llama", "gemma"])
+def test_a_folder_whose_weights_were_replaced_is_no_base(tmp_path, kind):
+    (module := base_of(kind)).save_pretrained(base := tmp_path / "base")
+    trained(tmp_path / "run", *samebits.pretrained(base), lora=samebits.LoRA(2))
+    assert named_base(tmp_path) == str(base)
+    module.model.layers[1].mlp.up_proj.weight.data[-1, -1] += 1
+    module.save_pretrained(base)
+    assert named_base(tmp_path) is None
+
+
+@pytest.mark.parametrize("keys", [{}, {"hidden_act": "relu"}])
+def test_nor_is_an_adapters_base_if_the_model_has_other_settings(tmp_path, keys):
+    peft, transformers = needs.module("peft"), needs.module("transformers")
+    base_of("gemma").save_pretrained(base := tmp_path / "base")
+    loaded = transformers.AutoModelForCausalLM.from_pretrained(base)
+    peft.get_peft_model(loaded, peft.LoraConfig(r=2)).save_pretrained(tmp_path / "first")
+    model = samebits.pretrained(base, **keys)[0]
+    trained(tmp_path / "run", model, tmp_path / "first", lora=samebits.LoRA(2))
+    assert named_base(tmp_path) == (None if keys else str(base))
+
+
+@pytest.mark.parametrize("keys", [{}, {"vocab": 404}])
+def test_a_script_that_adds_tokens_does_not_have_the_published_tokenizer(tmp_path, keys):
+    base_of("llama", vocab_size=400).save_pretrained(base := tmp_path / "base")
+    byte_level(base)
+    trained(tmp_path / "run", *samebits.pretrained(base, **keys))
+    exported = samebits.export(tmp_path / "run", tmp_path / "out")
+    assert (tmp_path / "out/tokenizer.json" in exported.files) == (not keys)
+    assert any("--tokenizer" in note for note in exported.notes) == bool(keys)
