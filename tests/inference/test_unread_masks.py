@@ -37,3 +37,12 @@ def test_padding_is_refused_by_a_model_that_trained_on_full_rows(tmp_path):
     samebits.train_reference(Job(model, data, Train(1, 8), weights=weights), tmp_path)
     with pytest.raises(Refused, match="doesn't follow the batch's attention_mask"):
         samebits.predict(tmp_path, data | {"attention_mask": MASK}, ranks=1)
+
+
+def test_a_mask_file_needs_the_files_that_it_is_for(tmp_path):
+    model = Llama(LlamaConfig(8, 1, 2, 8, VOCAB))
+    samebits.train_reference(Job(model, UNMASKED, Train(1, 8)), tmp_path / "run")
+    np.save(tmp_path / "mask.npy", MASK)
+    for data in (UNMASKED, None):
+        with pytest.raises(Refused, match="--mask needs files"):
+            samebits.evaluate(tmp_path / "run", data, mask=tmp_path / "mask.npy", ranks=1)

@@ -79,6 +79,9 @@ def evaluate(
     """
     if rows is not None and rows < 1:
         raise Refused(f"rows must be at least 1, not {rows}.")
+    for option, value in {"mask": mask, "dtype": dtype, "field": field}.items():
+        if value is not None and not _names_files(data):
+            raise Refused(f"--{option} needs files. Name those that it is for, or leave it out.")
     counts = {"ranks": ranks, "tp": tp, "threads": threads}
     runner = runner_for(source, step=step, tokenizer=tokenizer, precision=precision, **counts)
     trained, asked = runner.trained, rows
