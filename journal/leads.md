@@ -16,3 +16,12 @@ Model testers saw each of these once, or only read it in the code, while they tr
 - A single message, or `{"messages": ...}`, in JSON text is trained on raw. A named held-out set's own tokenizer isn't pinned.
 - Equal start and end tokens may cut documents wrongly. Masked arrays lose their mask. `score` drops a line with an empty answer.
 - A dataset that reads with obstore in `__setstate__` panics in the ranks.
+
+**Models**
+
+- `load_state_dict` between `from_torch` and `Job` is ignored, since the weights were copied before.
+- An own `nn` model that never reads the data's `mask` or `documents` is accepted, and the built-in Llama trains without an `attention_mask` field.
+- A masked held-out set that a restart adds is accepted for a module that reads no mask.
+- `torch.export` failed while another thread only ran a PyTorch model.
+- `special.entr` and `xlog1py` gave values that aren't finite. `nll_loss` of a reshaped `log_softmax` is refused.
+- A published model with a block that it loops over can't start from its own run.
