@@ -4,7 +4,7 @@ import pytest
 
 import samebits
 from samebits import TensorBoard
-from tests.api.test_tracking import curves
+from tests.api.test_tracking import curves, record
 from tests.jobs import small_job
 
 
@@ -26,3 +26,18 @@ def test_it_goes_on_after_another_has_redone_its_last_step(tmp_path, hosts):
     train(TensorBoard(folder), 2)
     train(notebooks, 4)
     assert [step for step, _ in curves(folder)["train/loss"]] == [1, 2, 3, 4]
+
+
+def test_curves_that_are_filled_from_a_log_again_get_its_redone_steps(tmp_path):
+    for losses in [9, 8, 7], [9, 5, 4, 3]:
+        with TensorBoard(tmp_path) as board:
+            for step, loss in enumerate(losses, 1):
+                board(record(step, loss))
+    assert curves(tmp_path)["train/loss"] == [(1, 9), (2, 5), (3, 4), (4, 3)]
+
+
+def test_a_step_is_written_at_once_since_a_kill_may_follow(tmp_path):
+    board = TensorBoard(tmp_path)
+    for step in 1, 2, 3:
+        board(record(step, step))
+    assert curves(tmp_path)["train/loss"] == [(1, 1), (2, 2), (3, 3)]

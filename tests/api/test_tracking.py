@@ -6,9 +6,18 @@ import pytest
 
 import samebits
 from samebits import Refused, StepRecord, TensorBoard
+from samebits.api.tracking import CALL
 from tests import jobs, needs
 
 event_pb2 = needs.module("tensorboardX.proto.event_pb2")
+
+
+@pytest.fixture(autouse=True)
+def in_a_job():
+    """The writers here get their steps as a host's does."""
+    token = CALL.set(object())
+    yield
+    CALL.reset(token)
 
 
 def events(folder):

@@ -22,7 +22,7 @@ from samebits.errors import Refused
 from samebits.results.record import StepRecord
 from samebits.userfiles import destination
 
-_WRITE_SECONDS = 1.0
+_RETRY_SECONDS = 1.0
 _CLOSE_SECONDS = 3.0
 _MOST_PENDING = 100_000
 _NAME = re.compile(r"events\.out\.tfevents\.(\d{10})\..*\.\d{19}")
@@ -48,7 +48,7 @@ class TensorBoard:
     ) -> None:
         self._folder, self._warn = destination(folder).absolute(), warn
         self._files = _EventFiles(self._folder)
-        # Steps, voids by their last step, and None where a call of `train` begins.
+        # Steps, voids by their last step, and None before a step that can't be late.
         self._pending: deque[StepRecord | int | None] = deque(maxlen=_MOST_PENDING)
         self._call: object = None
         self._tried = -math.inf
@@ -59,11 +59,12 @@ class TensorBoard:
             raise Refused(f"Can't write scalars to {folder}: {error.strerror}.") from None
 
     def __call__(self, record: StepRecord) -> None:
-        if (call := CALL.get()) is not self._call:
+        # Only a job's host can be late. Any other caller has each step's last word.
+        if (call := CALL.get()) is None or call is not self._call:
             self._call = call
             self._pending.append(None)
         self._pending.append(record)
-        if time.monotonic() >= self._tried + _WRITE_SECONDS:
+        if not self._failing or time.monotonic() >= self._tried + _RETRY_SECONDS:
             self._try_to_write()
 
     def void(self, step: int) -> None:
@@ -105,7 +106,7 @@ class TensorBoard:
                     return
             while self._pending:
                 if (first := self._pending[0]) is None:
-                    self._files.is_new_call = True
+                    self._files.is_current = True
                 elif isinstance(first, int):
                     self._files.add(first + 1, {})
                 else:
@@ -133,7 +134,7 @@ class _EventFiles:
         self._last, self._read = "", 0  # the last file, and how many of its bytes are whole events
         self._dropped: set[int] = set()  # hashes of the steps that were shown, and are no longer
         self._own: tuple[int, bytes] | None = None  # this writer's last step, and its summary
-        self.is_new_call = False  # That has read the log anew, so its first step isn't late.
+        self.is_current = False  # The next step is, as a new call of `train` has read the log anew.
         self._lifted: dict[int, bytes] = {}  # later steps, taken away while a gap is filled
 
     def add(self, step: int, scalars: Scalars) -> None:
@@ -148,7 +149,7 @@ class _EventFiles:
                 self._lifted = {}
             self._add(step, scalars, whole)
         self._own = (step, summary) if scalars else None
-        self.is_new_call = False
+        self.is_current = False
 
     def put_back(self) -> None:
         """Shows again the steps after a gap that has been filled."""
@@ -164,7 +165,9 @@ class _EventFiles:
 
         A writer whose own steps haven't gone back has no reason to replace another's.
         """
-        if self._own is None or self.is_new_call or (summary and step != self._own[0] + 1):
+        if self.is_current:
+            return False
+        if self._own is None or (summary and step != self._own[0] + 1):
             return hash((step, summary)) in self._dropped
         in_line = not self._shown or self._shown.get(self._own[0]) == self._own[1]
         return not in_line or (bool(summary) and step in self._shown)
