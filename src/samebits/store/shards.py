@@ -8,7 +8,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 from xxhash import xxh3_128
 
-from samebits.errors import Damaged, Unavailable
+from samebits.errors import Damaged, Diverged, Unavailable
 from samebits.store.entries import Number, checkpoint_folder
 from samebits.store.files import Buffer, Store, as_bytes, read_twice
 from samebits.store.hashed import CHECKPOINT_FORMAT
@@ -76,7 +76,14 @@ class Draft:
         stored = tuple(self._blocks)
         shard = Shard(step, generation, rank, part, _table_checksum(stored), stored)
         self._bytes[: _HEADER.size] = shard.header
-        if not store.create(shard.name, [self._bytes]):
+        is_new = store.create(shard.name, [self._bytes])
+        # Checked last, so that a change during a slow upload is found too.
+        if not all(is_intact(b, [self._bytes[at : at + b.size]]) for at, b in located(shard)):
+            raise Diverged(
+                f"Rank {rank}'s copy of {shard.name} changed in memory while it was being saved. "
+                "No committed checkpoint holds the change. Test that host's memory, then resume."
+            )
+        if not is_new:
             # It should be this rank's own, after a lost reply.
             if store.size(shard.name) is None:
                 raise Unavailable(f"{store.path(shard.name)} is said to exist, but can't be read.")
