@@ -7,8 +7,12 @@ hold a wrong result.
 
 **Cause:** Only the lost entry said that it was void.
 
-**Fix:** A file `voided` goes into each such folder before the entry is written, and no older log takes up a folder that has one.
-A log that itself keeps the checkpoint still resumes from it, as that is the moment that was restored.
+**Fix:** An empty file `voided` goes into each such folder just after the entry, and no older log takes up a folder that has one. A log
+that itself keeps the checkpoint still resumes from it, as that is the moment that was restored.
+
+The first try wrote the marks before the entry. A distant `rewind` then never got ahead of a fast job, a full disk for checkpoints
+stopped a rewind (`store/rewind_fails_when_the_checkpoints_disk_is_full`), and a copy marked its original's linked folder
+(`store/rewind_of_a_copy_voids_the_originals_linked_checkpoints`). So now a kill or a store's failure just after the entry leaves no marks.
 
 **Test:** `tests/store/test_mixed_copies.py`.
 

@@ -1,5 +1,6 @@
 """A run's folder that holds parts of two histories, or a log from before a void."""
 
+import errno
 import shutil
 
 import pytest
@@ -19,7 +20,7 @@ from tests.store.test_restores import (  # noqa: F401
     train,
     unchanged,
 )
-from tests.store.writer import Writer
+from tests.store.writer import Writer, spied
 
 # ruff: noqa: F811
 
@@ -100,4 +101,23 @@ def test_a_writer_that_was_fenced_marks_nothing_as_voided(run):
     paused = Writer(open_store(run)).save(1)
     Writer(open_store(run)).save(2)
     assert not paused.log.append(Rewound(0))
+    assert not list(run.glob("checkpoints/*/voided"))
+
+
+def test_a_rewind_needs_no_room_beside_the_checkpoints(run):
+    def around(method, name, call):
+        if method == "create" and name.startswith("checkpoints/"):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return call()
+
+    store = Writer(open_store(run)).save(1, 2).store
+    assert RunLog(spied(store, around, patience=0)).append(Rewound(1))
+
+
+def test_a_rewind_of_a_copy_marks_none_of_the_originals_linked_checkpoints(run, tmp_path):
+    run.mkdir()
+    (tmp_path / "large").mkdir()
+    (run / "checkpoints").symlink_to(tmp_path / "large")
+    Writer(open_store(run)).save(1, 2)
+    samebits.rewind(shutil.copytree(run, tmp_path / "copy", symlinks=True), 0)
     assert not list(run.glob("checkpoints/*/voided"))

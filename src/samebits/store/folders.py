@@ -52,11 +52,9 @@ def is_voided(store: Store, folder: str) -> bool:
     return store.size(f"{folder}/{VOIDED}") is not None
 
 
-def mark_voided(store: Store, after: int) -> None:
-    """Those that the log doesn't name are given up too."""
-    for folder in list_folders(store):
-        if folder.step > after and store.size(f"{folder.name}/{MANIFEST}") is not None:
-            store.create(f"{folder.name}/{VOIDED}", [b"\n"])
+def mark_voided(store: Store, folder: Folder) -> None:
+    if store.size(f"{folder.name}/{MANIFEST}") is not None:
+        store.create(f"{folder.name}/{VOIDED}", [b""])
 
 
 def checkpoint_in(store: Store, folder: str) -> tuple[Checkpoint, Manifest]:

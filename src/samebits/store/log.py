@@ -6,6 +6,7 @@ import time
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -33,7 +34,7 @@ from samebits.store.entries import (
     logged_steps,
 )
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store, open_store
-from samebits.store.folders import has_all_files, is_pending, list_folders, mark_voided
+from samebits.store.folders import Folder, has_all_files, is_pending, list_folders, mark_voided
 from samebits.store.hashed import encode_hashed
 from samebits.store.holes import missing_entries, take_back
 from samebits.store.links import claim_checkpoints, note_own_folder
@@ -109,21 +110,27 @@ class RunLog:
         due = isinstance(entry, Steps) and self.state.entries % _LIST_EVERY == 0
         if due or isinstance(entry, Generation | Saved):
             self._require_whole()
-        # A writer that was fenced must not mark its successor's checkpoints.
-        if isinstance(entry, Rewound) and not entry.found and self._is_next_free():
-            mark_voided(self.store, entry.step)
+        voided = []
+        if isinstance(entry, Rewound) and not entry.found:  # Listed before the run can save anew.
+            voided = [folder for folder in list_folders(self.store) if folder.step > entry.step]
         record = _claim(self.store, self.state, self.head, self._writer, entry)
         if record is None:
             return False
         match entry:
             case Saved(checkpoint=saved) | Start(origin=Checkpoint() as saved):
                 self._unmark(f"{saved.folder}/{PENDING}")
+        if voided:
+            self._mark_voided(voided)
         self._accept(record)
         self._written = record.hash
         return True
 
-    def _is_next_free(self) -> bool:
-        return self.store.appeared(entry_name(self.state.entries)) is None
+    def _mark_voided(self, folders: Sequence[Folder]) -> None:
+        """The entry counts without that, so a full disk or another run's folder is no failure."""
+        store = self.store.with_patience(0)
+        with suppress(Refused, Unavailable):
+            claim_checkpoints(store)
+            store.each(partial(mark_voided, store), folders)
 
     def _unmark(self, name: str) -> None:
         """A store that can't delete can still train, and only one save waits to find that out."""
