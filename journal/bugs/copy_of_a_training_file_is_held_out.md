@@ -1,14 +1,14 @@
-# A copy of a training file can be held out
+# A copy of a training file could be held out
 
-**Open.**
+**Found by** a tester of the fixes to data, a model: `data/copy_of_a_training_file_is_held_out`. The compressed copy was a lead of the same tester.
 
-**Found by** a tester of the fixes to data, a model: `data/copy_of_a_training_file_is_held_out`.
+**How it showed.** A new run took a byte copy of one of its training shards as its held-out file, and a fork took the `.gz` of a text that it had trained on. The held-out loss was then a training loss.
 
-**How it shows.** A new run takes a byte copy of one of its training shards as its held-out file, and its held-out loss is then a training loss.
+**Cause.** A new run compared inodes. A fork compared samples of content, but of the compressed bytes.
 
-**Cause.** A new run compares inodes. Only a fork compares samples of content.
+**Fix.** A new run, a fork and an amendment refuse held-out rows of a file that has every sample of a training file, in any token type. A file that only begins alike passes.
+A compressed file's samples are those of its text. Stored runs go on.
 
-**What was considered.** No code has been tried yet. The samples that a run records of its training files could be compared with the held-out files', as a fork does.
-That must spare stored runs, and files that only begin alike.
+**Test.** `tests/audit/test_held_out_apart.py`: `test_a_copy_of_a_training_file_is_not_held_out` and the two after it.
 
-**Test.** `tests/audit/test_held_out_apart.py`: `test_a_copy_of_a_training_file_is_not_held_out`, an expected failure.
+**Cost.** Compressed text is unpacked a few more times at a run's start.

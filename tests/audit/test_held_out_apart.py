@@ -1,5 +1,6 @@
 """Held-out rows are never trained on, however the data was put together."""
 
+import gzip
 import struct
 from pathlib import Path
 
@@ -102,10 +103,38 @@ def test_an_old_forks_ancestors_are_read(monkeypatch):
         samebits.fork("second", first, "third")
 
 
-@pytest.mark.xfail(
-    strict=True, reason="A new run knows a file by its inode, and not by its content."
-)
 def test_a_copy_of_a_training_file_is_not_held_out():
     np.save("copy.npy", np.load("b.npy"))
     with pytest.raises(Refused, match="held-out"):
         samebits.train_reference(job(tokens("[ab].npy"), held_out=tokens("copy.npy")), "run")
+
+
+def test_a_file_that_only_begins_alike_is_held_out():
+    np.save("alike.npy", np.concatenate([np.load("b.npy")[:100], np.load("c.npy")[100:]]))
+    samebits.train_reference(job(tokens("[ab].npy"), held_out=tokens("alike.npy")), "run", until=1)
+
+
+@pytest.mark.parametrize(("trained", "held"), [("a.txt", "a.txt.gz"), ("a.txt.gz", "a.txt")])
+def test_a_text_is_known_when_it_is_compressed(trained, held):
+    Path("a.txt.gz").write_bytes(gzip.compress(Path("a.txt").read_bytes()))
+    model = ", ".join(f"{key} = {value!r}" for key, value in TINY.items())
+    Path("job.toml").write_text(
+        f"model = {{{model}}}\ntrain = {{steps = 4, batch = 2}}\n"
+        f'data = {{kind = "text", seq = 8, files = "{trained}"}}\n'
+    )
+    with pytest.raises(Refused, match="is a copy of it"):
+        samebits.train_reference("job.toml", "run", overrides={"data.held_out": held})
+    samebits.train_reference("job.toml", "run", until=2)
+    keys = {"data.files": "b.txt", "data.held_out": held}
+    with pytest.raises(Refused, match="has trained on"):
+        samebits.fork("run", "job.toml", "fork", overrides=keys)
+
+
+@pytest.mark.parametrize("restart", [False, True])
+@pytest.mark.parametrize("in_memory", [False, True])
+def test_the_whole_of_a_split_dataset_is_not_trained_on(in_memory, restart):
+    whole = tokens("a.npy").read(np.arange(40)) if in_memory else tokens("a.npy")
+    if restart:
+        samebits.train_reference(job(whole), "run", until=2)
+    with pytest.raises(Refused, match="would be trained on"):
+        samebits.train_reference(job(whole, held_out=samebits.hold_out(whole, 4)[1]), "run")

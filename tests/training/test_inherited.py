@@ -318,7 +318,6 @@ def test_a_step_in_which_the_mode_changed_is_not_reported(part):
         with_worker(job, layout, change_in_a_step)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It has the script's threads.")
 def test_a_dataset_has_one_thread_of_pytorch_wherever_it_is_read():
     torch = needs.module("torch")
 
@@ -346,7 +345,6 @@ def test_a_classes_rows_are_converted_in_the_standard_mode():
     assert as_dataset(Doubles()).read(np.arange(1))["x"][0, 0] == wanted
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It takes the caller's mode.")
 @pytest.mark.usefixtures("path")
 def test_a_dict_is_converted_in_the_standard_mode():
     wanted = np.float32(0.7)
@@ -372,7 +370,6 @@ print(as_dataset(Threads()).read(np.arange(1))["x"].item())
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It has the script's threads.")
 def test_a_dataset_has_one_thread_of_blas_wherever_it_is_read():
     done = subprocess.run([sys.executable, "-c", BLAS], capture_output=True, text=True, check=True)
     assert done.stdout == "1\n"

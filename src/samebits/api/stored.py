@@ -12,11 +12,13 @@ from samebits import config, models
 from samebits import data as datasets
 from samebits.audit.inputs import Mismatch, named_weights, require_fingerprint, starting_weights
 from samebits.config import Overrides, Settings, Table
+from samebits.data.mixture import to_score
 from samebits.data.recorded import names_held_out_files
 from samebits.data.table import held_out_files, held_out_rows, named_sets, with_held_out_files
 from samebits.errors import Refused
 from samebits.job import Job, vocab_of
 from samebits.job.amended import HostJob
+from samebits.job.callers_rows import as_the_runs_read
 from samebits.job.finding import DataFinder, OtherData, Stage, memo_of, stages_of
 from samebits.spec import Place
 from samebits.store import RunLog
@@ -43,7 +45,7 @@ def stored_job(
     log = RunLog.open(run)
     if data is None and "data" not in log.sources():
         raise Refused(f"The data of {log.store.url} came from a script, so pass it as `data`.")
-    given = None if data is None else datasets.as_dataset(data)
+    given = None if data is None else as_the_runs_read(datasets.as_dataset(data), [log])
     stages, finder = stages_of(log), DataFinder(given, {}, memo)
     with _refusing_others():
         finder.require_used(stages)
@@ -144,7 +146,7 @@ def _job(stage: Stage, data: datasets.Dataset, weights: models.Weights | None) -
 
 def _hold_out(job: Job, held_out: Any, sets: Mapping[str, Any]) -> None:
     if held_out is not None:
-        job.held_out = datasets.as_dataset(held_out)
+        job.held_out = to_score(held_out)
         job.held_out_fingerprint = job.held_out.seal()
     job.hold_out(sets)
     sealed = {name: each.seal() for name, each in job.held_out_sets.items()}

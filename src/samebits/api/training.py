@@ -20,6 +20,7 @@ from samebits.data.memo import afresh, confirmed
 from samebits.errors import Damaged, Refused
 from samebits.job import Job, resolve
 from samebits.job.amended import HostJob, for_the_run, has_spec
+from samebits.job.callers_rows import with_the_runs_rows
 from samebits.job.finding import memo_of, stages_of
 from samebits.job.infinities import require_no_nan_from_infinities
 from samebits.models import Weights
@@ -208,7 +209,9 @@ def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None
 
     The caller refuses any difference that is left.
     """
-    _seal(job, RunLog(store))
+    log = RunLog(store)
+    job = with_the_runs_rows(job, [log])
+    _seal(job, log)
     log = RunLog(store)  # Hashing takes long, and another host may have begun the run.
     if log.state.start is None:
         job.require_targets(evaluation=settings.eval)
@@ -216,8 +219,9 @@ def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None
         if job.unchecked.model:
             check = partial(require_as_in_pytorch, job)
             check_once(store, f"cluster/imports/{job.spec.hash}", settings.cluster.timeout, check)
+        sources = with_samples(job)
         job = _with_kept_weights(store, job)
-        job.sources = with_samples(job)
+        job.sources = sources
         return job
     stages = stages_of(log)
     had = next((stage for stage in (stages[0], *stages[:0:-1]) if has_spec(job, stage)), None)

@@ -36,6 +36,14 @@ def require_standard() -> None:
         )
 
 
+def is_standard() -> bool:
+    try:
+        require_standard()
+    except Diverged:
+        return False
+    return True
+
+
 class OwnMode:
     """For a user's code, which alone sees the mode that it sets, and keeps it between calls."""
 

@@ -22,6 +22,7 @@ from samebits.audit.status import Run
 from samebits.cluster.protocol.terms import not_default
 from samebits.errors import Damaged, Full, Refused, Unavailable
 from samebits.graph.nodes import ParameterInfo
+from samebits.job.callers_rows import with_the_runs_rows
 from samebits.optim import schedules
 from samebits.optim.optimizer import Floats, peak_rate, slots
 from samebits.reference.imports import require_as_in_pytorch
@@ -204,7 +205,7 @@ def fork(
     amendments = state.amendments_before(checkpoint.step)
     old = source.spec_after(amendments)
     job, settings = jobs.resolve(job, overrides, partial(source.sources, amendments))
-    job = job.forking(old, source.sources(amendments))
+    job = with_the_runs_rows(job, [source]).forking(old, source.sources(amendments))
     new = job.spec
     if misfit := next(misfits(old, new), None):
         raise Refused(f"The checkpoint's state doesn't fit the new spec: {misfit}.")
@@ -269,7 +270,7 @@ def _forked_already(
     if (voided.step if voided else step) not in (None, parentage.step):
         return None
     stored = target.spec_after(())
-    given = jobs.resolve(job, overrides, target.sources)[0]
+    given = with_the_runs_rows(jobs.resolve(job, overrides, target.sources)[0], [target])
     if differences(stored, given.resuming(stored, target.sources).spec):
         return None
     old = source.spec_after(source.state.amendments_before(parentage.step))

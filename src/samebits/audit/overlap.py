@@ -12,10 +12,13 @@ import msgspec
 from msgspec.structs import replace
 
 from samebits.config import Table
+from samebits.data.apart import require_no_copies, require_split_off
 from samebits.data.corpus import Corpus, Samples, samples_of
+from samebits.data.dataset import Dataset
 from samebits.errors import Refused
 from samebits.job import Job
 from samebits.job.batches import BATCHES
+from samebits.job.callers_rows import callers_rows
 from samebits.job.finding import Stage
 from samebits.spec import Spec
 from samebits.store import RunLog
@@ -28,10 +31,14 @@ def with_samples(job: Job) -> Table:
     """The sources to record, by which `job`'s files are known wherever they are later.
 
     They also say which batches an amendment may set, when the model's code is no longer at hand.
+    Refused if they show that held-out rows are in a training file.
     """
     files = [file for corpus in _corpora(job.spec, job.sources) for file in corpus.files]
     batches = {BATCHES: job.other_batches.span} if job.other_batches else {}
-    return job.sources | batches | {"samples": samples_of(files)}
+    samples = samples_of(files)
+    require_split_off(job.data, _held_out_sets(job))
+    require_no_copies(job.data, samples, _held_out_sets(job), _named_sets_files(job.sources))
+    return job.sources | batches | callers_rows(job) | {"samples": samples}
 
 
 def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: bool) -> Table:
@@ -49,11 +56,11 @@ def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: b
     for corpus in _sampled(job.spec, recorded):
         if any(corpus.data == each.data for each in in_use):  # It only goes on.
             continue
-        samples = samples_of(corpus.files, retyped=True).values()
+        by_file = samples_of(corpus.files, retyped=True)
         for earlier in trained:
-            if not (shared := _shared(earlier, corpus.files, samples)):
+            if not (shared := _shared(earlier, corpus.files, by_file.values())):
                 continue
-            if corpus.held_out > (most := _most_held_out(corpus, earlier)):
+            if corpus.held_out > (most := _most_held_out(corpus, earlier, by_file)):
                 raise Refused(
                     f"Holding out {corpus.held_out} rows could take some of {min(shared)} that "
                     f"the run has trained on. Hold out at most {most}, or other files."
@@ -81,6 +88,7 @@ def require_untrained(job: Job, stages: Sequence[Stage]) -> None:
     for corpus in _trained(stage.spec, with_ancestors(log, stage.sources), log.state.step):
         if seen := _shared(corpus, (), samples):
             raise Refused(f"The run has trained on {min(seen)}. Hold out other data.")
+    require_split_off(job.data, _held_out_sets(job))
 
 
 def with_ancestors(log: RunLog, sources: Table) -> Table:
@@ -133,10 +141,13 @@ def _corpora(spec: Spec, sources: Table) -> Iterator[Corpus]:
         yield Corpus(fingerprint, tuple(files), table["seq"], rows)
 
 
-def _most_held_out(corpus: Corpus, earlier: Corpus) -> int:
+def _most_held_out(corpus: Corpus, earlier: Corpus, by_file: dict[str, Samples]) -> int:
     """How many of the last rows of `corpus` are surely none that `earlier` could train on."""
     if all(corpus.samples) and all(earlier.samples):
-        same_files = corpus.samples == earlier.samples
+        same_files = len(corpus.files) == len(earlier.samples) and all(
+            set(samples) <= set(by_file.get(file, ()))
+            for file, samples in zip(corpus.files, earlier.samples, strict=True)
+        )
     else:
         same_files = corpus.files == earlier.files
     if not same_files:
@@ -147,20 +158,27 @@ def _most_held_out(corpus: Corpus, earlier: Corpus) -> int:
     return max(earlier.held_out * earlier.seq // corpus.seq - 1, 0)
 
 
+def _held_out_sets(job: Job) -> list[Dataset]:
+    return [each for each in (job.held_out, *job.held_out_sets.values()) if each is not None]
+
+
 def _held_out_files(job: Job) -> list[str]:
     return sorted({*_read_held_out_files(job), *_named_held_out_files(job.sources)})
 
 
 def _read_held_out_files(job: Job) -> list[str]:
     """But for the training files, whose last rows may be held out."""
-    sets = [job.held_out, *job.held_out_sets.values()]
-    read = {path for each in sets if each is not None for path in each.paths} - {*job.data.paths}
+    read = {path for each in _held_out_sets(job) for path in each.paths} - {*job.data.paths}
     return sorted(map(str, read))
 
 
 def _named_held_out_files(sources: Table) -> list[str]:
-    tables = sources.get("held_out_tables", {}).values()
-    named = [sources.get("data", {}).get("held_out"), *(table.get("files") for table in tables)]
+    files = sources.get("data", {}).get("held_out")
+    return [*(files if isinstance(files, list) else ()), *_named_sets_files(sources)]
+
+
+def _named_sets_files(sources: Table) -> list[str]:
+    named = [table.get("files") for table in sources.get("held_out_tables", {}).values()]
     return [file for files in named if isinstance(files, list) for file in files]
 
 

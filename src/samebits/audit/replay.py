@@ -29,6 +29,7 @@ from samebits.data.recorded import names_files
 from samebits.data.table import tokenizes
 from samebits.errors import Refused
 from samebits.job.amended import has_spec
+from samebits.job.callers_rows import as_the_runs_read, with_the_runs_rows
 from samebits.job.finding import Stage, stage_after, stages_of
 from samebits.results.record import StepRecord
 from samebits.spec import differences
@@ -198,13 +199,16 @@ def brought_inputs(
 
     Raises `Mismatch` if it is not the run's at all.
     """
+    logs = [stage.log for stage in stages]
     if job is None:
-        inputs = Inputs(None if data is None else datasets.as_dataset(data), None, overrides, memo)
+        rows = None if data is None else as_the_runs_read(datasets.as_dataset(data), logs)
+        inputs = Inputs(rows, None, overrides, memo)
         inputs.require_used(stages)
         return inputs
     if data is not None:
         raise Refused("A job brings its own data. Pass `job` or `data`, not both.")
     given, inputs = _job_and_files(log, stages, job, overrides, memo)
+    given = with_the_runs_rows(given, logs)
     others = [stage for stage in stages if not has_spec(given, stage)]
     if len(others) == len(stages):
         _refuse_job(given, log, stages)

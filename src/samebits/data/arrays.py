@@ -1,8 +1,10 @@
 """Datasets that are not tokens: named arrays, and users' own classes."""
 
+import copy
 import math
 import os
 from collections.abc import Mapping
+from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -11,17 +13,28 @@ from blake3 import blake3
 from numpy.typing import ArrayLike, NDArray
 from xxhash import xxh3_64_intdigest
 
-from samebits.arithmetic.float_mode import OwnMode
+from samebits.arithmetic.float_mode import OwnMode, is_standard
 from samebits.data.chunks import CheckedFiles, Memo, fingerprint_of, memo_for
 from samebits.data.dataset import Batch, Dataset, Indices, split_off
 from samebits.data.formats import open_npy
 from samebits.data.own_items import Indexable, OwnItems
+from samebits.data.threads import one_thread
 from samebits.errors import Refused
 from samebits.graph.nodes import DTYPES, Field
 from samebits.userfiles import expanded
 
 Source = Dataset | Mapping[str, ArrayLike] | Indexable
 _SAMPLED = 16  # rows
+_MASKED = (
+    "has masked values, which would be read as if they were not. Replace them with its filled "
+    "method, and give the mask as a field of its own."
+)
+_OTHER_THREADS = (
+    "This run also reads it with the script's threads, since an earlier release began it, and "
+    "ranks have one. If it computes with PyTorch or NumPy, go on with train_reference, and replay "
+    "with plain=True. If ranks took the last steps, run the script with OMP_NUM_THREADS=1 and "
+    "OPENBLAS_NUM_THREADS=1."
+)
 
 
 def as_dataset(source: Source) -> Dataset:
@@ -35,7 +48,7 @@ def as_dataset(source: Source) -> Dataset:
             f"A {type(source).__name__} is not a dataset. Pass Tokens, Arrays, or an object with "
             "__len__ and __getitem__."
         )
-    return _MapStyle(source)
+    return _MapStyle(OwnItems(source), type(source).__name__)
 
 
 def hold_out(source: Source, rows: int) -> tuple[Dataset, Dataset]:
@@ -67,6 +80,14 @@ class Arrays(Dataset):
     def read(self, indices: Indices) -> Batch:
         return {name: column.read(indices) for name, column in self._columns.items()}
 
+    def as_the_callers(self) -> Dataset:
+        columns = {name: column.callers or column for name, column in self._columns.items()}
+        if columns == self._columns:
+            return self
+        callers = copy.copy(self)
+        callers._columns, callers.is_callers = columns, True
+        return callers
+
     def seal(self, memo: Memo | None = None) -> str:
         columns = self._columns.items()
         return fingerprint_of(
@@ -77,22 +98,34 @@ class Arrays(Dataset):
 class _InMemory:
     """A copy of an array, so that later changes to the original can't reach training."""
 
+    callers: "_InMemory | None" = None  # as release 0.3.0 took it, if that differs
+
     def __init__(self, name: str, array: ArrayLike) -> None:
-        self._array = _as_field(array, f"The array {name}")
+        self._where, self._is_masked = f"The array {name}", _is_masked(array)
+        self._array = OwnMode().call(_as_field, array, self._where)
         if not self._array.ndim:
             raise Refused(f"The array {name} is one number. It needs a row for each sample.")
         self.shape, self.dtype = self._array.shape, DTYPES[self._array.dtype.kind]
+        if self._is_masked or not is_standard():
+            callers = copy.copy(self)
+            callers._array, callers._is_masked = _as_field(array, self._where), False
+            if self._is_masked or callers.seal(None) != self.seal(None):
+                self.callers = callers
 
     def read(self, indices: Indices) -> NDArray[Any]:
         return self._array[indices]
 
     def seal(self, memo: Memo | None) -> str:
+        if self._is_masked:
+            raise Refused(f"{self._where} {_MASKED}")
         return fingerprint_of(
             self.dtype, blake3(self._array.reshape(-1).view(np.uint8).data).hexdigest()
         )
 
 
 class _Mapped:
+    callers = None
+
     def __init__(self, name: str, path: Path) -> None:
         self._file = open_npy(expanded(path).absolute())
         self._bytes = CheckedFiles([self._file.extent])
@@ -102,7 +135,7 @@ class _Mapped:
         size = math.prod(self.shape[1:]) * self._file.dtype.itemsize
         data = b"".join(self._bytes.read(0, i * size, (i + 1) * size) for i in indices.tolist())
         rows = np.frombuffer(data, self._file.dtype).reshape(len(indices), *self.shape[1:])
-        return _as_field(rows, str(self._file.extent.path))
+        return OwnMode().call(_as_field, rows, str(self._file.extent.path))
 
     def seal(self, memo: Memo | None) -> str:
         return fingerprint_of(self._file.dtype.str, self._bytes.seal(memo))
@@ -115,13 +148,12 @@ class _MapStyle(Dataset):
     be another in a process that has unpickled it, so there a few rows are compared.
     """
 
-    def __init__(self, items: Indexable) -> None:
-        self._items = OwnItems(items)
-        self._name = type(items).__name__
+    def __init__(self, items: OwnItems, name: str, is_callers: bool = False) -> None:
+        self._items, self._name, self.is_callers = items, name, is_callers
         self._rows = self._items.rows
         if not self._rows:
             raise Refused(f"The dataset {self._name} has no rows.")
-        self.fields = _fields_of(self._row(0))
+        self.fields = _fields_of(self._row(0, checked=False))
         self._hashes: NDArray[np.uint64] | None = None
         self._when_pickled: str | None = None  # a `_sample`, until a read has compared it
 
@@ -137,31 +169,39 @@ class _MapStyle(Dataset):
                 f"The dataset {self._name} has other rows or another fingerprint in a rank than in "
                 "your script. Ranks import its module afresh, without what the script set on a "
                 "class or a module. Keep such settings in the object, as arguments of __init__. "
-                "A row must depend on nothing else but its index. Ranks have one thread, so if it "
-                "computes with PyTorch or NumPy, run the script with OMP_NUM_THREADS=1 and "
-                "OPENBLAS_NUM_THREADS=1."
+                "A row must depend on nothing else but its index."
+                + (f" {_OTHER_THREADS}" if self.is_callers else "")
             )
         self._when_pickled = None
-        rows = [self._checked_row(index) for index in indices.tolist()]
+        with self._threads():
+            rows = [self._checked_row(index) for index in indices.tolist()]
         return {name: np.stack([row[name] for row in rows]) for name in self.fields}
+
+    def as_the_callers(self) -> Dataset:
+        return self if self.is_callers else _MapStyle(self._items, self._name, is_callers=True)
 
     def seal(self, memo: Memo | None = None) -> str:
         stated = self._items.fingerprint()
         if not isinstance(stated, str):
             if self._hashes is None:
                 hashes = (_hash_row(self._checked_row(index)) for index in range(self._rows))
-                self._hashes = np.fromiter(hashes, np.uint64, self._rows)
+                with self._threads():
+                    self._hashes = np.fromiter(hashes, np.uint64, self._rows)
             stated = blake3(self._hashes.view(np.uint8).data).hexdigest()
         return fingerprint_of("items", self._rows, _describe(self.fields), stated)
+
+    def _threads(self) -> AbstractContextManager[None]:
+        return nullcontext() if self.is_callers else one_thread()
 
     def _sample(self) -> str:
         """A fingerprint of the stated one, and of rows from the first to the last."""
         spread = {(self._rows - 1) * place // (_SAMPLED - 1) for place in range(_SAMPLED)}
         stated = self._items.fingerprint()
-        hashes = [_hash_row(self._row(index)) for index in sorted(spread)]
+        with self._threads():
+            hashes = [_hash_row(self._row(index)) for index in sorted(spread)]
         return fingerprint_of(stated if isinstance(stated, str) else "", *hashes)
 
-    def _row(self, index: int) -> Batch:
+    def _row(self, index: int, checked: bool = True) -> Batch:
         row = self._items.get(index)
         if isinstance(row, tuple | list) and len(row) == 2:
             row = {"inputs": row[0], "targets": row[1]}
@@ -170,6 +210,8 @@ class _MapStyle(Dataset):
                 f"{self._name}[{index}] is a {type(row).__name__}. A row must be a dict of "
                 "arrays, or a pair (inputs, targets)."
             )
+        if checked and not self.is_callers and any(map(_is_masked, row.values())):
+            raise Refused(f"{self._name}[{index}] {_MASKED}")
         # The caller's mode, which no rank has, must not round or flush a float64.
         return OwnMode().call(_as_fields, row, f"{self._name}[{index}]")
 
@@ -190,6 +232,10 @@ class _MapStyle(Dataset):
 
 def _as_fields(row: Mapping[str, Any], where: str) -> Batch:
     return {key: _as_field(row[key], f"{where}[{key!r}]") for key in sorted(row)}
+
+
+def _is_masked(value: object) -> bool:
+    return isinstance(value, np.ma.MaskedArray) and bool(np.ma.is_masked(value))
 
 
 def _fields_of(row: Batch) -> dict[str, Field]:

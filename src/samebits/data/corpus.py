@@ -2,9 +2,12 @@
 
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from itertools import product
+from os import SEEK_END
 from os.path import isfile
+from typing import BinaryIO
 
 import numpy as np
 from blake3 import blake3
@@ -12,6 +15,7 @@ from msgspec import Struct
 
 from samebits.data.bucket import REQUESTS, SCHEME, File, opened, size_of
 from samebits.data.dataset import Dataset, Rows
+from samebits.data.documents import unpacked
 from samebits.data.formats import find_anywhere, open_tokens
 from samebits.data.mixture import Mixture
 from samebits.data.tokens import Tokens
@@ -51,7 +55,8 @@ def _corpus(dataset: Dataset, fingerprint: str) -> Corpus:
 def samples_of(names: Sequence[str], retyped: bool = False) -> dict[str, Samples]:
     """For each name that is a file's. Two files that have a sample in common hold the same data.
 
-    With `retyped`, they are also those of its tokens in every other width.
+    With `retyped`, they are also those of its tokens in every other width. A compressed file's are
+    those of its text, and with `retyped` of its own bytes too, which release 0.3.0 recorded.
     """
     names = [name for name in dict.fromkeys(names) if name.startswith(SCHEME) or isfile(name)]
     files = find_anywhere(names) if names else []
@@ -69,13 +74,13 @@ def _samples(path: File, retyped: bool) -> Samples:
         widths = _WIDTHS if array.dtype.itemsize == 1 else (array.dtype.itemsize,)
     except Refused:  # It is text.
         header = 0
+    of_text = _unpacked_samples(path)
+    if of_text and not retyped:
+        return of_text
     with opened(path) as file:
         size = size_of(file) - header
-        file.seek(header)
-        start = file.read(min(size, _SAMPLE * (max(_WIDTHS) if retyped else 1)))
-        file.seek(header + size - len(start))
-        end = file.read(len(start))
-    found = _hashes(start, end, size)
+        start, end = _ends(file, header, size, _SAMPLE * (max(_WIDTHS) if retyped else 1))
+    found = of_text + _hashes(start, end, size)
     for old, new in product(widths if retyped else (), _WIDTHS):
         if old == new or size % old:
             continue
@@ -84,6 +89,22 @@ def _samples(path: File, retyped: bool) -> Samples:
             first, last = tokens.astype(f"<u{new}")
             found += _hashes(first.tobytes(), last.tobytes(), size // old * new)
     return found
+
+
+def _unpacked_samples(path: File) -> Samples:
+    """None if it isn't compressed, or is cut, as a stored run's may be."""
+    with suppress(Refused), opened(path) as file, unpacked(file, path) as text:
+        if text is not file:
+            size = text.seek(0, SEEK_END)
+            return _hashes(*_ends(text, 0, size, _SAMPLE), size)
+    return ()
+
+
+def _ends(file: BinaryIO, header: int, size: int, most: int) -> tuple[bytes, bytes]:
+    file.seek(header)
+    start = file.read(min(size, most))
+    file.seek(header + size - len(start))
+    return start, file.read(len(start))
 
 
 def _hashes(start: bytes, end: bytes, size: int) -> Samples:

@@ -39,6 +39,7 @@ class Dataset(ABC):
     paths: Sequence[File] = ()  # of the token files that it reads
     masks: Sequence[tuple[File, File]] = ()  # each of those that has a mask, with it
     remote = False  # whether a read waits for a bucket, so that `prefetch` helps
+    is_callers = False  # whether `as_the_callers` made it
 
     @abstractmethod
     def __len__(self) -> int: ...
@@ -53,6 +54,13 @@ class Dataset(ABC):
 
     def prefetch(self, indices: Indices) -> None:  # noqa: B027
         """Starts to fetch rows that will soon be read."""
+
+    def as_the_callers(self) -> "Dataset":
+        """As release 0.3.0 read it: with its caller's threads and mode, and under any mask.
+
+        It is this very dataset if that can make no difference.
+        """
+        return self
 
     def origin(self, row: int) -> tuple[str | None, int]:
         """The name of a row's source, or None outside a mixture, and its number there."""
@@ -78,26 +86,30 @@ class Rows(Dataset):
     def __init__(self, whole: Dataset, span: Span) -> None:
         self.fields, self.remote = whole.fields, whole.remote
         self.paths, self.masks = whole.paths, whole.masks
-        self.whole = whole
-        self._span = span
+        self.whole, self.is_callers = whole, whole.is_callers
+        self.span = span
 
     def __len__(self) -> int:
-        return self._span.size
+        return self.span.size
 
     def read(self, indices: Indices) -> Batch:
-        return self.whole.read(indices + self._span.lo)
+        return self.whole.read(indices + self.span.lo)
 
     def prefetch(self, indices: Indices) -> None:
-        self.whole.prefetch(indices + self._span.lo)
+        self.whole.prefetch(indices + self.span.lo)
+
+    def as_the_callers(self) -> Dataset:
+        whole = self.whole.as_the_callers()
+        return self if whole is self.whole else Rows(whole, self.span)
 
     def position(self, row: int) -> tuple[str, int] | None:
-        return self.whole.position(row + self._span.lo)
+        return self.whole.position(row + self.span.lo)
 
     def targets(self, start: int, stop: int) -> list[Targets]:
-        return self.whole.targets(start + self._span.lo, stop + self._span.lo)
+        return self.whole.targets(start + self.span.lo, stop + self.span.lo)
 
     def seal(self, memo: Memo | None = None) -> str:
-        return fingerprint_of("rows", *self._span, self.whole.seal(memo))
+        return fingerprint_of("rows", *self.span, self.whole.seal(memo))
 
 
 def split_off(dataset: Dataset, rows: int) -> tuple[Dataset, Dataset]:

@@ -22,8 +22,7 @@ def document_ends(dataset: Dataset) -> Ends:
 def recorded_ends(sources: Table) -> Ends:
     """The different ones of a run with these sources. Release 0.3.0 recorded none for a script."""
     table = sources.get("data", {})
-    ends = [table.get("documents", False)]
-    if ends[0] is False:
-        ends = [own.get("documents", False) for own in table.get("sources", {}).values()]
+    common = table.get("documents", False)
+    ends = [own.get("documents", common) for own in table.get("sources", {}).values() or [table]]
     ends = ends if table else sources.get("documents", [])
     return list({repr(end): end for end in ends if end is not False}.values())

@@ -119,7 +119,7 @@ def _passages(
         return
     if new and path.suffix.lower() in _COMPRESSED and not cast(io.BufferedReader, file).peek(1):
         raise Refused(f"{path} has no bytes, unlike any whole archive. Copy it again.")
-    with _unpacked(file, path) as plain:
+    with unpacked(file, path) as plain:
         if field or prompt or _suffix(path) in _JSON_LINES:
             text = io.TextIOWrapper(plain, "utf-8-sig", "surrogateescape")
             yield from _fields(records(text, path), field, prompt)
@@ -133,7 +133,7 @@ def _passages(
 
 
 @contextmanager
-def _unpacked(file: BinaryIO, path: Path) -> Iterator[BinaryIO]:
+def unpacked(file: BinaryIO, path: File) -> Iterator[BinaryIO]:
     if path.suffix.lower() not in _COMPRESSED:
         yield file
         return

@@ -135,6 +135,11 @@ class Mixture(Joined):
         return found
 
 
+def to_score(source: Source) -> Dataset:
+    """A dataset whose first rows may be scored for all. A mixture's are all of one source."""
+    return InTurns(source.sources) if isinstance(source, Mixture) else as_dataset(source)
+
+
 def require_a_weight(shares: tuple[Share, ...]) -> None:
     for step in sorted({1} | {step for share in shares for step, _ in share.weights}):
         if not any(share.weight(step) for share in shares):

@@ -44,7 +44,7 @@ def end_token(documents: bool | int, vocab: int) -> int | None:
         return None
     if not 0 <= documents < vocab:
         raise Refused(f"documents is {documents}, outside the model's vocabulary of {vocab}.")
-    return documents
+    return int(documents)
 
 
 class Tokens(Dataset):

@@ -19,6 +19,7 @@ from samebits.data.document_ends import recorded_ends
 from samebits.data.documents import is_text
 from samebits.data.formats import Paths, documents_beside, find_anywhere
 from samebits.data.memo import confirmed
+from samebits.data.mixture import to_score
 from samebits.data.prepare import prepare
 from samebits.data.table import held_out_files, held_out_rows
 from samebits.errors import Refused
@@ -118,6 +119,7 @@ def _score(
     on_progress: Callable[[int, int], None],
     own: bool,
 ) -> Score:
+    dataset = to_score(dataset)
     dataset.seal()
     fields = dict(dataset.fields)
     if own and "documents" not in runner.trained.graph.fields:

@@ -23,6 +23,7 @@ from samebits.data.corpus import corpora_of
 from samebits.data.document_ends import document_ends
 from samebits.data.formats import require_apart
 from samebits.data.masks import mispaired_masks
+from samebits.data.mixture import to_score
 from samebits.data.tokens import unread_boundaries
 from samebits.data.unchanged import tokenizer_hashes
 from samebits.errors import Refused
@@ -102,7 +103,7 @@ class Job:
         given = FromArrays(weights) if isinstance(weights, Mapping) else weights
         weights = as_weights(given, model)
         self.data = datasets.as_dataset(data)
-        self.held_out = None if held_out is None else datasets.as_dataset(held_out)
+        self.held_out = None if held_out is None else to_score(held_out)
         train = config.convert(train, Train, "train")
         again = partial(
             Job, data=self.data, train=train, optimizer=optimizer, weights=given, lora=lora
@@ -300,7 +301,7 @@ class Job:
         for name in sets:
             if not config.is_name(name):
                 raise Refused(f"A held-out set's name must be {config.NAME_RULE}, not {name!r}.")
-        self.held_out_sets = {name: datasets.as_dataset(sets[name]) for name in sorted(sets)}
+        self.held_out_sets = {name: to_score(sets[name]) for name in sorted(sets)}
         for name, dataset in self._held_out().items():
             if isinstance(dataset, datasets.Tokens):
                 require_apart(self.data.paths, dataset.paths)

@@ -1,0 +1,98 @@
+"""A script's data, as a run that release 0.3.0 or earlier began has read it.
+
+Those releases read it with the threads and the floating-point mode of whichever process asked.
+"""
+
+import copy
+import socket
+from collections.abc import Iterable
+from functools import partial
+
+import numpy as np
+
+from samebits.config import Table
+from samebits.data import Dataset, Mixture
+from samebits.data.memo import confirmed, memo_for
+from samebits.data.recorded import sources_of
+from samebits.errors import Refused
+from samebits.job.definition import Job
+from samebits.job.finding import memo_of, stages_of
+from samebits.store import Generation, RunLog, Steps
+from samebits.system import processes
+
+_KEY = "callers_rows"  # in a run's sources: the fingerprints of the datasets that are still read so
+
+
+def callers_rows(job: Job) -> Table:
+    """What a new run or a fork records of its sealed job."""
+    if "data" in job.sources:
+        return {}
+    return {_KEY: [each.seal() for each in sources_of(job.data).values() if each.is_callers]}
+
+
+def with_the_runs_rows(job: Job, logs: Iterable[RunLog]) -> Job:
+    data = as_the_runs_read(job.data, logs)
+    if data is not job.data:
+        job = copy.copy(job)
+        job.data, job._sealed = data, False
+    return job
+
+
+def as_the_runs_read(data: Dataset, logs: Iterable[RunLog]) -> Dataset:
+    """`data`, with each source that is one of these runs' read as that run has read it."""
+    given = found = sources_of(data)
+    for log in dict.fromkeys(logs):
+        found = {name: _as_read(source, name, log) for name, source in found.items()}
+    if found == given:
+        return data
+    if not data.shares:
+        return found[None]
+    return Mixture(**{share.name: (found[share.name], share.weights) for share in data.shares})
+
+
+def _as_read(source: Dataset, name: str | None, log: RunLog) -> Dataset:
+    callers = source.as_the_callers()
+    if callers is source or log.state.start is None:
+        return source
+    recorded = log.sources().get(_KEY)
+    every = {each for stage in stages_of(log) for each in stage.fingerprints}
+    known = every if recorded is None else set(recorded)
+    memo = memo_for(memo_of(log, read_only=True), name)
+    if not known or confirmed(callers.seal, known, memo) not in known:
+        return source
+    if recorded or _began_in_the_reference(log) or _is_the_same_in_a_rank(callers):
+        return callers
+    # Its ranks had one thread, and a stated fingerprint hid that the script had other rows.
+    return source if confirmed(source.seal, known, memo) in known else callers
+
+
+def _began_in_the_reference(log: RunLog) -> bool:
+    """Whether the first steps were taken in the script's own process."""
+    cause = ""
+    for record in log.history():
+        if isinstance(record.entry, Generation):
+            cause = record.entry.cause
+        if isinstance(record.entry, Steps):
+            return cause.startswith("reference")
+    return False
+
+
+def _is_the_same_in_a_rank(dataset: Dataset) -> bool:
+    """Only a rank can tell, since the dataset's module may set its own count of threads."""
+    try:
+        child = processes.spawn("samebits", partial(_compare, dataset))
+    except Refused:  # It can't be pickled, so no rank has ever read it.
+        return True
+    with child.sock:
+        try:
+            return child.sock.recv(1) != b"n"
+        finally:
+            child.end()
+
+
+def _compare(dataset: Dataset, parent: socket.socket) -> None:
+    """A class's first read after unpickling compares some rows with the script's."""
+    try:
+        dataset.read(np.arange(1))
+    except Refused:
+        parent.sendall(b"n")
