@@ -184,3 +184,27 @@ def test_a_replay_in_a_scratch_store_gets_past_a_forks_damaged_origin(prepare, j
     spoil(fork, 10)
     hosts = {"ranks": 1, "scratch": tmp_path / "scratch", "address": "127.0.0.1"}
     assert samebits.replay(fork, job=job, **hosts).ok
+
+
+@pytest.mark.filterwarnings("ignore:The log doesn't keep")
+def test_a_fork_guesses_no_step_for_an_amendment_that_was_still_open(job, run, tmp_path):
+    backup = backup_at(job, run, 2, tmp_path / "backup", until=5)
+    assert samebits.amend(backup, {"train.batch": 4}).after is None
+    samebits.amend(run, {"train.batch": 4})
+    samebits.train_reference(job, run, until=8)
+    replace_folder(run, backup, "checkpoints")
+    folder = backup / state_of(run).latest.folder
+    with pytest.raises(Refused, match="which rows"):
+        samebits.fork(folder, small_job(train__batch=4), tmp_path / "fork")
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_an_export_whose_step_has_lost_its_record_is_not_accused(prepare, job, run, tmp_path):
+    backup = backup_at(job, run, 4, tmp_path / "backup", until=7)
+    samebits.export(run, tmp_path / "export", step=6)
+    prepare(run)
+    samebits.prune(run, [7])
+    replace_folder(run, backup, "checkpoints")
+    prepare(backup)
+    found = samebits.verify_export(tmp_path / "export", backup)
+    assert not found.problems and "step 6 was lost" in found.unchecked

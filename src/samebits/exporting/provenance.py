@@ -72,6 +72,8 @@ def verify_export(
     ]
     logged = {0: ""} | {saved.step: saved.digest for saved in log.state.checkpoints}
     logged |= {record.step: record.digest for record in log.steps()}
+    committed = range(log.state.first_step + 1, log.state.step + 1)
+    lost = [x.step for x in provenance.steps if x.step in committed and x.step not in logged]
     if provenance.spec != spec.hash:
         problems.append(
             f"It came from the spec {provenance.spec[:16]}, not the run's {spec.hash[:16]}."
@@ -81,10 +83,12 @@ def verify_export(
             f"It gives step {each.step} the digest {each.digest[:16]}, but the run's log has "
             f"{logged.get(each.step, 'no such step')[:16]}."
             for each in provenance.steps
-            if logged.get(each.step) != each.digest
+            if logged.get(each.step) != each.digest and each.step not in lost
         ]
     unchecked = None
-    if not problems:
+    if lost and not problems:
+        unchecked = f"The run's record of step {lost[0]} was lost, and it keeps no such checkpoint."
+    elif not problems:
         try:
             if _hash_from(log, spec, provenance, export / weights) != hashes[weights]:
                 problems.append(f"{export / weights} doesn't hold the run's weights.")

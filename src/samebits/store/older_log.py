@@ -80,6 +80,7 @@ def require_rows_known(log: RunLog, state: RunState, origin: Checkpoint, new: Sp
     store, had = log.store, state.amendments_before(origin.step)
     if read_manifest(store, origin).amendments in (None, amendments_hash(state, origin.step)):
         return
+    had = tuple(each for each in had if each in state.amendments)  # An open one has no step yet.
     known = {each.spec for each in (state.start, *had) if each}
     specs = [new]
     for hash in {name.removesuffix(".json") for name in store.files("specs")} - known:
