@@ -1,19 +1,24 @@
 # A fork of an old run lost an edit that the old release couldn't trace
 
-**Open** for one kind of edit.
+**Open** for a run whose checkpoint only the old trace fits.
 
 **Found by:** a model that tested the fixes to tracing (`tracing/fork_that_adds_lstm_dropout_trains_without`).
 
-**How it showed:** A fork that added dropout to the LSTM of a run of 0.3.0 trained with none, after a general warning.
+**How it showed:** A fork that added dropout to the LSTM of a run of 0.3.0 trained with none, after a general warning. So did
+one that added `autocast(enabled=False)`.
 
 **Cause:** A fork keeps its parent's trace if the old release's rules give that, so that adding a metric changes no digest.
-Those rules lose some things, so an edit that adds one looks like no edit.
+Those rules lose some things, so an edit that adds one looks like no edit. The parent doesn't record its code.
 
-**Fix:** A fork takes the new trace if the old one lacks a dropout or a field of the data. For that, a recurrent layer with
-dropout is now split as one without. Still lost, with the warning, is an edit that only adds `autocast(enabled=False)`, or
-another thing that only the new trace shows. Always taking the new trace was tried first, and gave unedited forks other bits.
-The parent doesn't record its code, so nothing tells the two apart. A new run from the parent's weights gets the edit.
+**Fix:** A fork keeps the old trace only if that loses nothing: no dropout, field or forced float32, and the two traces give one
+loss and one gradient on the first rows. A published Llama that names no `pad_token` has nothing to lose. Always taking the new
+trace was tried first, and gave other bits to unedited forks that had been right. A recurrent layer with dropout is now split
+as one without, so that the new trace fits.
 
-**Test:** the last two of `tests/frozen/test_mended_models.py`, of which the second is expected to fail.
+It still doesn't fit if 0.3.0 split a fused layer with a detached part, or chose other layers for LoRA. Such a fork keeps the
+old trace, with the warning, and loses such an edit. A new run from the parent's weights gets it.
 
-**Cost:** An unedited fork of a run that lost its dropout or `l1_loss`'s weight gets those, and so other digests.
+**Test:** the forks in `tests/frozen/test_mended_models.py`, of which the last is expected to fail.
+
+**Cost:** An unedited fork of a run that 0.3.0 traced wrongly gets the fix, and so other digests. Where the two traces have
+other operations, `fork` computes both on up to 256 rows.

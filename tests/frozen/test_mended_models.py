@@ -29,6 +29,7 @@ def test_its_script_resumes_and_replays_it_though_a_new_run_differs(tmp_path, na
     assert (replayed.ok, replayed.equal) == (True, 4)
 
 
+@pytest.mark.parametrize("name", ["metric", "imported", "padded"], indirect=True)
 def test_its_script_forks_it_and_then_trains_the_fork(tmp_path, name):
     parent = shutil.copytree(STORED / name, tmp_path / "run")
     with pytest.warns(UserWarning, match="as its parent's release did"):
@@ -38,16 +39,35 @@ def test_its_script_forks_it_and_then_trains_the_fork(tmp_path, name):
     assert last == (STORED / f"{name}.txt").read_text().splitlines()[-1]
 
 
-def recurrent_job(dropout=0.0, forced=False):
+@pytest.mark.parametrize("name", ["target"], indirect=True)
+def test_a_fork_gets_the_no_grad_that_its_parents_release_would_lose(tmp_path, name):
+    parent = shutil.copytree(STORED / name, tmp_path / "run")
+    (change,) = samebits.fork(parent, JOBS[name](), tmp_path / "fork")[1]
+    assert "traced operations" in change
+    assert Spec.decode(RunLog.open(tmp_path / "fork").spec()).graph == JOBS[name]().graph
+
+
+def test_a_fork_gets_a_padding_token_that_it_names(tmp_path):
+    model, weights = samebits.pretrained(STORED / "base", pad_token=2)
+    job = samebits.Job(model, JOBS["padded"]().data, samebits.Train(4, 2), weights=weights)
+    samebits.fork(shutil.copytree(STORED / "padded", tmp_path / "run"), job, tmp_path / "fork")
+    assert Spec.decode(RunLog.open(tmp_path / "fork").spec()).graph == job.graph
+
+
+def recurrent_job(dropout=0.0, forced=False, fused=False):
     torch = needs.module("torch")
 
     class Module(torch.nn.Module):
         def __init__(self):
             super().__init__()
             self.recurrent = torch.nn.LSTM(4, 4, 2, batch_first=True, dropout=dropout)
+            self.fused = torch.nn.Linear(4, 8) if fused else None
 
         def forward(self, x, y):
             h = self.recurrent(x)[0]
+            if fused:
+                value, gain = self.fused(h).chunk(2, -1)
+                h = value * gain.detach()
             with torch.autocast("cpu", enabled=False) if forced else nullcontext():
                 return torch.nn.functional.mse_loss(h @ h.mT @ h, y)
 
@@ -56,11 +76,11 @@ def recurrent_job(dropout=0.0, forced=False):
     return samebits.Job(model, DATA, samebits.Train(2, 4, precision="bf16"), weights=weights)
 
 
-def graph_of_a_fork(folder, **edit):
+def graph_of_a_fork(folder, fused=False, **edit):
     with unmended():
-        parent = recurrent_job()
+        parent = recurrent_job(fused=fused)
     samebits.train_reference(parent, folder / "run", until=1)
-    samebits.fork(folder / "run", recurrent_job(**edit), folder / "fork")
+    samebits.fork(folder / "run", recurrent_job(fused=fused, **edit), folder / "fork")
     return Spec.decode(RunLog.open(folder / "fork").spec()).graph
 
 
@@ -68,7 +88,11 @@ def test_a_fork_gets_the_dropout_that_its_parents_release_would_lose(tmp_path):
     assert any(node.op == "dropout" for node in graph_of_a_fork(tmp_path, dropout=0.5).nodes)
 
 
-@pytest.mark.filterwarnings("ignore:The fork traces")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The old trace can't show this edit.")
 def test_a_fork_gets_the_float32_that_its_parents_release_would_lose(tmp_path):
     assert any(node.unrounded for node in graph_of_a_fork(tmp_path, forced=True).nodes)
+
+
+@pytest.mark.filterwarnings("ignore:The fork traces")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The old trace can't show this edit.")
+def test_so_does_one_whose_checkpoint_only_that_releases_trace_fits(tmp_path):
+    assert any(node.unrounded for node in graph_of_a_fork(tmp_path, fused=True, forced=True).nodes)

@@ -54,6 +54,10 @@ _FORKED_UNMENDED = (
     "The fork traces this model as its parent's release did, without the fixes that the changelog "
     'lists. To get those, start a new run from the parent\'s weights: weights = "RUN".'
 )
+_UNSAVED = (
+    "The weights must have it under this name, as from_torch's weights do unless a hook or a "
+    "wrapper such as checkpoint_wrapper changes the module's state_dict. Import it without that."
+)
 _ROWS_SEARCHED = 20_000  # for a first target, unless a batch has more
 # Gives the sources of the run that a job goes on with: none, if that run is new.
 Recorded = Callable[[], config.Table]
@@ -84,6 +88,7 @@ class Job:
     _frozen_graph: Graph | None = None  # of a stored run, in which LoRA left new tokens frozen
     _earlier: "Earlier[Job] | None" = None
     _moved: str | None = None  # what to say if it isn't the run's job, since a branch has moved
+    _forces_float32 = False
     other_batches: OtherBatches | None = None
 
     def __init__(
@@ -112,6 +117,7 @@ class Job:
         if isinstance(model, Imported):
             adapted = lora is not None
             captured = model.prepare(fields, train.batch, train.precision, weights, adapted)
+            self._forces_float32 = model.forces_float32
         graph, flaw = trace_with_flaw(model, fields, train)
         self._earlier = Earlier(again, model)
         self.other_batches = OtherBatches(model, fields, train, graph, thawed=())
@@ -283,9 +289,8 @@ class Job:
         fitting = (x for x in self._tracings(sources) if recapture.same_layout(old, x.graph))
         job = next(fitting, self)
         if not recapture.same_training(old, job.graph):
-            # What that release would lose may be the very edit that the fork is for.
-            whole = (x for x in fitting if not recapture.loses_a_part(x.graph, self.graph))
-            job = next((x for x in whole if recapture.same_training(old, x.graph)), job)
+            as_parent = (x for x in fitting if recapture.same_training(old, x.graph))
+            job = next((x for x in as_parent if job._loses_nothing_in(x.graph)), job)
         if _MENDED not in job.sources and job.graph != self.graph and self._earlier:
             warnings.warn(_FORKED_UNMENDED, stacklevel=3)
         if parent.shares_integer_sums and not parent.use_offsets:
@@ -293,6 +298,15 @@ class Job:
         if parent.graph.integer_sums and not parent.median_quanta:
             job = job.with_spec(msgspec.structs.replace(job.seal(), median_quanta=False))
         return job
+
+    def _loses_nothing_in(self, earlier: Graph) -> bool:
+        """What an earlier release's trace loses may be the very edit that a fork is for."""
+        if self._forces_float32 or recapture.loses_a_part(earlier, self.graph):
+            return False
+        origin = self.sources.get("model", {})
+        if self._spec.model and "pretrained" in origin and "pad_token" not in origin:
+            return True  # It has no code of the user's, and no setting that was lost.
+        return self._computes_as(msgspec.structs.replace(earlier, metrics=()))
 
     def hold_out(self, sets: Mapping[str, Any]) -> None:
         """Take these as the named held-out sets."""
@@ -444,7 +458,8 @@ class Job:
         for name, parameter in model.named_parameters():
             lacking = name in names and name not in (self.weights or ())
             if lacking and isinstance(model, Imported):
-                raise Refused(f"{name} has no starting values. Pass Job from_torch's weights.")
+                advice = _UNSAVED if self.weights else "Pass Job from_torch's weights."
+                raise Refused(f"{name} has no starting values. {advice}")
             if lacking and parameter.kept_name:
                 raise Refused(
                     f"{name} is a published parameter, but would start from random values. Pass "

@@ -19,6 +19,7 @@ from samebits.graph.nodes import Node, ParameterInfo
 from samebits.graph.ops.attention import Settings
 from samebits.job.comparison import difference, results_of
 from samebits.nn.mending import UNMENDED_RELEASE
+from samebits.runtime.likelihood import has_frozen_output
 
 _TOLERANCE = 1e-3
 _NOISE = 0.02  # on every weight, so that a term that starts at zero shows too
@@ -53,11 +54,13 @@ def same_training(stored: Graph, own: Graph) -> bool:
 
 
 def loses_a_part(earlier: Graph, own: Graph) -> bool:
-    """Whether an earlier release's trace lacks a dropout or a field that this one's has."""
+    """Whether an earlier release's trace lacks a dropout, a field or the output of this one's."""
 
     def dropouts(graph: Graph) -> int:
         return sum(node.name.startswith("dropout.") for node in graph.nodes)
 
+    if has_frozen_output(earlier) and not has_frozen_output(own):
+        return True
     return dropouts(earlier) < dropouts(own) or not own.fields.keys() <= earlier.fields.keys()
 
 

@@ -64,6 +64,14 @@ def test_a_state_dict_with_other_values_than_the_parameters_is_refused(tmp_path)
         samebits.train_reference(job_of(module), tmp_path)
 
 
+def test_a_state_dict_with_other_names_is_refused_for_that():
+    wrappers = needs.module("torch.distributed.algorithms._checkpoint.checkpoint_wrapper")
+    module = Net()
+    module.up = wrappers.checkpoint_wrapper(module.up)
+    with pytest.raises(Refused, match="checkpoint_wrapper"):
+        job_of(module)
+
+
 def test_a_hidden_state_in_the_first_loss_is_not_taken_for_logits(tmp_path):
     class Distilled(torch.nn.Module):
         def __init__(self):
