@@ -17,7 +17,7 @@ difference in versions for the upgrade, and a new release would have made that s
   refuses an unedited module whose old graph was wrong. Two of our own graphs can be compared with dropout on and disturbed weights.
 - An edit can still pass in the last row, if it changes no number, table or comparison, and nothing on the first 256 rows, or as many as a large model affords.
 - A fork of an unedited model keeps its parent's trace, so that adding a metric changes no digest. That release's trace can't show an edit that it
-  would have lost, so the fork warns, and takes the new trace if the old one lacks a dropout or a field.
+  would have lost, so the fork warns, and takes the new trace if the old one computes something else.
 
 **Measured.** [tasks.py](experiments/idiom_sweep/tasks.py) imports 269 pairs of transformers' families and tasks. The 231 that matched PyTorch in
 0.3.0 still do, each with the same graph, with the fixes on and off. Of the 8 that ended in a traceback, 1 matches and 7 are refused.
