@@ -14,6 +14,10 @@ ends with code 3 at a splice. The sweep wants the folder's own manifest in that 
 head. A search by halving can't find a splice, since both ends look right. An older splice that brought no other checkpoint is
 left to `verify`.
 
+At first an old entry that MinIO couldn't read stranded the run (`store/one_rotten_old_log_entry_strands_a_run_on_minio`). Now that only ends the
+search. And after the advised skip, an amended backup's steps still counted (`store/advised_skip_of_a_splice_makes_replay_accuse_the_run`). They are
+now dropped from that amendment on.
+
 **Test:** `tests/store/test_mixed_copies.py`.
 
 **Cost:** Each `train`, `join` and `amend` reads up to 1,000 entries, which took 0.08 to 0.6 s in three tries on a busy machine's

@@ -111,3 +111,11 @@ def test_a_replay_refuses_what_its_steps_have_no_use_for(run, unused):
 def test_a_killed_reference_is_down_after_a_time_out(run):
     log = Writer(open_store(run)).train(13).log
     assert condition_of(log, Lease(0, released=True), 0.5, time.time() + 21)[0] == "down"
+
+
+def test_a_sample_that_misses_the_parent_does_not_accuse_its_config(run, config, tmp_path):
+    change = {"optimizer.lr": 0.5}
+    samebits.fork(run, config, fork := tmp_path / "fork", overrides=change)
+    samebits.train_reference(config, fork, until=14, overrides=change)
+    with pytest.raises(Refused, match="stretches that were drawn"):
+        samebits.replay(fork, 9, sample=1, seed=seeds_of(fork)[13], job=config, plain=True)

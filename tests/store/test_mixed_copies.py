@@ -7,9 +7,10 @@ import pytest
 
 import samebits
 from samebits.errors import Damaged
-from samebits.store import Rewound, RunLog, collect_garbage, open_store
+from samebits.store import Retired, Rewound, RunLog, collect_garbage, open_store
 from samebits.store.faults import Fault
 from samebits.store.older_log import catch_up
+from samebits.store.records import entry_name
 from tests.store.test_restores import (  # noqa: F401
     files_of,
     job,
@@ -20,6 +21,7 @@ from tests.store.test_restores import (  # noqa: F401
     train,
     unchanged,
 )
+from tests.store.test_sweep import copy_of, put_back
 from tests.store.writer import Writer, spied
 
 # ruff: noqa: F811
@@ -121,3 +123,31 @@ def test_a_rewind_of_a_copy_marks_none_of_the_originals_linked_checkpoints(run, 
     Writer(open_store(run)).save(1, 2)
     samebits.rewind(shutil.copytree(run, tmp_path / "copy", symlinks=True), 0)
     assert not list(run.glob("checkpoints/*/voided"))
+
+
+def test_an_old_entry_that_the_store_cannot_read_stops_no_start(run, job):
+    def around(method, name, call):
+        if method == "read" and name == entry_name(4):
+            raise OSError("503 SlowDownRead")
+        return call()
+
+    writer = Writer(open_store(run)).save(1)
+    retired = copy_of(writer.store, writer.log.state.latest.folder)
+    writer.train(200, batch=1).save(200, 201)
+    assert catch_up(spied(writer.store, around, patience=0), job.spec) is None
+    put_back(writer.store, retired)
+    assert catch_up(spied(writer.store, around, patience=0), job.spec) is None
+
+
+def test_the_steps_of_an_amended_backup_dont_count_once_its_splice_is_skipped(
+    prepare, job, run, tmp_path
+):
+    prepare(run, 2)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    assert RunLog.open(run).append(Retired(()))  # Both generations then begin in the same slot.
+    prepare(run)
+    samebits.amend(backup, {"optimizer.lr": 0.5})
+    prepare(backup, 3)
+    shutil.copytree(backup, run, dirs_exist_ok=True)
+    samebits.skip_damaged(run)
+    assert samebits.replay(run, job=job, plain=True).ok

@@ -93,6 +93,7 @@ def replay(
     first, last = _range(log, first, last)
     stretches, among = list(stretches_of(log, records, first, last, parents)), None
     stages = [stage_after(stretch.log, stretch.amendments) for stretch in stretches]
+    in_range = stages
     if shared or sample:
         for stretch in stretches:
             forget_passing_checkpoints(stretch.log)
@@ -123,6 +124,14 @@ def replay(
             if not (earlier := stages_on_the_way(stretches[0])):
                 raise
             inputs = bring([*earlier, *stages])
+        except Mismatch:
+            if len(stages) == len(in_range):
+                raise
+            bring(in_range)  # It differs only if no step of the range had it, a parent's included.
+            raise Refused(
+                "What you brought is the run's, but not that of the stretches that were drawn. "
+                "Leave it out, or narrow the steps with --from and --to."
+            ) from None
         recomputer = Recomputer(inputs, computers.compute, matched, tell)
         for stretch in stretches:
             stretch.require_digest(stretch.last)

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
-from samebits.errors import Damaged
+from samebits.errors import Damaged, SamebitsError
 from samebits.store.checkpoints import (
     MANIFEST,
     PENDING,
@@ -101,7 +101,9 @@ def was_retired_here(store: Store, state: RunState, folder: Folder) -> bool:
         if Saved(checkpoint_in(store, folder.name)[0]) != saved.entry:
             return False
     since = scan(store, state.entries, first=saved.index, packed=True)
-    return next(since) == saved and all(isinstance(record, Record) for record in since)
+    with suppress(SamebitsError):  # An old entry that can't be read costs only this space.
+        return next(since) == saved and all(isinstance(record, Record) for record in since)
+    return False
 
 
 def entry_that_saved(store: Store, state: RunState, folder: Folder) -> Record | None:

@@ -7,32 +7,45 @@ the log's tail sees only those, and so goes on with the history that was to be r
 import shlex
 from contextlib import suppress
 
-from samebits.errors import Damaged
+from samebits.errors import Damaged, SamebitsError
 from samebits.store.entries import RunState
 from samebits.store.files import Store
 from samebits.store.folders import unkept_checkpoints
 from samebits.store.records import Flaw, read_record, scan
 
 RECENT_ENTRIES = 1000
+_PATIENCE = 3.0
 
 
 def require_one_history(store: Store, state: RunState) -> None:
-    """A splice that is not recent has brought checkpoints that the log doesn't keep."""
-    has_others = next(unkept_checkpoints(store, state), None) is not None
-    first = 0 if has_others else max(0, state.entries - RECENT_ENTRIES)
-    for found in scan(store, state.entries, state.lost, first, packed=has_others):
-        if isinstance(found, Flaw) and _is_splice(store, found):
-            raise Damaged(
-                f"The log in {store.url} has two histories: entry {found.index} doesn't follow the "
-                "one before it, as when a backup that was trained is copied over its run. Move the "
-                "folder aside, and copy one of the two into its place. Or go on with the history "
-                f"that reached step {state.step}, though the log then shows the other's records "
-                f"for some steps: samebits rewind {shlex.quote(store.url)} --skip-damaged"
-            )
+    if (
+        index := _splice_in(store.with_patience(min(store.patience, _PATIENCE)), state)
+    ) is not None:
+        raise Damaged(
+            f"The log in {store.url} has two histories: entry {index} doesn't follow the one "
+            "before it, as when a backup that was trained is copied over its run. Move the folder "
+            "aside, and copy one of the two into its place. Or go on with the history that reached "
+            f"step {state.step}, though the log then shows the other's records for some steps: "
+            f"samebits rewind {shlex.quote(store.url)} --skip-damaged"
+        )
+
+
+def _splice_in(store: Store, state: RunState) -> int | None:
+    """One that is not recent has brought checkpoints that the log doesn't keep.
+
+    A resume doesn't need the old entries, so one that can't be read only ends the search.
+    """
+    with suppress(SamebitsError):
+        has_others = next(unkept_checkpoints(store, state), None) is not None
+        first = 0 if has_others else max(0, state.entries - RECENT_ENTRIES)
+        for found in scan(store, state.entries, state.lost, first, packed=has_others):
+            if isinstance(found, Flaw) and _is_splice(store, found):
+                return found.index
+    return None
 
 
 def _is_splice(store: Store, flaw: Flaw) -> bool:
-    """Both entries are intact. Other damage to old entries costs a resume nothing."""
+    """Both entries are intact."""
     with suppress(Damaged):
         return flaw.previous not in ("", read_record(store, flaw.index).previous)
     return False

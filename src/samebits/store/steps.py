@@ -53,8 +53,8 @@ def _last_certain(before: RunState, after: RunState, begins: bool) -> int:
 
     Unless the second state `begins` its generation, a new one began among those entries.
     """
-    known = {(each.after, each.spec) for each in before.amendments}
-    steps = [each.after for each in after.amendments if (each.after, each.spec) not in known]
+    earlier, later = ({(x.after, x.spec) for x in state.amendments} for state in (before, after))
+    steps = [step for step, _ in earlier ^ later]
     steps += [fault.kept for fault in after.checks.faults if fault not in before.checks.faults]
     if not begins and after.current and after.elections != before.elections:
         steps.append(after.current.checkpoint.step if after.current.checkpoint else 0)
