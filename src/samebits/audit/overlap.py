@@ -15,6 +15,7 @@ from samebits.config import Table
 from samebits.data.apart import require_no_copies, require_split_off
 from samebits.data.corpus import Corpus, Samples, samples_of
 from samebits.data.dataset import Dataset
+from samebits.data.formats import require_bytes
 from samebits.errors import Refused
 from samebits.job import Job
 from samebits.job.batches import BATCHES
@@ -31,11 +32,14 @@ def with_samples(job: Job) -> Table:
     """The sources to record, by which `job`'s files are known wherever they are later.
 
     They also say which batches an amendment may set, when the model's code is no longer at hand.
-    Refused if they show that held-out rows are in a training file.
+    Refused if they show that held-out rows are in a training file, or that one is empty.
     """
     files = [file for corpus in _corpora(job.spec, job.sources) for file in corpus.files]
     batches = {BATCHES: job.other_batches.span} if job.other_batches else {}
     samples = samples_of(files)
+    for path in job.data.paths:
+        if not samples.get(str(path)):  # It is padding or nothing.
+            require_bytes(path)
     require_split_off(job.data, _held_out_sets(job))
     require_no_copies(job.data, samples, _held_out_sets(job), _named_sets_files(job.sources))
     return job.sources | batches | callers_rows(job) | {"samples": samples}

@@ -110,6 +110,13 @@ def require_apart(training: Iterable[File], held_out: Iterable[File]) -> None:
             )
 
 
+def require_bytes(path: File) -> None:
+    """A file with no header doesn't say how long it should be."""
+    with opened(path) as file:
+        if not size_of(file):
+            raise Refused(f"{path} has no bytes. Write or copy it again, or leave it out.")
+
+
 def mask_beside(path: SomeFile) -> SomeFile:
     """Where `prepare` puts the mask of a token file."""
     return path.with_name(f"{path.stem}.mask.npy")

@@ -22,6 +22,11 @@ _AS_JSON = re.compile(
     rf'(?s)[\s"\\]*\[(?:[\s"]|\\+[nrt"])*\{{'
     rf"(?=.*?{_KEY.format('role|from')})(?=.*?{_KEY.format('content|value')})"
 )
+# One message, or a record with messages. Other objects may have a "role" too, so it must be known.
+_AS_JSON_OBJECT = re.compile(
+    rf"""(?s)\s*\{{(?=.*?{_KEY.format("role")}\s*\\*["'](?:{"|".join(ROLES)})\\*["'])"""
+    rf"(?=.*?{_KEY.format('content')})"
+)
 _ARGUMENTS = ("arguments", "parameters", "args", "input")
 _OF_A_CALL = ("name", "id", "call_id", "index", "type", *_ARGUMENTS)
 _TEXT_TYPES = ("text", "input_text", "output_text")
@@ -76,7 +81,7 @@ def chat_in(
 def _are_messages(value: object) -> bool:
     """Whether it is a list of messages. The list, or each message, may be JSON text."""
     if isinstance(value, str):
-        return bool(_AS_JSON.match(value))
+        return bool(_AS_JSON.match(value) or _AS_JSON_OBJECT.match(value))
     return isinstance(value, list) and all(
         isinstance(each, dict) or (isinstance(each, str) and _AS_JSON.match(f"[{each}"))
         for each in value

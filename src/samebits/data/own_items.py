@@ -31,28 +31,38 @@ class OwnItems:
     """Calls `items` in a floating-point mode of its own.
 
     A fork takes no connection and no thread along, and shares a scratch file. So if `items` says
-    how to pickle it, each rank makes it anew as unpickling would, around the same data.
+    how to pickle it, each rank makes it anew as unpickling would, around the same data. The process
+    that forks them never does, since a library that has started its threads fails in a fork.
     """
 
     def __init__(self, items: Indexable) -> None:
-        self._given = items  # Freeing it in a rank could end what the parent uses.
+        self._given: Indexable | _Pickled = (
+            items  # Freeing it in a rank could end what the parent uses.
+        )
         self._own: Indexable | None = None  # a rank's copy
         self._mode = OwnMode()
         self._process = os.getpid()
         self.rows: int = self._mode.call(len, items)
+
+    def __getstate__(self) -> dict[str, Any]:
+        given = self._given
+        if not isinstance(given, _Pickled):
+            given = _pickled(given) or given
+        return vars(self) | {"_given": given, "_own": None}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state)
         self._process, self._own = os.getpid(), None
 
     def fingerprint(self) -> object:
-        return self._mode.call(getattr, self._given, "fingerprint", None)
+        return self._mode.call(getattr, self._unpickled(), "fingerprint", None)
 
     def get(self, index: int) -> Any:
+        given = self._unpickled()
         is_forked = self._process != os.getpid()
         if is_forked and self._own is None:
-            self._own = self._mode.call(_renewed, self._given)
-        items = self._given if self._own is None else self._own
+            self._own = self._mode.call(_renewed, given)
+        items = given if self._own is None else self._own
         try:
             return self._mode.call(items.__getitem__, index)
         except OSError as error:
@@ -60,12 +70,39 @@ class OwnItems:
                 error.add_note(_ADVICE)
             raise
 
+    def _unpickled(self) -> Indexable:
+        if isinstance(self._given, _Pickled):
+            self._given, self._process = self._mode.call(self._given.load), os.getpid()
+        return self._given
+
+
+class _Pickled:
+    """A dataset as bytes, but for its data and code, which are `shared`."""
+
+    def __init__(self, content: bytes, shared: list[object]) -> None:
+        self._content, self._shared = content, shared
+
+    def load(self) -> Indexable:
+        shared = self._shared
+
+        class Reader(pickle.Unpickler):
+            def persistent_load(self, number: int) -> object:
+                return shared[number]
+
+        items: Indexable = Reader(io.BytesIO(self._content)).load()
+        return items
+
 
 def _renewed(items: Indexable) -> Indexable:
-    """A copy that shares all data and code with `items`, if any part has its own way to pickle.
+    """A copy that shares all data and code with `items`, or else `items` itself."""
+    try:
+        return pickled.load() if (pickled := _pickled(items)) else items
+    except Exception:  # Unpickling runs the user's code, which may raise anything.
+        return items
 
-    Otherwise, or if it can't be pickled, it is `items` itself.
-    """
+
+def _pickled(items: Indexable) -> _Pickled | None:
+    """None if no part has its own way to pickle, or if it can't be pickled."""
     shared: list[object] = []
     kinds: set[type] = set()
 
@@ -77,19 +114,12 @@ def _renewed(items: Indexable) -> Indexable:
             shared.append(part)
             return len(shared) - 1
 
-    class Reader(pickle.Unpickler):
-        def persistent_load(self, number: int) -> object:
-            return shared[number]
-
     pickled = io.BytesIO()
     try:
         Writer(pickled).dump(items)
-        if not any(map(_pickles_itself, kinds)):
-            return items
-        copy: Indexable = Reader(io.BytesIO(pickled.getvalue())).load()
     except Exception:  # Pickling runs the user's code, which may raise anything.
-        return items
-    return copy
+        return None
+    return _Pickled(pickled.getvalue(), shared) if any(map(_pickles_itself, kinds)) else None
 
 
 def _pickles_itself(kind: type) -> bool:

@@ -77,7 +77,8 @@ class Setup(Struct, frozen=True):
         differences = "; ".join(self.differences(run_spec, host_spec))
         return m.Failure(
             f"The run has another spec than this host (the run's values come first): {differences}."
-            " Use the run's config, or a new run directory, or amend or fork the run.",
+            " Use the run's config, or a new run directory, or amend or fork the run."
+            " To go on with the files that the run recorded, leave the config out.",
             Refused.exit_code,
         )
 
