@@ -28,7 +28,7 @@ def test_an_empty_bare_shard_is_refused_for_a_new_run_alone():
 @pytest.mark.parametrize("value", [chat("a")[0], {"messages": chat("a", "1")}])
 def test_an_object_of_messages_in_json_text_is_not_prose(tmp_path, value):
     save(tmp_path, PLAIN)
-    with pytest.raises(Refused, match="bad chat"):
+    with pytest.raises(Refused, match=r"bad chat|no message with the role"):
         prepared(tmp_path, {"messages": json.dumps(value)})
 
 

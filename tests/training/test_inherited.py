@@ -92,20 +92,32 @@ server.serve_forever()
 """
 
 
+class Birthplace:
+    """Knows the process that made it, or that made this copy of it."""
+
+    def __init__(self):
+        self.process = os.getpid()
+
+    def __reduce__(self):
+        return Birthplace, ()
+
+
 class FromServer(Rows):
     """Its session has a cursor, as a database's has."""
 
     def __init__(self, port):
-        self.__setstate__({"port": port, "held": [np.zeros(9), list(range(5000))]})
+        held = [np.array([0, Birthplace()]), [*range(5000), Birthplace()]]
+        self.__setstate__({"port": port, "held": held})
 
     def __getstate__(self):
-        return {"port": self.port, "held": self.held, "ids": [id(each) for each in self.held]}
+        return {"port": self.port, "held": self.held}
 
     def __setstate__(self, state):
         vars(self).update(state)
         self.sock, self.at = socket.create_connection(("127.0.0.1", self.port)), 0
         if Path("/proc/self/comm").read_text().startswith("sb-rank"):
-            assert self.ids == [id(each) for each in self.held], "the rank has a copy of the data"
+            places = [each[-1].process for each in self.held]
+            assert os.getpid() not in places, "the rank has a copy of the data"
 
     def __del__(self):
         self.sock.close()

@@ -36,9 +36,8 @@ class OwnItems:
     """
 
     def __init__(self, items: Indexable) -> None:
-        self._given: Indexable | _Pickled = (
-            items  # Freeing it in a rank could end what the parent uses.
-        )
+        # Freeing it in a rank could end what the parent uses.
+        self._given: Indexable | _Pickled = items
         self._own: Indexable | None = None  # a rank's copy
         self._mode = OwnMode()
         self._process = os.getpid()
