@@ -17,10 +17,8 @@ Model testers saw each of these once, or only read it in the code, while they tr
 
 **Data**
 
-- An empty bare token shard is taken in silence.
-- A single message, or `{"messages": ...}`, in JSON text is trained on raw. A named held-out set's own tokenizer isn't pinned.
-- Equal start and end tokens may cut documents wrongly. `score` drops a line with an empty answer.
-- A dataset that reads with obstore in `__setstate__` panics in the ranks.
+- A named held-out set's own tokenizer isn't pinned.
+- Equal start and end tokens may cut documents wrongly.
 
 **Models**
 
