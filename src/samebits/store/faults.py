@@ -98,7 +98,9 @@ class Fault(Struct, frozen=True):
         command = f"`samebits readmit RUN {names}`"
         if any(host.confirmed for host in self.hosts):
             return f"That host is left out until you run {command}."
-        return f"Go on with at least three hosts, or on other machines, or after {command}."
+        machines = {host.hostname.partition("/")[0] for host in self.hosts}
+        needed = "machines" if len(self.hosts) > len(machines) > 1 else "hosts"
+        return f"Go on with at least three {needed}, or on other machines, or after {command}."
 
 
 class Checks(Struct, frozen=True, omit_defaults=True):

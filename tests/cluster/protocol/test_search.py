@@ -10,9 +10,11 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.leader import Leader
 from samebits.config import Checkpoints
 from samebits.errors import Diverged, Refused
+from samebits.store import Rewound, RunLog
+from samebits.store.faults import Fault, Suspect
 from tests.cluster.protocol.test_after_a_void import waiting_for_a_host
 from tests.cluster.protocol.test_voiding import run_to
-from tests.cluster.protocol.test_wrong_hosts import caught, checked, notices
+from tests.cluster.protocol.test_wrong_hosts import caught, checked, notices, readmit
 from tests.cluster.simulation import search
 from tests.cluster.simulation.amendments import amend
 from tests.cluster.simulation.promises import Broken
@@ -113,3 +115,52 @@ def test_a_job_goes_on_if_the_data_from_before_an_amendment_is_gone():
     world.run(4 * TIMEOUT)
     assert "could not be compared" in notices(new)
     assert world.promises.faults == [fault] and goes_on_undisturbed(world, TIMEOUT)
+
+
+def test_a_machine_in_doubt_cannot_convict_the_steps_before_the_void_by_itself():
+    world = checked(2, seconds=30, checkpoint=Checkpoints(every=10, keep=50))
+    world.excuses.add(Diverged)
+    fault = caught(world, bad := members(world)[0])
+    world.finish(TIMEOUT)
+    readmit(world, *world.hosts)
+    del world.wrong[bad.address]
+    err_unseen(world, alone := Host(world, address=bad.address), 0)
+    world.finish(10 * TIMEOUT)
+    assert "two machines" in alone.result.text and world.promises.faults == [fault]
+    assert RunLog(world.store).append(Rewound(fault.kept - 1, settles=True))
+    world.launch(1)
+    world.run(2 * TIMEOUT)
+    assert goes_on_undisturbed(world, TIMEOUT) and not world.promises.wrong_steps
+
+
+def spoiled_alone_and_doubted_by_a_newcomer():
+    world = checked(1, seconds=2, checkpoint=Checkpoints(every=1000))
+    err_unseen(world, bad := world.hosts[0], 25)
+    run_to(world, 60)
+    Host(world, joining=True)
+    run_to(world, 90)
+    fault = caught(world, bad)
+    world.finish(TIMEOUT)
+    assert fault.kept == world.promises.generations[1].checkpoint.step
+    return world
+
+
+def test_the_search_goes_on_though_the_other_host_in_doubt_had_only_just_joined():
+    world = spoiled_alone_and_doubted_by_a_newcomer()
+    world.launch(3, joining=True)
+    world.run(10 * TIMEOUT)
+    assert not world.promises.wrong_steps
+
+
+def test_it_waits_for_no_spot_checks_under_numpy():
+    world = spoiled_alone_and_doubted_by_a_newcomer()
+    world.place, world.sweep = lambda hosts, resizing: ({"isa": "numpy"}, (1,) * len(hosts)), 0
+    world.launch(3, joining=True)
+    world.run(10 * TIMEOUT)
+    assert not world.promises.wrong_steps
+
+
+@pytest.mark.parametrize(("names", "needed"), [("ab", "hosts"), ("aab", "machines")])
+def test_the_advice_asks_for_what_a_verdict_lacked(names, needed):
+    hosts = tuple(Suspect(f"h{n}", name, False) for n, name in enumerate(names))
+    assert f"at least three {needed}" in Fault(1, 9, hosts, "", 0, 8, (), 1, True).advice

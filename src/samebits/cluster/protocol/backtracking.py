@@ -7,13 +7,16 @@ first voided step stands in. The search keeps two rules, which the simulator che
    So the search goes on until a redo agrees, through amendments, other voids and restarts.
 2. The run goes further back only for a fault of the first try. So the second must pass the spot
    checks, and come out the same again with every host in another place. Only a redo that was too
-   short for the checks goes back without that, which gives them room.
+   short for the checks goes back without that, which gives them room. While no host has been
+   named, it takes two machines: one alone may be the wrong one, and pass its own checks.
 """
 
 from collections.abc import Iterable, Iterator
 from itertools import dropwhile, takewhile
 from typing import NamedTuple
 
+from samebits.arithmetic.machine import ORACLE
+from samebits.cluster.protocol.colocation import machines_of
 from samebits.cluster.protocol.membership import some
 from samebits.cluster.protocol.messages import Failure, GenerationPlan
 from samebits.errors import Diverged
@@ -74,7 +77,24 @@ def depth(state: RunState) -> int:
 
 def checks_second_try(state: RunState) -> bool:
     """Whether a redone step that differs is to be spot-checked before a try is blamed."""
-    return bool(depth(state) and state.checks.machines)
+    has_kernels = state.current is not None and state.current.layout.get("isa") != ORACLE
+    return bool(depth(state) and state.checks.machines and has_kernels)
+
+
+def lacks_a_witness(state: RunState, redo: Redo) -> Failure | None:
+    """Why a redo that differs can't send the run further back, if it can't."""
+    plan, fault = redo.plan, state.checks.faults[-depth(state)]
+    workers = [host for host in plan.hosts if host.name in plan.workers]
+    if fault.hosts[0].confirmed or len(set(machines_of(workers))) > 1:
+        return None
+    return Failure(
+        f"Step {redo.step} differs from its first try, and one machine can't tell which is wrong."
+        f" The steps up to {state.step} may be wrong too. Go on with at least two machines, which"
+        f" will find out. Or run `samebits replay RUN --to {state.step}` on a machine that you"
+        " trust, and go on after `samebits rewind` to the step before the first that differs, or"
+        f" to step {state.step - 1} if none does.",
+        Diverged.exit_code,
+    )
 
 
 def goes_back_unchecked(state: RunState, start: int, differing: int, reached: int) -> bool:
@@ -141,9 +161,9 @@ def _voided_since(
 
 
 def _began_at(step: int, fault: Fault | None, then: RunState) -> bool:
-    """Whether the host at fault began only there. Its try says nothing of the steps before."""
+    """Whether all suspects began only there. Their try then says nothing of the steps before."""
     hosts = fault.hosts if fault else ()
-    return any(then.checks.since.get(host.hostname) == step for host in hosts)
+    return bool(hosts) and all(then.checks.since.get(host.hostname) == step for host in hosts)
 
 
 def next_kept(state: RunState, start: int) -> int:

@@ -415,11 +415,14 @@ class Leader:
         steps = tracker.plan.step, finding.step, tracker.whole_step
         unchecked = backtracking.goes_back_unchecked(state, *steps)
         is_cut_short = backtracking.checks_second_try(state) and not tracker.second_try_cleared
-        if tracker.repeats_earlier or (unchecked and is_cut_short):
-            self._void(partial(wrong_hosts.void_for_first_try, finding, tracker.plan))
-            return
-        if tracker.redo and (tracker.second_try_cleared or unchecked):
-            self._repeat(tracker.redo)
+        blames_first_try = tracker.repeats_earlier or tracker.second_try_cleared or unchecked
+        if tracker.redo and blames_first_try and backtracking.depth(state):
+            if failure := backtracking.lacks_a_witness(state, tracker.redo):
+                self._end(failure)
+            elif tracker.repeats_earlier or (unchecked and is_cut_short):
+                self._void(partial(wrong_hosts.void_for_first_try, finding, tracker.plan))
+            else:
+                self._repeat(tracker.redo)
             return
         untils = (member.pong.until for member in self.membership.members.values())
         job_ends = min(max(untils, default=0), self._setup.steps_in(self._log.state))
