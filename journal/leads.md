@@ -18,7 +18,6 @@ Model testers saw each of these once, or only read it in the code, while they tr
 **Data**
 
 - A named held-out set's own tokenizer isn't pinned.
-- Equal start and end tokens may cut documents wrongly.
 
 **Models**
 
