@@ -6,8 +6,9 @@
 
 **Cause:** It took the log's word for the newest.
 
-**Fix:** It is refused unless a later checkpoint has all its files.
+**Fix:** It is refused unless a later checkpoint is whole. The first try read only headers, and missed a flipped bit
+(`store/prune_deletes_the_last_whole_checkpoint_beside_a_rotten_one`).
 
 **Test:** `tests/store/test_after_repairs.py`.
 
-**Cost:** It reads the headers of one checkpoint's shards.
+**Cost:** It reads one checkpoint.

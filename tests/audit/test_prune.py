@@ -16,7 +16,7 @@ from samebits.store import Retired, RunLog, open_store
 from samebits.store.directory import Directory
 from samebits.store.lease import Lease, read_lease, write_lease
 from tests.store.test_sweep import steps_in
-from tests.store.writer import Writer
+from tests.store.writer import Writer, flip
 
 
 @pytest.mark.parametrize("deleted", ["nothing", "a manifest", "one of two"])
@@ -87,3 +87,28 @@ def test_a_job_that_dies_with_the_borrower_of_its_lease_is_down_after_a_time_out
     now = time.time()
     assert condition_of(log, lease, 0.5, now)[0] == "training"
     assert condition_of(log, lease, 0.5, now + 21)[0] == "down"
+
+
+def test_it_spares_the_one_before_a_checkpoint_with_a_bad_block(tmp_path):
+    Writer(store := open_store(tmp_path)).save(1, 2)
+    flip(max(tmp_path.glob("checkpoints/*/*.shard")), -9)
+    with pytest.raises(Refused, match="no later checkpoint is whole"):
+        samebits.prune(tmp_path, [1])
+    assert steps_in(store) == [1, 2]
+
+
+def test_it_frees_a_full_linked_disk_after_the_run_was_renamed(tmp_path, monkeypatch):
+    (run := tmp_path / "run").mkdir()
+    (tmp_path / "large").mkdir()
+    (run / "checkpoints").symlink_to(tmp_path / "large")
+    Writer(open_store(run)).save(1, 2)
+    store, replace = open_store(run.rename(tmp_path / "renamed"), patience=0), Directory.replace
+
+    def replace_but_not_there(directory, name, data):
+        if name.startswith("checkpoints/"):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        replace(directory, name, data)
+
+    monkeypatch.setattr(Directory, "replace", replace_but_not_there)
+    monkeypatch.setattr("samebits.audit.branch.open_store", lambda _: store)
+    assert samebits.prune(store.url, [1]) == 1 and steps_in(store) == [2]

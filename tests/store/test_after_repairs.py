@@ -36,7 +36,7 @@ def test_prune_spares_the_last_checkpoint_that_has_its_files(prepare, run):
     for step in 6, 8:
         max(files_of(run, [step])).unlink()
     files = files_of(run, [4])
-    with pytest.raises(Refused, match="no later checkpoint has all its files"):
+    with pytest.raises(Refused, match="no later checkpoint is whole"):
         samebits.prune(run, [4])
     assert unchanged(files) and prepare(run).reason == "finished"
     assert samebits.prune(run, [4]) == 1

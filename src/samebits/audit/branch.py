@@ -49,7 +49,7 @@ from samebits.store.checkpoints import amendments_hash, manifest_name
 from samebits.store.contents import CheckpointReader
 from samebits.store.description import describe
 from samebits.store.entries import FOLDER_NAME
-from samebits.store.folders import has_all_files, list_folders, was_retired_here
+from samebits.store.folders import is_whole, list_folders, was_retired_here
 from samebits.store.links import claim_checkpoints
 from samebits.store.older_log import require_rows_known
 from samebits.store.reading import open_named, read_whole, was_retired, when_kept
@@ -127,12 +127,12 @@ def prune(run: Run, steps: Iterable[int]) -> int:
 
 
 def _require_a_later_one(run_log: RunLog, step: int) -> None:
-    """A backup of a live run may have only parts of the newest checkpoints."""
+    """A backup of a live run may have only parts of the newest checkpoints, and bytes rot."""
     store = run_log.store
     later = (each for each in reversed(run_log.state.checkpoints) if each.step > step)
-    if not any(has_all_files(store, each) or was_retired(store, each) for each in later):
+    if not any(is_whole(store, each) or was_retired(store, each) for each in later):
         raise Refused(
-            f"Can't prune step {step}: no later checkpoint has all its files, so the run may "
+            f"Can't prune step {step}: no later checkpoint is whole, so the run may "
             "resume from that one. Train until it has saved another."
         )
 

@@ -21,7 +21,7 @@ from samebits.store.entries import FOLDER_NAME, Checkpoint, RunState, Saved, che
 from samebits.store.files import Store
 from samebits.store.hashed import decode_hashed
 from samebits.store.records import STATE_EVERY, Record, read_ahead, read_record, scan
-from samebits.store.shards import check_header
+from samebits.store.shards import Shard, check_header, read_shard
 
 
 class Folder(NamedTuple):
@@ -71,6 +71,19 @@ def has_all_files(store: Store, checkpoint: Checkpoint) -> bool:
     """Whether its manifest is intact, and each shard has the right length and header."""
     try:
         store.each(lambda s: check_header(store, s), read_manifest(store, checkpoint).shards)
+    except Damaged:
+        return False
+    return True
+
+
+def is_whole(store: Store, checkpoint: Checkpoint) -> bool:
+    """`has_all_files`, and every block has its checksum."""
+
+    def read(shard: Shard) -> None:
+        read_shard(store, shard, {block.id: [bytearray(block.size)] for block in shard.blocks})
+
+    try:
+        store.each(read, read_manifest(store, checkpoint).shards)
     except Damaged:
         return False
     return True

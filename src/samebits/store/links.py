@@ -2,11 +2,12 @@
 
 import os
 import shlex
+from contextlib import suppress
 
 import msgspec
 from msgspec import Struct
 
-from samebits.errors import Refused
+from samebits.errors import Full, Refused
 from samebits.store.files import Store
 from samebits.store.folders import list_folders
 from samebits.store.records import entry_name
@@ -57,7 +58,8 @@ def claim_checkpoints(store: Store) -> frozenset[str]:
             folders = [folder for folder in folders if folder.generation < first]
         found = tuple(folder.name for folder in folders)
     if (mine := _Owner(run, found, inode)) != owner:
-        store.replace(OWNER, msgspec.json.encode(mine))
+        with suppress(Full):  # A prune must still make room. The next save writes it.
+            store.with_patience(min(store.patience, 3)).replace(OWNER, msgspec.json.encode(mine))
     return frozenset(found)
 
 
