@@ -6,9 +6,10 @@
 
 **Cause:** The look at the log and each deletion found the folder by its path again.
 
-**Fix:** The sweep opens the run's folder once, and looks and deletes through that handle. A bucket has no such handle, and a copy over the run's own
+**Fix:** The sweep and `prune` open the run's folder and its `checkpoints/` once, and delete through those handles. The first fix had only the sweep
+and the run's folder, and a model that tested it lost 135 of 150 restored checkpoints with `cluster/deletions_follow_a_path_into_a_restored_folder`. A bucket has no such handle, and a copy over the run's own
 files is the same folder. There the guide still says to stop the job first. The backup itself is never touched.
 
-**Test:** `tests/store/test_sweep.py`: `test_a_folder_that_is_restored_in_the_middle_of_a_sweep_loses_nothing`, which swaps before each of three deletions.
+**Test:** `tests/store/test_sweep.py`: `test_a_folder_that_is_restored_in_the_middle_of_deletions_loses_nothing`.
 
-**Cost:** One `open` for each sweep.
+**Cost:** Two calls of `open` for each sweep.

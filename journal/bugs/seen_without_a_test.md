@@ -10,4 +10,4 @@
 | Kills by a cgroup were never tried, since we had no machine on which to make one. Tests send SIGKILL themselves | [schedulers-and-clouds](../schedulers-and-clouds.md) |
 | A save's durability on a MinIO with several drives is unproven | [formats](../../docs/reference/formats.md) |
 
-Two [tests that failed once](tests_that_failed_now_and_then.md) have no proven cause.
+An overflow [test that failed once](tests_that_failed_now_and_then.md) has no known cause.

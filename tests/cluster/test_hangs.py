@@ -1,6 +1,7 @@
 """Processes that pause, hang, raise or crash."""
 
 import os
+import re
 import signal
 import time
 
@@ -109,13 +110,14 @@ def test_ctrl_c_gives_up_on_a_step_that_hangs(run):
     run.caught("batch")
     pressed = time.monotonic()
     launcher.send_signal(signal.SIGINT)
-    run.wait(lambda: "The step didn't end" in launcher.output, "the launcher to give up")
-    waited = time.monotonic() - pressed
-    wait_for(lambda: not session(launcher.pid), "every process to end", 5)
+    wait_for(lambda: not session(launcher.pid), "every process to end")
+    took, output = time.monotonic() - pressed, launcher.ends_with(75)
     # A step that waited for a slow disk lengthens the guide's wait. The last may be reported late.
     seconds = [record.seconds for entry in run.entries(Steps) for record in entry.records]
-    assert 4 <= waited < max(4, 10 * max(seconds[-2:]), 3 * max(seconds)) + 1
-    assert f"Step {run.state.latest.step} is saved" in launcher.ends_with(75)
+    longest = max(4, 10 * max(seconds[-2:]), 3 * max(seconds))
+    waited = int(re.search(r"didn't end in (\d+) s", output)[1])
+    assert 4 <= waited <= round(longest) and waited - 0.5 <= took < waited + 5
+    assert f"Step {run.state.latest.step} is saved" in output
 
 
 def test_a_second_ctrl_c_gives_up_on_a_save_that_hangs(run):

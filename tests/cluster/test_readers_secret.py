@@ -5,18 +5,18 @@ import shutil
 from contextlib import ExitStack, closing
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from samebits.cluster.host import writers
-from samebits.cluster.host.gate import send
 from samebits.cluster.host.secret import NAME
 from samebits.cluster.protocol import messages as m
 from samebits.store import open_store
 from samebits.system.loop import Loop
 from samebits.transport.addresses import Address
-from samebits.transport.frames import Credentials, derive_key
+from samebits.transport.frames import Credentials, Tag, derive_key
 from samebits.transport.key_pairs import KEY_BYTES, KeyPair
-from samebits.transport.link import Link
+from samebits.transport.link import Link, views
 from tests.cluster.real import agent_of, kill
 
 
@@ -33,10 +33,11 @@ class Caller:
         ours = Credentials(derive_key(open_store(run.url).read(NAME), "agents"), pair)
         self._link.dial(Address.parse(self._host.address), ours, 0, 1)
 
-    def say(self, body):
+    def say(self, body, spoil=bytes):
         """In the leader's name."""
         host = self._host
-        send(self._link, m.Envelope(host.name, host.address, host.name, body))
+        data = msgspec.msgpack.encode(m.Envelope(host.name, host.address, host.name, body))
+        self._link.send(Tag(), views([spoil(data)]))
         self._loop.run(lambda: self._link.idle)
 
     def hear(self):
@@ -74,6 +75,21 @@ def test_a_reader_cant_end_a_job_and_a_writer_can(anywhere):
         assert run.goes_on().generation == 1
         Caller(stack, run, writers.enrol(open_store(run.url))).say(DISMISS)
         assert "The caller said so." in launcher.ends_with(2)
+
+
+def test_a_readers_malformed_message_ends_only_its_link(run):
+    """Some releases of msgspec raise a TypeError or a plain ValueError for these."""
+    run.join(1)
+    run.goes_on()
+    hello = m.Hello(m.Terms(given={"key": "MARK"}))
+    year_10000 = b"\xc7\x0c\xff" + (999999999).to_bytes(4) + (253402300799).to_bytes(8)
+    for value in (b"\x81\x80\x01", year_10000):  # The first has a map as a key.
+        with ExitStack() as stack:
+            reader = Caller(stack, run, KeyPair(os.urandom(KEY_BYTES)))
+            reader.say(hello, lambda data, value=value: data.replace(b"\xa4MARK", value))
+            reader.hear()
+    assert run.goes_on().generation == 1
+    run.stop()
 
 
 def test_a_reader_cant_use_a_key_that_is_in_the_store(run):

@@ -104,27 +104,45 @@ def test_a_sweep_deletes_nothing_under_another_log_of_the_same_length(tmp_path):
     assert steps_in(writer.store) == [1, 2, 3, 4]
 
 
-@pytest.mark.parametrize("deleted", [0, 1, 2])
-def test_a_folder_that_is_restored_in_the_middle_of_a_sweep_loses_nothing(
-    tmp_path, monkeypatch, deleted
-):
-    run, backup = tmp_path / "run", tmp_path / "backup"
-    writer = Writer(open_store(run)).save(1, 2)
-    shutil.copytree(run, backup)
-    writer.save(3, 4)
-    shutil.copytree(backup / "checkpoints", run / "checkpoints", dirs_exist_ok=True)
+def restore_at_a_deletion(monkeypatch, turn, folders):
+    """Copies `folders` now, and swaps them for the copies just before that deletion."""
+    for folder in folders:
+        shutil.copytree(folder, f"{folder}.backup", symlinks=True)
     delete, turns = Directory.delete, itertools.count()
 
     def restore_first(directory, name):
-        if next(turns) == deleted:
-            run.rename(tmp_path / "aside")
-            shutil.copytree(backup, run)
+        if "step-" in name and next(turns) == turn:
+            for folder in folders:
+                os.rename(folder, f"{folder}.aside")
+                shutil.copytree(f"{folder}.backup", folder, symlinks=True)
         delete(directory, name)
 
-    monkeypatch.setattr(Directory, "delete", restore_first)
-    collect_garbage(writer.store, writer.log.state)
+    return lambda: monkeypatch.setattr(Directory, "delete", restore_first)
+
+
+@pytest.mark.parametrize("linked", [False, True])
+@pytest.mark.parametrize(("deleter", "turn"), [("sweep", 0), ("sweep", 2), ("prune", 0)])
+def test_a_folder_that_is_restored_in_the_middle_of_deletions_loses_nothing(
+    tmp_path, monkeypatch, deleter, turn, linked
+):
+    run, disk = tmp_path / "run", tmp_path / "disk"
+    if linked:
+        run.mkdir()
+        disk.mkdir()
+        (run / "checkpoints").symlink_to(disk)
+    writer = Writer(open_store(run)).save(1, 2)
+    kept = [copy_of(writer.store, each.folder) for each in writer.log.state.checkpoints]
+    arm = restore_at_a_deletion(monkeypatch, turn, [run, disk] if linked else [run])
+    if deleter == "sweep":
+        writer.save(3, 4)
+        put_back(writer.store, kept[0] | kept[1])
+        arm()
+        collect_garbage(writer.store, writer.log.state)
+    else:
+        arm()
+        samebits.prune(run, [1])
     restored = open_store(run)
-    assert steps_in(restored) == [1, 2]
+    assert (tmp_path / "run.aside").exists() and steps_in(restored) == [1, 2]
     for checkpoint in RunLog(restored).state.checkpoints:
         load(restored, checkpoint)
 

@@ -84,8 +84,15 @@ def rewind(run: Run, step: int, reason: str = "") -> int:
 
 def prune(run: Run, steps: Iterable[int]) -> int:
     """Deletes the kept checkpoints of `steps`, whatever kept them. Returns how many there were."""
-    store, wanted = open_store(run), set(map(operator.index, steps))
+    wanted = set(map(operator.index, steps))
+    if not wanted:
+        raise Refused("Name the steps whose checkpoints are to be deleted.")
+    store = RunLog.open(run).store
+    with store.pinned() as pinned:
+        return _prune(store, pinned, wanted)
 
+
+def _prune(store: Store, pinned: Store, wanted: set[int]) -> int:
     def entry(run_log: RunLog) -> Retired:
         state = run_log.state
         for step in sorted(wanted):
@@ -96,9 +103,6 @@ def prune(run: Run, steps: Iterable[int]) -> int:
                 raise Refused(f"Can't prune step {step}: an amendment begins at that checkpoint.")
         return Retired(tuple(c for c in state.checkpoints if c.step in wanted))
 
-    if not wanted:
-        raise Refused("Name the steps whose checkpoints are to be deleted.")
-
     def delete(folders: set[str]) -> None:
         shared = folders & claim_checkpoints(store)
         for folder in sorted(shared):
@@ -106,9 +110,9 @@ def prune(run: Run, steps: Iterable[int]) -> int:
                 f"{store.path(folder)} stays, as it may be another run's too. If not, delete it.",
                 stacklevel=3,
             )
-        store.each(store.delete, sorted(folders - shared))
+        pinned.each(pinned.delete, sorted(folders - shared))
 
-    before = RunLog.open(run)
+    before = RunLog(store)
     if not (left := _left_by_a_prune(before, wanted)):
         entry(before)  # Its refusals say more.
     _require_a_later_one(before, max(wanted))

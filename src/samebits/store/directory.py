@@ -7,7 +7,7 @@ import os
 import shutil
 import stat
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from samebits.errors import Refused
@@ -28,6 +28,7 @@ class Directory:
     def __init__(self, root: Path) -> None:
         self._root = root
         self._durable: set[Path] = set()
+        self._pinned: dict[str, Path] = {}  # where deletions find a folder of the root
 
     def create(self, name: str, parts: Sequence[memoryview], private: bool) -> bool:
         path = self._root / name
@@ -81,7 +82,8 @@ class Directory:
             return []
 
     def delete(self, name: str) -> None:
-        path = self._root / name
+        top, _, rest = name.partition("/")
+        path = self._pinned[top] / rest if rest and top in self._pinned else self._root / name
         self._durable.discard(path)
         while os.path.lexists(path):
             with suppress(FileNotFoundError):  # Another writer is deleting it too.
@@ -93,12 +95,13 @@ class Directory:
 
     @contextmanager
     def pinned(self) -> Iterator["Directory"]:
-        """The folder that has this path now, even if another is put in its place meanwhile."""
-        folder = os.open(self._root, os.O_PATH | os.O_DIRECTORY)
-        try:
-            yield Directory(Path(f"/proc/self/fd/{folder}"))
-        finally:
-            os.close(folder)
+        """The folders that have these paths now, even if others are put in their place."""
+        with ExitStack() as stack:
+            pinned = Directory(stack.enter_context(_held_open(self._root)))
+            with suppress(FileNotFoundError):
+                linked = _held_open(pinned._root / "checkpoints")  # It may lead to another disk.
+                pinned._pinned["checkpoints"] = stack.enter_context(linked)
+            yield pinned
 
     def _require_target(self, name: str) -> None:
         """A folder such as `checkpoints` may be a link to another disk, which may be away."""
@@ -158,6 +161,16 @@ class Directory:
         folder.mkdir(exist_ok=True)
         _sync(folder.parent)
         self._durable.add(folder)
+
+
+@contextmanager
+def _held_open(folder: Path) -> Iterator[Path]:
+    """A path that leads to this folder wherever it is moved."""
+    file = os.open(folder, os.O_PATH)
+    try:
+        yield Path(f"/proc/self/fd/{file}")
+    finally:
+        os.close(file)
 
 
 def _sync(folder: Path) -> None:

@@ -26,8 +26,10 @@ class Link:
 class Host:
     def __init__(self):
         self.asked, self.delivered = [], []
-        me = m.Peer("me", "here", ())
-        self.gate = gate.Gate(me, "url", lambda *ask: self.asked.append(ask), self.delivered.append)
+        me = m.Peer("me", "here", (), key=b"own")
+        self.gate = gate.Gate(
+            me, "url", 60, lambda *ask: self.asked.append(ask), self.delivered.append
+        )
 
     def answer(self, answers):
         self.asked.pop(0)[1](answers)
@@ -71,6 +73,15 @@ def test_those_that_call_during_a_look_up_share_the_next():
     assert [len(link.sent) for link in links] == [1, 0, 1] and host.delivered == [HELLO]
 
 
+@pytest.mark.parametrize("own_was_there", [(True, True), (False, True), (True, False)])
+def test_a_host_whose_key_was_deleted_doesnt_take_its_store_for_a_copy(own_was_there):
+    host, refusal = Host(), m.Envelope("them", "there", "me", m.OtherStore("url"))
+    host.gate.on_envelope(Link(b"a"), refusal)
+    host.answer({b"own": own_was_there[0], b"a": True})
+    host.answer({b"own": own_was_there[1]})
+    assert host.delivered == [refusal] * all(own_was_there)
+
+
 def test_strangers_are_bounded_in_number_and_size(monkeypatch):
     monkeypatch.setattr(gate, "MAX_STRANGERS", 2)
     host, links = Host(), [Link(bytes([key])) for key in range(4)]
@@ -87,9 +98,11 @@ def test_strangers_are_bounded_in_number_and_size(monkeypatch):
 def test_the_store_knows_a_key_until_it_is_withdrawn(tmp_path):
     store = open_store(tmp_path)
     own, other = (writers.enrol(store).public for _ in range(2))
-    assert writers.look_up(store, own, [other]) == {other: True}
+    assert writers.look_up(store, own, [other]) == {own: True, other: True}
     writers.withdraw(store, other)
-    assert writers.look_up(store, own, [other]) == {other: False}
+    assert writers.look_up(store, own, [other]) == {own: True, other: False}
+    writers.withdraw(store, own)
+    assert [writers.look_up(store, own, []) for _ in range(2)] == [{own: False}, {own: True}]
 
 
 def test_a_store_that_fails_gives_no_answers(tmp_path, monkeypatch):

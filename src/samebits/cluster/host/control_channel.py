@@ -57,7 +57,7 @@ class ControlChannel:
         def arrived() -> None:
             try:
                 envelope = self._decoder.decode(data)
-            except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            except Exception as error:  # A stranger's bytes can make msgspec raise many kinds.
                 raise BadFrame(str(error)) from None
             self._gate.on_envelope(link, envelope)
 

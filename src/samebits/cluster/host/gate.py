@@ -1,5 +1,6 @@
 """Keeps from the protocol whatever comes from a host that can't write to the run."""
 
+import time
 from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
@@ -26,9 +27,16 @@ class Gate:
     """
 
     def __init__(
-        self, me: Peer, url: str, look_up: LookUp, deliver: Callable[[Envelope], None]
+        self,
+        me: Peer,
+        url: str,
+        timeout: float,
+        look_up: LookUp,
+        deliver: Callable[[Envelope], None],
     ) -> None:
         self._me, self._url, self._look_up, self._deliver = me, url, look_up, deliver
+        self._timeout = timeout
+        self._missed_until = 0.0  # while answers may come from hosts that didn't find our key
         self._trusted: set[bytes] = set()
         self._strangers: list[Link] = []  # that we accepted, the oldest first
         self._waiting: dict[Link, Envelope] = {}
@@ -39,7 +47,7 @@ class Gate:
         self._trusted.update(keys)
         self._strangers = [link for link in self._strangers if link.peer_key not in self._trusted]
         for link in [link for link in self._waiting if link.peer_key in self._trusted]:
-            self._deliver(self._waiting.pop(link))
+            self._pass_on(self._waiting.pop(link))
 
     def on_accepted(self, link: Link) -> None:
         if link.peer_key in self._trusted:
@@ -61,10 +69,27 @@ class Gate:
 
     def on_envelope(self, link: Link, envelope: Envelope) -> None:
         if link.peer_key in self._trusted:
-            self._deliver(envelope)
+            self._pass_on(envelope)
         else:
             self._waiting[link] = envelope
             self._check()
+
+    def _pass_on(self, envelope: Envelope) -> None:
+        """That another host finds no key of ours shows two stores only if ours has had it."""
+
+        def checked(answers: dict[bytes, bool]) -> None:
+            self._note_own(answers)
+            if answers and time.monotonic() > self._missed_until:
+                self._deliver(envelope)
+
+        if isinstance(envelope.body, OtherStore):
+            self._look_up([], checked)
+        else:
+            self._deliver(envelope)
+
+    def _note_own(self, answers: dict[bytes, bool]) -> None:
+        if answers.get(self._me.key) is False:
+            self._missed_until = time.monotonic() + self._timeout
 
     def _check(self) -> None:
         """Look for all the keys that wait, in one request."""
@@ -74,6 +99,7 @@ class Gate:
 
         def checked(answers: dict[bytes, bool]) -> None:
             self._looking = False
+            self._note_own(answers)
             self.trust(key for key, is_writer in answers.items() if is_writer)
             for link in asked:
                 envelope = self._waiting.pop(link, None)

@@ -182,7 +182,7 @@ class Host:
             self._in_background(partial(writers.look_up, store, me.key, keys), then)
 
         self._withdraw = partial(writers.withdraw, store.with_patience(0), me.key)
-        self._gate = Gate(me, store.url, look_up, self._events.append)
+        self._gate = Gate(me, store.url, self._timeout, look_up, self._events.append)
         self._channel = ControlChannel(
             self._loop,
             self._listener,

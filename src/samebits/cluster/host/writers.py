@@ -29,21 +29,21 @@ def withdraw(store: Store, key: bytes) -> None:
 
 
 def look_up(store: Store, own: bytes, keys: Sequence[bytes]) -> dict[bytes, bool]:
-    """Whether each of `keys` is a writer's. While the store fails there are no answers.
+    """Whether each of `keys`, and our `own`, was there. While the store fails there are no answers.
 
-    Their hosts will look for our `own` key in turn, so it is put back if it has been deleted.
+    Their hosts will look for ours in turn, so it is put back if it has been deleted.
     """
 
     def is_there(key: bytes) -> bool:
         return any(store.appeared(_name(key)) is not None for _ in range(LOOKS))
 
     try:
-        own_is_there, *found = store.each(is_there, [own, *keys])
-        if not own_is_there:
+        found = dict(zip([own, *keys], store.each(is_there, [own, *keys]), strict=True))
+        if not found[own]:
             _write(store, own)
     except SamebitsError:
         return {}
-    return dict(zip(keys, found, strict=True))
+    return found
 
 
 def _write(store: Store, key: bytes) -> None:
