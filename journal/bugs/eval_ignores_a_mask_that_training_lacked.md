@@ -9,6 +9,11 @@
 **Fix:** A built-in model is traced again with the mask. Any other refuses a `mask` or an `attention_mask` that it doesn't
 read, if that hides something. The ranks look, since the caller must not read a dataset before they start.
 
+That first refused even the training data of a model that needs neither field, as a second model found
+(`models/eval_refuses_the_data_that_it_trained_on`). So a `mask` is refused only if more targets count than it keeps, and an
+`attention_mask` only by a plain model of transformers, which reads one whenever its training data has it. Another model
+ignores that field, as it would have in training.
+
 **Test:** `tests/inference/test_unread_masks.py`.
 
 **Cost:** Rows with an unread mask are read twice.

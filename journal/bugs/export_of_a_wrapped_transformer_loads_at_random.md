@@ -11,6 +11,9 @@ described tensors that it lacked.
 export has no `config.json`, and a note says how to get one. Stored runs are known by PEFT's and `torch.compile`'s names
 alone. A weight that the config doesn't tie is written under each name.
 
+The same holds if the loss reads a parameter that the config's model lacks, such as an added bias. A second model found that
+(`models/export_has_a_config_that_drops_added_weights`).
+
 **Test:** `tests/exporting/test_wrapped.py`.
 
 **Cost:** The sources may have `unlike_config`. An export with shared layers is larger.

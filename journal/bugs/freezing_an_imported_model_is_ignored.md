@@ -11,6 +11,11 @@ alone.
 **Fix:** It has a stand-in for each from the start. What is changed on those, or on the declared ones after a `Job`, holds
 for the capture and the check. The PyTorch module is left as it was, and a run of 0.3.0 resumes unfrozen.
 
+A second model found two bugs that this brought. LoRA left a frozen classifier's new head at random
+(`models/frozen_import_with_lora_keeps_a_random_head`), so with LoRA what the base lacks isn't frozen this way. Freezing for
+the next job failed the last one's check (`models/freezing_for_the_next_job_refuses_the_last`), so a job copies the
+parameters.
+
 **Test:** `tests/models/pytorch/test_own_tensors.py`.
 
 **Cost:** The script of a stored run that froze everything, and had no LoRA, is now refused, so that run needs `stored_job`.

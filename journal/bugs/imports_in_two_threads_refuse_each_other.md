@@ -8,6 +8,9 @@
 
 **Fix:** One lock is held wherever a module is run or read.
 
+`pretrained` holds it too while transformers loads, as a second model showed that it must
+(`models/pretrained_in_threads_fails_or_unties`).
+
 **Test:** `tests/models/pytorch/test_callers.py`.
 
 **Cost:** Threads import, and check, one at a time.

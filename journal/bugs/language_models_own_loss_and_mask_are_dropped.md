@@ -1,5 +1,7 @@
 # A language model on tokens lost its own loss and its mask
 
+**Open** for a term that starts at 0.
+
 **Found by:** a model that tested the connectors (`connectors/language_models_own_loss_and_mask_are_dropped`).
 
 **How it showed:** On `inputs` and `targets`, a subclass's z-loss, a `loss_function`, an `attention_mask` field and
@@ -9,6 +11,11 @@
 
 **Fix:** It gets every other field that it takes. If it has a `forward` or a `loss_function` of the user's own, the check
 also gives it labels, and refuses a loss that isn't the plain cross-entropy.
+
+A second model found losses that still passed (`models/language_models_own_loss_is_still_dropped`). The check now gives the
+other fields and `targets` too, and looks at hooks. It compares one value, so a term that starts at 0, such as an anchor to
+the first weights, is still lost, and its test is expected to fail. Refusing every loss of the user's would refuse subclasses
+that only pass their labels on.
 
 **Test:** `tests/models/pytorch/test_on_tokens.py`.
 

@@ -12,6 +12,9 @@ all.
 ways pass. A cross-entropy of a part of the targets, or one that is sliced afterwards, gives no likelihood. A mask that comes
 only after a transpose or a sum of the values is still not seen.
 
+Nor does one under a fixed mask or in a matrix product, which a second model found
+(`models/score_counts_tokens_under_a_fixed_mask`).
+
 **Test:** `tests/inference/test_whose_output.py`.
 
 **Cost:** A loss in chunks has no `score` and no perplexity.

@@ -36,6 +36,12 @@ def with_another_head():
     return module
 
 
+def with_a_bias():
+    module = llama()
+    module.lm_head = torch.nn.Linear(32, VOCAB)
+    return module
+
+
 class Holder(torch.nn.Module):
     def __init__(self):
         super().__init__()
@@ -61,7 +67,7 @@ def exported(module, folder, recorded=True):
 @pytest.mark.parametrize(
     ("make", "recorded"),
     [(make, False) for make in (with_peft, with_an_adapter, compiled)]
-    + [(make, True) for make in (with_peft, with_another_head, Holder)],
+    + [(make, True) for make in (with_peft, with_another_head, with_a_bias, Holder)],
 )
 def test_a_config_that_names_other_tensors_is_left_out(tmp_path, make, recorded):
     notes = exported(make(), tmp_path, recorded).notes

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 import samebits
-from samebits import Job, Refused, Train
+from samebits import Job, Refused, Train, nn
 from samebits.models.llama import Llama, LlamaConfig
 from tests import needs
 from tests.inference.test_whose_output import DATA, MASK, UNMASKED, VOCAB, Own, losses_of
@@ -46,3 +46,16 @@ def test_a_mask_file_needs_the_files_that_it_is_for(tmp_path):
     for data in (UNMASKED, None):
         with pytest.raises(Refused, match="--mask needs files"):
             samebits.evaluate(tmp_path / "run", data, mask=tmp_path / "mask.npy", ranks=1)
+
+
+def test_a_model_that_needs_neither_mask_takes_data_with_both(tmp_path):
+    def loss(model, batch):
+        logits = model.policy.head(model.policy.embed(batch["inputs"]))
+        return nn.cross_entropy(logits, batch["targets"], ignore_index=-100)
+
+    data = DATA | {"targets": np.where(MASK, DATA["targets"], -100), "attention_mask": MASK}
+    samebits.train_reference(Job(Own(loss), data, Train(1, 8)), tmp_path)
+    held_out = {name: values[:4] for name, values in data.items()}
+    assert samebits.evaluate(tmp_path, held_out, ranks=1).tokens == MASK[:4].sum()
+    assert len(samebits.score(tmp_path, held_out, ranks=1)) == 4
+    assert len(samebits.predict(tmp_path, held_out, ranks=1)) == 4

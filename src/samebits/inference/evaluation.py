@@ -24,7 +24,7 @@ from samebits.data.prepare import prepare
 from samebits.data.table import held_out_files, held_out_rows
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
-from samebits.inference.masks import require_masks_followed
+from samebits.inference.masks import lacks_attention_mask, require_no_padding, require_within_mask
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, runner_for
 from samebits.results import held_out, metrics
@@ -120,13 +120,17 @@ def _score(
     own: bool,
 ) -> Score:
     dataset = to_score(dataset)
-    dataset.seal()
+    # The run's own data is read as the run read it.
+    as_trained = dataset.seal() == runner.trained.data or own
+    unmasked = lacks_attention_mask(runner.trained)
     fields = dict(dataset.fields)
     if own and "documents" not in runner.trained.graph.fields:
         fields.pop("documents", None)  # The run's own data is read as the run read it.
     graph = runner.graph_for(fields)
     rows = len(dataset) if rows is None else min(rows, len(dataset))
-    parts = runner.over_rows(graph, rows, partial(_totals, graph, dataset, own), on_progress)
+    parts = runner.over_rows(
+        graph, rows, partial(_totals, graph, dataset, as_trained, unmasked), on_progress
+    )
     loss, *rest = map(metrics.add, zip(*parts, strict=True))
     if not loss.targets:
         raise Refused(f"No target in {name} counts: every one is masked.")
@@ -139,13 +143,22 @@ def _score(
 
 
 def _totals(
-    graph: Graph, dataset: datasets.Dataset, own: bool, rank: RankState, rows: Span
+    graph: Graph,
+    dataset: datasets.Dataset,
+    as_trained: bool,
+    unmasked: bool,
+    rank: RankState,
+    rows: Span,
 ) -> list[metrics.Total]:
     """The loss of some rows, their cross-entropy if any, and the model's metrics."""
-    if not own:  # The run's own data is read as the run read it.
-        require_masks_followed(graph, dataset, np.arange(*rows))
+    if unmasked and not as_trained:
+        require_no_padding(dataset, np.arange(*rows))
     scorer_for = partial(rank.scorer, graph, metrics=True)
-    return held_out.score(scorer_for, dataset, rows, graph.leaf_rows)
+    totals = held_out.score(scorer_for, dataset, rows, graph.leaf_rows)
+    if not as_trained:
+        losses = totals[: len(totals) - len(graph.metrics)]
+        require_within_mask(graph, dataset, np.arange(*rows), losses[-1].targets)
+    return totals
 
 
 def _own_data(trained: Trained, seq: int | None) -> tuple[datasets.Dataset, str]:

@@ -19,7 +19,7 @@ from samebits.data.messages import Chat
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference import prompts
-from samebits.inference.masks import require_masks_followed
+from samebits.inference.masks import lacks_attention_mask, require_no_padding, require_within_mask
 from samebits.inference.ranks import Arrangement, RankState, micro_batch
 from samebits.inference.runner import Runner, StrPath, counting, runner_for
 from samebits.runtime.decoding import position_limit
@@ -82,7 +82,7 @@ def score(
     total, graph = sum(len(numbers) for _, numbers in groups), runner.trained.graph
     layout = runner.arrange(graph, math.ceil(total / graph.leaf_rows))
     batches = [each for data, own in groups for each in _batches(runner, data, own, total, layout)]
-    work = partial(_work, _divided(batches, layout.replicas))
+    work = partial(_work, _divided(batches, layout.replicas), lacks_attention_mask(runner.trained))
     parts = runner.run(graph, layout, work, counting(on_progress, total))
     found = {number: each for part in parts for number, each in part.items()}
     for number, row in enumerate(rows):
@@ -185,16 +185,20 @@ def _divided(batches: Sequence[_Batch], replicas: int) -> list[list[_Batch]]:
     return [list(compress(batches, owners == own)) for own in range(replicas)]
 
 
-def _work(by_replica: Sequence[Sequence[_Batch]], rank: RankState) -> dict[int, Likelihood]:
+def _work(
+    by_replica: Sequence[Sequence[_Batch]], unmasked: bool, rank: RankState
+) -> dict[int, Likelihood]:
     found = {}
     for graph, data, indices, numbers in by_replica[rank.replica]:
-        require_masks_followed(graph, data, indices)
+        if unmasked:
+            require_no_padding(data, indices)
         _, *entropy = rank.scorer(graph, len(indices)).run(data.read(indices))
         if not entropy:
             raise Refused(
                 "The model's loss has no cross-entropy of all its targets at once, so it gives no "
                 "likelihood."
             )
+        require_within_mask(graph, data, indices, int(entropy[0][1].sum()))
         for number, loss, count in zip(numbers, *entropy[0], strict=False):
             found[number] = Likelihood(0.0 - float(loss), int(count))
         rank.tell(len(numbers))

@@ -84,7 +84,7 @@ def _is_a_chunk(graph: Graph, index: int) -> bool:
 
 
 def _later_masks(graph: Graph, entropy: int) -> set[Mask] | None:
-    """Those on every way from a cross-entropy to the loss. None if a slice leaves out targets."""
+    """Those on every way from a cross-entropy to the loss. None if others may leave out targets."""
     nodes, types = graph.nodes, graph.types
     passed: dict[int, set[Mask]] = {entropy: set()}  # for nodes that have a value for each target
     at_the_ends = []
@@ -92,7 +92,7 @@ def _later_masks(graph: Graph, entropy: int) -> set[Mask] | None:
         node = nodes[index]
         if not (before := [passed[i] for i in node.inputs if i in passed]):
             continue
-        if node.op == "slice":
+        if node.op in ("slice", "matmul") or _has_fixed_mask(graph, index):
             return None
         in_place = node.op == "reshape" or isinstance(OPS[node.op], Elementwise)
         if not in_place or types[index].size != types[entropy].size:
@@ -104,6 +104,13 @@ def _later_masks(graph: Graph, entropy: int) -> set[Mask] | None:
             passed[index] = set.intersection(*before) | _condition(graph, index)
     at_the_ends += [passed[graph.loss]] if graph.loss in passed else []
     return set.intersection(*at_the_ends) if at_the_ends else set()
+
+
+def _has_fixed_mask(graph: Graph, index: int) -> bool:
+    node = graph.nodes[index]
+    operands = {"multiply": node.inputs, "where": node.inputs[:1]}.get(node.op, ())
+    fixed = (i for i in operands if not graph.types[i].batch and graph.types[i].size > 1)
+    return any(not _sources(graph, i, "parameter") for i in fixed)
 
 
 def _condition(graph: Graph, index: int) -> set[Mask]:

@@ -55,3 +55,15 @@ def test_modules_may_be_imported_in_several_threads():
     alone = graph(modules.pop())
     with ThreadPoolExecutor(3) as pool:
         assert list(pool.map(graph, modules)) == [alone] * 3
+
+
+def test_so_may_published_models_be_loaded(tmp_path):
+    small("gpt_neox", tie_word_embeddings=True).save_pretrained(tmp_path)
+
+    def loaded(_):
+        model, weights = samebits.pretrained(tmp_path)
+        return model.aliases, sorted(weights.arrays())
+
+    alone = loaded(0)
+    with ThreadPoolExecutor(4) as pool:
+        assert list(pool.map(loaded, range(16))) == [alone] * 16

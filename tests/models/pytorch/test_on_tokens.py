@@ -48,3 +48,25 @@ def test_a_loss_of_its_own_is_refused_unless_it_is_the_same(how):
     require_as_in_pytorch(job_of(with_own_loss(how, 0.0), DATA))
     with pytest.raises(samebits.Refused, match="has a loss of its own"):
         require_as_in_pytorch(job_of(with_own_loss(how, 1e-4), DATA))
+
+
+def test_so_is_one_that_a_hook_adds():
+    def doubled(module, given, output):
+        return {"loss": 2 * output.loss} if output.loss is not None else output
+
+    (module := small("llama")).register_forward_hook(doubled)
+    with pytest.raises(samebits.Refused, match="has a loss of its own"):
+        require_as_in_pytorch(job_of(module, DATA))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only its value is compared.")
+def test_so_is_a_term_that_starts_at_zero():
+    module = small("llama")
+    start, plain = module.lm_head.weight.detach().clone(), module.loss_function
+
+    def anchored(**given):
+        return plain(**given) + (module.lm_head.weight - start).square().sum()
+
+    module.loss_function = anchored
+    with pytest.raises(samebits.Refused, match="has a loss of its own"):
+        require_as_in_pytorch(job_of(module, DATA))

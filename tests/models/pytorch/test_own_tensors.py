@@ -101,3 +101,18 @@ def test_an_adapter_may_hold_all_biases_and_a_head(tmp_path):
     wanted = module.eval()(input_ids=torch.tensor(IDS)).logits.detach()
     found = samebits.predict(tmp_path / "run", data, step=0, ranks=1)
     np.testing.assert_allclose(found, wanted, atol=1e-4)
+
+
+def test_freezing_for_the_next_job_leaves_the_last_as_it_was():
+    model, weights = samebits.from_torch(Net(setup=lambda m: m.up.requires_grad_(False)))
+    job = Job(model, points(), Train(1, 8), weights=weights)
+    model.requires_grad_(True)
+    require_as_in_pytorch(job)
+
+
+def test_lora_trains_a_new_head_of_a_frozen_model(tmp_path):
+    small("bert", "PreTraining").save_pretrained(tmp_path)
+    model, weights = samebits.pretrained(tmp_path, num_labels=2)
+    data, lora = {"input_ids": IDS, "labels": IDS[:, 0] % 2}, samebits.LoRA(2)
+    job = Job(model.requires_grad_(False), data, Train(1, 8), weights=weights, lora=lora)
+    assert "classifier.weight" in trainable(job)

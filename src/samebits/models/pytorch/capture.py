@@ -47,7 +47,7 @@ class WithLoss(torch.nn.Module):  # type: ignore[misc]
         super().__init__()
         self._adapted = adapted
         self.module, self.arguments = module, _arguments(module, fields, renamed)
-        self._beside = _beside_tokens(module, fields, renamed) if mended() else {}
+        self.beside = _beside_tokens(module, fields, renamed) if mended() else {}
 
     def tensors(self, batch: Mapping[str, Array]) -> dict[str, Any]:
         """Floats have the type of the parameters, and integers 64 bits."""
@@ -64,7 +64,7 @@ class WithLoss(torch.nn.Module):  # type: ignore[misc]
             output = self.module(**{k: batch[field] for k, field in self.arguments.items()})
             metrics = {f"train/{name}": x for name, x in _metrics_in(output).items()}
             return {"loss": loss_in(output)} | metrics
-        beside = {name: batch[field] for name, field in self._beside.items()}
+        beside = {name: batch[field] for name, field in self.beside.items()}
         logits, targets = self.module(input_ids=batch["inputs"], **beside).logits, batch["targets"]
         targets = targets.masked_fill(~batch["mask"], _IGNORED) if "mask" in batch else targets
         return {"loss": torch.nn.functional.cross_entropy(logits.flatten(0, 1), targets.flatten())}

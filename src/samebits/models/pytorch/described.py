@@ -2,13 +2,14 @@
 
 import copy
 import sys
+from collections.abc import Set
 from typing import Any
 
 import torch
 
 
-def unlike_config(module: Any) -> bool:
-    """A subclass of the user's own is taken to load itself."""
+def unlike_config(module: Any, read: Set[str]) -> bool:
+    """`read` has the parameters that its loss reads. A user's subclass is taken to load itself."""
     transformers = sys.modules.get("transformers")
     if not transformers or not isinstance(module, transformers.PreTrainedModel):
         return True
@@ -18,6 +19,8 @@ def unlike_config(module: Any) -> bool:
         with torch.random.fork_rng(devices=[]), torch.device("meta"):
             plain = type(module)(copy.deepcopy(module.config))
     except Exception:  # Its class takes more than a config, or refuses this one.
+        return True
+    if not read <= dict(plain.named_parameters(remove_duplicate=False)).keys():
         return True
     own = dict(module.named_parameters(remove_duplicate=False))
     # A whole part may be left out, as a pooler is, if nothing is in its place.

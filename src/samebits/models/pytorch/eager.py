@@ -144,6 +144,10 @@ def _without_callers_modes() -> Iterator[None]:
         yield
 
 
+def _is_hooked(part: Any) -> bool:
+    return bool(part._forward_hooks)
+
+
 def _has_own_modes(part: Any) -> bool:
     methods = type(part).train, type(part).eval
     return not all(each.__module__.startswith(("torch.", "transformers.")) for each in methods)
@@ -250,17 +254,26 @@ class Eager:
     def require_plain_loss(self, batch: Mapping[str, Array]) -> None:
         """On `inputs` and `targets` a language model gets no labels, so it makes no loss."""
         parts = [part for part in self._parts if hasattr(part, "can_generate")]
-        own = any(is_users(part) or "_loss_function" in vars(part) for part in parts)
+        own = any(
+            is_users(part) or "_loss_function" in vars(part) or _is_hooked(part) for part in parts
+        )
         if self._wrapped.arguments is not None or not own:
             return
-        module, ids = self._wrapped.module, self._wrapped.tensors(batch)["inputs"]
+        module, tensors = self._wrapped.module, self._wrapped.tensors(batch)
+        ids = tensors["inputs"]
+        given = {name: tensors[field] for name, field in self._wrapped.beside.items()}
+        takes_targets = "targets" in inspect.signature(module.forward).parameters
         with torch.no_grad(), _Plain(True, self._ignored, jitter=False):
             try:
-                logits = module(input_ids=ids).logits[:, :-1].flatten(0, 1)
-                loss = loss_in(module(input_ids=ids, labels=ids))
+                logits = module(input_ids=ids, **given).logits
+                given |= {"targets": tensors["targets"]} if takes_targets else {"labels": ids}
+                loss = loss_in(module(input_ids=ids, **given))
             except Exception:  # It takes no labels, or makes no loss of them.
                 return
-        plain = torch.nn.functional.cross_entropy(logits, ids[:, 1:].flatten())
+        logits, targets = (
+            (logits, tensors["targets"]) if takes_targets else (logits[:, :-1], ids[:, 1:])
+        )
+        plain = torch.nn.functional.cross_entropy(logits.flatten(0, 1), targets.flatten())
         if not torch.isclose(loss.float(), plain, equal_nan=True):
             raise Refused(
                 f"{type(module).__name__} has a loss of its own, but on `inputs` and `targets` a "

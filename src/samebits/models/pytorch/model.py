@@ -1,5 +1,6 @@
 """A PyTorch module as an `nn.Module`, whose forward records the module's captured calls."""
 
+import copy
 import json
 import sys
 from collections.abc import Iterator, Mapping
@@ -112,6 +113,13 @@ class Imported(Placed):
         self.names = set(first.values())
         self.buffers = {name for name, _ in module.named_buffers(remove_duplicate=False)}
 
+    def __copy__(self) -> "Imported":
+        """A Job's copy has parameters of its own, which later freezing leaves as they were."""
+        twin = object.__new__(Imported)
+        vars(twin).update(vars(self))
+        twin._parameters = {name: copy.copy(p) for name, p in self._parameters.items()}
+        return twin
+
     def __repr__(self) -> str:
         title = f"{type(self._module).__name__}, from PyTorch"
         if not self._calls:
@@ -133,6 +141,8 @@ class Imported(Placed):
         from samebits.models.pytorch.eager import ONE_AT_A_TIME, Eager
 
         self._take_freezing()
+        if adapted and isinstance(weights, FromArrays):  # LoRA trains what its base lacks.
+            self._wanted = {k: x for k, x in self._wanted.items() if k not in weights.new_tensors}
         self._rounds = precision != "fp32" and mended()
         wrapped = WithLoss(self._module, fields, self._arguments, adapted and mended())
         arrays = weights.arrays() if isinstance(weights, FromArrays) and mended() else {}
@@ -151,7 +161,8 @@ class Imported(Placed):
         }
         own = {"own_code": True} if any(map(is_users, self._module.modules())) else {}
         with ONE_AT_A_TIME:
-            unlike = {"unlike_config": True} if unlike_config(self._module) else {}
+            read = {place.tensor for place in self.places.values()}
+            unlike = {"unlike_config": True} if unlike_config(self._module, read) else {}
         return {"captured_with": versions, "transformers": keys} | own | unlike
 
     def _take_freezing(self) -> None:

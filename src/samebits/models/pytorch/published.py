@@ -38,7 +38,10 @@ def load(
     torch: Any, transformers: Any, folder: Path, origin: Table, keys: Table
 ) -> tuple[Imported, FromArrays]:
     """`keys` replace those of `config.json`. With `num_labels` the model is a classifier."""
-    with torch.inference_mode(False):  # What is made in the caller's can't train.
+    from samebits.models.pytorch.eager import ONE_AT_A_TIME
+
+    # transformers patches PyTorch while it loads, and what is made in inference mode can't train.
+    with ONE_AT_A_TIME, torch.inference_mode(False):
         return _load(torch, transformers, folder, origin, keys)
 
 
