@@ -196,7 +196,7 @@ def _path(graph: Graph) -> list[int]:
 
 
 def _require_logits(graph: Graph, output: int) -> None:
-    """If the loss has cross-entropies for each token, one must take the output's own layer."""
+    """If the loss has cross-entropies over the vocabulary, one must take the output's own layer."""
     nodes, types = graph.nodes, graph.types
 
     def last_product(index: int) -> int | None:
@@ -205,7 +205,10 @@ def _require_logits(graph: Graph, output: int) -> None:
         )
 
     entropies = (i for i in needed_nodes(nodes, [graph.loss]) if nodes[i].op == "cross_entropy")
-    layers = [last_product(nodes[i].inputs[0]) for i in entropies if types[i].size > graph.batch]
+    tables = {types[node.inputs[1]].parameter for node in nodes if node.op == "embedding"}
+    tokens = {info.rows for info in graph.parameters if info.name in tables}
+    logits = (nodes[i].inputs[0] for i in entropies if types[i].size > graph.batch)
+    layers = [last_product(i) for i in logits if types[i].shape[-1] in tokens]
     require(
         not layers or last_product(output) in layers,
         "This model can't generate, because what it gives to its first loss function is not the "

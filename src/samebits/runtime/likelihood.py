@@ -71,7 +71,7 @@ def _has_given_targets(graph: Graph, index: int) -> bool:
 
 
 def _is_a_chunk(graph: Graph, index: int) -> bool:
-    """Whether it takes a part of a field's targets, and another cross-entropy takes more."""
+    """Whether it takes a part of a field's targets, and other cross-entropies the rest."""
     nodes, types = graph.nodes, graph.types
     fields = _sources(graph, nodes[index].inputs[1], "input")
     # A row's first token is no target, if the model shifts them itself.
@@ -79,8 +79,14 @@ def _is_a_chunk(graph: Graph, index: int) -> bool:
         name for name, i in fields.items() if types[index].size < types[i].size - graph.batch
     }
     trained = learning_nodes(nodes, types, graph.loss)
-    others = (nodes[i] for i in trained if i != index and nodes[i].op == "cross_entropy")
-    return any(in_part & _sources(graph, node.inputs[1], "input").keys() for node in others)
+    others = [i for i in trained if i != index and nodes[i].op == "cross_entropy"]
+    for name in in_part:
+        sizes = [
+            types[i].size for i in others if name in _sources(graph, nodes[i].inputs[1], "input")
+        ]
+        if sizes and types[index].size + sum(sizes) <= types[fields[name]].size:
+            return True
+    return False
 
 
 def _later_masks(graph: Graph, entropy: int) -> set[Mask] | None:
@@ -124,7 +130,12 @@ def _condition(graph: Graph, index: int) -> set[Mask]:
 
 
 def _is_data(graph: Graph, index: int, like: int) -> bool:
-    """Whether a node has a value for each of `like`'s, that the batch alone decides."""
+    """Whether a node has a value for each of `like`'s, that the batch alone decides.
+
+    Floats, such as an advantage that may be 0, count only if their field is called a mask.
+    """
     kind = graph.types[index]
     fits = bool(kind.batch) and kind.size == graph.types[like].size
-    return fits and not _sources(graph, index, "parameter")
+    fields = _sources(graph, index, "input").items()
+    marks = all(graph.types[i].dtype != "float32" or "mask" in name for name, i in fields)
+    return fits and marks and not _sources(graph, index, "parameter")

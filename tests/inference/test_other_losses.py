@@ -1,0 +1,69 @@
+"""Losses that only look like masks, chunks or hidden states, and masks that are still open."""
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits import Job, Refused, Train, nn
+from samebits.models.llama import Llama, LlamaConfig
+from tests import needs
+from tests.inference.test_whose_output import MASK, UNMASKED, VOCAB, Own, losses_of, reference_first
+
+
+def trained(model, data, run, **options):
+    samebits.train_reference(Job(model, data, Train(1, 8), **options), run)
+    return run
+
+
+def test_an_advantage_of_zero_hides_no_target(tmp_path):
+    data = UNMASKED | {"advantage": MASK.astype(np.float32)}
+    model = Own(lambda model, batch: (losses_of(model, batch) * batch["advantage"]).mean())
+    scores = samebits.score(trained(model, data, tmp_path), data, ranks=1)
+    assert [each.tokens for each in scores] == [6] * 8
+
+
+def test_a_second_prediction_of_the_same_tokens_is_no_chunk(tmp_path):
+    def loss(model, batch):
+        ids = batch["inputs"]
+        first, second = (model.policy(ids[:, :4], ids[:, at : at + 4]) for at in (1, 2))
+        return (first + second).mean()
+
+    scores = samebits.score(trained(Own(loss), UNMASKED, tmp_path), UNMASKED, ranks=1)
+    assert [each.tokens for each in scores] == [4] * 8
+
+
+def test_a_tagging_head_does_not_stop_generation(tmp_path):
+    def loss(model, batch):
+        h = model.policy.embed(batch["inputs"])
+        tags = nn.cross_entropy(model.tags(h), batch["tags"]).values
+        return (nn.output(model.policy.head(h)).square().mean(-1) + tags).mean()
+
+    (model := Own(loss)).tags = nn.Linear(8, 3)
+    run = trained(model, UNMASKED | {"tags": MASK.astype(int)}, tmp_path)
+    assert len(samebits.generate(run, [[1]], max_tokens=2, ranks=1)[0].tokens) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It reads no such field.")
+def test_the_built_in_llama_follows_an_attention_mask():
+    data = UNMASKED | {"attention_mask": MASK}
+    job = Job(Llama(LlamaConfig(8, 1, 2, 8, VOCAB)), data, Train(1, 8))
+    assert job.outdated or "attention_mask" in job.graph.fields
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="Nothing supplies the field.")
+def test_an_import_that_trained_with_an_attention_mask_scores_a_list(tmp_path):
+    needs.module("torch")
+    from tests.models.pytorch.modules import small
+
+    model, weights = samebits.from_torch(small("llama"))
+    data = UNMASKED | {"attention_mask": MASK[:, ::-1]}
+    samebits.score(trained(model, data, tmp_path, weights=weights), [[1] * 7], ranks=1)
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="The output is chosen before LoRA freezes.")
+def test_a_reference_that_only_lora_freezes_is_not_the_output(tmp_path):
+    model, lora = (
+        Own(reference_first).requires_grad_(True),
+        samebits.LoRA(2, layers=("policy.head",)),
+    )
+    samebits.predict(trained(model, UNMASKED, tmp_path, lora=lora), UNMASKED, ranks=1)
