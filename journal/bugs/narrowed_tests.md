@@ -13,7 +13,7 @@
 | 432c5cc | No step is lost, though `--step` names one that ranks have begun | It can't hold: they have changed the weights by the old recipe, and keep no earlier ones. `tests/audit/test_amend_while_scoring.py` has the steps that they haven't begun. The commit also let a shortened run end where it had got to, as the guide says. |
 | 604bf7d | A `credential_process` that fails is refused | It gives 75 by design, and `test_a_program_that_fails_to_give_the_first_keys_is_worth_a_retry` has the case. |
 | 8074a17 | A group's memory at one layer | That commit put it back. |
-| bd82f43 | A mask or documents for a module that reads none | They are refused. `test_an_unread_mask_is_refused_wherever_it_hides_a_target` has the mask, and `DOCTEST` the documents. |
+| bd82f43 | A mask or documents for a module that reads none | They are refused. `test_an_unread_mask_is_refused_wherever_it_hides_a_target` has the mask, and `test_documents_must_be_read` the documents. |
 | 7447902 | Nothing | It is a benchmark that kills its own hosts. A host isn't promised news from a leader that was killed. |
 | Leftover folders, seed 212 | Names that MinIO lists with no object under them | The check lists objects with a client of its own, and any one left is a complaint. |
 
