@@ -1,15 +1,15 @@
-# The built-in Llama ignores an `attention_mask`
-
-**Open.**
+# The built-in Llama ignored an `attention_mask`
 
 **Found by:** a model that tested the fixes to inference (`models/built_in_llama_ignores_an_attention_mask`).
 
 **How it showed:** On rows padded on the left, its loss was 5.3166 for 5.2927, with no message.
 
-**Cause:** It reads no such field, and a field that a model does not read is dropped.
+**Cause:** It reads no such field, and a field that a model doesn't read is dropped.
 
-**Fix:** None was tried.
+**Fix:** A new run of a built-in model, or of transformers' own on `inputs` and `targets`, is refused if an unread
+`attention_mask` has padding before a token, or `position_ids` don't count from 0. It looks at up to 4,096 rows, spread over
+each dataset, and not at a fork. Inference refuses such padding too.
 
-**Test:** one of the last three of `tests/inference/test_other_losses.py`, which are expected to fail.
+**Test:** `tests/inference/test_other_losses.py`.
 
-**Cost:** none.
+**Cost:** With either field, the first start reads those rows.

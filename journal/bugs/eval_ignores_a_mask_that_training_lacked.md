@@ -11,8 +11,8 @@ read, if that hides something. The ranks look, since the caller must not read a 
 
 That first refused even the training data of a model that needs neither field, as a second model found
 (`models/eval_refuses_the_data_that_it_trained_on`). So a `mask` is refused only if more targets count than it keeps, and an
-`attention_mask` only by a plain model of transformers, which reads one whenever its training data has it. Another model
-ignores that field, as it would have in training.
+`attention_mask` only by a built-in model or a plain one of transformers, which reads one whenever its training data has it.
+Another model ignores that field, as it would have in training.
 
 **Test:** `tests/inference/test_unread_masks.py`.
 

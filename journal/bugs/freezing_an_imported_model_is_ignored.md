@@ -14,7 +14,8 @@ for the capture and the check. The PyTorch module is left as it was, and a run o
 A second model found two bugs that this brought. LoRA left a frozen classifier's new head at random
 (`models/frozen_import_with_lora_keeps_a_random_head`), so with LoRA what the base lacks isn't frozen this way. Freezing for
 the next job failed the last one's check (`models/freezing_for_the_next_job_refuses_the_last`), so a job copies the
-parameters.
+parameters. Freezing one part of a fused layer froze all (`models/freezing_a_part_of_a_fused_layer_freezes_all`), and is
+refused.
 
 **Test:** `tests/models/pytorch/test_own_tensors.py`.
 

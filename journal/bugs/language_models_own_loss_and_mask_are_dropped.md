@@ -9,7 +9,8 @@
 
 **Cause:** The module got only `input_ids`, and the check against PyTorch ran the same wrapper.
 
-**Fix:** It gets every other field that it takes. If it has a `forward` or a `loss_function` of the user's own, the check
+**Fix:** It gets the `arguments` and the other fields that it takes, but for [two that plain rows don't
+need](language_models_lose_score_or_generate.md). If it has a `forward` or a `loss_function` of the user's own, the check
 also gives it labels, and refuses a loss that isn't the plain cross-entropy.
 
 A second model found losses that still passed (`models/language_models_own_loss_is_still_dropped`). The check now gives the

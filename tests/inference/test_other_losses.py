@@ -1,4 +1,4 @@
-"""Losses that only look like masks, chunks or hidden states, and masks that are still open."""
+"""Losses that only look like masks, chunks or hidden states, and fields that go unread."""
 
 import numpy as np
 import pytest
@@ -43,21 +43,31 @@ def test_a_tagging_head_does_not_stop_generation(tmp_path):
     assert len(samebits.generate(run, [[1]], max_tokens=2, ranks=1)[0].tokens) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It reads no such field.")
-def test_the_built_in_llama_follows_an_attention_mask():
-    data = UNMASKED | {"attention_mask": MASK}
-    job = Job(Llama(LlamaConfig(8, 1, 2, 8, VOCAB)), data, Train(1, 8))
-    assert job.outdated or "attention_mask" in job.graph.fields
-
-
-@pytest.mark.xfail(strict=True, raises=Refused, reason="Nothing supplies the field.")
-def test_an_import_that_trained_with_an_attention_mask_scores_a_list(tmp_path):
+@pytest.fixture(params=["built-in", "imported"])
+def llama(request):
+    if request.param == "built-in":
+        return Llama(LlamaConfig(8, 1, 2, 8, VOCAB)), None
     needs.module("torch")
     from tests.models.pytorch.modules import small
 
-    model, weights = samebits.from_torch(small("llama"))
-    data = UNMASKED | {"attention_mask": MASK[:, ::-1]}
-    samebits.score(trained(model, data, tmp_path, weights=weights), [[1] * 7], ranks=1)
+    return samebits.from_torch(small("llama"))
+
+
+@pytest.mark.parametrize("field", [{"attention_mask": MASK}, {"position_ids": MASK.cumsum(1)}])
+def test_rows_that_need_a_field_which_the_model_does_not_read_are_refused(tmp_path, llama, field):
+    with pytest.raises(Refused, match="padded at their end"):
+        trained(llama[0], UNMASKED | field, tmp_path, weights=llama[1])
+
+
+def test_plain_rows_need_neither_and_the_model_scores_and_generates(tmp_path, llama):
+    real = MASK[:, ::-1]
+    data = UNMASKED | {"mask": real, "attention_mask": real, "position_ids": real * np.arange(6)}
+    trained(llama[0], data, tmp_path, weights=llama[1])
+    assert samebits.score(tmp_path, [[1, 2, 3]], ranks=1)[0].tokens == 2
+    assert len(samebits.generate(tmp_path, [[1]], max_tokens=2, ranks=1)[0].tokens) == 2
+    assert len(samebits.predict(tmp_path, data, ranks=1)) == 8
+    with pytest.raises(Refused, match="doesn't follow the batch's attention_mask"):
+        samebits.predict(tmp_path, data | {"attention_mask": MASK}, ranks=1)
 
 
 @pytest.mark.xfail(strict=True, raises=Refused, reason="The output is chosen before LoRA freezes.")

@@ -23,6 +23,7 @@ from samebits.job.amended import HostJob, for_the_run, has_spec
 from samebits.job.callers_rows import with_the_runs_rows
 from samebits.job.finding import memo_of, stages_of
 from samebits.job.infinities import require_no_nan_from_infinities
+from samebits.job.padding import require_plain_rows
 from samebits.models import Weights
 from samebits.reference.imports import require_as_in_pytorch
 from samebits.results.record import StepRecord
@@ -216,6 +217,7 @@ def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None
     if log.state.start is None:
         job.require_targets(evaluation=settings.eval)
         require_no_nan_from_infinities(job)
+        require_plain_rows(job)
         if job.unchecked.model:
             check = partial(require_as_in_pytorch, job)
             check_once(store, f"cluster/imports/{job.spec.hash}", settings.cluster.timeout, check)

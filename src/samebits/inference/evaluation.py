@@ -152,7 +152,7 @@ def _totals(
 ) -> list[metrics.Total]:
     """The loss of some rows, their cross-entropy if any, and the model's metrics."""
     if unmasked and not as_trained:
-        require_no_padding(dataset, np.arange(*rows))
+        require_no_padding(graph, dataset, np.arange(*rows))
     scorer_for = partial(rank.scorer, graph, metrics=True)
     totals = held_out.score(scorer_for, dataset, rows, graph.leaf_rows)
     if not as_trained:

@@ -1,11 +1,14 @@
 """A graph that was traced without a mask can't follow one that it is given later."""
 
+from collections.abc import Iterator
+
 import numpy as np
 from numpy.typing import NDArray
 
-from samebits.data import Dataset
+from samebits.data.dataset import Batch, Dataset
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
+from samebits.job.padding import is_padded_at_the_end
 from samebits.trained_model.model import Trained
 
 _AT_ONCE = 256  # rows
@@ -16,26 +19,26 @@ _UNFOLLOWED = (
 
 
 def lacks_attention_mask(trained: Trained) -> bool:
-    """A model of transformers' own reads one whenever its training data has it."""
+    """Whether it is a published model, for which that field has a meaning, and reads none."""
     sources = trained.sources
     plain = "transformers" in sources and not sources.keys() & {"own_code", "unlike_config"}
-    return plain and "attention_mask" not in trained.graph.fields
+    return bool(plain or trained.table) and "attention_mask" not in trained.graph.fields
 
 
-def require_no_padding(data: Dataset, rows: NDArray[np.int64]) -> None:
-    if "attention_mask" in data.fields:
-        whole = len(rows) * np.prod(data.fields["attention_mask"].shape)
-        if _kept(data, "attention_mask", rows) < whole:
+def require_no_padding(graph: Graph, data: Dataset, rows: NDArray[np.int64]) -> None:
+    """On `inputs` a model is causal, so no token sees the padding at a row's end."""
+    for batch in _batches(data, rows) if "attention_mask" in data.fields else ():
+        unseen = "inputs" in graph.fields and is_padded_at_the_end(batch)
+        if not (unseen or batch["attention_mask"].all()):
             raise Refused(_UNFOLLOWED.format("attention_mask"))
 
 
 def require_within_mask(graph: Graph, data: Dataset, rows: NDArray[np.int64], counted: int) -> None:
     """A model that reads no mask may still leave out the same targets, as those of -100."""
     unread = "mask" in data.fields.keys() - graph.fields.keys() and "targets" in graph.fields
-    if unread and counted > _kept(data, "mask", rows):
+    if unread and counted > sum(np.count_nonzero(x["mask"]) for x in _batches(data, rows)):
         raise Refused(_UNFOLLOWED.format("mask"))
 
 
-def _kept(data: Dataset, name: str, rows: NDArray[np.int64]) -> int:
-    parts = (rows[at : at + _AT_ONCE] for at in range(0, len(rows), _AT_ONCE))
-    return sum(int(np.count_nonzero(data.read(part)[name])) for part in parts)
+def _batches(data: Dataset, rows: NDArray[np.int64]) -> Iterator[Batch]:
+    return (data.read(rows[at : at + _AT_ONCE]) for at in range(0, len(rows), _AT_ONCE))

@@ -191,7 +191,7 @@ def _work(
     found = {}
     for graph, data, indices, numbers in by_replica[rank.replica]:
         if unmasked:
-            require_no_padding(data, indices)
+            require_no_padding(graph, data, indices)
         _, *entropy = rank.scorer(graph, len(indices)).run(data.read(indices))
         if not entropy:
             raise Refused(

@@ -14,11 +14,9 @@ DATA = {"inputs": IDS[:, :-1], "targets": IDS[:, 1:]}
 
 
 @pytest.mark.parametrize("field", ["attention_mask", "real"])
-def test_it_gets_the_other_fields_that_it_takes(tmp_path, field):
+def test_it_gets_the_arguments_that_are_named(tmp_path, field):
     module, real = small("llama"), np.broadcast_to(np.arange(6) != 2, (8, 6))
-    model, weights = samebits.from_torch(
-        module, arguments={"attention_mask": field} if field == "real" else None
-    )
+    model, weights = samebits.from_torch(module, arguments={"attention_mask": field})
     job = samebits.Job(model, DATA | {field: real}, samebits.Train(1, 8), weights=weights)
     samebits.train_reference(job, tmp_path)
     logits = module(torch.tensor(DATA["inputs"]), torch.tensor(real)).logits

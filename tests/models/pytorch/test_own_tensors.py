@@ -116,3 +116,12 @@ def test_lora_trains_a_new_head_of_a_frozen_model(tmp_path):
     data, lora = {"input_ids": IDS, "labels": IDS[:, 0] % 2}, samebits.LoRA(2)
     job = Job(model.requires_grad_(False), data, Train(1, 8), weights=weights, lora=lora)
     assert "classifier.weight" in trainable(job)
+
+
+def test_one_part_of_a_fused_layer_is_not_frozen_alone():
+    model, weights = samebits.from_torch(small("gpt2"))
+    data = {"input_ids": IDS, "labels": IDS}
+    Job(model, data, Train(1, 8), weights=weights)
+    dict(model.named_parameters())["transformer.h.0.attn.c_attn.1.weight"].requires_grad = False
+    with pytest.raises(Refused, match="Freeze all of its parts"):
+        Job(model, data, Train(1, 8), weights=weights)

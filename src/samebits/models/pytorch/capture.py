@@ -34,6 +34,8 @@ _NOT_THE_USERS = (*torch.__path__, str(Path(__file__).parent), contextlib.__file
 _TRUE_GRADIENTS = ("torch.", "transformers.models.")
 _INSTALLED = str(Path(torch.__file__).parents[1])
 _IGNORED = -100
+# Plain rows need neither of the last two, which job/padding.py checks.
+_NOT_PASSED = {"inputs", "targets", "mask", "labels", "attention_mask", "position_ids"}
 _NO_STEPS = ("dropout", "detach", "alias", "clone")
 _ASKS_IF_TRACED = {"is_compiling", "is_exporting", "is_dynamo_compiling"}
 
@@ -104,8 +106,8 @@ def _accepted(module: Any) -> Mapping[str, inspect.Parameter]:
 def _beside_tokens(
     module: Any, fields: Mapping[str, Field], renamed: Mapping[str, str]
 ) -> dict[str, str]:
-    """The field for each other argument of a language model, such as its `attention_mask`."""
-    named = (fields.keys() & _accepted(module).keys()) - {"inputs", "targets", "mask", "labels"}
+    """The field for each other argument of a language model, such as its `token_type_ids`."""
+    named = (fields.keys() & _accepted(module).keys()) - _NOT_PASSED
     return {name: name for name in sorted(named.difference(renamed.values()))} | dict(renamed)
 
 

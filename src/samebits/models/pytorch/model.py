@@ -145,6 +145,7 @@ class Imported(Placed):
             self._wanted = {k: x for k, x in self._wanted.items() if k not in weights.new_tensors}
         self._rounds = precision != "fp32" and mended()
         wrapped = WithLoss(self._module, fields, self._arguments, adapted and mended())
+        self.on_tokens = wrapped.arguments is None
         arrays = weights.arrays() if isinstance(weights, FromArrays) and mended() else {}
         with ONE_AT_A_TIME, with_buffers(self._module, arrays) as self._own_buffers:
             self.eager = Eager(wrapped, self._wanted)
@@ -166,9 +167,12 @@ class Imported(Placed):
         return {"captured_with": versions, "transformers": keys} | own | unlike
 
     def _take_freezing(self) -> None:
-        for name, parameter in self._parameters.items():
-            if mended() and parameter.requires_grad != self._as_declared[name]:
-                source = self.places[name].tensor if self.places else name
+        trains: dict[str, bool] = {}
+        for name, parameter in self._parameters.items() if mended() else ():
+            source = self.places[name].tensor if self.places else name
+            if trains.setdefault(source, parameter.requires_grad) != parameter.requires_grad:
+                raise Refused(f"{name} is a part of {source}. Freeze all of its parts, or none.")
+            if parameter.requires_grad != self._as_declared[name]:
                 self._wanted = self._wanted | {source: parameter.requires_grad}
         self._own = {name: p.requires_grad for name, p in self._module.named_parameters()}
 
