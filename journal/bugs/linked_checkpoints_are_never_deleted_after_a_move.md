@@ -11,10 +11,10 @@ retired them. So did those at each later renaming of the run.
 from which generation on it has saved there, and those stay its own after a move. A mark in `checkpoints/` itself would have shown
 up in every listing of that folder.
 
-**Open** for those that 0.3.0 or earlier saved, and the fact is on no record. A run was trained with 0.3.0 through a link, and
-copied with `cp -a`. Every name, inode, link count, size and change time in the run and in the linked folder was the same before
-and after. So nothing that the run can see says whether the copy exists. The copy passed `verify` with the same files, and would
-lose its only checkpoints if they were deleted. They stay, and the guide says to delete them by hand.
+**Open** for those that 0.3.0 or earlier saved. Keeping them is a cautious choice that costs only space. They could be deleted, at
+the risk of a copy's. A run was trained with 0.3.0 through a link, and copied with `cp -a`. Every name, inode, link count, size and change time in the run and in the linked folder
+was the same before and after. So nothing that the run can see says whether the copy exists. The copy passed `verify` with the same files,
+and would lose its only checkpoints if they were deleted. They stay, and the guide says to delete them by hand.
 
 **Test:** `tests/store/test_sweep.py`: `test_checkpoints_from_before_a_link_go_when_they_are_retired`, whose case of an earlier
 release is expected to fail.

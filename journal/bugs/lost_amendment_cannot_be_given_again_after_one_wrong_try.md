@@ -7,9 +7,13 @@ had it.
 
 **Cause:** A withdrawal is an amendment of its own, and the manifest's hash covers them all.
 
-**Fix:** The advice now says to restore the older log again after a wrong try, which puts the run back where the repair works. The
-hash is as it was, since stored manifests have it. So the script, which withdraws, still ends with code 3.
+**Fix:** An amendment that is given to such a log says so in its `reason`. The next one replaces a withdrawal of those, so a wrong try
+leaves nothing behind. The advice now names `--withdraw`.
 
-**Test:** `tests/store/test_after_repairs.py` follows the repair from the restored log.
+Leaving withdrawals out of the hash would not do: a replay would still look for a checkpoint at the withdrawal's step. A first try
+replaced every withdrawal that no step had followed, which would also have dropped one that the run really had.
+
+**Test:** `tests/store/test_after_repairs.py`: `test_a_lost_amendment_can_be_given_again_after_a_wrong_try`, and
+`test_a_withdrawal_that_the_run_had_stays_under_a_lost_amendment`.
 
 **Cost:** None.

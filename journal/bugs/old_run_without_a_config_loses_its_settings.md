@@ -11,7 +11,8 @@ whose config is lost, and no bit depends on them. Its retention was recorded, an
 
 Two runs of 0.2.0 were trained to step 4, with `eval.every` of 7 and 14, and `eval.batches` of 1 and 2. Their specs, sources and checkpoints were the
 same bytes, and their logs differed only in times, hosts' names and addresses, and hashes. So no reader can tell them apart. A later log shows
-some steps that were scored, but not the rows, and a guess from it would report other held-out losses as the run's own.
+some steps that were scored, but not the rows, and a guess from it would report other held-out losses as the run's own. A second model checked this claim, and
+agreed that the settings are on no record.
 
 **Test:** `tests/audit/test_moved_inputs.py`.
 

@@ -12,8 +12,10 @@ that itself keeps the checkpoint still resumes from it, as that is the moment th
 
 The first try wrote the marks before the entry. A distant `rewind` then never got ahead of a fast job, a full disk for checkpoints
 stopped a rewind (`store/rewind_fails_when_the_checkpoints_disk_is_full`), and a copy marked its original's linked folder
-(`store/rewind_of_a_copy_voids_the_originals_linked_checkpoints`). So now a kill or a store's failure just after the entry leaves no marks.
+(`store/rewind_of_a_copy_voids_the_originals_linked_checkpoints`). So a kill or a store's failure just after the entry leaves no marks.
+The next generation then makes them, for the checkpoints that the log has voided. Until then only the entry says so.
 
 **Test:** `tests/store/test_mixed_copies.py`.
 
-**Cost:** A rewind or a void lists `checkpoints/`, and writes one small file for each checkpoint that it gives up.
+**Cost:** A rewind or a void lists `checkpoints/`, and writes one small file for each checkpoint that it gives up. The next generation
+writes those again.

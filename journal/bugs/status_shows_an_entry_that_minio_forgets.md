@@ -1,4 +1,4 @@
-# `status` could show an entry that MinIO then forgot
+# `status` and `log` could show an entry that MinIO then forgot
 
 **Found by:** a model, which read of it in the reference.
 
@@ -9,10 +9,10 @@ away.
 
 **Fix:** That `PUT` now holds the entry's name and ETag. `status` still writes nothing: it waits a second for the mark, and
 otherwise ends before that entry until it is a minute old. That assumes that the server's file system has synced by then. A host
-that finds the run finished tries the `PUT` itself. `log` and the other readers still show such an entry. The loss of power is
-imitated, and several drives remain untested.
+that finds the run finished tries the `PUT` itself. `log` and `committed_steps` do as `status` does, and `log --follow` holds
+back what is new until its last entry is durable. Audits, such as `verify`, still read such an entry. The loss of power is imitated, and several drives remain untested.
 
 **Test:** `tests/store/test_unsettled.py`.
 
-**Cost:** In a bucket, `status` makes two more requests. After a leader's death it may take a second longer, and lag by one entry
-for a minute.
+**Cost:** In a bucket, `status` and `log` make two more requests, and so does each poll of `--follow` that finds an entry. After a
+leader's death they may take a second longer, and lag for a minute: by one entry, or with `--follow` by those of one poll.

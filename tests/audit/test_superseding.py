@@ -58,3 +58,23 @@ def test_a_superseded_run_with_no_checkpoint_trains_no_step(line, train):
     seen = []
     train(config, run, on_step=seen.append)
     assert not seen and samebits.verify(run).ok
+
+
+def test_a_fork_that_has_been_trained_ends_no_later_steps_unless_its_step_is_named(line):
+    run, config, fork = line
+    samebits.fork(*line, step=8)
+    samebits.train_reference(config, fork, until=9)
+    with pytest.raises(Refused, match="--step 8"):
+        samebits.fork(*line, supersede=True)
+    assert not RunLog.open(run).state.amendments
+    for step in 8, None:
+        assert samebits.fork(*line, step=step, supersede=True)[0].step == 8
+    assert samebits.status(run).steps == 8
+
+
+@pytest.mark.parametrize("changes", [(), ("train.seed=1",)])
+def test_diff_compares_a_superseded_parent_as_it_was(line, changes):
+    run, config, fork = line
+    samebits.fork(*line, supersede=True, overrides=changes)
+    samebits.train_reference(config, fork, until=13, overrides=changes)
+    assert samebits.diff(run, fork).spec == (("train.seed: 0 against 1",) if changes else ())

@@ -208,3 +208,47 @@ def test_an_export_whose_step_has_lost_its_record_is_not_accused(prepare, job, r
     prepare(backup)
     found = samebits.verify_export(tmp_path / "export", backup)
     assert not found.problems and "step 6 was lost" in found.unchecked
+
+
+@pytest.mark.parametrize(("step", "batch"), [(3, 4), (5, 4), (6, 2), (7, 4)])
+def test_a_lost_amendment_can_be_given_again_after_a_wrong_try(
+    lost_batch, prepare, job, run, step, batch
+):
+    samebits.amend(lost_batch, {"train.batch": batch}, step=step)
+    with pytest.raises(Damaged, match="--withdraw"):
+        prepare(lost_batch)
+    samebits.amend(lost_batch, step=step, withdraw=True)
+    samebits.amend(lost_batch, {"train.batch": 4}, step=6)
+    for each in run, lost_batch:
+        prepare(each)
+    assert state_of(lost_batch).current.checkpoint.step == 10
+    assert state_of(lost_batch).latest.digest == state_of(run).latest.digest
+    assert samebits.verify(lost_batch).ok and samebits.replay(lost_batch, job=job, plain=True).ok
+
+
+def test_inspect_in_a_scratch_store_gets_past_a_forks_damaged_origin(prepare, job, run, tmp_path):
+    prepare(run, 10)
+    samebits.fork(run, job, fork := tmp_path / "fork")
+    prepare(fork)
+    spoil(fork, 10)
+    hosts = {"ranks": 1, "scratch": tmp_path / "scratch", "address": "127.0.0.1"}
+    found = samebits.inspect(fork, 12, job=job, **hosts)
+    assert found.loss == samebits.committed_steps(fork)[-1].loss
+
+
+@pytest.mark.parametrize("lost", [False, True])
+def test_a_withdrawal_that_the_run_had_stays_under_a_lost_amendment(prepare, run, tmp_path, lost):
+    prepare(run, 2)
+    samebits.amend(run, {"optimizer.lr": 0.5}, step=7)
+    early = shutil.copytree(run, tmp_path / "early")
+    samebits.amend(run, step=4, withdraw=True)
+    backup = early if lost else shutil.copytree(run, tmp_path / "late")
+    samebits.amend(run, {"optimizer.lr": 0.01}, step=6)
+    prepare(run, 10)
+    shutil.rmtree(next(run.glob("checkpoints/step-000000002-*")))
+    replace_folder(backup, run, "log")
+    if lost:
+        samebits.amend(run, step=4, withdraw=True)
+    samebits.amend(run, {"optimizer.lr": 0.01}, step=6)
+    prepare(run)
+    assert state_of(run).current.checkpoint.step == 10

@@ -2,6 +2,7 @@
 
 import errno
 import shutil
+import sys
 
 import pytest
 
@@ -151,3 +152,14 @@ def test_the_steps_of_an_amended_backup_dont_count_once_its_splice_is_skipped(
     shutil.copytree(backup, run, dirs_exist_ok=True)
     samebits.skip_damaged(run)
     assert samebits.replay(run, job=job, plain=True).ok
+
+
+def test_the_next_start_marks_what_a_killed_rewind_did_not(run, monkeypatch):
+    log = Writer(open_store(run)).save(1, 2).log
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr(RunLog, "_mark_voided", lambda *_: sys.exit())
+        log.append(Rewound(1))
+    Writer(open_store(run))
+    assert [mark.parent for mark in run.glob("checkpoints/*/voided")] == [
+        run / state_of(run).voided[0].folder
+    ]

@@ -1,12 +1,17 @@
 """An entry whose writer died between its two PUTs, which MinIO may yet forget."""
 
 import time
+from types import SimpleNamespace
 
 import pytest
+from click.testing import CliRunner
 
 import samebits
-from samebits.store import Retired, RunLog, open_store
+from samebits.audit import history
+from samebits.cli.log import command
+from samebits.store import Retired, Rewound, RunLog, open_store
 from samebits.store.endings import sweep_finished
+from samebits.store.records import entry_name
 from tests.jobs import small_job
 from tests.store.test_forgotten import Power
 
@@ -41,3 +46,29 @@ def test_status_shows_it_once_it_is_old(power, monkeypatch):
 def test_status_shows_the_end_of_a_copy_at_once(power):
     power.store.delete("cluster")
     assert samebits.status(power.store.url).checkpoints == (2,)
+
+
+def test_log_shows_it_only_once_it_is_durable(power):
+    def listed():
+        return CliRunner().invoke(command, [power.store.url, "--entries"]).output.count("\n")
+
+    entries = RunLog(power.store).state.entries
+    assert listed() == entries - 1
+    power.store.settled(entry_name(entries - 1))
+    assert listed() == entries
+
+
+def test_no_reader_of_steps_shows_a_rewind_that_is_then_forgotten(power, monkeypatch):
+    follower = RunLog(power.store)
+    writer = RunLog(power.store)
+    writer.append(Retired(()))
+    power.half_write(writer, Rewound(0))
+    assert len(samebits.committed_steps(power.store.url)) == 2
+
+    def lose_it_and_go_on():
+        power.cut()
+        RunLog(power.store).append(Rewound(2))
+
+    polls = [lambda: None, lose_it_and_go_on]
+    monkeypatch.setattr(history, "time", SimpleNamespace(sleep=lambda _: polls.pop(0)()))
+    assert next(history.follow(follower)) == Rewound(2)

@@ -277,6 +277,14 @@ def _forked_already(
     given = with_the_runs_rows(jobs.resolve(job, overrides, target.sources)[0], [target])
     if differences(stored, given.resuming(stored, target.sources).spec):
         return None
+    saved = source.state.saved
+    gives_up_steps = parentage.step < min(saved, source.state.length(saved))
+    if step is None and not voided and target.state.generation and gives_up_steps:
+        raise Refused(
+            f"{target.store.url} was forked at step {parentage.step}, and has been trained since. "
+            f"Its parent has saved step {saved}. Fork into a new place, or end the "
+            f"parent at the earlier step with --step {parentage.step}."
+        )
     old = source.spec_after(source.state.amendments_before(parentage.step))
     return parentage, differences(old, replace(stored, start=old.start))
 

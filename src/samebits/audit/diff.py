@@ -62,9 +62,7 @@ def diff(a: Run, b: Run) -> Diff:
     at = [compared[0].step if compared else log.state.step + 1 for log in logs]
     if compared and any(log.state.first_step == compared[0].step for log in logs):
         at = [step + 1 for step in at]
-    specs = [
-        log.spec_after(log.state.amendments_before(n)) for log, n in zip(logs, at, strict=True)
-    ]
+    specs = [_spec_of(log, step) for log, step in zip(logs, at, strict=True)]
     step, tensors = _first_kept(logs, specs, first[0].step) if first else (None, [])
     lengths = logs[0].state.step, logs[1].state.step
     amended = logs[0].state.amendments, logs[1].state.amendments
@@ -72,6 +70,14 @@ def diff(a: Run, b: Run) -> Diff:
     common = sum(all(log.state.first_step < pair[0].step for log in logs) for pair in pairs)
     last = compared[0].step if compared else None
     return Diff(lines, lengths, common, first, step, tuple(tensors), amended, last)
+
+
+def _spec_of(log: RunLog, step: int) -> Spec:
+    """No step has the spec of an amendment that only ends the run, as when a fork supersedes it."""
+    amendments = log.state.amendments_before(step)
+    while amendments and amendments[-1].steps <= (amendments[-1].after or 0):
+        amendments = amendments[:-1]
+    return log.spec_after(amendments)
 
 
 def _records(log: RunLog) -> dict[int, StepRecord]:

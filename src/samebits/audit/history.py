@@ -8,8 +8,9 @@ from samebits.audit.status import Run
 from samebits.audit.stretches import NoParent, stretches_of
 from samebits.errors import Refused
 from samebits.results.record import StepRecord
-from samebits.store import Amended, Rewound, RunLog, Steps
+from samebits.store import Amended, Rewound, RunLog, Steps, open_store
 from samebits.store.lease import read_lease
+from samebits.store.settling import open_settled, refresh_settled
 from samebits.store.steps import committed
 
 _POLL_SECONDS = 0.5
@@ -22,7 +23,7 @@ def committed_steps(
 
     A fork's steps go on from its parent's. With `parents`, those before the fork are listed too.
     """
-    return steps_of(RunLog.open(run), first, last, parents)
+    return steps_of(open_settled(open_store(run)), first, last, parents)
 
 
 def steps_of(log: RunLog, first: int | None, last: int | None, parents: bool) -> list[StepRecord]:
@@ -60,7 +61,7 @@ def follow(log: RunLog) -> Iterator[StepRecord | Rewound | Amended]:
     first = log.spec_after(()).train.steps
     while not (has_finished(log.state, first) and _is_over(log)):
         time.sleep(_POLL_SECONDS)
-        for entry in log.refresh():
+        for entry in refresh_settled(log):
             if isinstance(entry, Steps):
                 yield from (record for record in entry.records if record.step > shown)
                 shown = max(shown, entry.records[-1].step)

@@ -9,7 +9,8 @@ import msgspec
 from samebits.audit import history
 from samebits.cli import options
 from samebits.results.record import StepRecord
-from samebits.store import Amended, Rewound, RunLog
+from samebits.store import Amended, Rewound, RunLog, open_store
+from samebits.store.settling import open_settled
 from samebits.text import first_few, printable
 
 Item = StepRecord | Rewound | Amended
@@ -36,7 +37,7 @@ def command(
     """List each committed step of RUN once, in order."""
     if entries and (last or first or follow or parents):
         raise click.UsageError("--entries lists the whole log, so leave out the other options.")
-    log = RunLog.open(run)
+    log = open_settled(open_store(run))
     if entries:
         _write(map(_json, log.history()))
         return

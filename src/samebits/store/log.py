@@ -113,6 +113,10 @@ class RunLog:
         voided = []
         if isinstance(entry, Rewound) and not entry.found:  # Listed before the run can save anew.
             voided = [folder for folder in list_folders(self.store) if folder.step > entry.step]
+        if isinstance(entry, Generation) and not (self.state.live or self.state.ended):
+            # A rewind's writer may have been killed before it marked them.
+            later = (each for each in self.state.voided if each.step > self.state.step)
+            voided = [Folder(each.step, each.generation) for each in later]
         record = _claim(self.store, self.state, self.head, self._writer, entry)
         if record is None:
             return False

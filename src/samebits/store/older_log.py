@@ -103,10 +103,10 @@ def _ways_on(store: Store, state: RunState, newest: Checkpoint) -> str:
     folder, run = shlex.quote(store.path(newest.folder)), shlex.quote(store.url)
     return (
         "Restore a newer log, or give each lost amendment again, at the step that it began with: "
-        f"`samebits amend {run} --step STEP --set KEY=VALUE`. After a wrong try, restore this log "
-        f"again first. Or go on in a new run: `samebits fork {folder} CONFIG --run NEW`, with the "
-        "amended config. Or give up the later steps: "
-        f"`samebits rewind {run} --to {state.step}`."
+        f"`samebits amend {run} --step STEP --set KEY=VALUE`. Take a wrong try back first, with "
+        "--withdraw in place of --set. Or go on in a new run: "
+        f"`samebits fork {folder} CONFIG --run NEW`, with the amended config. "
+        f"Or give up the later steps: `samebits rewind {run} --to {state.step}`."
     )
 
 

@@ -8,8 +8,9 @@ import time
 from contextlib import suppress
 
 from samebits.errors import Damaged
+from samebits.store.entries import Entry
 from samebits.store.files import Store
-from samebits.store.log import RunLog
+from samebits.store.log import RunLog, no_run
 from samebits.store.records import entry_name, read_record
 
 _SYNCED_SECONDS = 60.0
@@ -26,6 +27,24 @@ def settled_log(store: Store) -> RunLog:
     with suppress(Damaged):  # The last entry has skipped the one before it.
         return RunLog(store, log.state.entries - 1)
     return log
+
+
+def open_settled(store: Store) -> RunLog:
+    """That of a run that must exist."""
+    log = settled_log(store)
+    if not log.state.entries:
+        raise no_run(store)
+    return log
+
+
+def refresh_settled(log: RunLog) -> list[Entry]:
+    """`log.refresh`, but it leaves the new entries for a later call if the last may be lost."""
+    before = log.state, log.head
+    entries = log.refresh()
+    if entries and not is_settled(log):
+        log.state, log.head = before
+        return []
+    return entries
 
 
 def is_settled(log: RunLog) -> bool:
