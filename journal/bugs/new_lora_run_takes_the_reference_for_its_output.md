@@ -11,6 +11,6 @@
 
 **Fix:** None was tried.
 
-**Test:** the last of `tests/inference/test_other_losses.py`, which is expected to fail.
+**Test:** the one with LoRA in `tests/inference/test_other_losses.py`, which is expected to fail.
 
 **Cost:** none.

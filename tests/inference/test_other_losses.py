@@ -7,7 +7,15 @@ import samebits
 from samebits import Job, Refused, Train, nn
 from samebits.models.llama import Llama, LlamaConfig
 from tests import needs
-from tests.inference.test_whose_output import MASK, UNMASKED, VOCAB, Own, losses_of, reference_first
+from tests.inference.test_whose_output import (
+    MASK,
+    UNMASKED,
+    VOCAB,
+    Own,
+    losses_of,
+    policys_losses,
+    reference_first,
+)
 
 
 def trained(model, data, run, **options):
@@ -20,6 +28,29 @@ def test_an_advantage_of_zero_hides_no_target(tmp_path):
     model = Own(lambda model, batch: (losses_of(model, batch) * batch["advantage"]).mean())
     scores = samebits.score(trained(model, data, tmp_path), data, ranks=1)
     assert [each.tokens for each in scores] == [6] * 8
+
+
+def test_a_mask_counts_though_it_meets_a_weight_first(tmp_path):
+    def loss(model, batch):
+        return (losses_of(model, batch) * (batch["advantage"] * batch["mask"].float())).mean()
+
+    data = UNMASKED | {"advantage": np.arange(8.0)[:, None], "mask": MASK}
+    scores = samebits.score(trained(Own(loss), data, tmp_path), data, ranks=1)
+    assert [each.tokens for each in scores] == MASK.sum(1).tolist()
+
+
+@pytest.mark.parametrize("weights", [[1.0, 1, 2, 2, 3, 3], [0.0, 0, 1, 1, 0, 1]])
+def test_fixed_weights_of_the_positions_hide_only_those_of_zero(tmp_path, weights):
+    model = Own(lambda *given: (losses_of(*given) * nn.constant(weights)).sum(1).mean())
+    scores = samebits.score(trained(model, UNMASKED, tmp_path), UNMASKED, ranks=1)
+    wanted = -policys_losses(tmp_path)[:, np.flatnonzero(weights)].sum(1)
+    np.testing.assert_allclose([each.log_likelihood for each in scores], wanted, rtol=1e-5)
+
+
+def test_packed_rows_may_number_each_document_from_zero(tmp_path):
+    documents, positions = (np.tile(x, (8, 1)) for x in ([0, 0, 1, 1, 1, 2], [0, 1, 0, 1, 2, 0]))
+    data = UNMASKED | {"documents": documents, "position_ids": positions}
+    trained(Llama(LlamaConfig(8, 1, 2, 8, VOCAB)), data, tmp_path)
 
 
 def test_a_second_prediction_of_the_same_tokens_is_no_chunk(tmp_path):
@@ -77,3 +108,39 @@ def test_a_reference_that_only_lora_freezes_is_not_the_output(tmp_path):
         samebits.LoRA(2, layers=("policy.head",)),
     )
     samebits.predict(trained(model, UNMASKED, tmp_path, lora=lora), UNMASKED, ranks=1)
+
+
+def test_padding_at_the_end_must_be_left_out_of_the_loss(tmp_path, llama):
+    padded = UNMASKED | {"attention_mask": MASK[:, ::-1]}
+    with pytest.raises(Refused, match="padded at their end"):
+        trained(llama[0], padded, tmp_path, weights=llama[1])
+    trained(llama[0], UNMASKED, tmp_path, weights=llama[1])
+    with pytest.raises(Refused, match="doesn't follow the batch's attention_mask"):
+        samebits.evaluate(tmp_path, padded, ranks=1)
+    assert len(samebits.predict(tmp_path, padded, ranks=1)) == 8
+
+
+def test_a_causal_model_on_input_ids_takes_padding_at_the_end(tmp_path):
+    needs.module("torch")
+    from tests.models.pytorch.modules import small
+
+    (model, weights), ids, real = (
+        samebits.from_torch(small("llama")),
+        UNMASKED["inputs"],
+        MASK[:, ::-1],
+    )
+    trained(model, {"input_ids": ids, "labels": ids}, tmp_path, weights=weights)
+    padded = {"input_ids": ids, "labels": np.where(real, ids, -100), "attention_mask": real}
+    assert samebits.evaluate(tmp_path, padded, ranks=1).tokens == real[:, 1:].sum()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be an advantage.")
+def test_a_float_field_of_zeros_and_ones_is_a_mask_whatever_its_name(tmp_path):
+    def loss(model, batch):
+        return (
+            (losses_of(model, batch) * batch["weights"]).sum(1) / batch["weights"].sum(1)
+        ).mean()
+
+    data = UNMASKED | {"weights": MASK.astype(np.float32)}
+    scores = samebits.score(trained(Own(loss), data, tmp_path), data, ranks=1)
+    assert [each.tokens for each in scores] == MASK.sum(1).tolist()

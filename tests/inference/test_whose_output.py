@@ -140,15 +140,7 @@ def in_chunks(model, batch):
     return (first + second).mean()
 
 
-def under_a_fixed_mask(model, batch):
-    losses, mask = losses_of(model, batch), [0.0, 0, 1, 1, 1, 1]
-    fixed = nn.constant(mask) if isinstance(losses, nn.Tensor) else losses.new_tensor(mask)
-    return (losses * fixed).sum(1).mean()
-
-
-@pytest.mark.parametrize(
-    "loss", [in_chunks, under_a_fixed_mask, lambda *given: losses_of(*given)[:, 2:].mean()]
-)
+@pytest.mark.parametrize("loss", [in_chunks, lambda *given: losses_of(*given)[:, 2:].mean()])
 def test_a_cross_entropy_of_other_targets_than_the_losss_gives_no_score(tmp_path, job_of, loss):
     samebits.train_reference(job_of(loss, UNMASKED), tmp_path)
     assert samebits.evaluate(tmp_path, UNMASKED, ranks=1).perplexity is None

@@ -8,7 +8,8 @@ from numpy.typing import NDArray
 from samebits.data.dataset import Batch, Dataset
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
-from samebits.job.padding import is_padded_at_the_end
+from samebits.graph.ops.attention import Settings
+from samebits.job.padding import counts_padding, is_padded_at_the_end
 from samebits.trained_model.model import Trained
 
 _AT_ONCE = 256  # rows
@@ -25,10 +26,14 @@ def lacks_attention_mask(trained: Trained) -> bool:
     return bool(plain or trained.table) and "attention_mask" not in trained.graph.fields
 
 
-def require_no_padding(graph: Graph, data: Dataset, rows: NDArray[np.int64]) -> None:
-    """On `inputs` a model is causal, so no token sees the padding at a row's end."""
+def require_no_padding(
+    graph: Graph, data: Dataset, rows: NDArray[np.int64], scored: bool = True
+) -> None:
+    """In a causal model no token sees the padding at a row's end, which must not be `scored`."""
+    attentions = [Settings(*node.ints).causal for node in graph.nodes if node.op == "attention"]
+    causal = all(attentions) if attentions else "inputs" in graph.fields
     for batch in _batches(data, rows) if "attention_mask" in data.fields else ():
-        unseen = "inputs" in graph.fields and is_padded_at_the_end(batch)
+        unseen = causal and is_padded_at_the_end(batch) and not (scored and counts_padding(batch))
         if not (unseen or batch["attention_mask"].all()):
             raise Refused(_UNFOLLOWED.format("attention_mask"))
 

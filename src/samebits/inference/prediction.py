@@ -65,7 +65,7 @@ def _outputs(
     graph: Graph, node: int, dataset: datasets.Dataset, unmasked: bool, rank: RankState, rows: Span
 ) -> NDArray[np.float32]:
     if unmasked:
-        require_no_padding(graph, dataset, np.arange(*rows))
+        require_no_padding(graph, dataset, np.arange(*rows), scored=False)
     # A program takes whole leaves. Copies of the last row fill them out.
     size = math.ceil(rows.size / graph.leaf_rows) * graph.leaf_rows
     make = partial(Forward, graph, [node], size, rank.group, rank.weights)

@@ -1,6 +1,6 @@
 """A causal language model on `inputs` and `targets` reads no `attention_mask` or `position_ids`.
 
-That is right for rows that are padded at their end, and numbered from 0.
+That is right for rows that are padded at their end, out of the loss, and numbered from 0.
 """
 
 import numpy as np
@@ -17,13 +17,29 @@ def is_padded_at_the_end(batch: Batch) -> bool:
     return bool((real[:, :-1] >= real[:, 1:]).all())
 
 
+def counts_padding(batch: Batch) -> bool:
+    """Whether the loss has targets where the `attention_mask` has padding."""
+    padding, targets = batch["attention_mask"] == 0, batch.get("targets", batch.get("labels"))
+    if targets is None or targets.shape != padding.shape:
+        return False
+    return bool((padding & (targets >= 0) & (batch.get("mask", 1) != 0)).any())
+
+
+def _needs_no_mask(batch: Batch) -> bool:
+    return is_padded_at_the_end(batch) and not counts_padding(batch)
+
+
 def _is_numbered_from_zero(batch: Batch) -> bool:
-    """Padding may have any number."""
-    plain = batch["position_ids"] == np.arange(batch["position_ids"].shape[-1])
+    """Or each document is, if the model keeps them apart. Padding may have any number."""
+    ids = batch["position_ids"]
+    plain = ids == (places := np.arange(ids.shape[-1]))
+    if "documents" in batch:
+        starts = np.where(np.diff(batch["documents"], prepend=0) != 0, places, 0)
+        plain |= ids == places - np.maximum.accumulate(starts, axis=-1)
     return bool((plain | (batch.get("attention_mask", 1) == 0)).all())
 
 
-_PLAIN = {"attention_mask": is_padded_at_the_end, "position_ids": _is_numbered_from_zero}
+_PLAIN = {"attention_mask": _needs_no_mask, "position_ids": _is_numbered_from_zero}
 
 
 def require_plain_rows(job: Job) -> None:
@@ -37,6 +53,7 @@ def require_plain_rows(job: Job) -> None:
             if not all(map(_PLAIN[name], parts)):
                 raise Refused(
                     f"The model doesn't read the data's {name}, so its rows must be padded at "
-                    "their end and numbered from 0. Make them so, or import transformers' model "
+                    "their end and numbered from 0, with a `mask` that leaves out the padding's "
+                    "targets. Make them so, or import transformers' model "
                     f'with from_torch(module, arguments={{"{name}": "{name}"}}).'
                 )

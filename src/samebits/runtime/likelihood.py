@@ -13,6 +13,8 @@ class Mask(NamedTuple):
 
     node: int
     keeps_zeros: bool = False
+    shape: tuple[int, ...] = ()  # of one that every row shares
+    row: tuple[int, ...] = ()  # the shape over which that is spread
 
 
 class Masked(NamedTuple):
@@ -98,44 +100,50 @@ def _later_masks(graph: Graph, entropy: int) -> set[Mask] | None:
         node = nodes[index]
         if not (before := [passed[i] for i in node.inputs if i in passed]):
             continue
-        if node.op in ("slice", "matmul") or _has_fixed_mask(graph, index):
+        if node.op in ("slice", "matmul"):
             return None
         in_place = node.op == "reshape" or isinstance(OPS[node.op], Elementwise)
         if not in_place or types[index].size != types[entropy].size:
             at_the_ends += before
         elif node.op == "multiply":  # One factor of 0 is enough.
-            factors = {Mask(i) for i in node.inputs if _is_data(graph, i, like=index)}
-            passed[index] = factors.union(*before)
+            factors = (_factors(graph, i, index) for i in node.inputs if i not in passed)
+            passed[index] = set().union(*factors, *before)
         else:
             passed[index] = set.intersection(*before) | _condition(graph, index)
     at_the_ends += [passed[graph.loss]] if graph.loss in passed else []
     return set.intersection(*at_the_ends) if at_the_ends else set()
 
 
-def _has_fixed_mask(graph: Graph, index: int) -> bool:
+def _factors(graph: Graph, index: int, like: int) -> set[Mask]:
+    """The masks in an operand of the product `like`: itself, or its own factors."""
     node = graph.nodes[index]
-    operands = {"multiply": node.inputs, "where": node.inputs[:1]}.get(node.op, ())
-    fixed = (i for i in operands if not graph.types[i].batch and graph.types[i].size > 1)
-    return any(not _sources(graph, i, "parameter") for i in fixed)
+    if mask := _as_mask(graph, index, like):
+        return {mask}
+    whole = graph.types[index].size == graph.types[like].size
+    if whole and node.op in ("multiply", "reshape"):
+        return {mask for i in node.inputs for mask in _factors(graph, i, index)}
+    return set()
 
 
 def _condition(graph: Graph, index: int) -> set[Mask]:
     """That of a `where` which puts a constant in place of some values."""
     node = graph.nodes[index]
-    if node.op != "where" or not _is_data(graph, node.inputs[0], like=index):
+    if node.op != "where" or not (mask := _as_mask(graph, node.inputs[0], index)):
         return set()
-    condition, *choices = node.inputs
-    first, second = (graph.nodes[i].op == "constant" for i in choices)
-    return {Mask(condition, keeps_zeros=first)} if first or second else set()
+    first, second = (graph.nodes[i].op == "constant" for i in node.inputs[1:])
+    return {mask._replace(keeps_zeros=first)} if first or second else set()
 
 
-def _is_data(graph: Graph, index: int, like: int) -> bool:
-    """Whether a node has a value for each of `like`'s, that the batch alone decides.
+def _as_mask(graph: Graph, index: int, like: int) -> Mask | None:
+    """An operand of `like` that is fixed, or that the batch alone decides for each target.
 
-    Floats, such as an advantage that may be 0, count only if their field is called a mask.
+    Floats of the batch, such as an advantage that may be 0, count only if called a mask.
     """
     kind = graph.types[index]
-    fits = bool(kind.batch) and kind.size == graph.types[like].size
+    if kind.size == 1 or _sources(graph, index, "parameter"):
+        return None
+    if not kind.batch:
+        return Mask(index, shape=kind.shape, row=graph.types[like].shape[1:])
     fields = _sources(graph, index, "input").items()
     marks = all(graph.types[i].dtype != "float32" or "mask" in name for name, i in fields)
-    return fits and marks and not _sources(graph, index, "parameter")
+    return Mask(index) if marks and kind.size == graph.types[like].size else None

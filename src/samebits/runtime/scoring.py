@@ -1,5 +1,6 @@
 """The forward pass without dropout, with each row's loss kept apart."""
 
+import math
 from collections.abc import Callable, Iterator, Mapping
 
 import numpy as np
@@ -52,6 +53,9 @@ class Scorer:
         counted = np.ones(values.shape, bool)
         for each in loss.masks:
             mask = (next(results) == 0) == each.keeps_zeros
+            if each.row:  # A program may give it once for each row.
+                once = mask.ravel()[: math.prod(each.shape)].reshape(each.shape)
+                mask = np.broadcast_to(once, (values.size // math.prod(each.row), *each.row))
             same_size = mask.size == values.size
             counted &= mask.reshape(values.shape) if same_size else mask
         sums = np.empty(self._rows, np.float32)
