@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from samebits import config
 from samebits import job as jobs
 from samebits.audit.history import step_record
-from samebits.audit.interject import interject
+from samebits.audit.interject import interject, take_jobs_timeout
 from samebits.audit.origins import fault_under
 from samebits.audit.overlap import checked_sources, with_ancestors
 from samebits.audit.status import Run
@@ -87,7 +87,8 @@ def prune(run: Run, steps: Iterable[int]) -> int:
     wanted = set(map(operator.index, steps))
     if not wanted:
         raise Refused("Name the steps whose checkpoints are to be deleted.")
-    store = RunLog.open(run).store
+    store = open_store(run)
+    take_jobs_timeout(store)
     with store.pinned() as pinned:
         return _prune(store, pinned, wanted)
 

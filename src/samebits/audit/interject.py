@@ -28,8 +28,7 @@ def interject(store: Store, entry_for: Callable[[RunLog], Written]) -> tuple[Run
     borrows the lease. The job trains on, and its leader leaves the log alone until the lease is
     handed back or lapses. After a rewind it is released instead, since that leader is fenced.
     """
-    current = RunLog.open(store.url).state.current
-    store.timeout = (current.settings if current else {}).get(TIMEOUT, Cluster().timeout)
+    take_jobs_timeout(store)
     holder = f"command-{os.urandom(4).hex()}"
     lender, fenced = Lease(0, released=True), False
     try:
@@ -48,6 +47,12 @@ def interject(store: Store, entry_for: Callable[[RunLog], Written]) -> tuple[Run
         f"Something wrote to {store.url} first, {_ATTEMPTS} times, so nothing was changed. "
         "Stop it, and try again."
     )
+
+
+def take_jobs_timeout(store: Store) -> None:
+    """It holds only if `store` is unused so far."""
+    current = RunLog.open(store.url).state.current
+    store.timeout = (current.settings if current else {}).get(TIMEOUT, Cluster().timeout)
 
 
 def _borrow_lease(store: Store, holder: str) -> Lease | None:

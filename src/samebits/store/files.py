@@ -297,6 +297,9 @@ class Store:
             alike += (f"{top}/{folder}/{file}" for file in files if file in (own, files[0]))
         alike = [file for file in alike if file != name]
         if self.backend.remote:
+            # A host gives up sooner and asks again, and must not end its job for a passing fault.
+            if top == "log" and self.patience >= PATIENCE:
+                alike = [f"specs/{file}" for file in self.backend.list("specs", False)]
             size = 0
             with suppress(OSError):
                 size = self.backend.size(name) or 0

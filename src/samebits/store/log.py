@@ -54,6 +54,7 @@ from samebits.store.records import (
 from samebits.store.steps import committed
 
 _LIST_EVERY = 16  # entries
+_MARK_PATIENCE = 3.0
 
 
 class NoCheckpoint(Refused):
@@ -131,7 +132,7 @@ class RunLog:
 
     def _mark_voided(self, folders: Sequence[Folder]) -> None:
         """The entry counts without that, so a full disk or another run's folder is no failure."""
-        store = self.store.with_patience(0)
+        store = self.store.with_patience(min(self.store.patience, _MARK_PATIENCE))
         with suppress(Refused, Unavailable):
             claim_checkpoints(store)
             store.each(partial(mark_voided, store), folders)
