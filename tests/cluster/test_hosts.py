@@ -171,13 +171,17 @@ def test_train_listens_on_loopback_and_strangers_there_get_and_disturb_nothing(r
         b"\1\0\0\0", b"\xff" * 4
     )
     with ExitStack() as stack:
+        noisy = []
         for address in addresses:
             for _ in range(20):
                 stack.enter_context(socket.create_connection(address))
             for noise in (os.urandom(1 << 20), huge * 2, b"GET / HTTP/1.1\r\n\r\n" * 4):
-                with socket.create_connection(address, 60) as sock, suppress(ConnectionError):
-                    sock.sendall(noise)
-                    assert sock.recv(1) == b""
+                noisy.append(stack.enter_context(socket.create_connection(address, 60)))
+                with suppress(ConnectionError):
+                    noisy[-1].sendall(noise)
+        for sock in noisy:  # Noise that is shorter than a proof is hung up on after a time-out.
+            with suppress(ConnectionError):
+                assert sock.recv(1) == b""
         assert run.goes_on().generation == 1
     run.stop()
 
