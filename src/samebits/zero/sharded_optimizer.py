@@ -13,6 +13,7 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from samebits.arithmetic import kernels
+from samebits.arithmetic.floats import to_bf16
 from samebits.arithmetic.kernels import Array
 from samebits.errors import Diverged
 from samebits.graph.blocks import Block
@@ -26,6 +27,8 @@ from samebits.zero.all_gather import Checksum, WeightShard
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.partition import Piece
 from samebits.zero.summed_gradients import SummedGradients
+
+ROUNDINGS_CHECKED = 1024  # of a stretch's values, roughly
 
 Reader = Callable[[Store, Manifest, Mapping[int, Sequence[Array]]], None]  # as `read_blocks` is
 
@@ -161,6 +164,20 @@ class ShardedOptimizer:
             if each.first_own:
                 each.copies[0].check()
             self._write_copy(each, turn, later)
+            if each.piece.info.downcast:
+                self._check_rounding(each, turn, later)
+
+    def _check_rounding(self, each: _Stretch, turn: int, later: int | None) -> None:
+        """No spot check draws a call that is in no step, so NumPy redoes a sample of it."""
+        info = each.piece.info
+        source = optimizer.weights_read(self._spec, info, each.arrays, later)
+        sample = slice(None, None, source.size // ROUNDINGS_CHECKED | 1)  # odd, to meet every lane
+        if not np.array_equal(each.copies[turn].values.flat[sample], to_bf16(source.flat[sample])):
+            raise Diverged(
+                f"Rank {self._rank} rounded its weights of {info.name} wrongly as it made their "
+                "working copy. No committed step used that copy. Test that host's processor, then "
+                "resume."
+            )
 
     def set_quanta(self, first: Mapping[str, float]) -> None:
         """Give all rows of each parameter one quantum, for every step up to the first update's."""

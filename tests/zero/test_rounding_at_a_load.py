@@ -1,0 +1,25 @@
+"""A load rounds the working copy outside of any step, where no spot check looks."""
+
+from unittest.mock import patch
+
+import pytest
+
+from samebits.arithmetic import kernels
+from samebits.errors import Diverged
+from tests.training.harness import job_of, layout_of, llama, on_workers
+
+
+def test_a_core_that_rounds_the_weights_wrongly_is_stopped():
+    def load_again_with_a_bad_lane(worker):
+        sound = kernels.convert
+
+        def convert(out, x):
+            sound(out, x)
+            out.flat[5::16] ^= 1
+
+        with patch.object(kernels, "convert", convert):
+            worker.initialize()
+
+    job = job_of(*llama(), precision="bf16")
+    with pytest.raises(Diverged, match="rounded"):
+        on_workers(job, layout_of([1]), load_again_with_a_bad_lane)
