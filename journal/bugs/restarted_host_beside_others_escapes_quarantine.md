@@ -7,7 +7,7 @@
 **Cause:** A new host took over the last one's record only if it was alone on its machine.
 
 **Fix:** Beside others it does so once three new hosts in a row have failed there, with no first save between them. Doing so after one would
-leave out a sound replacement. A host that is only killed, again and again, still looks like preemption there.
+leave out a sound replacement. At first a host that was only killed still looked like preemption, and joined 63 generations. Now being lost before a first save counts as such a failure.
 
 **Test:** `tests/cluster/protocol/test_restarted_hosts.py`.
 

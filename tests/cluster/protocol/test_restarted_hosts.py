@@ -54,7 +54,7 @@ def joins_in(world, seconds, fault, hostname):
     return sum(any(h.address.startswith("bad") for h in g.hosts) for g in generations)
 
 
-@pytest.mark.parametrize("fault", [cannot_load, crashes_until_restarted])
+@pytest.mark.parametrize("fault", [cannot_load, dies_at_work, crashes_until_restarted])
 def test_so_it_does_beside_a_sound_host_which_trains_on(fault):
     world = training(3)
     neighbour = on_machine(world, "neighbour", "shared")
@@ -78,3 +78,14 @@ def test_a_new_leader_learns_as_quickly_as_the_first(fault):
         assert joins_in(world, 20 * TIMEOUT, fault, "bad") <= 6
         world.leader.kill()
         world.run(TIMEOUT)
+
+
+def test_hosts_that_are_preempted_after_a_save_leave_no_record_on_their_machine():
+    world = training(3)
+    on_machine(world, "neighbour", "shared")
+    for turn in range(10):
+        host = on_machine(world, f"preempted-{turn}", "shared")
+        assert world.run(TIMEOUT, lambda host=host: host.name in last_hosts(world))
+        world.run(TIMEOUT)
+        host.kill()
+        world.run(3)

@@ -146,6 +146,7 @@ class FailurePolicy:
 
     def on_absence(self, names: list[str], reason: str) -> str:
         """These hosts were paused, cut off or out of touch. Returns as `leave_out` does."""
+        self._membership.note_faults(set(names) - self._proven)
         again = [name for name in names if self.quarantine.strike(name, "absent", ABSENCES_ALLOWED)]
         return self.leave_out(again, reason)
 

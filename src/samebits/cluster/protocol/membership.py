@@ -72,7 +72,7 @@ class Membership:
         return self._first_names.get(name, name)
 
     def note_faults(self, names: Iterable[str]) -> None:
-        """These hosts could not join, or were left out."""
+        """These hosts could not join, were lost before they had saved, or were left out."""
         self._at_fault.update(map(self.first_name, names))
 
     def note_first_save(self, names: Iterable[str]) -> None:
