@@ -10,9 +10,7 @@ Model testers saw each of these once, or only read it in the code, while they tr
 
 **Spot checks**
 
-- If a barred host erred only in some steps, a save during the redo can end the search early: the next void then goes back only past that save, and the steps before it agree.
-- A lone host that passes its own checks can have a sound run voided backwards after another is barred, since it has no other place to repeat a redo from.
-- A doubt counts the hosts that are present, not those that get ranks. A kernel that runs only at a load is never checked. A link that stalls may make checks very rare in a small job.
+- A link that stalls may make checks rare in a small job: the stall counts as the price of the generation's bytes. That would clear steps later, and none wrongly.
 - Nobody but their author has planted a fault in the adding of integer sums, let a rank's checks lapse, or altered frames.
 
 **Data**

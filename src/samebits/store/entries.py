@@ -169,12 +169,16 @@ class Retired(Struct, frozen=True, tag="retired"):
 
 
 class Ended(Struct, frozen=True, tag="ended"):
-    """A generation ended on purpose. One that crashes leaves no such entry."""
+    """A generation ended on purpose. One that crashes leaves no such entry.
+
+    It may have failed because a redone step `differed`, and nothing could tell which try was wrong.
+    """
 
     generation: Number
     outcome: Literal["finished", "stopped", "failed"]
     cause: str = ""
     exit_code: int = 0
+    differed: Number = 0
 
 
 class Rewound(Struct, frozen=True, tag="rewound"):
@@ -369,6 +373,9 @@ def fold(state: RunState, entry: Entry) -> RunState:
             return replace(_retire(state, entry.checkpoints), damaged=damaged, checks=checks)
         case Ended():
             _require_live(state, entry.generation)
+            if entry.differed:  # A voided step stands in for the last one that is committed.
+                checks = state.checks.after_difference(min(entry.differed, state.step))
+                state = replace(state, checks=checks)
             return replace(_settled(state), live=False, ended=entry)
         case Rewound():
             checks = state.checks.after_rewind(entry.step, entry.fault)

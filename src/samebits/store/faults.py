@@ -4,6 +4,7 @@ All of it rides on entries that samebits 0.1.0 knows, in keys that it ignores. S
 honours a void, which to it is a rewind.
 """
 
+import re
 import shlex
 from collections.abc import Collection, Iterable
 from typing import Annotated
@@ -48,6 +49,11 @@ class Gap(Struct, frozen=True, array_like=True, order=True):
 def share_cores(one: str, other: str) -> bool:
     """By hostname. Under `train --hosts`, the hosts `NAME/0` and `NAME/1` are parts of `NAME`."""
     return f"{one}/".startswith(f"{other}/") or f"{other}/".startswith(f"{one}/")
+
+
+def machine_of(hostname: str) -> str:
+    """`NAME` for each of its parts. A name may have slashes of its own, as in `rack1/n17`."""
+    return re.sub(r"/[0-9]+\Z", "", hostname)
 
 
 class Suspect(Struct, frozen=True):
@@ -98,7 +104,7 @@ class Fault(Struct, frozen=True):
         command = f"`samebits readmit RUN {names}`"
         if any(host.confirmed for host in self.hosts):
             return f"That host is left out until you run {command}."
-        machines = {host.hostname.partition("/")[0] for host in self.hosts}
+        machines = {machine_of(host.hostname) for host in self.hosts}
         needed = "machines" if len(self.hosts) > len(machines) > 1 else "hosts"
         return f"Go on with at least three {needed}, or on other machines, or after {command}."
 

@@ -3,7 +3,7 @@
 import pytest
 
 from samebits.cluster.protocol import messages as m
-from samebits.config import Cluster
+from samebits.config import Checkpoints, Cluster
 from samebits.store import RunLog
 from tests.cluster.protocol.test_voiding import run_to
 from tests.cluster.protocol.test_wrong_hosts import SWEEP, caught, checked
@@ -42,3 +42,18 @@ def test_hosts_hear_of_a_void_though_its_leader_dies_at_once():
     leader.kill()
     world.run(3 * TIMEOUT)
     assert [voids(host) for host in others] == [{fault.kept}] * 3
+
+
+@pytest.mark.parametrize("hostname", ["n17", "pod-{}"], ids=["rebooted", "a new pod"])
+def test_each_preemption_leaves_one_gap_and_no_checkpoint(hostname):
+    world = checked(2, checkpoint=Checkpoints(every=20, keep=2, keep_every=0))
+    for turn in range(30):
+        name = f"boot-{turn}"
+        me = m.Peer(name, name, (1,), computer=name, hostname=hostname.format(turn))
+        host = Host(world, address=name, joining=True, me=me)
+        world.run(12)
+        host.terminate()
+        world.run(8)
+        assert len(world.promises.kept) <= 6
+    state = RunLog(world.store).state
+    assert len(state.checks.gaps) == 30 and len(state.current.cores) < 25

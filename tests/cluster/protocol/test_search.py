@@ -4,22 +4,24 @@ from collections import Counter
 from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
 from samebits.cluster.protocol import backtracking, wrong_hosts
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.colocation import machines_of
 from samebits.cluster.protocol.leader import Leader
 from samebits.config import Checkpoints
 from samebits.errors import Diverged, Refused
 from samebits.store import Rewound, RunLog
 from samebits.store.faults import Fault, Suspect
-from tests.cluster.protocol.test_after_a_void import waiting_for_a_host
+from tests.cluster.protocol.test_after_a_void import kill_all, waiting_for_a_host
 from tests.cluster.protocol.test_voiding import run_to
-from tests.cluster.protocol.test_wrong_hosts import caught, checked, notices, readmit
+from tests.cluster.protocol.test_wrong_hosts import SWEEP, caught, checked, notices, readmit
 from tests.cluster.simulation import search
 from tests.cluster.simulation.amendments import amend
 from tests.cluster.simulation.promises import Broken
-from tests.cluster.simulation.scenes import TIMEOUT, errors, goes_on_undisturbed, members
-from tests.cluster.simulation.world import Host
+from tests.cluster.simulation.scenes import ENDLESS, TIMEOUT, errors, goes_on_undisturbed, members
+from tests.cluster.simulation.world import Host, World
 
 SCHEDULES, CHUNK = 200, 50
 
@@ -164,3 +166,125 @@ def test_it_waits_for_no_spot_checks_under_numpy():
 def test_the_advice_asks_for_what_a_verdict_lacked(names, needed):
     hosts = tuple(Suspect(f"h{n}", name, False) for n, name in enumerate(names))
     assert f"at least three {needed}" in Fault(1, 9, hosts, "", 0, 8, (), 1, True).advice
+
+
+def on_machine(world, hostname):
+    name = f"h{len(world.hosts):03d}"
+    return Host(world, joining=True, me=m.Peer(name, f"at-{name}", (1,), hostname=hostname))
+
+
+def stopped_by_a_bar():
+    """A sound run, whose hosts all end just after one of them is barred."""
+    world = checked(3, seconds=30, checkpoint=Checkpoints(every=10, keep=50))
+    fault = caught(world, members(world)[0])
+    kill_all(world)
+    return world, fault
+
+
+@pytest.mark.parametrize("hosts", [1, 3])
+def test_nor_can_one_machine_after_another_was_barred(hosts):
+    def spoil_its_hosts(ranks, step):  # The machine's fault is the same in every place.
+        if ranks.host in bad:
+            ranks.blocks = {id: value ^ 8 for id, value in ranks.blocks.items()}
+            ranks.erred[step] = None
+
+    world, fault = stopped_by_a_bar()
+    bad = [on_machine(world, "bad") for _ in range(hosts)]
+    world.sabotage = spoil_its_hosts
+    world.excuses.add(Diverged)
+    world.run(10 * TIMEOUT)
+    assert world.promises.faults == [fault]
+    ((kind, text),) = errors(bad)
+    assert kind is Diverged and "two machines" in text
+    world.launch(2, joining=True)
+    world.run(2 * TIMEOUT)
+    assert world.promises.faults == [fault] and goes_on_undisturbed(world, TIMEOUT)
+
+
+def test_nor_can_the_other_hosts_of_the_barred_ones_machine():
+    world = World(0, ENDLESS, checkpoint=Checkpoints(every=10, keep=50))
+    world.sweep = SWEEP
+    bad, *others = [on_machine(world, f"only/{part}") for part in range(3)]
+    world.wrong["only/0"] = 0
+    err_unseen(world, bad, 25)
+    run_to(world, 80)
+    fault = caught(world, bad)
+    world.finish(10 * TIMEOUT)
+    assert world.promises.faults == [fault] and "other than only," in others[0].result.text
+    assert not RunLog(world.store).state.checks.is_checked(26)
+    world.launch(2, joining=True)
+    world.run(10 * TIMEOUT)
+    assert not world.promises.wrong_steps and goes_on_undisturbed(world, TIMEOUT)
+
+
+def test_nor_can_two_machines_that_were_both_in_doubt():
+    world = spoiled_alone_and_doubted_by_a_newcomer()
+    doubted, world.wrong = list(world.hosts), {"nowhere": 0}
+    readmit(world, *doubted)
+    hosts = [Host(world, address=each.address, joining=True) for each in doubted]
+    world.finish(10 * TIMEOUT)
+    assert len(world.promises.faults) == 1 and "other than" in hosts[0].result.text
+
+
+@pytest.mark.parametrize("hosts", [1, 2], ids=["no witness", "two results"])
+def test_a_search_that_stops_in_doubt_leaves_no_step_cleared(hosts):
+    world, fault = stopped_by_a_bar()
+    assert RunLog(world.store).state.checks.is_checked(fault.kept)
+    err_unseen(world, world.launch(hosts, joining=True)[0], 0)
+    world.finish(10 * TIMEOUT)
+    state = RunLog(world.store).state
+    assert state.ending.exit_code == Diverged.exit_code and state.step == fault.kept
+    assert state.checks.unchecked(0, state.step) == ((1, state.step),)
+
+
+def test_a_host_that_was_started_again_in_its_old_place_repeats_no_redo():
+    def redo_on(*hosts):
+        peers = tuple(m.Peer(name, name, (1,), hostname=name[0]) for name in hosts)
+        return backtracking.Redo(replace(plan, hosts=peers, ranks=(1,) * len(peers)), 9, "")
+
+    world = checked(3)
+    plan = world.hosts[0].ranks.plan
+    assert redo_on("a1", "b1", "c1").can_judge(redo_on("b1", "c1", "a2").plan)
+    assert not redo_on("a1", "b1", "c1").can_judge(redo_on("a2", "c1", "b1").plan)
+    assert redo_on("a1", "a2").can_judge(redo_on("a2", "a1").plan)
+
+
+def test_a_rare_fault_that_the_search_misses_is_not_called_cleared():
+    """Its steps between the two errors agree, and a save among them is where the search ends."""
+
+    def err_twice(ranks, step):
+        if ranks.host is bad and step in (12, 57):
+            ranks.blocks = {id: value ^ 4 for id, value in ranks.blocks.items()}
+            ranks.erred[step] = None
+
+    world = checked(3, seconds=2, checkpoint=Checkpoints(every=50, keep=50))
+    bad, world.sabotage, world.wrong["nowhere"] = members(world)[0], err_twice, 0
+    run_to(world, 90)
+    assert 57 < caught(world, bad).kept < 100
+    assert world.run(TIMEOUT, lambda: world.promises.logged.get((2, 52)))
+    Host(world, joining=True, until=55)
+    world.run(10 * TIMEOUT)
+    checks = RunLog(world.store).state.checks
+    assert world.promises.faults[-1].kept == 54
+    assert world.promises.wrong_steps[0] == 12 and checks.unchecked(0, 50) == ((1, 50),)
+
+
+def test_a_host_in_doubt_does_not_train_where_too_few_hosts_get_ranks():
+    world = checked(2, seconds=30, checkpoint=Checkpoints(every=10))
+    world.excuses.add(Diverged)
+    caught(world, members(world)[0])
+    world.finish(TIMEOUT)
+    world.wrong, world.place = {}, lambda hosts, resizing: ({}, (1, 1, 0)[: len(hosts)])
+    doubted = list(world.hosts)
+    hosts = [Host(world, address=each.address, joining=True) for each in doubted]
+    Host(world, joining=True)
+    world.run(4 * TIMEOUT)
+    assert len(world.promises.generations) == 1 and "2 of the 3 hosts" in notices(hosts[0])
+    readmit(world, *doubted)
+    world.run(4 * TIMEOUT)
+    assert goes_on_undisturbed(world, TIMEOUT)
+
+
+def test_a_slash_in_their_names_does_not_make_machines_one():
+    names = "rack/a", "rack/b", "rack/b/0", "rack/b/1"
+    assert machines_of([m.Peer(name, name, (1,), hostname=name) for name in names]) == [0, 1, 1, 1]

@@ -7,8 +7,8 @@ first voided step stands in. The search keeps two rules, which the simulator che
    So the search goes on until a redo agrees, through amendments, other voids and restarts.
 2. The run goes further back only for a fault of the first try. So the second must pass the spot
    checks, and come out the same again with every host in another place. Only a redo that was too
-   short for the checks goes back without that, which gives them room. While no host has been
-   named, it takes two machines: one alone may be the wrong one, and pass its own checks.
+   short for the checks goes back without that, which gives them room. It always takes two
+   machines, not all of them suspects: one alone may be the wrong one, and pass its own checks.
 """
 
 from collections.abc import Iterable, Iterator
@@ -16,13 +16,13 @@ from itertools import dropwhile, takewhile
 from typing import NamedTuple
 
 from samebits.arithmetic.machine import ORACLE
-from samebits.cluster.protocol.colocation import machines_of
 from samebits.cluster.protocol.membership import some
 from samebits.cluster.protocol.messages import Failure, GenerationPlan
 from samebits.errors import Diverged
 from samebits.store.entries import Amended, Checkpoint, Rewound, RunState, Steps
-from samebits.store.faults import Fault
+from samebits.store.faults import Fault, machine_of, share_cores
 from samebits.store.records import Record
+from samebits.text import first_few
 
 
 class VoidedTry(NamedTuple):
@@ -43,9 +43,13 @@ class Redo(NamedTuple):
 
     def can_judge(self, plan: GenerationPlan) -> bool:
         """Whether `plan` redoes the same steps, and a bad core would err on other values in it."""
-        pairs = zip(self.plan.workers, plan.workers, strict=False)
-        moved = len(plan.workers) == 1 or all(before != now for before, now in pairs)
-        return moved and plan.checkpoint == self.plan.checkpoint
+        known = {host.name for host in self.plan.hosts}
+        for before, now in zip(self.plan.working_hosts, plan.working_hosts, strict=False):
+            # A host that was started again has a new name, and may have its old cores.
+            may_be_back = now.name not in known and share_cores(before.hostname, now.hostname)
+            if before.name == now.name or may_be_back:
+                return False
+        return plan.checkpoint == self.plan.checkpoint
 
     def contradiction(self, later: "Redo") -> Failure | None:
         """For a `later` one that doesn't repeat it. With other hosts, it proves nothing."""
@@ -82,15 +86,20 @@ def checks_second_try(state: RunState) -> bool:
 
 
 def lacks_a_witness(state: RunState, redo: Redo) -> Failure | None:
-    """Why a redo that differs can't send the run further back, if it can't."""
-    plan, fault = redo.plan, state.checks.faults[-depth(state)]
-    workers = [host for host in plan.hosts if host.name in plan.workers]
-    if fault.hosts[0].confirmed or len(set(machines_of(workers))) > 1:
+    """Why a redo that differs can't send the run further back, if it can't.
+
+    It can only if it ran on two machines or more, of which one is no suspect in this search.
+    """
+    machines = {machine_of(host.hostname) for host in redo.plan.working_hosts}
+    faults = takewhile(lambda fault: fault.kept >= state.step, reversed(state.checks.faults))
+    suspected = {machine_of(host.hostname) for fault in faults for host in fault.hosts}
+    if len(machines) > 1 and machines - suspected:
         return None
     return Failure(
-        f"Step {redo.step} differs from its first try, and one machine can't tell which is wrong."
-        f" The steps up to {state.step} may be wrong too. Go on with at least two machines, which"
-        f" will find out. Or run `samebits replay RUN --to {state.step}` on a machine that you"
+        f"Step {redo.step} differs from its first try, and these hosts can't tell which is wrong."
+        f" The steps up to {state.step} may be wrong too. Go on with at least two machines, one of"
+        f" them other than {first_few(sorted(suspected), 3)}, and they will find out."
+        f" Or run `samebits replay RUN --to {state.step}` on a machine that you"
         " trust, and go on after `samebits rewind` to the step before the first that differs, or"
         f" to step {state.step - 1} if none does.",
         Diverged.exit_code,

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 from samebits.cluster.protocol.messages import Peer
 from samebits.layout.layout import HostShape, Layout
+from samebits.store.faults import machine_of
 
 
 def host_shapes(hosts: Sequence[Peer]) -> list[HostShape]:
@@ -22,8 +23,8 @@ def host_shapes(hosts: Sequence[Peer]) -> list[HostShape]:
 
 
 def machines_of(hosts: Sequence[Peer]) -> list[int]:
-    """A number for each host's machine. `NAME/0` and `NAME/1` are parts of one."""
-    names = [peer.hostname.partition("/")[0] for peer in hosts]
+    """A number for each host's machine."""
+    names = [machine_of(peer.hostname) for peer in hosts]
     return [names.index(name) for name in names]
 
 

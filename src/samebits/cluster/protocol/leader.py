@@ -280,7 +280,7 @@ class Leader:
         # An amended layout holds for hosts that keep their line, as far as it fits them.
         lenient = resizing or any(key.startswith("layout.") for key in state.settings)
         lineups = self._policy.lineups([pong.host for pong in pongs])
-        request = requests.ChooseLayout(partial(choose, self._setup, lineups, lenient))
+        request = requests.ChooseLayout(partial(choose, self._setup, state, lineups, lenient))
         self._log.ask(request, partial(self._start, pongs, resizing, tried))
 
     def _lacks_checkpoint(self) -> bool:
@@ -418,7 +418,7 @@ class Leader:
         blames_first_try = tracker.repeats_earlier or tracker.second_try_cleared or unchecked
         if tracker.redo and blames_first_try and backtracking.depth(state):
             if failure := backtracking.lacks_a_witness(state, tracker.redo):
-                self._end(failure)
+                self._end(failure, finding.step)
             elif tracker.repeats_earlier or (unchecked and is_cut_short):
                 self._void(partial(wrong_hosts.void_for_first_try, finding, tracker.plan))
             else:
@@ -427,12 +427,12 @@ class Leader:
         untils = (member.pong.until for member in self.membership.members.values())
         job_ends = min(max(untils, default=0), self._setup.steps_in(self._log.state))
         if not self._void(partial(wrong_hosts.void_for_redo, finding, tracker.plan, job_ends)):
-            self._end(wrong_hosts.advice_for_redo(finding, self._log.state))
+            self._end(wrong_hosts.advice_for_redo(finding, self._log.state), finding.step)
 
     def _repeat(self, redo: Redo) -> None:
         """One of its hosts may err where no check looks. In another place it errs otherwise."""
         if self._redo and (failure := self._redo.contradiction(redo)):
-            self._end(failure)
+            self._end(failure, redo.step)
             return
         self._redo, self._cause = redo, f"to redo step {redo.step} once more"
         self._policy.move_round()
@@ -494,9 +494,10 @@ class Leader:
         leaving = any(member.pong.leaving for member in self.membership.members.values())
         return context.asking("garbage") and in_time and not leaving
 
-    def _end(self, failure: m.Failure) -> None:
+    def _end(self, failure: m.Failure, differed: int = 0) -> None:
         going = dict.fromkeys([*self.membership.members, self._context.name], failure)
-        entry = log.Ended(self._log.state.generation, "failed", failure.text, failure.exit_code)
+        generation = self._log.state.generation
+        entry = log.Ended(generation, "failed", failure.text, failure.exit_code, differed)
         self._close(entry, going)
 
     def _close(self, entry: log.Ended, going: Mapping[str, m.Result]) -> None:

@@ -86,9 +86,13 @@ class GenerationPlan(Struct, frozen=True):
         return self.checkpoint.step if self.checkpoint else 0
 
     @property
-    def workers(self) -> list[str]:
+    def working_hosts(self) -> list[Peer]:
         """The hosts that have ranks."""
-        return [host.name for host, ranks in zip(self.hosts, self.ranks, strict=True) if ranks]
+        return [host for host, ranks in zip(self.hosts, self.ranks, strict=True) if ranks]
+
+    @property
+    def workers(self) -> list[str]:
+        return [host.name for host in self.working_hosts]
 
     def host_of(self, rank: int) -> str:
         return self.hosts[bisect_right(list(accumulate(self.ranks)), rank) % len(self.hosts)].name

@@ -2,12 +2,14 @@
 
 from collections import Counter
 from collections.abc import Sequence
+from itertools import compress
 from typing import Any, NamedTuple
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Setup
 from samebits.cluster.protocol.terms import not_default
-from samebits.errors import Refused
+from samebits.cluster.protocol.wrong_hosts import doubt_among
+from samebits.errors import Diverged, Refused
 from samebits.store.entries import Checkpoint, Generation, Host, Quarantined, RunState
 from samebits.store.retention import in_force, retention_for, streaks_after
 
@@ -19,16 +21,28 @@ class Placement(NamedTuple):
 
 
 def choose(
-    setup: Setup, lineups: Sequence[tuple[m.Peer, ...]], resizing: bool
+    setup: Setup, state: RunState, lineups: Sequence[tuple[m.Peer, ...]], resizing: bool
 ) -> Placement | m.Failure:
     """The first of `lineups` that can hold the job, or why the largest can't."""
     failures = {}
     for hosts in lineups:
         try:
-            return Placement(hosts, *setup.place(hosts, resizing))
-        except Refused as error:
+            placed = Placement(hosts, *setup.place(hosts, resizing))
+            _require_judges(placed, state)
+            return placed
+        except (Refused, Diverged) as error:
             failures[len(hosts)] = m.Failure.of(error)
     return failures[max(failures)]
+
+
+def _require_judges(placed: Placement, state: RunState) -> None:
+    """A host with no ranks checks nothing."""
+    workers = list(compress(placed.hosts, placed.ranks))
+    if doubt := doubt_among(workers, state):
+        raise Diverged(
+            f"Only {len(workers)} of the {len(placed.hosts)} hosts would get ranks."
+            f" {doubt.text} {doubt.advice}"
+        )
 
 
 def next_generation(

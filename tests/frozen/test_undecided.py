@@ -1,0 +1,15 @@
+"""A stored run whose job ended because a step had two results."""
+
+import shutil
+
+import samebits
+from tests.frozen.later_runs import steps_of
+from tests.frozen.undecided import STORED
+
+
+def test_no_step_is_cleared_and_it_resumes(tmp_path):
+    run = shutil.copytree(STORED / "run", tmp_path / "run")
+    assert samebits.verify(run).ok
+    assert samebits.status(run).unchecked == ((1, 9),)
+    samebits.train_reference(STORED / "job.toml", run)
+    assert steps_of(run) == (STORED / "steps.txt").read_text()
