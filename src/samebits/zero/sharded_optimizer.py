@@ -13,7 +13,7 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from samebits.arithmetic import kernels
-from samebits.arithmetic.floats import to_bf16
+from samebits.arithmetic.floats import to_bf16, widened
 from samebits.arithmetic.kernels import Array
 from samebits.errors import Diverged
 from samebits.graph.blocks import Block
@@ -172,7 +172,8 @@ class ShardedOptimizer:
         info = each.piece.info
         source = optimizer.weights_read(self._spec, info, each.arrays, later)
         sample = slice(None, None, source.size // ROUNDINGS_CHECKED | 1)  # odd, to meet every lane
-        if not np.array_equal(each.copies[turn].values.flat[sample], to_bf16(source.flat[sample])):
+        written = widened(each.copies[turn].values.flat[sample])
+        if not np.array_equal(written, widened(to_bf16(source.flat[sample])), equal_nan=True):
             raise Diverged(
                 f"Rank {self._rank} rounded its weights of {info.name} wrongly as it made their "
                 "working copy. No committed step used that copy. Test that host's processor, then "
