@@ -10,8 +10,8 @@ Model testers saw each of these once, or only read it in the code, while they tr
 
 **Spot checks**
 
-- A link that stalls may make checks rare in a small job: the stall counts as the price of the generation's bytes. That would clear steps later, and none wrongly.
-- Nobody but their author has planted a fault in the adding of integer sums, let a rank's checks lapse, or altered frames.
+- A link that stalls while its window holds frames back may make checks rare in a small job. That would clear steps later, and none wrongly.
+- Nobody but their author has let a rank's checks lapse or altered frames.
 
 **Data**
 

@@ -13,3 +13,5 @@
   The state does grow, by 16 bytes of gaps for each preemption, beside 11 for its two elections: it had 11 kB at the end. That is the list of what to replay, so we left it (`tests/cluster/protocol/test_returning_hosts.py`).
 - **A listener stalls on noise.** Its test once took four minutes, and took 272 s when we ran it again. One kind of noise had become shorter than a proof's first message, so each of six listeners rightly waited
   for the rest until its time-out, in turn. The test now waits for all at once.
+- **A fault in integer sums escapes.** On four real hosts, a second fixer planted one in the adding of coded sums, and then in their scaling. Each time the host was named, and all 250 digests equalled one rank's.
+- **A paused host makes checks rare.** Three real hosts passed 0.44 pieces a step before one was paused for 8 s, 0.86 to 1.01 after each of three pauses, and 0.43 later. We didn't see whether a pause met a full window.
