@@ -8,7 +8,9 @@ model with a changed setting that went on from an adapter.
 **Cause:** Weights were compared only for a fork, and settings only among the keys of the adapter's base.
 
 **Fix:** A base in a folder is compared with the run's frozen weights, unless it can no longer be read. For an imported model
-that is by equal names. Its plain settings are compared with the base's `config.json`.
+that is by equal names, with or without the head's prefix. A setting that transformers turns off, and a given `pad_token_id`,
+don't count as changes (`models/adapters_lose_a_right_base_and_keep_a_wrong_one`). Its plain settings are compared with the
+base's `config.json`.
 
 **Test:** `tests/exporting/test_other_base.py`.
 

@@ -144,3 +144,11 @@ def test_a_float_field_of_zeros_and_ones_is_a_mask_whatever_its_name(tmp_path):
     data = UNMASKED | {"weights": MASK.astype(np.float32)}
     scores = samebits.score(trained(Own(loss), data, tmp_path), data, ranks=1)
     assert [each.tokens for each in scores] == MASK.sum(1).tolist()
+
+
+def test_a_fork_onto_rows_that_are_padded_at_their_start_is_refused(tmp_path):
+    model = Llama(LlamaConfig(8, 1, 2, 8, VOCAB))
+    trained(model, UNMASKED, tmp_path / "run")
+    job = Job(model, UNMASKED | {"attention_mask": MASK}, Train(2, 8))
+    with pytest.raises(Refused, match="padded at their end"):
+        samebits.fork(tmp_path / "run", job, tmp_path / "fork", reshuffle=True)

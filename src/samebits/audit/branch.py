@@ -23,6 +23,7 @@ from samebits.cluster.protocol.terms import not_default
 from samebits.errors import Damaged, Full, Refused, Unavailable
 from samebits.graph.nodes import ParameterInfo
 from samebits.job.callers_rows import with_the_runs_rows
+from samebits.job.padding import require_plain_rows
 from samebits.optim import schedules
 from samebits.optim.optimizer import Floats, peak_rate, slots
 from samebits.reference.imports import require_as_in_pytorch
@@ -224,6 +225,7 @@ def fork(
     if target.state.entries:
         raise taken
     _require_no_orphans(target.store)
+    require_plain_rows(job)
     require_as_in_pytorch(job)
     probe(target.store)
     keep_weights(target.store, job.weights)

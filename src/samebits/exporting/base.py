@@ -25,7 +25,7 @@ from samebits.trained_model.naming import source_places, tensors_at
 # layers that an adapter holds.
 _SAME_BASE = re.compile(
     r"pretrained|revision|commits|ignore|fresh|beside|splits|vocab|init_std|initializer_range"
-    r"|num_labels|id2label|label2id|problem_type|use_cache|pad_token|\w*(drop|implementation)\w*"
+    r"|num_labels|id2label|label2id|problem_type|use_cache|pad_token(_id)?|\w*(drop|implementation)\w*"
 )
 _REWRITTEN = {"dtype", "torch_dtype", "transformers_version", "_name_or_path", "vocab_size"}
 _COMPARED = 8  # values, by which a matrix is known for one that was drawn
@@ -101,7 +101,7 @@ def _plain_settings(config: Table, published: Table) -> Table:
     return {
         key: config[key]
         for key in sorted((config.keys() & published.keys()) - _REWRITTEN)
-        if isinstance(published[key], int | float | str)
+        if isinstance(published[key], int | float | str) and config[key] is not None
     }
 
 
@@ -115,8 +115,11 @@ def _replaced(trained: Trained, origin: Table) -> str | None:
         changed = {places[name].tensor for name in trainable & places.keys()}.union(held)
         theirs = from_files(Path(origin["pretrained"])).arrays()
         for name, ours in tensors_at(trained, places).items():
-            comparable = name not in changed and name in theirs and theirs[name].shape == ours.shape
-            if comparable and not np.array_equal(ours.read(), theirs[name], equal_nan=True):
+            # A base without a head lacks the first part of each name.
+            found = theirs.get(name, theirs.get(name.partition(".")[2]))
+            if name in changed or found is None or found.shape != ours.shape:
+                continue
+            if not np.array_equal(ours.read(), found, equal_nan=True):
                 return name
     return None
 
