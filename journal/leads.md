@@ -4,8 +4,7 @@ Model testers saw each of these once, or only read it in the code, while they tr
 
 **Stores**
 
-- `fork --supersede` onto an older fork with the same config may end the parent at that fork's step. `inspect --scratch` wasn't tried on a fork's damaged origin.
-- `diff` of a superseded parent and its identical fork gives 1, for the parent's `train.steps`.
+- An old log entry that a bucket can't read ended a sweep, with a notice. With a failed save near that entry, it may end every sweep.
 - One round on MinIO waited a minute in vain for a save.
 
 **Spot checks**
