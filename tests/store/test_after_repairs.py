@@ -92,6 +92,7 @@ def test_a_lost_rewind_leaves_no_abandoned_step(prepare, job, run, lost):
     samebits.skip_damaged(run)
     log = RunLog.open(run)
     listed = {record.step: record.digest for record in log.steps()}
+    assert {step: record.digest for step, record in log.steps_after(0).items()} == listed
     assert listed.items() <= true.items() and {1, 4, 12} <= listed.keys()
     assert all((found := step_record(log, n)) is None or found.digest == true[n] for n in true)
     assert samebits.verify(run).ok and samebits.replay(run, job=job, plain=True).ok

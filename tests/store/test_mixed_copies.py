@@ -3,6 +3,7 @@
 import errno
 import shutil
 import sys
+import time
 
 import pytest
 
@@ -163,3 +164,18 @@ def test_the_next_start_marks_what_a_killed_rewind_did_not(run, monkeypatch):
     assert [mark.parent for mark in run.glob("checkpoints/*/voided")] == [
         run / state_of(run).voided[0].folder
     ]
+
+
+def test_an_outage_of_some_seconds_hides_no_splice(tmp_path, job):
+    asked = []
+
+    def around(method, name, call):
+        if method == "read" and name == entry_name(2):
+            asked.append(time.monotonic())
+            if asked[-1] < asked[0] + 4:
+                raise OSError("503 SlowDown")
+        return call()
+
+    with pytest.raises(Damaged, match="two histories"):
+        catch_up(spied(spliced(tmp_path, 20).store, around, patience=30), job.spec)
+    assert asked

@@ -51,7 +51,7 @@ from samebits.store.records import (
     read_record,
     scan,
 )
-from samebits.store.steps import committed
+from samebits.store.steps import backwards_with_lost_rewinds, committed
 
 _LIST_EVERY = 16  # entries
 _MARK_PATIENCE = 3.0
@@ -263,7 +263,10 @@ class RunLog:
 
     def steps_after(self, step: int) -> dict[int, StepRecord]:
         """The committed steps after `step`, read from the tail."""
-        return logged_steps((record.entry for record in self.newest_first()), step, self.state.step)
+        records = self.newest_first()
+        if self.state.lost:
+            records = backwards_with_lost_rewinds(records)
+        return logged_steps((record.entry for record in records), step, self.state.step)
 
     def newest_first(self) -> Iterator[Record]:
         return self.records(range(self.state.entries - 1, -1, -1))

@@ -14,13 +14,10 @@ from samebits.store.folders import unkept_checkpoints
 from samebits.store.records import Flaw, read_record, scan
 
 RECENT_ENTRIES = 1000
-_PATIENCE = 3.0
 
 
 def require_one_history(store: Store, state: RunState) -> None:
-    if (
-        index := _splice_in(store.with_patience(min(store.patience, _PATIENCE)), state)
-    ) is not None:
+    if (index := _splice_in(store, state)) is not None:
         raise Damaged(
             f"The log in {store.url} has two histories: entry {index} doesn't follow the one "
             "before it, as when a backup that was trained is copied over its run. Move the folder "

@@ -48,6 +48,17 @@ def with_lost_rewinds(records: Iterable[Record]) -> Iterator[Record]:
     yield from since_gap
 
 
+def backwards_with_lost_rewinds(newest_first: Iterable[Record]) -> Iterator[Record]:
+    """`with_lost_rewinds` for a reader of the tail. It reads ahead to the next stored state."""
+    part: list[Record] = []
+    for record in newest_first:
+        part.append(record)
+        if record.state:
+            yield from reversed(list(with_lost_rewinds(reversed(part)))[1:])
+            part = [record]
+    yield from part
+
+
 def _last_certain(before: RunState, after: RunState, begins: bool) -> int:
     """The last step that the entries between two states can't have given other bits.
 
