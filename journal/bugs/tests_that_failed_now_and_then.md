@@ -5,7 +5,7 @@
 | Test | Cause | Fix | Evidence |
 |---|---|---|---|
 | The whole run: "Different tests were collected" | Parameters came in the order of the kernels' ranking, which is by a timing. | They come from one fixed list. | The collection is the same with the ranking reversed. |
-| `test_ctrl_c_gives_up_on_a_step_that_hangs` | It allowed 5 s. The guide's wait is 4 s or ten times the last step, and a step can wait for a slow disk. | It checks the wait that is printed against the logged steps, and allows 5 s after it, as other tests do for processes to end. | With `fsync` stalled for 2.5 s in every 5, the old one failed 3 of 24 runs, and one with the guide's bound none of 72. |
+| `test_ctrl_c_gives_up_on_a_step_that_hangs` | It allowed 5 s. The guide's wait is 4 s or ten times the last step, and a step can wait for a slow disk. | It checks the wait that is printed against the logged steps, and allows 1 s after it as before, plus the rounding. Its run is in memory. A version that allowed 5 s was judged looser by a second model. | With `fsync` stalled for 2.5 s in every 5, the old one failed 3 of 24 runs, and one with the guide's bound none of 72. |
 | `test_join_on_a_copy_of_a_live_run_is_refused_alone` | **Likely** a slow disk. A joiner had to write three proofs before it was refused, and if those outlasted the lease it took over the copy. | Since hosts have key pairs, the refusal needs no write. The test also waits until every thread has stopped before it copies. | A model that tested the fix got that failure with each `fsync` taking 3 s, 2 of 2 times before and none after. My 664 runs with shorter stalls had all passed. |
 | A storm's `forget` round | Read from the code: it could delete a shard that the leader had checked already, or one of an abandoned save. | It deletes only a shard that came after the agents had stopped. | 24 rounds passed. The old round wasn't seen to fail. |
 | A storm's closing `verify --head` | It could draw the empty head that `status` gives before a run starts. | It draws among the others. | Seen once. |

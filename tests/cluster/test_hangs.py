@@ -4,6 +4,7 @@ import os
 import re
 import signal
 import time
+from tempfile import TemporaryDirectory
 
 import pytest
 
@@ -103,7 +104,15 @@ def test_a_blocked_save_holds_its_own_step_and_none_pile_up_behind_it(run):
     assert held.latest.step + 5 in [entry.checkpoint.step for entry in run.entries(Saved)]
 
 
-def test_ctrl_c_gives_up_on_a_step_that_hangs(run):
+@pytest.fixture
+def in_memory():
+    """A process can't end while a slow disk has its `fsync`, which would upset a bound of 1 s."""
+    with TemporaryDirectory(dir="/dev/shm", ignore_cleanup_errors=True) as folder:
+        yield f"{folder}/run"
+
+
+def test_ctrl_c_gives_up_on_a_step_that_hangs(in_memory, run):
+    run.url = in_memory
     launcher = run.train(2, 4)
     run.goes_on()
     run.arm("batch")
@@ -112,11 +121,11 @@ def test_ctrl_c_gives_up_on_a_step_that_hangs(run):
     launcher.send_signal(signal.SIGINT)
     wait_for(lambda: not session(launcher.pid), "every process to end")
     took, output = time.monotonic() - pressed, launcher.ends_with(75)
-    # A step that waited for a slow disk lengthens the guide's wait. The last may be reported late.
+    # A slow step lengthens the guide's wait. The last may be reported late.
     seconds = [record.seconds for entry in run.entries(Steps) for record in entry.records]
     longest = max(4, 10 * max(seconds[-2:]), 3 * max(seconds))
     waited = int(re.search(r"didn't end in (\d+) s", output)[1])
-    assert 4 <= waited <= round(longest) and waited - 0.5 <= took < waited + 5
+    assert 4 <= waited <= round(longest) and waited - 0.5 <= took < waited + 1.5
     assert f"Step {run.state.latest.step} is saved" in output
 
 
