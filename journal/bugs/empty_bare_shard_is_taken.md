@@ -6,7 +6,7 @@
 
 **Cause.** A file with no header doesn't say how long it should be.
 
-**Fix.** A new run, a fork and an amendment of the data refuse it. A stored run goes on.
+**Fix.** A new run refuses it, and so do a fork and an amendment in their new data. A stored run goes on.
 
 **Test.** `tests/data/test_easy_mistakes.py`: `test_an_empty_bare_shard_is_refused_for_a_new_run_alone`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only text that opens a list was taken for messages.
 
-**Fix.** An object with a known role and a content is a chat too, so it is rendered or refused. Other objects stay prose, and stored runs read their text as before.
+**Fix.** In a field named `messages`, `conversation` or `conversations`, an object with a known role and a content is a chat too, so it is rendered or refused. Other objects stay prose, and stored runs read their text as before.
 
 **Test.** `tests/data/test_easy_mistakes.py`: `test_an_object_of_messages_in_json_text_is_not_prose`.
 

@@ -23,6 +23,8 @@ def test_an_empty_bare_shard_is_refused_for_a_new_run_alone():
         samebits.train_reference(made, "run")
     RunLog(open_store("old")).start(made.spec.encode(), made.sources)
     assert samebits.train_reference(made, "old", until=1).step == 1
+    samebits.fork("old", made, "fork")
+    assert samebits.train_reference(made, "fork", until=2).step == 2
 
 
 @pytest.mark.parametrize("value", [chat("a")[0], {"messages": chat("a", "1")}])
@@ -32,8 +34,9 @@ def test_an_object_of_messages_in_json_text_is_not_prose(tmp_path, value):
         prepared(tmp_path, {"messages": json.dumps(value)})
 
 
-def test_other_objects_in_json_text_are_prose(tmp_path):
-    record = {"call": json.dumps({"from": "user", "role": "admin", "value": 3})}
+@pytest.mark.parametrize("value", [{"from": "user", "role": "admin"}, {"messages": chat("a")}])
+def test_objects_in_the_json_text_of_other_fields_are_prose(tmp_path, value):
+    record = {"call": json.dumps(value)}
     Path("a.jsonl").write_text(json.dumps(record))
     assert samebits.prepare("a.jsonl", "t.npy", field="call", tokenizer="bytes").mask is None
 
@@ -56,8 +59,17 @@ class Connects:
         return {"x": [index / 8, 1.0], "y": [0.5]}
 
 
-def test_no_dataset_is_unpickled_before_the_ranks_are_forked():
-    made = samebits.Job(Line(), Connects(), samebits.Train(2, 2))
+class PointsBack(Connects):
+    def __init__(self):
+        self.records = [[self] for _ in range(1000)]
+
+    def __getstate__(self):
+        return {"records": self.records}
+
+
+@pytest.mark.parametrize("kind", [Connects, PointsBack])
+def test_no_dataset_is_unpickled_before_the_ranks_are_forked(kind):
+    made = samebits.Job(Line(), kind(), samebits.Train(2, 2))
     assert samebits.train(made, "run", ranks=2, tp=1).step == 2
 
 

@@ -93,3 +93,12 @@ def test_text_may_follow_the_result_of_its_call(tmp_path, after, weight, wanted)
     configure(tmp_path, eos_token="<done>")
     configure(tmp_path, "generation_config.json", eos_token="<last>")
     assert prepared(tmp_path, {"messages": messages})[1] == wanted
+
+
+def test_an_opening_answer_whose_thought_is_dropped_keeps_its_text(tmp_path):
+    shown = "{{ m.content if loop.last else m.content.split('</think>')[-1] }}"
+    template = PLAIN.replace(BODY, shown).replace(
+        "generation_prompt", "generation_prompt and messages"
+    )
+    messages = [answer("<think>why</think>Hello"), *chat("b", "2")]
+    assert targets(tmp_path, template, messages) == ["Hello<done>\n", "2<done>\n"]

@@ -18,7 +18,7 @@ from samebits.data.table import held_out_files, held_out_rows, named_sets, with_
 from samebits.errors import Refused
 from samebits.job import Job, vocab_of
 from samebits.job.amended import HostJob
-from samebits.job.callers_rows import as_the_runs_read
+from samebits.job.callers_rows import as_the_runs_read, as_the_runs_scored
 from samebits.job.finding import DataFinder, OtherData, Stage, memo_of, stages_of
 from samebits.spec import Place
 from samebits.store import RunLog
@@ -58,7 +58,10 @@ def stored_job(
         if weights is not None and not stored_weights(log.store, stage.spec.weights):
             require_fingerprint(weights, {stage.spec.weights}, memo)
         job = _job(stage, data, starting_weights(stage, weights, memo))
-    _hold_out(job, held_out, held_out_sets or {})
+    if held_out is not None:
+        held_out = as_the_runs_scored(to_score(held_out), [log])
+    sets = (held_out_sets or {}).items()
+    _hold_out(job, held_out, {name: as_the_runs_scored(to_score(x), [log]) for name, x in sets})
     return job
 
 

@@ -9,7 +9,8 @@ from samebits import config
 from samebits import data as datasets
 from samebits.audit.overlap import checked_sources, with_ancestors
 from samebits.config import Evaluation, Table
-from samebits.data.apart import trained_held_out_rows
+from samebits.data.apart import files_read, require_no_copies, trained_held_out_rows
+from samebits.data.corpus import samples_of
 from samebits.data.formats import require_apart
 from samebits.data.masks import mispaired_masks
 from samebits.data.memo import afresh, confirmed, memo_for
@@ -125,12 +126,17 @@ def _require_read(spec: Spec, data: datasets.Dataset) -> None:
 def _require_apart_from(measured: HeldOut, data: datasets.Dataset) -> None:
     """From the held-out files that the hosts bring."""
     if measured.own and measured.table:
-        require_apart(data.paths, files_of({"files": measured.table["held_out"]}))
+        _require_apart(data, files_of({"files": measured.table["held_out"]}))
     for name, table in measured.tables.items():
         try:
-            require_apart(data.paths, files_of(table))
+            _require_apart(data, files_of(table))
         except Refused as problem:
             raise Refused(f"In held_out.{name}: {problem}") from None
+
+
+def _require_apart(data: datasets.Dataset, files: list[Path]) -> None:
+    require_apart(data.paths, files)
+    require_no_copies(data, samples_of(files_read(data)), (), list(map(str, files)))
 
 
 def _seal(stage: Stage, data: datasets.Dataset, keys: Table) -> dict[str | None, datasets.Dataset]:

@@ -5,17 +5,23 @@ at its first row, which is right only if it is new. The same files with one more
 rows, are shuffled anew, and no order can then leave out just what was seen.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from os.path import isfile
 
 import msgspec
 from msgspec.structs import replace
 
 from samebits.config import Table
-from samebits.data.apart import require_no_copies, require_split_off
-from samebits.data.corpus import Corpus, Samples, samples_of
+from samebits.data.apart import (
+    files_read,
+    require_no_copies,
+    require_split_off,
+    trained_held_out_rows,
+)
+from samebits.data.corpus import Corpus, Samples, samples_of, with_those_of_its_text
 from samebits.data.dataset import Dataset
 from samebits.data.formats import require_bytes
+from samebits.data.table import held_out_rows
 from samebits.errors import Refused
 from samebits.job import Job
 from samebits.job.batches import BATCHES
@@ -28,17 +34,20 @@ from samebits.store.held_out import HeldOut, held_out_for
 _KEY = "trained_before"  # in a fork's sources
 
 
-def with_samples(job: Job) -> Table:
+def with_samples(job: Job, inherited: Container[str] = ()) -> Table:
     """The sources to record, by which `job`'s files are known wherever they are later.
 
     They also say which batches an amendment may set, when the model's code is no longer at hand.
-    Refused if they show that held-out rows are in a training file, or that one is empty.
+    Refused if they show that held-out rows are in a training file, or that one is empty, unless
+    its dataset's fingerprint is `inherited` from a run.
     """
-    files = [file for corpus in _corpora(job.spec, job.sources) for file in corpus.files]
+    corpora = list(_corpora(job.spec, job.sources))
+    files = [file for corpus in corpora for file in corpus.files]
+    new = {file for corpus in corpora if corpus.data not in inherited for file in corpus.files}
     batches = {BATCHES: job.other_batches.span} if job.other_batches else {}
     samples = samples_of(files)
     for path in job.data.paths:
-        if not samples.get(str(path)):  # It is padding or nothing.
+        if str(path) in new and not samples.get(str(path)):  # It is padding or nothing.
             require_bytes(path)
     require_split_off(job.data, _held_out_sets(job))
     require_no_copies(job.data, samples, _held_out_sets(job), _named_sets_files(job.sources))
@@ -47,7 +56,8 @@ def with_samples(job: Job) -> Table:
 
 def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: bool) -> Table:
     """The sources to record for `job`, which takes over after `step` from a run with `sources`."""
-    used, recorded = old.rows_used(step), with_samples(job)
+    used = old.rows_used(step)
+    recorded = with_samples(job, {old.data, *(share.data for share in old.mixture), *used})
     in_use = [each for each in _sampled(old, sources) if each.data in used]
     trained = _trained(old, sources, step)
     held_out = _held_out_files(job)
@@ -80,19 +90,48 @@ def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: b
 
 
 def require_untrained(job: Job, stages: Sequence[Stage]) -> None:
-    """Refuses a restart whose new held-out files the run or its ancestors have trained on."""
+    """Refuses a restart whose new held-out data the run trains on, or its ancestors did."""
     log = stages[0].log
-    own = {job.held_out_fingerprint, *job.sources.get("held_out_sets", {}).values()} - {None}
-    known = [HeldOut.of(stage.sources) for stage in stages]
-    known.append(held_out_for(log.store, stages[0].sources, log.state.current))
-    if own <= {each for had in known for each in (had.fingerprint, *had.sets.values())}:
+    if not (new := _new_held_out_sets(job, stages)):
         return
-    stage = stages[len(log.state.amendments_before(log.state.step))]
-    samples = samples_of(_read_held_out_files(job), retyped=True).values()
-    for corpus in _trained(stage.spec, with_ancestors(log, stage.sources), log.state.step):
+    step = log.state.step
+    stages = stages[len(log.state.amendments_before(step)) :]
+    samples = samples_of(_read_held_out_files(job, new), retyped=True).values()
+    for corpus in _trained(stages[0].spec, with_ancestors(log, stages[0].sources), step):
         if seen := _shared(corpus, (), samples):
             raise Refused(f"The run has trained on {min(seen)}. Hold out other data.")
-    require_split_off(job.data, _held_out_sets(job))
+    # Of the stages that go on from one step, only the last has any.
+    for stage in {max(each.first_step, step + 1): each for each in stages}.values():
+        for corpus in _sampled(stage.spec, stage.sources):
+            if seen := _shared(corpus, (), samples):
+                raise Refused(
+                    f"{min(seen)} is among the training files of later steps. Hold out other data."
+                )
+    if flaw := trained_held_out_rows(job.data, new):
+        raise Refused(flaw)
+    require_split_off(job.data, new)
+
+
+def _new_held_out_sets(job: Job, stages: Sequence[Stage]) -> list[Dataset]:
+    log = stages[0].log
+    had = [HeldOut.of(stage.sources) for stage in stages]
+    had.append(held_out_for(log.store, stages[0].sources, log.state.current))
+    known = {each for own in had for each in (own.fingerprint, *own.sets.values())}
+    if job.held_out is not None and _may_be_the_first_releases(job, job.held_out, log.sources()):
+        known.add(job.held_out_fingerprint)
+    sets = {job.sources["held_out_sets"][name]: each for name, each in job.held_out_sets.items()}
+    sets[job.held_out_fingerprint] = job.held_out
+    return [each for key, each in sets.items() if each is not None and key not in known]
+
+
+def _may_be_the_first_releases(job: Job, held_out: Dataset, sources: Table) -> bool:
+    """Release 0.1.0 recorded no fingerprint of held-out data, and nothing at all of a script's."""
+    if "edition" in sources:
+        return False
+    if "data" not in sources or {*files_read(held_out)} == {*_named_held_out_files(sources)}:
+        return True
+    rows = held_out_rows(job.data)
+    return rows is not None and rows.seal() == job.held_out_fingerprint
 
 
 def with_ancestors(log: RunLog, sources: Table) -> Table:
@@ -129,7 +168,8 @@ def _sampled(spec: Spec, sources: Table) -> Iterator[Corpus]:
     """An earlier release recorded no samples, but its files may still be on the disk."""
     for corpus in _corpora(spec, sources):
         found = sources.get("samples") or samples_of(list(filter(isfile, corpus.files)))
-        yield replace(corpus, samples=tuple(tuple(found.get(file, ())) for file in corpus.files))
+        samples = (with_those_of_its_text(x, tuple(found.get(x, ()))) for x in corpus.files)
+        yield replace(corpus, samples=tuple(samples))
 
 
 def _corpora(spec: Spec, sources: Table) -> Iterator[Corpus]:
@@ -167,13 +207,13 @@ def _held_out_sets(job: Job) -> list[Dataset]:
 
 
 def _held_out_files(job: Job) -> list[str]:
-    return sorted({*_read_held_out_files(job), *_named_held_out_files(job.sources)})
+    read = _read_held_out_files(job, _held_out_sets(job))
+    return sorted({*read, *_named_held_out_files(job.sources)})
 
 
-def _read_held_out_files(job: Job) -> list[str]:
+def _read_held_out_files(job: Job, sets: Iterable[Dataset]) -> list[str]:
     """But for the training files, whose last rows may be held out."""
-    read = {path for each in _held_out_sets(job) for path in each.paths} - {*job.data.paths}
-    return sorted(map(str, read))
+    return sorted({file for each in sets for file in files_read(each)} - {*files_read(job.data)})
 
 
 def _named_held_out_files(sources: Table) -> list[str]:

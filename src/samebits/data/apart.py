@@ -29,6 +29,12 @@ def trained_held_out_rows(training: Dataset, held_out: Iterable[Dataset]) -> str
     return None
 
 
+def files_read(dataset: Dataset) -> list[str]:
+    """Those that its rows were cut from, of tokens or of text."""
+    targets = [each for whole, _ in _ranges(dataset) for each in whole.targets(0, len(whole))]
+    return sorted({*map(str, dataset.paths), *(str(each.file) for each in targets)})
+
+
 def require_split_off(training: Dataset, held_out: Iterable[Dataset]) -> None:
     """Refuses rows that `hold_out` took from a dataset, if the training data still has them."""
     kept = [part for each in held_out for part in _ranges(each) if part[1].size < len(part[0])]

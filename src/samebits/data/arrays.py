@@ -29,6 +29,11 @@ _MASKED = (
     "has masked values, which would be read as if they were not. Replace them with its filled "
     "method, and give the mask as a field of its own."
 )
+_KEPT_VALUES = (
+    "If its module keeps a value that it computed with PyTorch or NumPy, that depends on the "
+    "count of threads, and ranks have one. Keep the value in the object, or run the script with "
+    "OMP_NUM_THREADS=1 and OPENBLAS_NUM_THREADS=1."
+)
 _OTHER_THREADS = (
     "This run also reads it with the script's threads, since an earlier release began it, and "
     "ranks have one. If it computes with PyTorch or NumPy, go on with train_reference, and replay "
@@ -169,8 +174,8 @@ class _MapStyle(Dataset):
                 f"The dataset {self._name} has other rows or another fingerprint in a rank than in "
                 "your script. Ranks import its module afresh, without what the script set on a "
                 "class or a module. Keep such settings in the object, as arguments of __init__. "
-                "A row must depend on nothing else but its index."
-                + (f" {_OTHER_THREADS}" if self.is_callers else "")
+                "A row must depend on nothing else but its index. "
+                + (_OTHER_THREADS if self.is_callers else _KEPT_VALUES)
             )
         self._when_pickled = None
         with self._threads():
@@ -179,6 +184,9 @@ class _MapStyle(Dataset):
 
     def as_the_callers(self) -> Dataset:
         return self if self.is_callers else _MapStyle(self._items, self._name, is_callers=True)
+
+    def sample_of_stated(self) -> str | None:
+        return self._sample() if isinstance(self._items.fingerprint(), str) else None
 
     def seal(self, memo: Memo | None = None) -> str:
         stated = self._items.fingerprint()

@@ -7,6 +7,7 @@ from functools import partial
 from itertools import product
 from os import SEEK_END
 from os.path import isfile
+from pathlib import Path
 from typing import BinaryIO
 
 import numpy as np
@@ -63,6 +64,15 @@ def samples_of(names: Sequence[str], retyped: bool = False) -> dict[str, Samples
     with ThreadPoolExecutor(REQUESTS) as pool:
         found = pool.map(partial(_samples, retyped=retyped), files)
         return dict(zip(map(str, files), found, strict=True))
+
+
+def with_those_of_its_text(name: str, recorded: Samples) -> Samples:
+    """Release 0.3.0 recorded those of a compressed file's own bytes. It may still be there."""
+    with suppress(Refused, OSError), opened(Path(name)) as file:
+        size = size_of(file)
+        if _hashes(*_ends(file, 0, size, _SAMPLE), size) == recorded:
+            return recorded + _unpacked_samples(Path(name))
+    return recorded
 
 
 def _samples(path: File, retyped: bool) -> Samples:

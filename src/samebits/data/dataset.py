@@ -62,6 +62,10 @@ class Dataset(ABC):
         """
         return self
 
+    def sample_of_stated(self) -> str | None:
+        """A hash of some rows, if its fingerprint is one that a user's class only states."""
+        return None
+
     def origin(self, row: int) -> tuple[str | None, int]:
         """The name of a row's source, or None outside a mixture, and its number there."""
         return None, row
@@ -101,6 +105,9 @@ class Rows(Dataset):
     def as_the_callers(self) -> Dataset:
         whole = self.whole.as_the_callers()
         return self if whole is self.whole else Rows(whole, self.span)
+
+    def sample_of_stated(self) -> str | None:
+        return self.whole.sample_of_stated()
 
     def position(self, row: int) -> tuple[str, int] | None:
         return self.whole.position(row + self.span.lo)

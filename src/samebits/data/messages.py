@@ -22,7 +22,8 @@ _AS_JSON = re.compile(
     rf'(?s)[\s"\\]*\[(?:[\s"]|\\+[nrt"])*\{{'
     rf"(?=.*?{_KEY.format('role|from')})(?=.*?{_KEY.format('content|value')})"
 )
-# One message, or a record with messages. Other objects may have a "role" too, so it must be known.
+# One message, or a record with messages. In any other field it may be a JSON file, or an answer.
+_CHAT_FIELDS = ("messages", "conversation", "conversations")
 _AS_JSON_OBJECT = re.compile(
     rf"""(?s)\s*\{{(?=.*?{_KEY.format("role")}\s*\\*["'](?:{"|".join(ROLES)})\\*["'])"""
     rf"(?=.*?{_KEY.format('content')})"
@@ -66,8 +67,9 @@ def chat_in(
     messages, context = record.get(field), record.get(prompt_field) if prompt_field else []
     if field == "text" and isinstance(messages, str) and not context:
         return None
-    if not (_are_messages(messages) and _are_messages(context)):
-        if prompt_field and any(each and _are_messages(each) for each in (messages, context)):
+    is_chat, is_after_chat = _are_messages(messages, field), _are_messages(context, prompt_field)
+    if not (is_chat and is_after_chat):
+        if prompt_field and ((messages and is_chat) or (context and is_after_chat)):
             raise Refused(
                 f'{where} has messages in only one of "{prompt_field}" and "{field}". '
                 "Give both as lists of messages, or both as plain text."
@@ -78,10 +80,12 @@ def chat_in(
     return Chat(messages, tools, record.get("chat_template_kwargs"), systems, context)
 
 
-def _are_messages(value: object) -> bool:
+def _are_messages(value: object, field: str | None) -> bool:
     """Whether it is a list of messages. The list, or each message, may be JSON text."""
     if isinstance(value, str):
-        return bool(_AS_JSON.match(value) or _AS_JSON_OBJECT.match(value))
+        return bool(
+            _AS_JSON.match(value) or (field in _CHAT_FIELDS and _AS_JSON_OBJECT.match(value))
+        )
     return isinstance(value, list) and all(
         isinstance(each, dict) or (isinstance(each, str) and _AS_JSON.match(f"[{each}"))
         for each in value

@@ -5,6 +5,7 @@ import io
 import os
 import pickle
 import sys
+from contextlib import suppress
 from types import FunctionType, ModuleType
 from typing import Any, Protocol
 
@@ -46,7 +47,7 @@ class OwnItems:
     def __getstate__(self) -> dict[str, Any]:
         given = self._given
         if not isinstance(given, _Pickled):
-            given = _pickled(given) or given
+            given = _pickled(given, to_send=True) or given
         return vars(self) | {"_given": given, "_own": None}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
@@ -100,14 +101,18 @@ def _renewed(items: Indexable) -> Indexable:
         return items
 
 
-def _pickled(items: Indexable) -> _Pickled | None:
-    """None if no part has its own way to pickle, or if it can't be pickled."""
+def _pickled(items: Indexable, to_send: bool = False) -> _Pickled | None:
+    """None if no part has its own way to pickle, or if it can't be pickled.
+
+    What is shared gets unpickled by the process that it is sent to, so it must not lead to `items`.
+    """
     shared: list[object] = []
     kinds: set[type] = set()
 
     class Writer(pickle.Pickler):
         def persistent_id(self, part: object) -> int | None:
-            if part is items or not _is_data_or_code(part):
+            is_shared = part is not items and _is_data_or_code(part)
+            if not is_shared or (to_send and _leads_to(part, items)):
                 kinds.add(type(part))
                 return None
             shared.append(part)
@@ -119,6 +124,24 @@ def _pickled(items: Indexable) -> _Pickled | None:
     except Exception:  # Pickling runs the user's code, which may raise anything.
         return None
     return _Pickled(pickled.getvalue(), shared) if any(map(_pickles_itself, kinds)) else None
+
+
+def _leads_to(container: object, items: Indexable) -> bool:
+    """As a list of records does that each point back at their dataset."""
+    found = False
+
+    class Finder(pickle.Pickler):
+        def reducer_override(self, part: object) -> Any:
+            nonlocal found
+            found = found or part is items
+            is_array = hasattr(type(part), "__array__")
+            return (list, ()) if part is items or is_array else NotImplemented
+
+    if isinstance(container, list | tuple | dict | set | frozenset):
+        # Sending can pickle what plain pickling can't, such as a lambda.
+        with open(os.devnull, "wb") as nowhere, suppress(Exception):
+            Finder(nowhere).dump(container)
+    return found
 
 
 def _pickles_itself(kind: type) -> bool:

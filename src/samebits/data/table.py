@@ -262,11 +262,12 @@ def tokenizes(table: Table) -> bool:
 
 
 def named_sets(
-    tables: Table, training: Table, base: Path, vocab: int
+    tables: Table, training: Table, base: Path, vocab: int, recorded: Table | None = None
 ) -> tuple[dict[str, Dataset], Table]:
     """The `[held_out.NAME]` tables, whose rows are made as those of the `training` table are.
 
-    Returns their datasets, and the tables from which `from_record` makes those again.
+    Returns their datasets, and the tables from which `from_record` makes those again. A set's
+    own tokenizer is pinned as in the run's `recorded` tables.
     """
     sets, resolved = {}, {}
     for name, own in tables.items():
@@ -277,7 +278,10 @@ def named_sets(
                 raise Refused("All of it is held out, so it takes no held_out key.")
             keys = _checked({"seq": training["seq"]} | own).__struct_fields__
             table = {key: training[key] for key in _INHERITED if key in keys and key in training}
-            table = resolved[name] = resolve(table | own, base)
+            table = resolve(table | own, base)
+            if tokenizes(table) and table.get("tokenizer") != training.get("tokenizer"):
+                table = pin(table, {}, (recorded or {}).get(name, table))
+            resolved[name] = table
             require_apart(files_of(training), files_of(table))
             sets[name] = from_table(table, base, vocab)[0]
         except Refused as problem:

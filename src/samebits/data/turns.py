@@ -89,7 +89,8 @@ def _parts(
         prompt = _prompt(marked[:index], render, layout)
         starts[index] = layout.start(index, prompt, ending)
         if prompt is None:
-            starts[index] = layout.before_tags(starts[index], message)
+            first = layout.before_rest(index, starts[index], message)
+            starts[index] = layout.before_tags(first, message)
     parts = []
     for index, start in starts.items():
         call, late = _last_call(messages, index, render), []
@@ -135,6 +136,18 @@ class _Layout:
         """A text's first mark is inside any tags that it opens with."""
         tags = _core(message["content"] or "")[0].lstrip()
         return len(self.text[:at].removesuffix(tags))
+
+    def before_rest(self, index: int, at: int, message: Mapping[str, Any]) -> int:
+        """A template that drops the thought in a text drops the text's first mark with it."""
+        if (index, "text") in self.marks or self.marks.get((index, "textend")) != at:
+            return at
+        rest = _core(message["content"])[1].rpartition("</think>")[2].lstrip()
+        if is_trained(message) and not self.text.endswith(rest, 0, at):
+            raise Refused(
+                f"The chat template drops the start of message {index + 1}, which opens the chat. "
+                "Put a user's message before it."
+            )
+        return len(self.text[:at].removesuffix(rest))
 
     def move_text(self, index: int, behind: int) -> float | None:
         """If a message's text stands behind a later message, it gets an owner that sorts there."""

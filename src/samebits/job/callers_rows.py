@@ -5,7 +5,7 @@ Those releases read it with the threads and the floating-point mode of whichever
 
 import copy
 import socket
-from collections.abc import Iterable
+from collections.abc import Sequence
 from functools import partial
 
 import numpy as np
@@ -17,6 +17,7 @@ from samebits.data.recorded import sources_of
 from samebits.errors import Refused
 from samebits.job.definition import Job
 from samebits.job.finding import memo_of, stages_of
+from samebits.job.row_samples import ROW_SAMPLES, checked_row_samples
 from samebits.store import Generation, RunLog, Steps
 from samebits.system import processes
 
@@ -27,19 +28,46 @@ def callers_rows(job: Job) -> Table:
     """What a new run or a fork records of its sealed job."""
     if "data" in job.sources:
         return {}
-    return {_KEY: [each.seal() for each in sources_of(job.data).values() if each.is_callers]}
+    every = [*sources_of(job.data).values(), job.held_out, *job.held_out_sets.values()]
+    return {_KEY: [each.seal() for each in every if each is not None and each.is_callers]}
 
 
-def with_the_runs_rows(job: Job, logs: Iterable[RunLog]) -> Job:
-    data = as_the_runs_read(job.data, logs)
-    if data is not job.data:
+def with_the_runs_rows(job: Job, logs: Sequence[RunLog]) -> Job:
+    """`job`, with its data as these runs have read it, and with its row samples."""
+    data, held_out = _as_they_read(job.data, logs), job.held_out
+    if held_out is not None:
+        held_out = as_the_runs_scored(held_out, logs)
+    sets = {name: as_the_runs_scored(each, logs) for name, each in job.held_out_sets.items()}
+    if (data, held_out, sets) != (job.data, job.held_out, job.held_out_sets):
         job = copy.copy(job)
-        job.data, job._sealed = data, False
+        job.data, job.held_out, job.held_out_sets, job._sealed = data, held_out, sets, False
+    if samples := checked_row_samples(data, logs):
+        job = copy.copy(job)
+        job.sources = job.sources | {ROW_SAMPLES: samples}
     return job
 
 
-def as_the_runs_read(data: Dataset, logs: Iterable[RunLog]) -> Dataset:
+def as_the_runs_read(data: Dataset, logs: Sequence[RunLog]) -> Dataset:
     """`data`, with each source that is one of these runs' read as that run has read it."""
+    data = _as_they_read(data, logs)
+    checked_row_samples(data, logs)
+    return data
+
+
+def as_the_runs_scored(held_out: Dataset, logs: Sequence[RunLog]) -> Dataset:
+    """No bit depends on held-out data, so it needs to be no run's own, only the same in ranks."""
+    if not any(map(_has_callers_rows, dict.fromkeys(logs))):
+        return held_out
+    callers = held_out.as_the_callers()
+    return callers if callers is held_out or _is_the_same_in_a_rank(callers) else held_out
+
+
+def _has_callers_rows(log: RunLog) -> bool:
+    sources = log.sources()
+    return log.state.start is not None and "data" not in sources and sources.get(_KEY) != []
+
+
+def _as_they_read(data: Dataset, logs: Sequence[RunLog]) -> Dataset:
     given = found = sources_of(data)
     for log in dict.fromkeys(logs):
         found = {name: _as_read(source, name, log) for name, source in found.items()}

@@ -85,6 +85,13 @@ def _open_data(
     return datasets.from_record(table, vocab)
 
 
+def _named_sets(
+    file: _File, training: config.Table, base: Path, vocab: int, recorded: Recorded
+) -> tuple[dict[str, datasets.Dataset], config.Table]:
+    earlier = recorded().get("held_out_tables") if file.held_out else None
+    return named_sets(file.held_out, training, base, vocab, earlier)
+
+
 def _with_stored_model(
     file: _File,
     base: Path,
@@ -100,7 +107,7 @@ def _with_stored_model(
     spec = msgspec.structs.replace(spec, **asked, lora=file.lora, mixture=data.shares)
     job = Job.stored(spec, data, weights, sealed=False)
     job.held_out = held_out
-    sets, tables = named_sets(file.held_out, sources["data"], base, vocab_of(spec))
+    sets, tables = _named_sets(file, sources["data"], base, vocab_of(spec), recorded)
     job.hold_out(sets)
     # The fingerprints of held-out data are this job's to find, and it may have none.
     job.sources = {key: sources[key] for key in sources if not key.startswith("held_out")}
@@ -138,7 +145,7 @@ def load(
     sources["data"] = datasets.pin(data_table, sources["model"], earlier.get("data", {}))
     vocab = model.vocab if isinstance(model, Imported) else model.config.vocab
     data, held_out = _open_data(sources["data"], vocab, recorded)
-    sets, tables = named_sets(file.held_out, sources["data"], base, vocab)
+    sets, tables = _named_sets(file, sources["data"], base, vocab, recorded)
     job = Job(
         model,
         data,

@@ -9,6 +9,7 @@ from samebits.config import Settings
 from samebits.graph import blocks
 from samebits.graph.graph import Graph
 from samebits.job import Job
+from samebits.job.row_samples import ROW_SAMPLES
 from samebits.layout.layout import Layout
 from samebits.zero import buckets, partition
 
@@ -29,6 +30,8 @@ def terms_of(job: Job, settings: Settings, named: Collection[str], inherits: boo
         TIMEOUT: f"{values.pop(TIMEOUT):g}",
         **_ownership(job.graph),
     }
+    if samples := job.sources.get(ROW_SAMPLES):
+        facts["rows of the dataset, which may depend on OMP_NUM_THREADS"] = short_hash(samples)
     given = {
         key: value
         for key, value in values.items()

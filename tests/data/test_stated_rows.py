@@ -1,0 +1,80 @@
+"""A class that states its fingerprint has the rows that its run began with, or is refused."""
+
+from functools import cached_property
+
+import pytest
+from threadpoolctl import ThreadpoolController, threadpool_limits
+
+import samebits
+from samebits.api.training import job_for
+from samebits.cluster.host.facts import terms_of
+from samebits.config import Settings
+from samebits.store import open_store
+from tests.frozen.callers_rows import Line, digests
+
+
+class Cached:
+    """As a mean that is computed once, whose last bits show the script's threads."""
+
+    def __init__(self, fingerprint="cached"):
+        self.fingerprint = fingerprint
+
+    @cached_property
+    def threads(self):
+        pools = ThreadpoolController().select(user_api="blas").lib_controllers
+        return float(max(pool.num_threads for pool in pools))
+
+    def __len__(self):
+        return 8
+
+    def __getitem__(self, index):
+        return {"x": [index / 8, self.threads], "y": [0.5]}
+
+
+def job(threads, form=lambda items: items, fingerprint="cached"):
+    with threadpool_limits(threads, "blas"):
+        return samebits.Job(Line(), form(Cached(fingerprint)), samebits.Train(4, 2))
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        lambda items: items,
+        lambda items: samebits.hold_out(items, 2)[0],
+        lambda items: samebits.Mixture(one=(items, 1)),
+    ],
+)
+def test_other_rows_are_refused_by_a_restart_a_fork_and_a_replay(tmp_path, form):
+    run, other = tmp_path / "run", job(2, form)
+    samebits.train_reference(job(1, form), run, until=2)
+    for call in (
+        lambda: samebits.train_reference(other, run),
+        lambda: samebits.stored_job(run, other.data),
+        lambda: samebits.fork(run, other, tmp_path / "fork"),
+        lambda: samebits.replay(run, job=other, plain=True),
+        lambda: samebits.replay(run, data=other.data, plain=True),
+    ):
+        with pytest.raises(samebits.Refused, match=r"other rows.*OMP_NUM_THREADS"):
+            call()
+    samebits.train_reference(job(1, form), run)
+    samebits.train_reference(job(1, form), tmp_path / "whole")
+    assert digests(run) == digests(tmp_path / "whole")
+
+
+def test_a_fork_with_another_fingerprint_keeps_its_own_rows(tmp_path):
+    samebits.train_reference(job(1), tmp_path / "run", until=2)
+    samebits.fork(tmp_path / "run", job(2, fingerprint="new"), fork := tmp_path / "fork")
+    with pytest.raises(samebits.Refused, match="other rows"):
+        samebits.train_reference(job(1, fingerprint="new"), fork)
+    assert samebits.train_reference(job(2, fingerprint="new"), fork).step == 4
+
+
+def test_hosts_that_begin_a_run_together_compare_their_rows(tmp_path):
+    def facts(threads):
+        made = job_for(open_store(tmp_path), job(threads), Settings(), None)
+        return terms_of(made, Settings(), ()).facts
+
+    one, two = facts(1), facts(2)
+    assert one != two
+    samebits.train_reference(job(1), tmp_path, until=1)
+    assert facts(1) == one

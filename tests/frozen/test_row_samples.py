@@ -1,0 +1,17 @@
+"""A recorded sample of rows keeps its meaning. If it fails, fix the code."""
+
+import shutil
+
+import pytest
+
+import samebits
+from tests.frozen.callers_rows import digests
+from tests.frozen.row_samples import STORED, job
+
+
+def test_it_resumes_with_its_own_rows_alone(tmp_path):
+    run = shutil.copytree(STORED / "run", tmp_path / "run")
+    with pytest.raises(samebits.Refused, match="has other rows"):
+        samebits.train_reference(job(2.0), run)
+    samebits.train(job(), run, ranks=2)
+    assert digests(run) == (STORED / "run.txt").read_text()
