@@ -4,6 +4,7 @@ import gzip
 import shutil
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import samebits
@@ -13,6 +14,7 @@ from samebits.data.corpus import samples_of
 from samebits.store import RunLog, open_store
 from tests.audit.test_held_out_apart import TINY, files, tokens  # noqa: F401
 from tests.audit.test_held_out_apart import job as job_on
+from tests.frozen.callers_rows import Line
 
 
 def configure(data):
@@ -94,3 +96,30 @@ def test_a_script_of_the_first_release_goes_on_with_rows_that_it_also_trains_on(
     made = job_on(whole, held_out=samebits.hold_out(whole, 4)[1])
     RunLog(open_store("run")).start(made.seal().encode(), {})
     assert train(2, job=made) == 2
+
+
+def arrays(seed):
+    x = np.random.default_rng(seed).normal(size=(10, 2))
+    return samebits.Arrays(x=x, y=x[:, :1])
+
+
+def line(data, held_out=None):
+    return samebits.Job(Line(), data, samebits.Train(8, 4), held_out=held_out)
+
+
+@pytest.mark.parametrize(
+    "part",
+    [
+        lambda old: samebits.hold_out(old, 3)[1],
+        lambda old: samebits.Mixture(old=(old, 1), other=(arrays(2), 1)),
+    ],
+)
+def test_array_rows_that_a_parent_trained_on_are_refused(part):
+    trained, kept = samebits.hold_out(arrays(0), 2)
+    train(2, job=line(trained))
+    leaky = line(arrays(1), part(arrays(0)))
+    with pytest.raises(Refused, match="has trained on"):
+        samebits.fork("run", leaky, "fork")
+    samebits.fork("run", line(arrays(1), kept), "fork")
+    with pytest.raises(Refused, match="has trained on"):
+        samebits.train_reference(leaky, "fork")

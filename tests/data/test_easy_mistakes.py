@@ -83,3 +83,10 @@ def test_a_run_whose_config_now_gives_other_data_is_told_how_to_go_on():
     with pytest.raises(Refused, match="leave the config out"):
         samebits.train("job.toml", "run", ranks=1, overrides={"data.files": "b.npy"})
     assert samebits.train(None, "run", ranks=1).step == 2
+
+
+def test_a_list_of_masked_rows_is_refused():
+    rows = [np.ma.masked_equal(row, 3) for row in np.arange(8).reshape(4, 2)]
+    with pytest.raises(Refused, match="has masked values"):
+        samebits.Arrays(x=rows).seal()
+    assert samebits.Arrays(x=rows).as_the_callers().seal()

@@ -15,6 +15,7 @@ from samebits.config import Table
 from samebits.data.apart import (
     files_read,
     require_no_copies,
+    require_other_rows,
     require_split_off,
     trained_held_out_rows,
 )
@@ -67,6 +68,8 @@ def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: b
         seen = seen or {"the new held-out rows"}
     if seen:
         raise Refused(f"The run has trained on {min(seen)}. Hold out other data.")
+    new = _held_out_sets_but(job, _held_out_fingerprints(sources))
+    require_other_rows(trained, _corpora(job.spec, job.sources), new)
     for corpus in _sampled(job.spec, recorded):
         if any(corpus.data == each.data for each in in_use):  # It only goes on.
             continue
@@ -97,7 +100,9 @@ def require_untrained(job: Job, stages: Sequence[Stage]) -> None:
     step = log.state.step
     stages = stages[len(log.state.amendments_before(step)) :]
     samples = samples_of(_read_held_out_files(job, new), retyped=True).values()
-    for corpus in _trained(stages[0].spec, with_ancestors(log, stages[0].sources), step):
+    trained = _trained(stages[0].spec, with_ancestors(log, stages[0].sources), step)
+    require_other_rows(trained, _corpora(stages[0].spec, stages[0].sources), new)
+    for corpus in trained:
         if seen := _shared(corpus, (), samples):
             raise Refused(f"The run has trained on {min(seen)}. Hold out other data.")
     # Of the stages that go on from one step, only the last has any.
@@ -119,9 +124,13 @@ def _new_held_out_sets(job: Job, stages: Sequence[Stage]) -> list[Dataset]:
     known = {each for own in had for each in (own.fingerprint, *own.sets.values())}
     if job.held_out is not None and _may_be_the_first_releases(job, job.held_out, log.sources()):
         known.add(job.held_out_fingerprint)
-    sets = {job.sources["held_out_sets"][name]: each for name, each in job.held_out_sets.items()}
-    sets[job.held_out_fingerprint] = job.held_out
-    return [each for key, each in sets.items() if each is not None and key not in known]
+    return _held_out_sets_but(job, known)
+
+
+def _held_out_sets_but(job: Job, known: Container[str | None]) -> list[Dataset]:
+    named = [(job.sources["held_out_sets"][name], each) for name, each in job.held_out_sets.items()]
+    sets = [(job.held_out_fingerprint, job.held_out), *named]
+    return [each for fingerprint, each in sets if each is not None and fingerprint not in known]
 
 
 def _may_be_the_first_releases(job: Job, held_out: Dataset, sources: Table) -> bool:

@@ -2,11 +2,11 @@
 
 import sys
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import product
 
 from samebits.arithmetic.tree import Span
-from samebits.data.corpus import Samples, samples_of
+from samebits.data.corpus import Corpus, Samples, samples_of
 from samebits.data.dataset import Dataset, Rows, Targets
 from samebits.data.formats import identity
 from samebits.data.mixture import Joined
@@ -47,6 +47,20 @@ def require_split_off(training: Dataset, held_out: Iterable[Dataset]) -> None:
                 "The held-out rows would be trained on, since the training data is the dataset "
                 "that they were taken from. Train on the first of the two that hold_out returns."
             )
+
+
+def require_other_rows(
+    trained: Sequence[Corpus], current: Iterable[Corpus], held_out: Iterable[Dataset]
+) -> None:
+    """Refuses rows in memory that were `trained` on, but for those of the `current` data."""
+    own = {corpus.files for corpus in current}
+    for whole, rows in (part for each in held_out for part in _ranges(each)):
+        if whole.paths or (files := (whole.seal(),)) in own:
+            continue
+        for corpus in (each for each in trained if each.files == files):
+            first = Rows(whole, Span(0, len(whole) - corpus.held_out))
+            if rows.lo < len(first) and (not corpus.held_out or first.seal() == corpus.data):
+                raise Refused("The run has trained on the new held-out rows. Hold out other data.")
 
 
 def _ranges(dataset: Dataset) -> Iterator[tuple[Dataset, Span]]:

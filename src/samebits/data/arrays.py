@@ -4,7 +4,7 @@ import copy
 import math
 import os
 from collections.abc import Mapping
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +18,7 @@ from samebits.data.chunks import CheckedFiles, Memo, fingerprint_of, memo_for
 from samebits.data.dataset import Batch, Dataset, Indices, split_off
 from samebits.data.formats import open_npy
 from samebits.data.own_items import Indexable, OwnItems
-from samebits.data.threads import one_thread
+from samebits.data.threads import READING, one_thread
 from samebits.errors import Refused
 from samebits.graph.nodes import DTYPES, Field
 from samebits.userfiles import expanded
@@ -198,8 +198,8 @@ class _MapStyle(Dataset):
             stated = blake3(self._hashes.view(np.uint8).data).hexdigest()
         return fingerprint_of("items", self._rows, _describe(self.fields), stated)
 
-    def _threads(self) -> AbstractContextManager[None]:
-        return nullcontext() if self.is_callers else one_thread()
+    def _threads(self) -> AbstractContextManager[object]:
+        return READING if self.is_callers else one_thread()
 
     def _sample(self) -> str:
         """A fingerprint of the stated one, and of rows from the first to the last."""
@@ -243,6 +243,10 @@ def _as_fields(row: Mapping[str, Any], where: str) -> Batch:
 
 
 def _is_masked(value: object) -> bool:
+    if isinstance(value, list | tuple):
+        kinds = set(map(type, value))  # much faster than a call for each number
+        is_nested = any(issubclass(kind, list | tuple | np.ma.MaskedArray) for kind in kinds)
+        return is_nested and any(map(_is_masked, value))
     return isinstance(value, np.ma.MaskedArray) and bool(np.ma.is_masked(value))
 
 
