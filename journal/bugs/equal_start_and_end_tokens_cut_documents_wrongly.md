@@ -10,6 +10,6 @@ The text doesn't attend to it, and its first token is no target.
 **Cause.** A document ends after every such token.
 
 **What was considered.** No code was tried. Cutting only after the first of two would change stored runs' rows, so it needs a new name in the fingerprint. It must also look at the
-token before a row. `prepare --pack` with `data.documents = true` doesn't cut by tokens.
+token before a row, and tell a start token from padding with the end token, or from an empty document. `prepare --pack` with `data.documents = true` doesn't cut by tokens.
 
 **Test.** `tests/data/test_equal_start_and_end.py`, an expected failure.

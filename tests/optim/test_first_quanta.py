@@ -23,4 +23,4 @@ def test_an_outlier_in_step_1_leaves_the_next_steps_their_gradients(batch, leaf,
     rounded, exact = (Reference(job(batch, leaf, kind, target)) for kind in ("integer", "fp32"))
     norms = [(rounded.step().grad_norm, exact.step().grad_norm) for _ in range(6)]
     for found, wanted in norms[1:]:  # They are about 5, but one is 0.07.
-        assert found == pytest.approx(wanted, rel=0.07, abs=0.02)
+        assert found == pytest.approx(wanted, rel=0.02, abs=0.01)
