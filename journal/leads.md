@@ -14,7 +14,9 @@ Model testers saw each of these once, or only read it in the code, while they tr
 
 **Data**
 
-- A named held-out set's own tokenizer isn't pinned.
+- A copy of a training file with other line ends, the head of one, and a script's whole array dataset are accepted as held-out data.
+- In a chat that opens with an answer, two of Gemma 4's templates leave the tool call out of the targets.
+- The own tokenizer of a held-out set that a restart added isn't pinned for later starts with the config.
 
 **Models**
 
