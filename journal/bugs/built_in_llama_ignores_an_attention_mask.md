@@ -9,8 +9,9 @@
 **Fix:** A new run of a built-in model, or of transformers' own on `inputs` and `targets`, is refused if an unread
 `attention_mask` has padding before a token, or `position_ids` don't count from 0, in the row or in each of its `documents`
 (`models/packed_rows_with_position_ids_are_refused`). It looks at up to 4,096 rows, spread over each dataset. So does a fork
-(`models/fork_trains_on_left_padding`). Padding whose targets count is refused as well
-(`models/padding_under_an_attention_mask_is_scored`). Inference has the same rule for any causal model
+(`models/fork_trains_on_left_padding`). A mask with four axes is refused (`models/four_axis_attention_mask_is_ignored`), and
+positions after the last target may have any number (`models/position_ids_are_checked_unevenly`). Padding whose targets count
+is refused as well (`models/padding_under_an_attention_mask_is_scored`). Inference has the same rule for any causal model
 (`models/right_padded_eval_of_a_packed_run_is_refused`).
 
 **Test:** `tests/inference/test_other_losses.py`.

@@ -152,3 +152,21 @@ def test_a_fork_onto_rows_that_are_padded_at_their_start_is_refused(tmp_path):
     job = Job(model, UNMASKED | {"attention_mask": MASK}, Train(2, 8))
     with pytest.raises(Refused, match="padded at their end"):
         samebits.fork(tmp_path / "run", job, tmp_path / "fork", reshuffle=True)
+
+
+def test_a_mask_for_each_pair_of_tokens_is_refused_and_padding_has_any_number(tmp_path):
+    model, real = Llama(LlamaConfig(8, 1, 2, 8, VOCAB)), MASK[:, ::-1]
+    pairs = np.broadcast_to(np.eye(6, dtype=bool), (8, 1, 6, 6))
+    with pytest.raises(Refused, match="padded at their end"):
+        trained(model, UNMASKED | {"attention_mask": pairs}, tmp_path)
+    trained(model, UNMASKED | {"mask": real, "position_ids": real * np.arange(6)}, tmp_path)
+
+
+def test_a_hidden_state_is_no_logits_beside_a_head_of_any_width(tmp_path):
+    def loss(model, batch):
+        h = nn.output(model.policy.embed(batch["inputs"]))
+        return nn.cross_entropy(model.wider(h), batch["targets"])
+
+    (model := Own(loss)).wider = nn.Linear(8, VOCAB + 5)
+    with pytest.raises(Refused, match="not the logits"):
+        samebits.generate(trained(model, UNMASKED, tmp_path), [[1]], max_tokens=1, ranks=1)

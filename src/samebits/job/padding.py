@@ -14,7 +14,7 @@ _SEARCHED, _AT_ONCE = 4096, 256  # rows, spread over the data
 
 def is_padded_at_the_end(batch: Batch) -> bool:
     real = batch["attention_mask"] != 0
-    return bool((real[:, :-1] >= real[:, 1:]).all())
+    return bool((real[:, :-1] >= real[:, 1:]).all() if real.ndim == 2 else real.all())
 
 
 def counts_padding(batch: Batch) -> bool:
@@ -36,7 +36,9 @@ def _is_numbered_from_zero(batch: Batch) -> bool:
     if "documents" in batch:
         starts = np.where(np.diff(batch["documents"], prepend=0) != 0, places, 0)
         plain |= ids == places - np.maximum.accumulate(starts, axis=-1)
-    return bool((plain | (batch.get("attention_mask", 1) == 0)).all())
+    counted = (batch["targets"] >= 0) & (batch.get("mask", 1) != 0)
+    seen = np.logical_or.accumulate(counted[:, ::-1], axis=1)[:, ::-1]  # by a target that counts
+    return ids.shape == seen.shape and bool((plain | ~seen).all())
 
 
 _PLAIN = {"attention_mask": _needs_no_mask, "position_ids": _is_numbered_from_zero}

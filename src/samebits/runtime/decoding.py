@@ -196,7 +196,7 @@ def _path(graph: Graph) -> list[int]:
 
 
 def _require_logits(graph: Graph, output: int) -> None:
-    """If the loss has cross-entropies over the vocabulary, one must take the output's own layer."""
+    """If the loss has cross-entropies for each token, one must take the output's own layer."""
     nodes, types = graph.nodes, graph.types
 
     def last_product(index: int) -> int | None:
@@ -208,7 +208,8 @@ def _require_logits(graph: Graph, output: int) -> None:
     tables = {types[node.inputs[1]].parameter for node in nodes if node.op == "embedding"}
     tokens = {info.rows for info in graph.parameters if info.name in tables}
     logits = (nodes[i].inputs[0] for i in entropies if types[i].size > graph.batch)
-    layers = [last_product(i) for i in logits if types[i].shape[-1] in tokens]
+    fits = types[output].shape[-1] in tokens  # Then a head with other classes says nothing.
+    layers = [last_product(i) for i in logits if types[i].shape[-1] in tokens or not fits]
     require(
         not layers or last_product(output) in layers,
         "This model can't generate, because what it gives to its first loss function is not the "
