@@ -125,3 +125,12 @@ def test_one_part_of_a_fused_layer_is_not_frozen_alone():
     dict(model.named_parameters())["transformer.h.0.attn.c_attn.1.weight"].requires_grad = False
     with pytest.raises(Refused, match="Freeze all of its parts"):
         Job(model, data, Train(1, 8), weights=weights)
+
+
+def test_weights_at_odd_addresses_are_checked():
+    """transformers maps a safetensors file as it is, and not every header is padded."""
+    module = small("gpt2", num_hidden_layers=1)
+    for p in module.parameters():
+        raw = bytearray(1) + p.detach().numpy().tobytes()
+        p.data = torch.frombuffer(raw, dtype=torch.float32, offset=1).view_as(p)
+    require_as_in_pytorch(job_of(module, {"input_ids": IDS, "labels": IDS}))

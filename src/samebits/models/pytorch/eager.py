@@ -274,7 +274,7 @@ class Eager:
             (logits, tensors["targets"]) if takes_targets else (logits[:, :-1], ids[:, 1:])
         )
         plain = torch.nn.functional.cross_entropy(logits.flatten(0, 1), targets.flatten())
-        if not torch.isclose(loss.float(), plain, equal_nan=True):
+        if not torch.isclose(loss.float(), plain.float(), equal_nan=True):
             raise Refused(
                 f"{type(module).__name__} has a loss of its own, but on `inputs` and `targets` a "
                 "language model trains on the cross-entropy of its logits. Give it the fields "
