@@ -86,7 +86,7 @@ def results_of(
         rows = rows_of(info)
         if info.shape != rows.shape:
             rows = np.concatenate([rows, np.zeros_like(rows, shape=info.shape)[info.rows :]])
-        working[info.name] = np.require(rows, np.float32, "CA")
+        working[info.name] = np.require(rows, np.float32, ("C", "ALIGNED"))
     count = len(next(iter(batch.values())))
     each = [{name: batch[name][at : at + 1] for name in batch} for at in range(count)]
     sketches = _Sketches(graph)
