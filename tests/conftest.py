@@ -17,8 +17,9 @@ settings.load_profile("seeded")
 # PyTorch's idle threads spin, which starves the tests that run beside it.
 os.environ.setdefault("OMP_NUM_THREADS", "1")
 
-# A shell starts a background job with SIGINT ignored, and the tests' children would inherit that.
+# A background job has SIGINT ignored, and `nohup` SIGHUP. The tests' children would inherit that.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+signal.signal(signal.SIGHUP, signal.SIG_DFL)
 
 
 @pytest.fixture(autouse=True)

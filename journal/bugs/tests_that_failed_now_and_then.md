@@ -9,6 +9,8 @@
 | `test_join_on_a_copy_of_a_live_run_is_refused_alone` | **Likely** a slow disk. A joiner had to write three proofs before it was refused, and if those outlasted the lease it took over the copy. | Since hosts have key pairs, the refusal needs no write. The test also waits until every thread has stopped before it copies. | A model that tested the fix got that failure with each `fsync` taking 3 s, 2 of 2 times before and none after. My 664 runs with shorter stalls had all passed. |
 | A storm's `forget` round | Read from the code: it could delete a shard that the leader had checked already, or one of an abandoned save. | It deletes only a shard that came after the agents had stopped. | 24 rounds passed. The old round wasn't seen to fail. |
 | A storm's closing `verify --head` | It could draw the empty head that `status` gives before a run starts. | It draws among the others. | Seen once. |
+| Two tests of `tests/audit/test_trace.py` | They expected passes on both hosts in steps 3 and 4, when a starved host may rightly get no rows. | They expect passes where the log has rows. | Seen once, at a load of about 90 on 32 cores. |
+| The tests that send SIGHUP | Under `nohup` their children ignored it. | The tests restore it. | Seen in every such run. |
 | `test_an_overflow_ends_a_job_on_several_ranks_with_its_numbers` | **Unknown.** It failed once before release 0.3.0, and its output is gone. | None. | It passed 100 more runs on crowded cores. |
 
 **What failed:** A first new test of Ctrl-C asked for the exact wait, and failed 1 of 36 runs. A host may hear of the last step just after the signal.

@@ -34,13 +34,21 @@ def test_tracing_moves_no_bit_and_nothing_is_stored_without_it(run, tmp_path):
         samebits.trace(tmp_path / "run")
 
 
+def with_rows(run):
+    """Each step and host that had any. From step 3 a host that is very slow may get none."""
+    steps = samebits.committed_steps(run)
+    return {(each.step, host) for each in steps for host, rows in enumerate(each.rows) if rows}
+
+
 def test_the_chosen_steps_are_traced_on_every_host(run):
     times = samebits.trace(run)
     assert [(t.step, t.start, t.host) for t in times] == [
         (step, step == 0, host) for step in (0, 1, 3, 4) for host in (0, 1)
     ]
+    assert {(1, 0), (1, 1)} <= (working := with_rows(run))
     for each in times[2:]:
-        assert {"forward", "backward", "TP wait", "totals", "update"} <= each.seconds.keys()
+        passes = {"forward", "backward", "TP wait"} if (each.step, each.host) in working else set()
+        assert passes | {"totals", "update"} <= each.seconds.keys()
         assert min(each.seconds.values()) >= 0 and each.sent and each.received
     assert [t.step for t in samebits.trace(run, first=2, last=3)] == [3, 3]
 
@@ -77,7 +85,8 @@ def test_the_command_writes_a_timeline_with_each_buckets_bytes(run, tmp_path):
     done = jobs.samebits("trace", run, "--from", 3, "-o", tmp_path / "t.json")
     assert "Step 4, generation 1" in done.stdout and "backward" in done.stdout, done.stderr
     events = json.loads((tmp_path / "t.json").read_text())["traceEvents"]
-    assert len({(e["pid"], e["tid"]) for e in events if e["name"] == "forward"}) == 4
+    hosts = {host for step, host in with_rows(run) if step >= 3}
+    assert len({(e["pid"], e["tid"]) for e in events if e["name"] == "forward"}) == 2 * len(hosts)
     sent = [e["args"]["bytes"] for e in events if e["ph"] == "b" and e["name"].startswith("send")]
     assert sum(sent) == sum(each.sent for each in samebits.trace(run, first=3))
 
