@@ -45,7 +45,8 @@ def test_the_chosen_steps_are_traced_on_every_host(run):
     assert [(t.step, t.start, t.host) for t in times] == [
         (step, step == 0, host) for step in (0, 1, 3, 4) for host in (0, 1)
     ]
-    assert {(1, 0), (1, 1)} <= (working := with_rows(run))
+    working = with_rows(run)
+    assert {(1, 0), (1, 1)} <= working
     for each in times[2:]:
         passes = {"forward", "backward", "TP wait"} if (each.step, each.host) in working else set()
         assert passes | {"totals", "update"} <= each.seconds.keys()

@@ -225,6 +225,20 @@ def test_prune_deletes_nothing_that_may_be_another_runs(tmp_path):
     assert steps_in(open_store(run)) == [1, 2]
 
 
+def test_a_rewind_leaves_a_linked_folder_alone_that_no_run_has_claimed(tmp_path):
+    """As after release 0.3.0, where it may be a copy that is rewound."""
+    run, copy, disk = tmp_path / "run", tmp_path / "copy", tmp_path / "disk"
+    Writer(open_store(run), keep=9).save(1, 2, 3)
+    (run / "checkpoints").rename(disk)
+    (run / "checkpoints").symlink_to(disk)
+    shutil.rmtree(run / "cluster", ignore_errors=True)
+    shutil.copytree(run, copy, symlinks=True)
+    before = sorted(disk.rglob("*"))
+    samebits.rewind(copy, 1)
+    assert sorted(disk.rglob("*")) == before
+    Writer(open_store(run), keep=9).save(4)
+
+
 def test_prune_frees_a_store_that_is_full(tmp_path, monkeypatch):
     store = open_store(tmp_path, patience=0)
     Writer(store, keep=9).save(1, 2, 3)

@@ -34,6 +34,11 @@ def note_own_folder(store: Store, generation: int) -> None:
         store.replace(f"{UNLINKED}/{_inode(store)}", b"%d" % generation)
 
 
+def is_unclaimed(store: Store) -> bool:
+    """Whether it is a link, and no run of this release has yet trained through it."""
+    return os.path.islink(store.path("checkpoints")) and store.size(OWNER) is None
+
+
 def claim_checkpoints(store: Store) -> frozenset[str]:
     """Refuses a linked folder that another run writes to. Returns the folders not to be swept."""
     link = store.path("checkpoints")

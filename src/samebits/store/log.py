@@ -37,7 +37,7 @@ from samebits.store.files import MAX_DOCUMENT_BYTES, Store, open_store
 from samebits.store.folders import Folder, has_all_files, is_pending, list_folders, mark_voided
 from samebits.store.hashed import encode_hashed
 from samebits.store.holes import missing_entries, take_back
-from samebits.store.links import claim_checkpoints, note_own_folder
+from samebits.store.links import claim_checkpoints, is_unclaimed, note_own_folder
 from samebits.store.records import (
     STATE_EVERY,
     Flaw,
@@ -134,8 +134,10 @@ class RunLog:
         """The entry counts without that, so a full disk or another run's folder is no failure."""
         store = self.store.with_patience(min(self.store.patience, _MARK_PATIENCE))
         with suppress(Refused, Unavailable):
-            claim_checkpoints(store)
-            store.each(partial(mark_voided, store), folders)
+            if not is_unclaimed(store):
+                shared = claim_checkpoints(store)
+                own = [folder for folder in folders if folder.name not in shared]
+                store.each(partial(mark_voided, store), own)
 
     def _unmark(self, name: str) -> None:
         """A store that can't delete can still train, and only one save waits to find that out."""

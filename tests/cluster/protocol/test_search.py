@@ -154,6 +154,15 @@ def test_the_search_goes_on_though_the_other_host_in_doubt_had_only_just_joined(
     assert not world.promises.wrong_steps
 
 
+@pytest.mark.parametrize(("back", "is_compared"), [(0, True), (1, False)])
+def test_a_later_rewind_past_the_void_gives_up_the_voided_try(back, is_compared):
+    log = RunLog(spoiled_alone_and_doubted_by_a_newcomer().store)
+    kept = log.state.latest
+    assert log.append(Rewound(kept.step - back, settles=True))
+    tried = backtracking.first_try_after(kept, log.state, log.newest_first())
+    assert (tried is not None) == is_compared
+
+
 def test_it_waits_for_no_spot_checks_under_numpy():
     world = spoiled_alone_and_doubted_by_a_newcomer()
     world.place, world.sweep = lambda hosts, resizing: ({"isa": "numpy"}, (1,) * len(hosts)), 0

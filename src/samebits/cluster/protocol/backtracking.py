@@ -12,7 +12,7 @@ first voided step stands in. The search keeps two rules, which the simulator che
 """
 
 from collections.abc import Iterable, Iterator
-from itertools import dropwhile, takewhile
+from itertools import takewhile
 from typing import NamedTuple
 
 from samebits.arithmetic.machine import ORACLE
@@ -97,8 +97,9 @@ def lacks_a_witness(state: RunState, redo: Redo) -> Failure | None:
         return None
     return Failure(
         f"Step {redo.step} differs from its first try, and these hosts can't tell which is wrong."
-        f" The steps up to {state.step} may be wrong too. Go on with at least two machines, one of"
-        f" them other than {first_few(sorted(suspected), 3)}, and they will find out."
+        f" The steps up to {state.step} may be wrong too. Go on with three hosts on two machines"
+        f" or more, one of them other than {first_few(sorted(suspected), 3)}, and they will find"
+        " out. Give `join` --min-hosts 3, so that they wait for each other."
         f" Or run `samebits replay RUN --to {state.step}` on a machine that you"
         " trust, and go on after `samebits rewind` to the step before the first that differs, or"
         f" to step {state.step - 1} if none does.",
@@ -150,16 +151,17 @@ def _voided_since(
     checkpoint: Checkpoint, fault: Fault, newest_first: Iterable[Record]
 ) -> Iterator[Record]:
     """The entries from `fault` back to the checkpoint, as far as they can cast doubt on it."""
-
-    def is_later(record: Record) -> bool:
-        return not (isinstance(record.entry, Rewound) and record.entry.fault == fault)
-
-    is_disowned = False
-    for record in dropwhile(is_later, newest_first):
+    is_later, is_disowned = True, False
+    for record in newest_first:
         entry, then = record.entry, record.state
+        if isinstance(entry, Rewound):
+            # A user gave up the tries before it. After the fault, only by going further back.
+            if entry.fault is None and entry.step <= checkpoint.step - is_later:
+                return
+            is_later = is_later and entry.fault != fault
+        if is_later:
+            continue
         if then and isinstance(entry, Rewound):
-            if entry.fault is None and entry.step <= checkpoint.step:
-                return  # A user gave up the tries before it.
             is_disowned = _began_at(checkpoint.step, entry.fault, then)
         if not is_disowned:
             yield record
