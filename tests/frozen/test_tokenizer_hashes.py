@@ -1,0 +1,21 @@
+"""The hash that a run on text recorded still knows its tokenizer. If it fails, fix the code."""
+
+import json
+import shutil
+
+import pytest
+
+from samebits.data.unchanged import TokenizerChanged, unchanged_tokenizer
+from samebits.store import RunLog
+from tests.frozen.fourth_rules import STORED
+
+
+def test_the_recorded_hash_alone_tells_the_tokenizer_from_an_edited_one(tmp_path):
+    home = shutil.copytree(STORED, tmp_path / "home")
+    sources, folder = RunLog.open(home / "run").sources(), home / "tokenizer"
+    moved = json.loads(json.dumps(sources).replace(sources["data"]["tokenizer"], str(folder)))
+    del moved["data"]["tokenizer_built"]  # It has a second hash.
+    assert unchanged_tokenizer(moved).source == str(folder)
+    (folder / "tokenizer_config.json").write_text(json.dumps({"eos_token": "o"}))
+    with pytest.raises(TokenizerChanged):
+        unchanged_tokenizer(moved)

@@ -1,0 +1,24 @@
+"""A run that recorded `unlike_config` keeps its bits and that record. If it fails, fix the code."""
+
+import shutil
+
+import samebits
+from tests.frozen.later_runs import steps_of
+from tests.frozen.test_later_runs import assert_opens_whole
+from tests.frozen.unlike_config import DATA, STORED
+
+
+def test_it_opens_whole_resumes_and_replays(tmp_path):
+    assert_opens_whole(run := shutil.copytree(STORED, tmp_path / "home") / "run")
+    job = samebits.stored_job(run, DATA)
+    samebits.train_reference(job, run)
+    assert steps_of(run) == (STORED / "run.txt").read_text()
+    replayed = samebits.replay(run, job=job, plain=True)
+    assert (replayed.ok, replayed.equal) == (True, 4)
+
+
+def test_its_export_has_no_config(tmp_path):
+    run = shutil.copytree(STORED / "run", tmp_path / "run")
+    notes = samebits.export(run, tmp_path / "out").notes
+    assert any("describes other tensors" in note for note in notes)
+    assert not (tmp_path / "out/config.json").exists()
