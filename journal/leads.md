@@ -25,8 +25,4 @@ Model testers saw each of these once, or only read it in the code, while they tr
 - A masked held-out set that a restart adds is accepted for a module that reads no mask.
 - `torch.export` failed while another thread only ran a PyTorch model.
 - `special.entr` and `xlog1py` gave values that aren't finite. `nll_loss` of a reshaped `log_softmax` is refused.
-- A built-in model that is frozen before LoRA never trains the tokens that `vocab` adds, though an imported one does (`models/frozen_llama_with_lora_never_learns_added_tokens`).
-- `evaluate` ignores `position_ids` that start again, which training refuses (`models/position_ids_are_checked_unevenly`).
-- A fork of an import of 0.3.0 that newly freezes layers trains them, after the general warning (`models/fork_of_a_030_run_drops_new_freezing`).
-- Freezing through an imported model outlives its `Job`, so a LoRA job thaws a new head for later ones (`models/earlier_jobs_change_what_the_next_freezes`).
 - A published model with a block that it loops over can't start from its own run.
