@@ -4,6 +4,7 @@ import pytest
 
 import samebits
 from samebits import TensorBoard
+from samebits.api.training import listener
 from tests.api.test_tracking import curves, record
 from tests.jobs import small_job
 
@@ -41,3 +42,12 @@ def test_a_step_is_written_at_once_since_a_kill_may_follow(tmp_path):
     for step in 1, 2, 3:
         board(record(step, step))
     assert curves(tmp_path)["train/loss"] == [(1, 1), (2, 2), (3, 3)]
+
+
+def test_a_host_that_wakes_hands_on_its_held_steps_as_late_ones(tmp_path):
+    with TensorBoard(tmp_path) as paused, TensorBoard(tmp_path) as other:
+        late, going = listener(paused, None), listener(other, None)
+        for deliver, steps, loss in (late, [1, 2], 9), (going, [2, 3, 4, 5], 5), (late, [3], 9):
+            for step in steps:
+                deliver(record(step, loss))
+    assert curves(tmp_path)["train/loss"] == [(1, 9), (2, 5), (3, 5), (4, 5), (5, 5)]

@@ -42,13 +42,15 @@ class Record(Struct, frozen=True, omit_defaults=True):
 class Flaw(Struct, frozen=True):
     """An entry that can't be believed, and the hash of the intact one just before it, if any.
 
-    `count` entries that are missing in a row are one flaw.
+    `count` entries that are missing in a row are one flaw. One that is `intact` by itself doesn't
+    fit the entries before it.
     """
 
     index: int
     previous: str
     problem: str
     count: int = 1
+    intact: bool = False
 
 
 def entry_name(index: int) -> str:
@@ -167,7 +169,7 @@ def scan(
         except Damaged as error:
             if (damaged := damaged + 1) > MOST_DAMAGED:
                 raise Damaged(f"{error} Over {MOST_DAMAGED} entries are damaged.") from None
-            yield Flaw(index, head or "", str(error), count)
+            yield Flaw(index, head or "", str(error), count, isinstance(found, Record))
             state = head = None
 
 

@@ -36,7 +36,7 @@ def _splice_in(store: Store, state: RunState) -> int | None:
         has_others = next(unkept_checkpoints(store, state), None) is not None
         first = 0 if has_others else max(0, state.entries - RECENT_ENTRIES)
         for found in scan(store, state.entries, state.lost, first, packed=has_others):
-            if isinstance(found, Flaw) and _is_splice(store, found):
+            if isinstance(found, Flaw) and found.intact and _is_splice(store, found):
                 return found.index
     return None
 

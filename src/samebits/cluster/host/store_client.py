@@ -1,15 +1,17 @@
 """Does the store operations that an agent's protocol asks for."""
 
 import time
+from collections.abc import Callable
 from contextlib import suppress
-from typing import Any
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
 from samebits.cluster.protocol import backtracking, requests
 from samebits.cluster.protocol.messages import Failure
 from samebits.cluster.protocol.requests import Reply, Request
-from samebits.errors import Damaged, SamebitsError
+from samebits.errors import Damaged, SamebitsError, Unavailable
+from samebits.results.times import Times
 from samebits.store import Entry, Generation, RunLog, RunState, Store
 from samebits.store.commit import Incomplete, ShardLost, collect_garbage, write_manifest
 from samebits.store.downtime import times_at
@@ -20,6 +22,8 @@ from samebits.store.records import entry_name
 from samebits.store.spares import find_spares
 
 PROOFS = "cluster/proofs"
+
+Hint = TypeVar("Hint")
 
 
 class StoreClient:
@@ -72,9 +76,9 @@ class StoreClient:
             case requests.ReadDigests(after):
                 records = self._log.steps_after(after)
                 digests = {step: record.digest for step, record in records.items()}
-                return digests, times_at(self._log, after, time.time())
+                return digests, self._hint(lambda: times_at(self._log, after, time.time()), Times())
             case requests.ReadPast():
-                return last_generation(self._store), self._savers()
+                return last_generation(self._store), self._hint(self._savers, ())
             case requests.FindSpares(before):
                 return find_spares(self._log, before)
             case requests.StartRun():
@@ -105,6 +109,18 @@ class StoreClient:
         if self._store.size(entry_name(log.state.entries)) is None:
             return None
         return requests.Overtaken(log.state) if log.pass_harmless(log.head) else None
+
+    def _hint(self, read: Callable[[], Hint], otherwise: Hint) -> Hint:
+        """What `read` finds in old entries, unless it fails again just after the newest was read.
+
+        A bucket answers for a rotten entry as in an outage, and would be asked for ever.
+        """
+        with suppress(Unavailable):
+            return read()
+        next(self._log.newest_first(), None)
+        with suppress(Unavailable):
+            return read()
+        return otherwise
 
     def _savers(self) -> tuple[str, ...]:
         """The hosts of the generation that made the last checkpoint."""
