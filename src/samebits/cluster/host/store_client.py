@@ -78,7 +78,8 @@ class StoreClient:
                 digests = {step: record.digest for step, record in records.items()}
                 return digests, self._hint(lambda: times_at(self._log, after, time.time()), Times())
             case requests.ReadPast():
-                return last_generation(self._store), self._hint(self._savers, ())
+                savers: tuple[str, ...] = self._hint(self._savers, ())
+                return last_generation(self._store), savers
             case requests.FindSpares(before):
                 return find_spares(self._log, before)
             case requests.StartRun():
