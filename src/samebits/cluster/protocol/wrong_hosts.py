@@ -12,7 +12,7 @@ from samebits.cluster.protocol.membership import some
 from samebits.errors import Diverged
 from samebits.results.spot_checks import Difference
 from samebits.store.entries import Retired, Rewound, RunState, Steps
-from samebits.store.faults import Fault, Suspect, share_cores
+from samebits.store.faults import Fault, Suspect, machine_of, share_cores
 from samebits.store.retention import kept_for_good
 from samebits.text import count, step_range
 
@@ -83,8 +83,9 @@ def void_for_redo(
     spans = checks.awaiting_sweep(state.first_step, finding.step)
     trusted = next((first - 1 for first, last in spans if last == finding.step), plan.step)
     kept = _saved_by(min(trusted, plan.step), state)
-    # There must be the hosts and the steps to catch a bad host.
-    if len(plan.workers) < JUDGES or job_ends - kept <= STEPS_TO_CATCH:
+    # There must be the hosts and the steps to catch a bad host. One machine may be all wrong.
+    machines = {machine_of(host.hostname) for host in plan.working_hosts}
+    if len(plan.workers) < JUDGES or len(machines) == 1 or job_ends - kept <= STEPS_TO_CATCH:
         return None
     return _void(finding, kept, False, state)
 
