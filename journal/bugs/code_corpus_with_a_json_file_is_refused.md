@@ -1,6 +1,6 @@
 # A corpus of source files was refused for one JSON file
 
-**Found by** a tester of the fixes to data, a model: `data5/code_corpus_with_a_json_file_is_refused`.
+**Found by** a tester of the fixes to data, a model: `data/code_corpus_with_a_json_file_is_refused`.
 
 **How it showed.** `prepare --field content`, `score` and `kind = "text"` took a file that held a chat API's request for a chat.
 

@@ -1,6 +1,6 @@
 # A dataset whose records point back at it hung the ranks
 
-**Found by** a tester of the fixes to data, a model: `data5/dataset_whose_records_point_back_at_it_hangs`.
+**Found by** a tester of the fixes to data, a model: `data/dataset_whose_records_point_back_at_it_hangs`.
 
 **How it showed.** A class that opens obstore in `__setstate__` hung for good, if it had a list of 1,000 or more records that each held the dataset.
 

@@ -1,6 +1,6 @@
 # A fork could hold out array rows that its parent had trained on
 
-**Found by** a tester of the fixes to data, a model: `data5/fork_holds_out_array_rows_that_its_parent_trained_on`.
+**Found by** a tester of the fixes to data, a model: `data/fork_holds_out_array_rows_that_its_parent_trained_on`.
 
 **How it showed.** A script's fork held out some rows of its parent's arrays, or a mixture with them. A restart of it held out the whole.
 

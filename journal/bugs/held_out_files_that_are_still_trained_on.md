@@ -1,6 +1,6 @@
 # Held-out files that came later could be trained on
 
-**Found by** a tester of the fixes to data, a model: `data5/held_out_files_that_are_still_trained_on`.
+**Found by** a tester of the fixes to data, a model: `data/held_out_files_that_are_still_trained_on`.
 
 **How it showed.** A restart held out text that the run had trained on, or a copy of a source whose weight began later. An amendment trained on a copy of a set that a restart had added.
 A fork of a 0.3.0 run held out the text of a compressed training file.

@@ -1,6 +1,6 @@
 # A list of masked rows lost its masks
 
-**Found by** a tester of the fixes to data, a model: `data5/list_of_masked_rows_is_trained_on_unmasked`.
+**Found by** a tester of the fixes to data, a model: `data/list_of_masked_rows_is_trained_on_unmasked`.
 
 **How it showed.** The values under the masks were trained on.
 

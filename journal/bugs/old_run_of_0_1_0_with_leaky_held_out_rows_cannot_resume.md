@@ -1,6 +1,6 @@
 # A 0.1.0 run that trained on its held-out rows couldn't resume
 
-**Found by** a tester of the fixes to data, a model: `data5/old_run_of_0_1_0_with_leaky_held_out_rows_cannot_resume`.
+**Found by** a tester of the fixes to data, a model: `data/old_run_of_0_1_0_with_leaky_held_out_rows_cannot_resume`.
 
 **How it showed.** Its script was refused, and so was the advised training data.
 

@@ -1,6 +1,6 @@
 # A stored run with an empty shard couldn't be forked
 
-**Found by** a tester of the fixes to data, a model: `data5/old_run_with_an_empty_shard_cannot_be_forked`.
+**Found by** a tester of the fixes to data, a model: `data/old_run_with_an_empty_shard_cannot_be_forked`.
 
 **How it showed.** A fork of a 0.3.0 run was refused for a shard of no bytes, and leaving that out needed `--reshuffle`.
 

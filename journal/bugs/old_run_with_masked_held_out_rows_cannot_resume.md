@@ -1,6 +1,6 @@
 # A stored run with masked held-out rows couldn't resume
 
-**Found by** a tester of the fixes to data, a model: `data5/old_run_with_masked_held_out_rows_cannot_resume`.
+**Found by** a tester of the fixes to data, a model: `data/old_run_with_masked_held_out_rows_cannot_resume`.
 
 **How it showed.** The script of a 0.3.0 run on a masked array with `hold_out` was refused by `train`, `fork` and `replay`.
 

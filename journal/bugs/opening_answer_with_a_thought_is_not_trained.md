@@ -1,6 +1,6 @@
 # An answer that opened a chat with a thought wasn't trained on
 
-**Found by** a tester of the fixes to data, a model: `data5/opening_answer_with_a_thought_is_not_trained`.
+**Found by** a tester of the fixes to data, a model: `data/opening_answer_with_a_thought_is_not_trained`.
 
 **How it showed.** With GLM 4.7's template, only the end token of such an answer was a target.
 

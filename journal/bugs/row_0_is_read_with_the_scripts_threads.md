@@ -1,6 +1,6 @@
 # A stated fingerprint hid rows that depended on the script's threads
 
-**Found by** a tester of the fixes to data, a model: `data5/row_0_is_read_with_the_scripts_threads`.
+**Found by** a tester of the fixes to data, a model: `data/row_0_is_read_with_the_scripts_threads`.
 
 **How it showed.** A class with a `fingerprint` kept a mean that it computed at its first read. A restart on other cores trained on other rows in silence, and a replay accused the run.
 

@@ -1,6 +1,6 @@
 # Two runs in threads of one script read their classes with several threads
 
-**Found by** a tester of the fixes to data, a model: `data5/two_jobs_in_threads_undo_each_others_one_thread`.
+**Found by** a tester of the fixes to data, a model: `data/two_jobs_in_threads_undo_each_others_one_thread`.
 
 **How it showed.** Each run of `train_reference` had other bits than it had alone.
 

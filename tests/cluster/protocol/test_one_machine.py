@@ -42,7 +42,8 @@ def test_they_void_no_step_whose_redo_differs():
 def test_they_do_not_lift_a_doubt_between_two_machines():
     world = checked(2, seconds=2, checkpoint=Checkpoints(every=1000))
     world.excuses.add(Diverged)
-    assert caught(world, bad := members(world)[0]).kept == 0
+    bad = members(world)[0]
+    assert caught(world, bad).kept == 0
     world.finish(TIMEOUT)
     del world.wrong[bad.address]
     three_bad_hosts(world, bad.address)
