@@ -78,3 +78,12 @@ def test_diff_compares_a_superseded_parent_as_it_was(line, changes):
     samebits.fork(*line, supersede=True, overrides=changes)
     samebits.train_reference(config, fork, until=13, overrides=changes)
     assert samebits.diff(run, fork).spec == (("train.seed: 0 against 1",) if changes else ())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a config has amendments since.")
+def test_a_host_with_no_config_names_the_fork_that_superseded_its_run(line):
+    run, _, fork = line
+    samebits.fork(*line, supersede=True)
+    events = []
+    samebits.train(None, run, ranks=1, on_event=events.append)
+    assert str(fork) in " ".join(getattr(each, "text", "") for each in events)
