@@ -14,7 +14,6 @@ from tests.inference.test_whose_output import (
     Own,
     losses_of,
     policys_losses,
-    reference_first,
 )
 
 
@@ -101,15 +100,6 @@ def test_plain_rows_need_neither_and_the_model_scores_and_generates(tmp_path, ll
         samebits.predict(tmp_path, data | {"attention_mask": MASK}, ranks=1)
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="The output is chosen before LoRA freezes.")
-def test_a_reference_that_only_lora_freezes_is_not_the_output(tmp_path):
-    model, lora = (
-        Own(reference_first).requires_grad_(True),
-        samebits.LoRA(2, layers=("policy.head",)),
-    )
-    samebits.predict(trained(model, UNMASKED, tmp_path, lora=lora), UNMASKED, ranks=1)
-
-
 def test_padding_at_the_end_must_be_left_out_of_the_loss(tmp_path, llama):
     padded = UNMASKED | {"attention_mask": MASK[:, ::-1]}
     with pytest.raises(Refused, match="padded at their end"):
@@ -132,18 +122,6 @@ def test_a_causal_model_on_input_ids_takes_padding_at_the_end(tmp_path):
     trained(model, {"input_ids": ids, "labels": ids}, tmp_path, weights=weights)
     padded = {"input_ids": ids, "labels": np.where(real, ids, -100), "attention_mask": real}
     assert samebits.evaluate(tmp_path, padded, ranks=1).tokens == real[:, 1:].sum()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be an advantage.")
-def test_a_float_field_of_zeros_and_ones_is_a_mask_whatever_its_name(tmp_path):
-    def loss(model, batch):
-        return (
-            (losses_of(model, batch) * batch["weights"]).sum(1) / batch["weights"].sum(1)
-        ).mean()
-
-    data = UNMASKED | {"weights": MASK.astype(np.float32)}
-    scores = samebits.score(trained(Own(loss), data, tmp_path), data, ranks=1)
-    assert [each.tokens for each in scores] == MASK.sum(1).tolist()
 
 
 def test_a_fork_onto_rows_that_are_padded_at_their_start_is_refused(tmp_path):

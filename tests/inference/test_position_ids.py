@@ -4,20 +4,32 @@ import numpy as np
 import pytest
 
 import samebits
-from tests.models.pytorch.modules import VOCAB, small, torch
+from tests.models.pytorch.modules import VOCAB, small
+
+_IDS = np.random.default_rng(0).integers(3, VOCAB, (4, 7))
+DATA = {"inputs": _IDS[:, :-1], "targets": _IDS[:, 1:]}
+PLAIN = np.tile(np.arange(6), (4, 1))
+UNFOLLOWED = "doesn't follow the batch's position_ids"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only training looks at them.")
-def test_evaluate_follows_positions_that_start_again_or_refuses_them(tmp_path):
-    module = small("llama", use_cache=False).eval()
-    module.save_pretrained(tmp_path)
-    ids = np.random.default_rng(0).integers(3, VOCAB, (4, 7))
-    inputs, targets, positions = ids[:, :-1], ids[:, 1:], np.tile(np.arange(6) % 2, (4, 1))
-    data = {"inputs": inputs, "targets": targets, "position_ids": positions}
-    try:
-        found = samebits.evaluate(tmp_path, data, ranks=1).loss
-    except samebits.Refused:
-        return
-    logits = module(torch.tensor(inputs), position_ids=torch.tensor(positions)).logits
-    wanted = torch.nn.functional.cross_entropy(logits.mT, torch.tensor(targets)).item()
-    assert found == pytest.approx(wanted, rel=1e-5)
+@pytest.mark.parametrize("use", [samebits.evaluate, samebits.score, samebits.predict])
+def test_positions_that_start_again_are_refused_unless_documents_do_too(tmp_path, use):
+    small("llama").save_pretrained(tmp_path)
+    with pytest.raises(samebits.Refused, match=UNFOLLOWED):
+        use(tmp_path, DATA | {"position_ids": PLAIN % 2}, ranks=1)
+    for data, positions in [(DATA, PLAIN), (DATA | {"documents": PLAIN // 2}, PLAIN % 2)]:
+        found = use(tmp_path, data | {"position_ids": positions}, ranks=1)
+        assert np.array_equal(found, use(tmp_path, data, ranks=1))
+
+
+def test_a_run_on_input_ids_refuses_them_too_but_padding_has_any_number(tmp_path):
+    model, weights = samebits.from_torch(small("llama"))
+    ids, real = DATA["inputs"], PLAIN < 4
+    data = {"input_ids": ids, "labels": np.where(real, ids, -100)}
+    job = samebits.Job(model, data, samebits.Train(1, 4), weights=weights)
+    samebits.train_reference(job, tmp_path)
+    with pytest.raises(samebits.Refused, match=UNFOLLOWED):
+        samebits.evaluate(tmp_path, data | {"position_ids": PLAIN % 2}, ranks=1)
+    padded = {"position_ids": PLAIN * real, "attention_mask": real}
+    assert samebits.evaluate(tmp_path, data | padded, ranks=1).tokens == 12
+    assert len(samebits.predict(tmp_path, {"input_ids": ids} | padded, ranks=1)) == 4

@@ -31,7 +31,7 @@ class Own(nn.Module):
         return self.loss(self, batch)
 
 
-def imported(loss):
+def imported(loss, frozen=True):
     torch = needs.module("torch")
 
     class Layers(torch.nn.Module):
@@ -47,7 +47,7 @@ def imported(loss):
     class Module(torch.nn.Module):
         def __init__(self):
             super().__init__()
-            self.reference, self.policy = Layers().requires_grad_(False), Layers()
+            self.reference, self.policy = Layers().requires_grad_(not frozen), Layers()
 
         def forward(self, **batch):
             return loss(self, batch)
@@ -102,6 +102,18 @@ def test_nor_does_it_in_a_stored_run_which_still_resumes(tmp_path, job_of):
     assert samebits.evaluate(tmp_path, UNMASKED, ranks=1).perplexity is None
 
 
+@pytest.mark.parametrize("own", [True, False])
+def test_nor_does_a_reference_that_only_lora_freezes(tmp_path, own):
+    model, weights = Own(reference_first).requires_grad_(True), None
+    if not own:
+        model, weights = imported(reference_first, frozen=False)
+    lora = samebits.LoRA(2, layers=("policy.head",))
+    job = Job(model, UNMASKED, Train(1, 8), samebits.Optimizer(lr=1e-9), weights=weights, lora=lora)
+    samebits.train_reference(job, tmp_path)
+    found = samebits.predict(tmp_path, UNMASKED, ranks=1)
+    np.testing.assert_allclose(found, policys_logits(tmp_path), atol=1e-5)
+
+
 def losses_of(model, batch):
     return model.policy(batch["inputs"], batch["targets"])
 
@@ -130,6 +142,33 @@ def test_a_mask_that_is_applied_before_a_rows_sum_counts(tmp_path, job_of, loss)
     np.testing.assert_allclose(found, -(losses * MASK).sum(1), rtol=1e-5)
     perplexity = samebits.evaluate(tmp_path, DATA, ranks=1).perplexity
     assert perplexity == pytest.approx(np.exp(losses[MASK].mean()), rel=1e-4)
+
+
+MEANS = {
+    "plain": lambda losses, w: (losses * w).sum(1) / w.sum(1),
+    "clamped": lambda losses, w: (losses * w).sum(1) / w.sum(1).clamp(min=1),
+    "of means": lambda losses, w: (losses * w).mean(1) / (w.mean(1) + 1e-8),
+    "counted": lambda losses, w: losses.masked_fill(w == 0, 0.0).sum(1) / (w > 0).float().sum(1),
+    "shares": lambda losses, w: (losses * (w / w.sum(1, keepdim=True))).sum(1),
+}
+SCALED = {
+    "spread": lambda losses, w: losses * (w / (w.std(1, keepdim=True) + 1e-8)),
+    "size": lambda losses, w: losses * (w / w.abs().mean(1, keepdim=True)),
+}
+
+
+@pytest.mark.parametrize("name", [*MEANS, *SCALED])
+def test_a_float_field_is_a_mask_if_the_loss_divides_by_its_sum(tmp_path, job_of, name):
+    def loss(model, batch):
+        return (MEANS | SCALED)[name](losses_of(model, batch), batch["w"]).mean()
+
+    data = UNMASKED | {"w": MASK.astype(np.float32)}
+    samebits.train_reference(job_of(loss, data), tmp_path)
+    losses, counted = policys_losses(tmp_path), MASK | (name in SCALED)
+    scores = samebits.score(tmp_path, data, ranks=1)
+    assert [each.tokens for each in scores] == counted.sum(1).tolist()
+    perplexity = samebits.evaluate(tmp_path, data, ranks=1).perplexity
+    assert perplexity == pytest.approx(np.exp(losses[counted].mean()), rel=1e-4)
 
 
 def in_chunks(model, batch):

@@ -24,7 +24,7 @@ from samebits.data.prepare import prepare
 from samebits.data.table import held_out_files, held_out_rows
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
-from samebits.inference.masks import lacks_attention_mask, require_no_padding, require_within_mask
+from samebits.inference.masks import require_plain, require_within_mask, unread_fields
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, runner_for
 from samebits.results import held_out, metrics
@@ -122,14 +122,14 @@ def _score(
     dataset = to_score(dataset)
     # The run's own data is read as the run read it.
     as_trained = dataset.seal() == runner.trained.data or own
-    unmasked = lacks_attention_mask(runner.trained)
+    unread = unread_fields(runner.trained)
     fields = dict(dataset.fields)
     if own and "documents" not in runner.trained.graph.fields:
         fields.pop("documents", None)  # The run's own data is read as the run read it.
     graph = runner.graph_for(fields)
     rows = len(dataset) if rows is None else min(rows, len(dataset))
     parts = runner.over_rows(
-        graph, rows, partial(_totals, graph, dataset, as_trained, unmasked), on_progress
+        graph, rows, partial(_totals, graph, dataset, as_trained, unread), on_progress
     )
     loss, *rest = map(metrics.add, zip(*parts, strict=True))
     if not loss.targets:
@@ -146,13 +146,13 @@ def _totals(
     graph: Graph,
     dataset: datasets.Dataset,
     as_trained: bool,
-    unmasked: bool,
+    unread: set[str],
     rank: RankState,
     rows: Span,
 ) -> list[metrics.Total]:
     """The loss of some rows, their cross-entropy if any, and the model's metrics."""
-    if unmasked and not as_trained:
-        require_no_padding(graph, dataset, np.arange(*rows))
+    if not as_trained:
+        require_plain(graph, unread, dataset, np.arange(*rows))
     scorer_for = partial(rank.scorer, graph, metrics=True)
     totals = held_out.score(scorer_for, dataset, rows, graph.leaf_rows)
     if not as_trained:

@@ -9,7 +9,7 @@ from samebits.data.dataset import Batch, Dataset
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.ops.attention import Settings
-from samebits.job.padding import counts_padding, is_padded_at_the_end
+from samebits.job.padding import counts_padding, is_numbered_from_zero, is_padded_at_the_end
 from samebits.trained_model.model import Trained
 
 _AT_ONCE = 256  # rows
@@ -17,25 +17,41 @@ _UNFOLLOWED = (
     "The model doesn't follow the batch's {}, so prompts and padding would count too. Give it a "
     "dataset of whole rows."
 )
+_OTHER_POSITIONS = (
+    "The model doesn't follow the batch's position_ids, and they don't count from 0. Give each "
+    "document a row of its own, or a built-in model a `documents` field that numbers them. To "
+    "count through each row, leave position_ids out."
+)
 
 
-def lacks_attention_mask(trained: Trained) -> bool:
-    """Whether it is a published model, for which that field has a meaning, and reads none."""
+def unread_fields(trained: Trained) -> set[str]:
+    """Those that have a meaning for a published model, if it is one, and that it doesn't read."""
     sources = trained.sources
     plain = "transformers" in sources and not sources.keys() & {"own_code", "unlike_config"}
-    return bool(plain or trained.table) and "attention_mask" not in trained.graph.fields
+    if not (plain or trained.table):
+        return set()
+    return {"attention_mask", "position_ids"} - trained.graph.fields.keys()
 
 
-def require_no_padding(
-    graph: Graph, data: Dataset, rows: NDArray[np.int64], scored: bool = True
+def require_plain(
+    graph: Graph, unread: set[str], data: Dataset, rows: NDArray[np.int64], scored: bool = True
 ) -> None:
-    """In a causal model no token sees the padding at a row's end, which must not be `scored`."""
+    """Refuses rows that need one of the `unread` fields.
+
+    In a causal model no token sees the padding at a row's end, which must not be `scored`.
+    """
     attentions = [Settings(*node.ints).causal for node in graph.nodes if node.op == "attention"]
     causal = all(attentions) if attentions else "inputs" in graph.fields
-    for batch in _batches(data, rows) if "attention_mask" in data.fields else ():
-        unseen = causal and is_padded_at_the_end(batch) and not (scored and counts_padding(batch))
-        if not (unseen or batch["attention_mask"].all()):
-            raise Refused(_UNFOLLOWED.format("attention_mask"))
+    unread = unread & data.fields.keys()
+    for batch in _batches(data, rows) if unread else ():
+        if "attention_mask" in unread and not batch["attention_mask"].all():
+            unseen = causal and is_padded_at_the_end(batch)
+            if not unseen or (scored and counts_padding(batch)):
+                raise Refused(_UNFOLLOWED.format("attention_mask"))
+        if "documents" not in graph.fields:
+            batch.pop("documents", None)
+        if "position_ids" in unread and not is_numbered_from_zero(batch, causal and scored):
+            raise Refused(_OTHER_POSITIONS)
 
 
 def require_within_mask(graph: Graph, data: Dataset, rows: NDArray[np.int64], counted: int) -> None:

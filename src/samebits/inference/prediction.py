@@ -12,7 +12,7 @@ from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
 from samebits.graph.graph import Graph, needed_nodes
 from samebits.graph.nodes import Field
-from samebits.inference.masks import lacks_attention_mask, require_no_padding
+from samebits.inference.masks import require_plain, unread_fields
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, StrPath, runner_for
 from samebits.runtime.likelihood import require_trained_output
@@ -49,7 +49,7 @@ def predict(
     row_bytes = 4 * graph.types[graph.output].size // graph.batch
     shared.require_memory(3 * row_bytes * len(dataset), "Predicting so many rows at once")
     dataset.seal()
-    work = partial(_outputs, graph, graph.output, dataset, lacks_attention_mask(trained))
+    work = partial(_outputs, graph, graph.output, dataset, unread_fields(trained))
     return np.concatenate(runner.over_rows(graph, len(dataset), work))
 
 
@@ -62,10 +62,14 @@ def _as_in_training(trained: Trained, fields: Mapping[str, Field]) -> Mapping[st
 
 
 def _outputs(
-    graph: Graph, node: int, dataset: datasets.Dataset, unmasked: bool, rank: RankState, rows: Span
+    graph: Graph,
+    node: int,
+    dataset: datasets.Dataset,
+    unread: set[str],
+    rank: RankState,
+    rows: Span,
 ) -> NDArray[np.float32]:
-    if unmasked:
-        require_no_padding(graph, dataset, np.arange(*rows), scored=False)
+    require_plain(graph, unread, dataset, np.arange(*rows), scored=False)
     # A program takes whole leaves. Copies of the last row fill them out.
     size = math.ceil(rows.size / graph.leaf_rows) * graph.leaf_rows
     make = partial(Forward, graph, [node], size, rank.group, rank.weights)

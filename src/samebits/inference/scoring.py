@@ -19,7 +19,7 @@ from samebits.data.messages import Chat
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference import prompts
-from samebits.inference.masks import lacks_attention_mask, require_no_padding, require_within_mask
+from samebits.inference.masks import require_plain, require_within_mask, unread_fields
 from samebits.inference.ranks import Arrangement, RankState, micro_batch
 from samebits.inference.runner import Runner, StrPath, counting, runner_for
 from samebits.runtime.decoding import position_limit
@@ -82,7 +82,7 @@ def score(
     total, graph = sum(len(numbers) for _, numbers in groups), runner.trained.graph
     layout = runner.arrange(graph, math.ceil(total / graph.leaf_rows))
     batches = [each for data, own in groups for each in _batches(runner, data, own, total, layout)]
-    work = partial(_work, _divided(batches, layout.replicas), lacks_attention_mask(runner.trained))
+    work = partial(_work, _divided(batches, layout.replicas), unread_fields(runner.trained))
     parts = runner.run(graph, layout, work, counting(on_progress, total))
     found = {number: each for part in parts for number, each in part.items()}
     for number, row in enumerate(rows):
@@ -186,12 +186,11 @@ def _divided(batches: Sequence[_Batch], replicas: int) -> list[list[_Batch]]:
 
 
 def _work(
-    by_replica: Sequence[Sequence[_Batch]], unmasked: bool, rank: RankState
+    by_replica: Sequence[Sequence[_Batch]], unread: set[str], rank: RankState
 ) -> dict[int, Likelihood]:
     found = {}
     for graph, data, indices, numbers in by_replica[rank.replica]:
-        if unmasked:
-            require_no_padding(graph, data, indices)
+        require_plain(graph, unread, data, indices)
         _, *entropy = rank.scorer(graph, len(indices)).run(data.read(indices))
         if not entropy:
             raise Refused(

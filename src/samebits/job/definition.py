@@ -44,6 +44,7 @@ from samebits.models.several import led_by_the_trained
 from samebits.nn.mending import mended
 from samebits.nn.tracing import trace_with_flaw
 from samebits.optim.quanta import too_many_terms
+from samebits.runtime.likelihood import has_frozen_output
 from samebits.runtime.targets import any_target
 from samebits.spec import ARITHMETIC, Spec, model_table
 from samebits.text import first_few
@@ -182,17 +183,19 @@ class Job:
         # A trace leaves out what only a gradient needs, such as a no_grad, where nothing learns.
         frozen = {info.name for info in plain.parameters if not info.trainable}
         flaw = None
-        if mended() and (thawed := frozen.intersection(chain(*layers))):
+        thawed = set(chain(*layers))
+        graph = with_adapters(plain, lora, *layers)
+        if mended() and (frozen & thawed or has_frozen_output(graph)):
             fields, train = self.data.fields, self._spec.train
             try:
                 plain = trace_with_flaw(model, fields, train, thawed).graph
+                graph = with_adapters(plain, lora, *layers)
                 self.other_batches = OtherBatches(model, fields, train, plain, thawed)
             except Refused as error:
                 flaw = f"A frozen model is traced again for its adapters, and then: {error}"
                 flaw += " If a cache is the cause, leave the freezing to LoRA."
         if layers != absent:
             self._frozen_graph = with_adapters(plain, lora, *absent)
-        graph = with_adapters(plain, lora, *layers)
         self._spec = msgspec.structs.replace(self._spec, graph=graph, lora=lora)
         return flaw
 

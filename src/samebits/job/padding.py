@@ -29,19 +29,28 @@ def _needs_no_mask(batch: Batch) -> bool:
     return is_padded_at_the_end(batch) and not counts_padding(batch)
 
 
-def _is_numbered_from_zero(batch: Batch) -> bool:
-    """Or each document is, if the model keeps them apart. Padding may have any number."""
+def is_numbered_from_zero(batch: Batch, causal: bool = True) -> bool:
+    """Or each of its `documents` is. Padding may have any number.
+
+    So may what follows the last target that counts, in a `causal` model.
+    """
     ids = batch["position_ids"]
+    if ids.ndim != 2:
+        return False
     plain = ids == (places := np.arange(ids.shape[-1]))
     if "documents" in batch:
         starts = np.where(np.diff(batch["documents"], prepend=0) != 0, places, 0)
         plain |= ids == places - np.maximum.accumulate(starts, axis=-1)
-    counted = (batch["targets"] >= 0) & (batch.get("mask", 1) != 0)
-    seen = np.logical_or.accumulate(counted[:, ::-1], axis=1)[:, ::-1]  # by a target that counts
-    return ids.shape == seen.shape and bool((plain | ~seen).all())
+    if (real := batch.get("attention_mask")) is not None and real.shape == ids.shape:
+        plain |= real == 0
+    targets = batch.get("targets", batch.get("labels"))
+    if causal and targets is not None and targets.shape == ids.shape:
+        counted = (targets >= 0) & (batch.get("mask", 1) != 0)
+        plain |= ~np.logical_or.accumulate(counted[:, ::-1], axis=1)[:, ::-1]
+    return bool(plain.all())
 
 
-_PLAIN = {"attention_mask": _needs_no_mask, "position_ids": _is_numbered_from_zero}
+_PLAIN = {"attention_mask": _needs_no_mask, "position_ids": is_numbered_from_zero}
 
 
 def require_plain_rows(job: Job) -> None:

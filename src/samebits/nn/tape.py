@@ -15,7 +15,7 @@ from samebits.nn import ambient
 
 class Tape:
     def __init__(self, names: Mapping[int, str], thawed: Container[str] = ()) -> None:
-        self.thawed = thawed  # frozen parameters that are traced as if they trained
+        self.thawed = thawed  # what LoRA trains: it is traced as if it trained, even if frozen
         self.names = names  # of the model's modules and parameters, by id()
         self.nodes: list[Node] = []
         self.types: list[Type] = []

@@ -4,6 +4,7 @@ import math
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Container, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from itertools import chain
 from typing import Any, NamedTuple, NoReturn
 
 from msgspec.structs import replace
@@ -164,13 +165,20 @@ def _graph_of(tape: Tape, loss: int, mask: int, fields: Mapping[str, Field], tra
 def _output(tape: Tape, loss: int, for_loss: list[int]) -> int | None:
     """What the model marked, or else gave to the first built-in loss that is part of its own.
 
-    One that trains comes before a frozen reference's.
+    One that trains comes before a reference's that is frozen, or that LoRA will freeze.
     """
     if tape.output is not None:
         return tape.output
     found = [x for x, values in tape.predictions if values in for_loss or not mended()]
-    trained = learning_nodes(tape.nodes, tape.types, loss) if mended() else []
-    return next((x for x in found if x in trained), next(iter(found), None))
+    learning = learning_nodes(tape.nodes, tape.types, loss) if mended() else []
+    trained = [x for x in found if x in learning]
+
+    def is_adapted(index: int) -> bool:
+        return any(
+            tape.types[i].parameter in tape.thawed for i in needed_nodes(tape.nodes, [index])
+        )
+
+    return next(chain(filter(is_adapted, trained), trained, found), None)
 
 
 def _require_only_reading(tape: Tape, for_loss: list[int], max_tp: int) -> None:

@@ -7,6 +7,13 @@ from samebits.graph.graph import Graph, learning_nodes, needed_nodes
 from samebits.graph.ops import OPS
 from samebits.graph.ops.elementwise import Elementwise
 
+# What a sum of weights is made with: slices, comparisons, a clamp or an epsilon, and a mean.
+_OF_A_COUNT = (
+    {"input", "constant", "reshape", "slice", "transpose", "detach", "sum"}
+    | {"less", "less_equal", "equal", "where"}
+    | {"add", "multiply", "divide"}
+)
+
 
 class Mask(NamedTuple):
     """It keeps the targets at which a node's value is not 0, or those at which it is."""
@@ -137,7 +144,8 @@ def _condition(graph: Graph, index: int) -> set[Mask]:
 def _as_mask(graph: Graph, index: int, like: int) -> Mask | None:
     """An operand of `like` that is fixed, or that the batch alone decides for each target.
 
-    Floats of the batch, such as an advantage that may be 0, count only if called a mask.
+    Floats of the batch, such as an advantage that may be 0, count only if they are called a mask,
+    or are the weights of a mean.
     """
     kind = graph.types[index]
     if kind.size == 1 or _sources(graph, index, "parameter"):
@@ -145,5 +153,18 @@ def _as_mask(graph: Graph, index: int, like: int) -> Mask | None:
     if not kind.batch:
         return Mask(index, shape=kind.shape, row=graph.types[like].shape[1:])
     fields = _sources(graph, index, "input").items()
-    marks = all(graph.types[i].dtype != "float32" or "mask" in name for name, i in fields)
+    floats = {i for name, i in fields if graph.types[i].dtype == "float32" and "mask" not in name}
+    marks = not floats or floats <= _weights_of_means(graph)
     return Mask(index) if marks and kind.size == graph.types[like].size else None
+
+
+def _weights_of_means(graph: Graph) -> set[int]:
+    """The inputs by whose plain sum the loss divides, unlike by an advantage's spread."""
+    nodes, found = graph.nodes, set()
+    for division in (nodes[i] for i in needed_nodes(nodes, [graph.loss])):
+        if division.op == "divide":
+            divisor = needed_nodes(nodes, division.inputs[1:])
+            ops = {nodes[i].op for i in divisor}
+            if "sum" in ops and ops <= _OF_A_COUNT:
+                found |= {i for i in divisor if nodes[i].op == "input"}
+    return found

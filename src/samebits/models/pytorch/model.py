@@ -288,9 +288,7 @@ class Imported(Placed):
         """The loss functions, without a frozen reference's if there are others."""
         functions = [call for call in self._calls if call.op in (*LOSSES, "cross_entropy_loss")]
         thawed, reached = tape.current().thawed, with_gradient(self._calls[-1])
-        training = {
-            name for name, x in self._parameters.items() if x.requires_grad or name in thawed
-        }
+        training = thawed or {name for name, x in self._parameters.items() if x.requires_grad}
 
         def trains(function: Call) -> bool:
             sources = with_gradient(function) if function in reached else ()
