@@ -1,6 +1,4 @@
-# A reference that only LoRA freezes is taken for the output
-
-**Open.**
+# A reference that only LoRA freezes was taken for the output
 
 **Found by:** a model that tested the fixes to inference (`models/new_lora_run_takes_the_reference_for_its_output`).
 
@@ -9,8 +7,8 @@
 
 **Cause:** The output is chosen before LoRA freezes the model.
 
-**Fix:** None was tried.
+**Fix:** If the adapters leave the output frozen, the model is traced again, and the first loss function that reads what LoRA trains gives the output.
 
-**Test:** the one with LoRA in `tests/inference/test_other_losses.py`, which is expected to fail.
+**Test:** the one with LoRA in `tests/inference/test_whose_output.py`.
 
-**Cost:** none.
+**Cost:** One more trace of such a model.

@@ -14,9 +14,8 @@ only after a transpose or a sum of the values is still not seen.
 
 Nor does one in a matrix product. Later testers showed that a fixed table counts by its zeros, and that a mask may meet a
 weight first (`models/score_counts_tokens_under_a_fixed_mask`, `models/position_weights_lose_score_and_perplexity`,
-`models/score_counts_a_prompt_if_the_mask_meets_a_weight`). A float field of 0 and 1 whose name lacks "mask" can't be told
-from an advantage, so all of its row's targets are scored. That is **Open**, and its test in
-`tests/inference/test_other_losses.py` is expected to fail.
+`models/score_counts_a_prompt_if_the_mask_meets_a_weight`). A float field whose name lacks "mask" is one if the loss
+divides by its plain sum, as a mean for each row does. Its values can't decide that, since an advantage may be 0 and 1 too.
 
 **Test:** `tests/inference/test_whose_output.py`.
 
