@@ -7,6 +7,7 @@ import pytest
 
 import samebits
 from samebits.store import RunLog, open_store
+from samebits.store.faults import machine_of, share_cores
 from samebits.store.lease import Lease, write_lease
 from tests import jobs
 from tests.audit.test_voids import go_on, void
@@ -62,3 +63,23 @@ def test_the_reference_refuses_a_job_whose_address_it_cannot_reach(tmp_path):
         finally:
             over.set()
             leader.join()
+
+
+def test_machines_whose_names_end_in_a_slash_and_a_number_are_apart(tmp_path, monkeypatch):
+    def hostnames(node, hosts, until):
+        monkeypatch.setenv("NODE_NAME", node)
+        samebits.train(job, run, ranks=2, hosts=hosts, threads=1, until=until)
+        return list(RunLog.open(run).state.current.hostnames)
+
+    job, run = jobs.small_job(), tmp_path / "run"
+    (whole,), parts = hostnames("rack/17", 1, 1), hostnames("rack/17", 2, 2)
+    (other,) = hostnames("rack/18", 1, 3)
+    assert {machine_of(name) for name in (whole, *parts)} == {"rack/17"} != {machine_of(other)}
+    assert all(share_cores(whole, name) for name in (*parts, "rack/17"))
+    assert not share_cores(whole, other)
+
+    void(RunLog.open(run), 3, other)
+    with pytest.raises(samebits.Diverged, match="samebits readmit"):
+        samebits.train_reference(job, run)
+    samebits.readmit(run, "rack/18")
+    assert samebits.train_reference(job, run).reason == "finished"

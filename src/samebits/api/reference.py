@@ -18,6 +18,7 @@ from samebits.cluster.host.launch import (
     Stopped,
     require_counts,
 )
+from samebits.cluster.protocol import backtracking
 from samebits.cluster.protocol.terms import not_default, with_given
 from samebits.config import Checkpoints, Overrides, Settings
 from samebits.errors import Damaged, Diverged, NonFinite, Refused
@@ -136,7 +137,8 @@ class _Generation:
         self._number = max(state.generation, last_generation(place)) + 1
         self._damaged: dict[store.Checkpoint, str] = {}
         self.amended = False  # since it read the log
-        self.reference, self._checkpoint = self._resume(job, plain)
+        self._job, self._plain = job, plain
+        self.reference, self._checkpoint = self._resume()
         self._pending: list[StepRecord] = []
 
     def train(self, until: int, stop: _Stop, tell: OnEvent) -> None:
@@ -152,6 +154,7 @@ class _Generation:
 
         steps = range(reference.steps + 1, last + 1)
         try:
+            self._require_voided_try_to_agree(tell)
             for part in take_steps(reference.job, steps, take_step, reference.evaluate, evaluation):
                 record, now = part.record, time.monotonic()
                 _require_as_logged(record, logged.get(record.step))
@@ -205,6 +208,30 @@ class _Generation:
         tell(events.Started(self._number, self.reference.steps, last, "one process", cause))
         return store.in_force(self._settings.checkpoint, retention)
 
+    def _require_voided_try_to_agree(self, tell: OnEvent) -> None:
+        """A void that leaves no step to redo may have left wrong ones. See `backtracking`."""
+        log, checkpoint = self._log, self._checkpoint
+        if not (checkpoint and backtracking.compares_voided_step(log.state, checkpoint.step)):
+            return
+        if not (tried := backtracking.first_try_after(checkpoint, log.state, log.newest_first())):
+            return
+        step, manifest = checkpoint.step + 1, store.read_manifest(log.store, checkpoint)
+        if tried.is_outdated:
+            try:
+                trial = self._reference_for(tried.amendments)
+                trial.load(log.store, manifest)
+                digest = trial.step().digest
+            except Refused as error:  # That spec's data may be gone, and the run needs it no more.
+                tell(events.Notice(backtracking.not_compared(step, str(error))))
+                return
+        else:
+            digest = self.reference.step().digest
+            self.reference.load(log.store, manifest)
+        if digest != tried.digest:
+            failure = backtracking.lack_of_a_witness(log.state, step)
+            self._append(store.Ended(self._number, "failed", failure.text, failure.exit_code))
+            raise failure.error()
+
     def _commit(self) -> list[events.Event]:
         records, self._pending = self._pending, []
         if records:
@@ -220,12 +247,15 @@ class _Generation:
         store.commit_checkpoint(self._log, manifest, self._append)
         return events.Saved(record.step)
 
-    def _resume(self, job: Job, plain: bool) -> tuple[Reference, store.Checkpoint | None]:
+    def _reference_for(self, amendments: tuple[store.Amended, ...]) -> Reference:
+        change = change_for(self._job, self._log, amendments)
+        return Reference(change.applied(self._job), self._plain)
+
+    def _resume(self) -> tuple[Reference, store.Checkpoint | None]:
         log = self._log
 
         def after(step: int) -> Reference:
-            change = change_for(job, log, log.state.amendments_through(step))
-            return Reference(change.applied(job), plain)
+            return self._reference_for(log.state.amendments_through(step))
 
         spares = find_spares(log) if has_lost_all(log.state) else Spares()
         while untried := [c for c in best_first(log.state, spares) if c not in self._damaged]:

@@ -167,7 +167,11 @@ def readmit(run: Run, hosts: Iterable[str]) -> tuple[str, ...]:
 
     def entry(run_log: RunLog) -> Retired:
         suspects = run_log.state.checks.suspects
-        known = {name: s.hostname for s in suspects for name in (s.name, s.hostname)}
+        known = {
+            name: s.hostname
+            for s in suspects
+            for name in (s.name, s.hostname.removesuffix("/"), s.hostname)
+        }
         if unknown := [name for name in wanted if name not in known]:
             out = ", ".join(dict.fromkeys(known.values()))
             those = f"Those that are: {out}." if out else "No host is."

@@ -6,7 +6,8 @@ honours a void, which to it is a rewind.
 
 import re
 import shlex
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
+from itertools import islice
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -46,14 +47,25 @@ class Gap(Struct, frozen=True, array_like=True, order=True):
     machine: str = ""
 
 
-def share_cores(one: str, other: str) -> bool:
-    """By hostname. Under `train --hosts`, the hosts `NAME/0` and `NAME/1` are parts of `NAME`."""
-    return f"{one}/".startswith(f"{other}/") or f"{other}/".startswith(f"{one}/")
+def hostname_of(machine: str, part: int | None) -> str:
+    """Under `train --hosts`, the hosts `NAME/0` and `NAME/1` are parts of `NAME`.
+
+    A whole machine whose name looks like a part, as `rack/17` does, is marked by a last slash.
+    """
+    if part is not None:
+        return f"{machine}/{part}"
+    return machine if machine_of(machine) == machine else f"{machine}/"
 
 
 def machine_of(hostname: str) -> str:
     """`NAME` for each of its parts. A name may have slashes of its own, as in `rack1/n17`."""
-    return re.sub(r"/[0-9]+\Z", "", hostname)
+    return re.sub(r"/[0-9]*\Z", "", hostname)
+
+
+def share_cores(one: str, other: str) -> bool:
+    """Whether two hostnames are the same, or one is a part of the other."""
+    one, other = (f"{name.removesuffix('/')}/" for name in (one, other))
+    return one.startswith(other) or other.startswith(one)
 
 
 class Suspect(Struct, frozen=True):
@@ -92,6 +104,10 @@ class Fault(Struct, frozen=True):
     set_aside: tuple[tuple[Count, Count], ...] = ()
 
     @property
+    def machines(self) -> set[str]:
+        return {machine_of(host.hostname) for host in self.hosts}
+
+    @property
     def cause(self) -> str:
         """In short, for the next generation."""
         wrong = [host.name for host in self.hosts if host.confirmed]
@@ -104,8 +120,10 @@ class Fault(Struct, frozen=True):
         command = f"`samebits readmit RUN {names}`"
         if any(host.confirmed for host in self.hosts):
             return f"That host is left out until you run {command}."
-        machines = {machine_of(host.hostname) for host in self.hosts}
-        needed = "machines" if len(self.hosts) > len(machines) > 1 else "hosts"
+        needed = "hosts"
+        if len(self.machines) > 1:
+            is_split = len(self.hosts) > len(self.machines)
+            needed = "machines" if is_split else "hosts on two machines or more"
         return f"Go on with at least three {needed}, or on other machines, or after {command}."
 
 
@@ -265,8 +283,12 @@ class Checks(Struct, frozen=True, omit_defaults=True):
 
     def against(self, name: str, hostname: str, *, confirmed: bool) -> Fault | None:
         """The fault for which a host is left out, or if not `confirmed`, is under suspicion."""
-        found = (s for s in self.suspects if s.confirmed == confirmed and s.means(name, hostname))
-        return next((f for s in found for f in reversed(self.faults) if s in f.hosts), None)
+        return next(self.all_against(name, hostname, confirmed=confirmed), None)
+
+    def all_against(self, name: str, hostname: str, *, confirmed: bool) -> Iterator[Fault]:
+        for suspect in self.suspects:
+            if suspect.confirmed == confirmed and suspect.means(name, hostname):
+                yield from islice((f for f in reversed(self.faults) if suspect in f.hosts), 1)
 
     def in_words(self, after: int, last: int) -> str:
         """For a run whose own steps are `after` + 1 to `last`."""
@@ -289,7 +311,7 @@ class Checks(Struct, frozen=True, omit_defaults=True):
 
     def _all_gaps(self) -> list[Gap]:
         """A state that release 0.2.0 wrote has no `since`, and doesn't say where its gaps are."""
-        return list(self.gaps) if self.since else [Gap(1, self.cleared)]
+        return list(self.gaps) if self.since else [Gap(1, self.cleared), *self.gaps]
 
 
 def _joined(gaps: Iterable[Gap]) -> tuple[Gap, ...]:

@@ -36,6 +36,7 @@ from samebits.job.amended import Change, change_for, held_out_record, needs_chan
 from samebits.planning.choose import choose_layout
 from samebits.spec import Spec, differences
 from samebits.store import Amended, Checkpoint, RunLog, Store, probe
+from samebits.store.faults import hostname_of
 from samebits.system import local_disk, machine, processes
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, ChildMonitor
@@ -145,7 +146,7 @@ class Host:
             machine=machine.processor(),
             computer=machine.identity(),
             diskless=not local_disk.exists(),
-            hostname=machine.name() if alone else f"{machine.name()}/{self._index}",
+            hostname=hostname_of(machine.name(), None if alone else self._index),
             key=self._pair.public,
         )
         setup = Setup(

@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 from samebits.arithmetic.machine import ORACLE
 from samebits.cluster.protocol.membership import some
-from samebits.cluster.protocol.messages import Failure, GenerationPlan
+from samebits.cluster.protocol.messages import Failure, GenerationPlan, Peer
 from samebits.errors import Diverged
 from samebits.store.entries import Amended, Checkpoint, Rewound, RunState, Steps
 from samebits.store.faults import Fault, machine_of, share_cores
@@ -85,26 +85,44 @@ def checks_second_try(state: RunState) -> bool:
     return bool(depth(state) and state.checks.machines and has_kernels)
 
 
-def lacks_a_witness(state: RunState, redo: Redo) -> Failure | None:
-    """Why a redo that differs can't send the run further back, if it can't.
+def has_a_witness(state: RunState, hosts: Iterable[Peer]) -> bool:
+    """Whether a redo that differs on these hosts can send the run further back.
 
-    It can only if it ran on two machines or more, of which one is no suspect in this search.
+    It can only if they are on two machines or more, of which one is no suspect in this search.
     """
-    machines = {machine_of(host.hostname) for host in redo.plan.working_hosts}
-    faults = takewhile(lambda fault: fault.kept >= state.step, reversed(state.checks.faults))
-    suspected = {machine_of(host.hostname) for fault in faults for host in fault.hosts}
-    if len(machines) > 1 and machines - suspected:
-        return None
+    machines = {machine_of(host.hostname) for host in hosts}
+    return len(machines) > 1 and not machines <= _suspected(state)
+
+
+def lack_of_a_witness(state: RunState, step: int) -> Failure:
     return Failure(
-        f"Step {redo.step} differs from its first try, and these hosts can't tell which is wrong."
+        f"Step {step} differs from its first try, and these hosts can't tell which is wrong."
         f" The steps up to {state.step} may be wrong too. Go on with three hosts on two machines"
-        f" or more, one of them other than {first_few(sorted(suspected), 3)}, and they will find"
-        " out. Give `join` --min-hosts 3, so that they wait for each other."
+        f" or more, one of them other than {first_few(sorted(_suspected(state)), 3)}, and they"
+        " will find out. Give `join` --min-hosts 3, so that they wait for each other."
         f" Or run `samebits replay RUN --to {state.step}` on a machine that you"
         " trust, and go on after `samebits rewind` to the step before the first that differs, or"
         f" to step {state.step - 1} if none does.",
         Diverged.exit_code,
     )
+
+
+def _suspected(state: RunState) -> set[str]:
+    faults = takewhile(lambda fault: fault.kept >= state.step, reversed(state.checks.faults))
+    return {machine for fault in faults for machine in fault.machines}
+
+
+def step_in_doubt(state: RunState, differing: int) -> int:
+    """The step that the log is told has differed, when a job ends for that.
+
+    A search that stops unsettled doubts all earlier steps. The log takes only a cleared step as
+    such a sign, so it is told the last one.
+    """
+    if not depth(state):
+        return differing
+    last = min(differing, state.step)
+    spans = state.checks.unchecked(0, last)
+    return next((first - 1 for first, end in spans if end == last), last)
 
 
 def goes_back_unchecked(state: RunState, start: int, differing: int, reached: int) -> bool:
@@ -124,6 +142,10 @@ def compares_voided_step(state: RunState, start: int) -> bool:
         return False
     here = takewhile(lambda fault: fault.kept == start, reversed(state.checks.faults))
     return any(fault.last > start for fault in here)
+
+
+def not_compared(step: int, reason: str) -> str:
+    return f"Step {step} could not be compared with its voided try: {reason}"
 
 
 def first_try_after(

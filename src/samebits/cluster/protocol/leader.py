@@ -51,6 +51,7 @@ class Leader:
         self._monitor: GenerationMonitor | None = None
         self._save_costs: list[SaveCost] = []
         self._redo: Redo | None = None  # that the next generation is to repeat
+        self._unwitnessed = 0  # redos since the last void that differed with no witness
         self._compared: log.Checkpoint | None = None  # with a voided try of an outdated spec
         self._steps_down = False
         self._fruitless = 0
@@ -407,7 +408,7 @@ class Leader:
         """The old spec's data may be gone, and that must not end a job which needs it no more."""
         self._compared, self._cause = plan.checkpoint, AMENDED
         if failure:
-            text = f"Step {plan.step + 1} could not be compared with its voided try: {failure.text}"
+            text = backtracking.not_compared(plan.step + 1, failure.text)
             self.membership.tell_all(m.Notice(text))
 
     def _on_difference(self, finding: m.Finding, tracker: CommitTracker) -> None:
@@ -417,8 +418,8 @@ class Leader:
         is_cut_short = backtracking.checks_second_try(state) and not tracker.second_try_cleared
         blames_first_try = tracker.repeats_earlier or tracker.second_try_cleared or unchecked
         if tracker.redo and blames_first_try and backtracking.depth(state):
-            if failure := backtracking.lacks_a_witness(state, tracker.redo):
-                self._end(failure, finding.step)
+            if not backtracking.has_a_witness(state, tracker.plan.working_hosts):
+                self._call_witnesses(tracker.redo)
             elif tracker.repeats_earlier or (unchecked and is_cut_short):
                 self._void(partial(wrong_hosts.void_for_first_try, finding, tracker.plan))
             else:
@@ -428,6 +429,17 @@ class Leader:
         job_ends = min(max(untils, default=0), self._setup.steps_in(self._log.state))
         if not self._void(partial(wrong_hosts.void_for_redo, finding, tracker.plan, job_ends)):
             self._end(wrong_hosts.advice_for_redo(finding, self._log.state), finding.step)
+
+    def _call_witnesses(self, redo: Redo) -> None:
+        """Hosts that had no part in it may be witnesses. Each gets its turn, or the job ends."""
+        hosts = [member.pong.host for member in self.membership.members.values()]
+        state = self._log.state
+        self._unwitnessed += 1
+        if self._unwitnessed >= len(hosts) or not backtracking.has_a_witness(state, hosts):
+            self._end(backtracking.lack_of_a_witness(state, redo.step), redo.step)
+            return
+        self._policy.quarantine.acquit(host.name for host in hosts)
+        self._repeat(redo)
 
     def _repeat(self, redo: Redo) -> None:
         """One of its hosts may err where no check looks. In another place it errs otherwise."""
@@ -448,7 +460,7 @@ class Leader:
     def _on_void(self) -> None:
         state, membership = self._log.state, self.membership
         fault = state.checks.faults[-1]
-        self._cause, self._redo = fault.cause, None
+        self._cause, self._redo, self._unwitnessed = fault.cause, None, 0
         self._policy.spares = Spares()  # They may be of voided steps.
         self._log.collect_later()
         notice = wrong_hosts.notice_of(fault, state)
@@ -496,8 +508,9 @@ class Leader:
 
     def _end(self, failure: m.Failure, differed: int = 0) -> None:
         going = dict.fromkeys([*self.membership.members, self._context.name], failure)
-        generation = self._log.state.generation
-        entry = log.Ended(generation, "failed", failure.text, failure.exit_code, differed)
+        state = self._log.state
+        differed = backtracking.step_in_doubt(state, differed)
+        entry = log.Ended(state.generation, "failed", failure.text, failure.exit_code, differed)
         self._close(entry, going)
 
     def _close(self, entry: log.Ended, going: Mapping[str, m.Result]) -> None:

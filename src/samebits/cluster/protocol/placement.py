@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Setup
 from samebits.cluster.protocol.terms import not_default
-from samebits.cluster.protocol.wrong_hosts import doubt_among
+from samebits.cluster.protocol.wrong_hosts import JUDGES, doubt_among
 from samebits.errors import Diverged, Refused
 from samebits.store.entries import Checkpoint, Generation, Host, Quarantined, RunState
 from samebits.store.retention import in_force, retention_for, streaks_after
@@ -39,10 +39,10 @@ def _require_judges(placed: Placement, state: RunState) -> None:
     """A host with no ranks checks nothing."""
     workers = list(compress(placed.hosts, placed.ranks))
     if doubt := doubt_among(workers, state):
-        raise Diverged(
-            f"Only {len(workers)} of the {len(placed.hosts)} hosts would get ranks."
-            f" {doubt.text} {doubt.advice}"
-        )
+        lack = "All the hosts that would get ranks are on one machine."
+        if len(workers) < JUDGES:
+            lack = f"Only {len(workers)} of the {len(placed.hosts)} hosts would get ranks."
+        raise Diverged(f"{lack} {doubt.text} {doubt.advice}")
 
 
 def next_generation(
@@ -86,7 +86,8 @@ def next_generation(
     earlier = state.current.cores if state.current else {}
     earlier = {name: ids for name, ids in earlier.items() if name in state.checks.machines}
     moved = (name for name, ids in cores.items() if Counter(earlier.get(name, ())) - Counter(ids))
-    thinned = {*_thinned(state.current.hosts if state.current else (), named), *moved}
+    unknown = state.checks.machines.keys() - earlier  # Releases up to 0.3.0 recorded no cores.
+    thinned = {*_thinned(state.current.hosts if state.current else (), named), *moved, *unknown}
     return plan, Generation(
         number,
         setup.me.name,

@@ -93,7 +93,8 @@ def void_for_redo(
 def advice_for_redo(finding: m.Finding, state: RunState) -> m.Failure:
     """The first step that was compared need not be the first wrong one, so it names no rewind."""
     step = finding.step
-    (first, _), *_ = state.checks.after_difference(step).unchecked(state.first_step, step)
+    checks = state.checks.after_difference(backtracking.step_in_doubt(state, step))
+    (first, _), *_ = checks.unchecked(state.first_step, step)
     return m.Failure(
         f"{finding.text} That means bad hardware or a bug, and the error may be older. Run"
         f" `samebits replay RUN --from {first} --to {step}` on a machine that you trust: it begins"
@@ -138,9 +139,16 @@ def notice_of(fault: Fault, state: RunState) -> m.Voided:
 
 
 def doubt_among(hosts: Sequence[m.Peer], state: RunState) -> Fault | None:
-    """The unsettled difference that keeps so few hosts from training, if there is one."""
-    found = (state.checks.against(h.name, h.hostname, confirmed=False) for h in hosts)
-    return next(filter(None, found), None) if len(hosts) < JUDGES else None
+    """The unsettled difference that keeps these hosts from training, if there is one.
+
+    A machine that differed from another may be wrong on every core, and pass its own checks.
+    """
+    is_one_machine = len({machine_of(host.hostname) for host in hosts}) == 1
+    for host in hosts:
+        for fault in state.checks.all_against(host.name, host.hostname, confirmed=False):
+            if len(hosts) < JUDGES or (is_one_machine and len(fault.machines) > 1):
+                return fault
+    return None
 
 
 def lifted_doubts(steps: Steps, state: RunState) -> Retired | None:

@@ -1,0 +1,65 @@
+"""After a void, `reference` trains on only if the next step equals its voided try."""
+
+import pytest
+from msgspec.structs import replace
+
+import samebits
+from samebits.api import reference
+from samebits.store import Generation, Host, RunLog, Steps
+from samebits.store.faults import Passed
+from tests import jobs
+from tests.audit.test_voids import void
+
+KEPT = 2
+amendments = pytest.mark.parametrize("is_amended", [False, True])
+
+
+def voided_back_to_a_checkpoint(tmp_path, is_amended, **first_try):
+    """The barred host computed all four steps, and only the last two are voided."""
+    job, run = jobs.small_job(), tmp_path / "run"
+    samebits.train_reference(job, tmp_path / "all")
+    steps = samebits.committed_steps(tmp_path / "all")
+    samebits.train_reference(job, run, until=KEPT, overrides={"checkpoint.every": 1})
+    log = RunLog.open(run)
+    hosts = (Host("bad-1", 1, hostname="bad"),)
+    assert log.append(Generation(2, "bad-1", hosts, log.checkpoint(KEPT - 1)))
+    tried = (replace(record, **first_try) for record in steps[KEPT : KEPT + 2])
+    assert log.append(Steps(2, (steps[KEPT - 1], *tried), Passed(10, KEPT)))
+    void(log, KEPT + 2, "bad")
+    assert log.state.step == log.state.saved == KEPT
+    if is_amended:
+        samebits.amend(run, {"optimizer.lr": 0.0123})
+    return job, run
+
+
+@amendments
+def test_it_ends_with_code_4_if_the_step_differs(is_amended, tmp_path):
+    job, run = voided_back_to_a_checkpoint(tmp_path, is_amended, digest="0" * 64)
+    for _ in range(2):
+        with pytest.raises(samebits.Diverged, match=f"The steps up to {KEPT} may be wrong"):
+            samebits.train_reference(job, run)
+    state = RunLog.open(run).state
+    assert (state.step, state.ending.exit_code) == (KEPT, samebits.Diverged.exit_code)
+    assert state.checks.unchecked(0, KEPT) == ((1, KEPT),)
+    samebits.rewind(run, KEPT - 1)  # as it advises
+    assert samebits.train_reference(job, run).reason == "finished"
+
+
+@amendments
+def test_it_goes_on_if_the_step_agrees(is_amended, tmp_path):
+    job, run = voided_back_to_a_checkpoint(tmp_path, is_amended)
+    assert samebits.train_reference(job, run).reason == "finished"
+    assert samebits.replay(run, plain=True).ok
+
+
+def test_it_goes_on_if_the_data_from_before_an_amendment_is_gone(tmp_path, monkeypatch):
+    def change_for(job, log, amendments):
+        if not amendments:
+            raise samebits.Refused("Can't read old.npy.")
+        return real(job, log, amendments)
+
+    job, run = voided_back_to_a_checkpoint(tmp_path, True, digest="0" * 64)
+    real, events = reference.change_for, []
+    monkeypatch.setattr(reference, "change_for", change_for)
+    assert samebits.train_reference(job, run, on_event=events.append).reason == "finished"
+    assert "could not be compared" in str(events)
