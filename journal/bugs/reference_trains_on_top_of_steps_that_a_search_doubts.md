@@ -6,6 +6,8 @@
 
 **Cause:** Only a leader compares the next step with its voided try.
 
-**Fix:** **Open.** None has been tried yet. The reference should compare that step too, or refuse.
+**Fix:** The reference compares it too, under the try's own spec if that was amended since. If it differs, the reference ends with code 4, as a lone host does.
 
-**Test:** `tests/cluster/protocol/test_one_machine.py`: `test_the_reference_does_not_train_on_while_a_search_is_open`.
+**Test:** `tests/cluster/test_reference_search.py`. It replaces an expected failure that asked for a refusal without any comparison, which would have turned away sound runs too.
+
+**Cost:** One more step and load when a void has landed on a checkpoint. If that step was amended, the state is briefly in memory twice.

@@ -172,6 +172,7 @@ class Ended(Struct, frozen=True, tag="ended"):
     """A generation ended on purpose. One that crashes leaves no such entry.
 
     It may have failed because a redone step `differed`, and nothing could tell which try was wrong.
+    In a search for older wrong steps, that is the last cleared step up to the one that did.
     """
 
     generation: Number
