@@ -47,6 +47,7 @@ class World:
         self.cuts = Counter()  # (from address, to address, "drop", "reject" or "lose")
         self.store_faults = Counter()  # (address or None for all, kind)
         self.excuses = set()  # the kinds of error that a host may end with
+        self.ranks_class = Ranks
         self.sabotage = lambda ranks, step: False
         self.sweep = 0  # the kinds of piece, of which each step checks one; 0 for no spot checks
         self.wrong = {}  # address: the kind of piece that the machine there gets wrong
@@ -220,7 +221,7 @@ class Host:
             case m.StartRanks(plan, index, orders):
                 require(self.ranks is None, "ranks were started on top of others")
                 world.promises.on_start(self, plan)
-                self.ranks = Ranks(self, plan, index, orders)
+                self.ranks = world.ranks_class(self, plan, index, orders)
             case m.KillRanks():
                 self.ranks.die()
                 self.ranks = None

@@ -1,0 +1,60 @@
+"""The rules of clearing and voiding hold where a whole machine goes wrong, among other troubles."""
+
+from collections import Counter
+
+import pytest
+
+from samebits.cluster.protocol import backtracking, wrong_hosts
+from samebits.store.faults import Checks
+from tests.cluster.simulation import machines
+from tests.cluster.simulation.promises import Broken
+
+SCHEDULES, CHUNK = 200, 50
+
+
+@pytest.mark.parametrize("first", range(0, SCHEDULES, CHUNK))
+def test_the_rules_hold_and_sound_machines_finish_the_run(first):
+    seen = Counter()
+    for seed in range(first, first + CHUNK):
+        try:
+            machines.run(world := machines.make_world(seed))
+        except Exception as error:
+            error.add_note(f"To see it again: python -m tests.cluster.simulation.machines {seed}")
+            raise
+        faults = world.promises.faults
+        seen["searched"] += any(not fault.hosts for fault in faults)
+        seen["doubted"] += any(len(fault.machines) > 1 for fault in faults)
+        seen["finished"] += world.promises.state.is_finished(world.steps)
+    assert seen["searched"] and seen["doubted"] and seen["finished"] > CHUNK // 2
+
+
+def take_other_cores_for_the_same(patch):
+    patch(Checks, "after_thinning", lambda self, hostnames, last: self)
+
+
+def count_hosts_for_machines(patch):
+    patch(wrong_hosts, "machine_of", lambda hostname: object())
+
+
+def take_any_hosts_for_witnesses(patch):
+    patch(backtracking, "has_a_witness", lambda state, hosts: True)
+
+
+def go_back_no_further(patch):
+    patch(backtracking, "next_kept", lambda state, start: state.step)
+
+
+@pytest.mark.parametrize(
+    ("plant", "finding"),
+    [
+        (take_other_cores_for_the_same, "cleared unchecked"),
+        (count_hosts_for_machines, "in doubt trained alone"),
+        (take_any_hosts_for_witnesses, "one machine's word"),
+        (go_back_no_further, "again and again|to its end"),
+    ],
+)
+def test_a_planted_bug_is_found(plant, finding, monkeypatch):
+    plant(monkeypatch.setattr)
+    with pytest.raises(Broken, match=finding):
+        for seed in range(SCHEDULES):
+            machines.run(machines.make_world(seed))
