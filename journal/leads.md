@@ -18,8 +18,6 @@ Model testers saw each of these once, or only read it in the code, while they tr
 
 **Spot checks**
 
-- `lacks_a_witness` may end a job whose second machine is in quarantine or has no ranks. `machine_of` takes `rack/17` and `rack/18` for one machine.
-- A stand-in step that differs just after an unchecked gap leaves the earlier steps listed as cleared.
 - A link that stalls while its window holds frames back may make checks rare in a small job. That would clear steps later, and none wrongly.
 - Nobody but their author has let a rank's checks lapse or altered frames.
 
