@@ -5,12 +5,13 @@
 **How it showed:** A new head that was frozen trained in a plain job, if a job with LoRA had been made of the model first.
 And after one change through the imported model, freezing the PyTorch module for a later job was ignored. Neither gave a message.
 
-**Cause:** `Imported._wanted` is kept from job to job. A job with LoRA deletes the new tensors from it for good, and what
-stays in it overrides the module's flags.
+**Cause:** The model kept its changed flags from job to job, and found them by comparing with their last values. A job with LoRA
+deleted the new tensors from them for good, and what stayed overrode the module's flags.
 
-**Fix:** **Open.** Nothing was tried for these two, for lack of time. The script's third case, a float64 model with a hook,
-no longer crashes.
+**Fix:** The model's parameters show the module's flags. One that is set on the model counts until the module's changes. Each job
+works on a copy, and LoRA thaws new tensors in its own graph. Writing through to the module would be simpler, but it would change
+the user's module, and lose the flags that a run of 0.3.0 was traced with.
 
-**Test:** The last two of `tests/models/pytorch/test_freezing_across_jobs.py`, which are expected to fail.
+**Test:** `tests/models/pytorch/test_freezing_across_jobs.py`.
 
 **Cost:** None.

@@ -1,5 +1,7 @@
 # After an upgrade of PyTorch, an edit that the first rows do not show passes
 
+**Open** for runs of 0.3.0 and earlier.
+
 **Found by:** a model that tested the fixes to models, as a lead with no script.
 
 **How it showed:** With another version of PyTorch on record, a module whose target `y * y` became `y`, for values that are 1
@@ -8,9 +10,11 @@ in the first rows, resumed with its stored graph.
 **Cause:** Another library's capture can't be repeated, so [the two graphs are compared](../edit-or-upgrade.md) by their
 numbers and their results.
 
-**Fix:** **Open.** Nothing was built. Comparing the operations too would refuse unedited modules, since other operations are
-just what an upgrade brings. The run goes on with its own graph and bits, and `train` says so.
+**Fix:** A new run records a hash of the text of the user's lines that call PyTorch, and other lines are an edit. The text depends on
+neither the libraries nor the files' paths, and shows which branches ran. An earlier run recorded only its graph. Comparing the
+operations would refuse its unedited module, since other operations are just what an upgrade brings, and no number of rows shows
+every edit. It goes on with its own graph and bits, and `train` says so.
 
-**Test:** The last of `tests/models/pytorch/test_resuming.py`, which is expected to fail.
+**Test:** The last of `tests/models/pytorch/test_resuming.py`, whose second case is expected to fail.
 
-**Cost:** none.
+**Cost:** If an upgrade changes the graph, reformatting one of those lines counts as an edit too. `stored_job` resumes the run.

@@ -8,8 +8,8 @@ warning that the fork is traced as its parent's release did. The same fork of a 
 **Cause:** `Job.forking` takes the first trace with the parent's layout. That is 0.3.0's, which ignores freezing
 through the imported model.
 
-**Fix:** **Open.** Nothing was tried, for lack of time.
+**Fix:** A fork that only that trace fits is refused, since the parent doesn't record whether its script froze them too.
 
-**Test:** The first of `tests/models/pytorch/test_freezing_across_jobs.py`, which is expected to fail.
+**Test:** The first of `tests/models/pytorch/test_freezing_across_jobs.py`.
 
-**Cost:** None.
+**Cost:** To fork a run whose freezing 0.3.0 ignored, take the freezing out of its script.

@@ -1,7 +1,5 @@
 # A fork of an old run lost an edit that the old release couldn't trace
 
-**Open** for a run whose checkpoint only the old trace fits.
-
 **Found by:** a model that tested the fixes to tracing (`tracing/fork_that_adds_lstm_dropout_trains_without`).
 
 **How it showed:** A fork that added dropout to the LSTM of a run of 0.3.0 trained with none, after a general warning. So did
@@ -15,10 +13,11 @@ loss and one gradient on the first rows. A published Llama that names no `pad_to
 trace was tried first, and gave other bits to unedited forks that had been right. A recurrent layer with dropout is now split
 as one without, so that the new trace fits.
 
-It still doesn't fit if 0.3.0 split a fused layer with a detached part, or chose other layers for LoRA. Such a fork keeps the
-old trace, with the warning, and loses such an edit. A new run from the parent's weights gets it.
+It still didn't fit if 0.3.0 split a fused layer with a detached part, or chose other layers for LoRA, and such a fork lost the
+edit. It now gets a third trace, with every fix but those that change a checkpoint's parameters. If that doesn't fit either,
+the fork is refused.
 
-**Test:** the forks in `tests/frozen/test_mended_models.py`, of which the last is expected to fail.
+**Test:** the forks in `tests/frozen/test_mended_models.py`.
 
 **Cost:** An unedited fork of a run that 0.3.0 traced wrongly gets the fix, and so other digests. Where the two traces have
-other operations, `fork` computes both on up to 256 rows.
+other operations, `fork` computes both on up to 256 rows. Where their parameters differ, a fork or a resume traces once more.

@@ -7,10 +7,11 @@ script's other cases concern only runs of code that was never released.
 another graph.
 
 **Cause:** That release ignored the key, and [it counts now](pretrained_keys_do_not_replace_those_of_the_config.md). The module
-is built before the `Job`, so the earlier trace has the key too.
+was built before the `Job`, so the earlier trace had the key too.
 
-**Fix:** **Open.** Nothing was tried. The changelog has the upgrade step: resume with no config, or with `stored_job`.
+**Fix:** If the two ways give other configs, the earlier trace loads the module again, as 0.3.0 did. That is tried only for a run
+that recorded the same keys, so adding one is still an edit.
 
-**Test:** `tests/models/pytorch/test_ignored_key.py`, whose second case is expected to fail.
+**Test:** `tests/models/pytorch/test_ignored_key.py`.
 
-**Cost:** None.
+**Cost:** Such a resume holds the model twice while it compares.

@@ -29,7 +29,7 @@ def test_its_script_resumes_and_replays_it_though_a_new_run_differs(tmp_path, na
     assert (replayed.ok, replayed.equal) == (True, 4)
 
 
-@pytest.mark.parametrize("name", ["metric", "imported", "padded"], indirect=True)
+@pytest.mark.parametrize("name", ["metric", "padded"], indirect=True)
 def test_its_script_forks_it_and_then_trains_the_fork(tmp_path, name):
     parent = shutil.copytree(STORED / name, tmp_path / "run")
     with pytest.warns(UserWarning, match="as its parent's release did"):
@@ -37,6 +37,19 @@ def test_its_script_forks_it_and_then_trains_the_fork(tmp_path, name):
     samebits.train_reference(JOBS[name](), tmp_path / "fork")
     last = steps_of(tmp_path / "fork").splitlines()[-1]
     assert last == (STORED / f"{name}.txt").read_text().splitlines()[-1]
+
+
+@pytest.mark.parametrize("name", ["imported"], indirect=True)
+def test_a_fork_gets_every_fix_that_its_checkpoint_can_take_and_then_trains(tmp_path, name):
+    parent, fork = shutil.copytree(STORED / name, tmp_path / "run"), tmp_path / "fork"
+    with pytest.warns(UserWarning, match="as its parent's release did"):
+        samebits.fork(parent, JOBS[name](), fork)
+    nodes = Spec.decode(RunLog.open(fork).spec()).graph.nodes
+    assert any(node.unrounded for node in nodes)
+    assert sum(node.op == "dropout" for node in nodes) == 2
+    samebits.train_reference(JOBS[name](), fork)
+    replayed = samebits.replay(fork, job=JOBS[name](), ranks=2)
+    assert (replayed.ok, replayed.equal) == (True, 2)
 
 
 @pytest.mark.parametrize("name", ["target"], indirect=True)
@@ -93,6 +106,11 @@ def test_a_fork_gets_the_float32_that_its_parents_release_would_lose(tmp_path):
 
 
 @pytest.mark.filterwarnings("ignore:The fork traces")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The old trace can't show this edit.")
 def test_so_does_one_whose_checkpoint_only_that_releases_trace_fits(tmp_path):
     assert any(node.unrounded for node in graph_of_a_fork(tmp_path, fused=True, forced=True).nodes)
+
+
+@pytest.mark.filterwarnings("ignore:The fork traces")
+def test_with_no_edit_such_a_fork_keeps_its_parents_graph(tmp_path):
+    graph = graph_of_a_fork(tmp_path, fused=True)
+    assert graph == Spec.decode(RunLog.open(tmp_path / "run").spec()).graph

@@ -42,7 +42,7 @@ class OtherBatches:
         graph: Graph,
         thawed: Container[str],
     ) -> None:
-        self._model = copy.copy(model) if isinstance(model, Imported) else model
+        self._model = model
         self._fields, self._train, self._graph, self._thawed = fields, train, graph, thawed
 
     def __reduce__(self) -> tuple[type, tuple[()]]:

@@ -30,15 +30,15 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
 from samebits.job import recapture
+from samebits.job.adapting import layers_for
 from samebits.job.batches import OtherBatches
 from samebits.job.comparison import ROWS_SEARCHED, most_rows, rows_with_a_target
 from samebits.job.earlier import Earlier
+from samebits.job.muon import check_muon
 from samebits.job.starting import as_weights, flaw_of, moved_branch, parts_and_ties
-from samebits.models.architecture import built_in_parts
 from samebits.models.arrays import FromArrays, kept_in_the_run
-from samebits.models.lora import chosen, unclear_teacher, with_adapters
+from samebits.models.lora import unclear_teacher, with_adapters
 from samebits.models.peft import FromAdapter
-from samebits.models.places import published_places, source_places
 from samebits.models.pytorch.model import Imported
 from samebits.models.several import led_by_the_trained
 from samebits.nn.mending import mended
@@ -52,8 +52,13 @@ from samebits.text import first_few
 _SOURCES_EDITION = 2  # Sources without it are those of release 0.1.0, and are read by its rules.
 _MENDED = "mended"  # in the sources of a run whose graph has the fixes of nn/mending.py
 _FORKED_UNMENDED = (
-    "The fork traces this model as its parent's release did, without the fixes that the changelog "
-    'lists. To get those, start a new run from the parent\'s weights: weights = "RUN".'
+    "The fork traces this model as its parent's release did, without some of the fixes in the "
+    'changelog. To get those, start a new run from the parent\'s weights: weights = "RUN".'
+)
+_FITS_ONLY_UNMENDED = (
+    "The parent's release ignored something that this model's code says, such as freezing the "
+    "model that from_torch or pretrained returns, and its checkpoint doesn't fit the model with "
+    'it. Leave that out, or start a new run from the parent\'s weights: weights = "RUN".'
 )
 _UNSAVED = (
     "The weights must have it under this name, as from_torch's weights do unless a hook or a "
@@ -90,6 +95,7 @@ class Job:
     _earlier: "Earlier[Job] | None" = None
     _moved: str | None = None  # what to say if it isn't the run's job, since a branch has moved
     _forces_float32 = False
+    _unmended = False  # whether its graph has none of the fixes of nn/mending.py
     other_batches: OtherBatches | None = None
 
     def __init__(
@@ -114,10 +120,10 @@ class Job:
         again = partial(
             Job, data=self.data, train=train, optimizer=optimizer, weights=given, lora=lora
         )
-        captured, fields = {}, self.data.fields
+        captured, stale, fields = {}, None, self.data.fields
         if isinstance(model, Imported):
-            adapted = lora is not None
-            captured = model.prepare(fields, train.batch, train.precision, weights, adapted)
+            model = model.for_a_job(fields, train, weights, adapted=lora is not None)
+            captured, stale = model.sources, model.flaw
             self._forces_float32 = model.forces_float32
         graph, flaw = trace_with_flaw(model, fields, train)
         self._earlier = Earlier(again, model)
@@ -138,7 +144,7 @@ class Job:
             mixture=self.data.shares,
         )
         self.weights = weights and weights.fitted(self.graph.parameters)
-        self.unchecked = Unchecked(copy.copy(model) if isinstance(model, Imported) else None)
+        self.unchecked = Unchecked(model if isinstance(model, Imported) else None)
         self._sealed = False
         self.sources |= parts_and_ties(model, self.weights)
         if lora is not None:
@@ -156,7 +162,7 @@ class Job:
             median_quanta=self.graph.integer_sums,
         )
         self.hold_out(held_out_sets or {})
-        self.outdated = flaw or unread_boundaries(self.data, self._held_out().values())
+        self.outdated = stale or flaw or unread_boundaries(self.data, self._held_out().values())
         self.outdated = self.outdated or mispaired_masks([self.data, *self._held_out().values()])
         self.outdated = self.outdated or trained_held_out_rows(self.data, self._held_out().values())
         self.outdated = flaw_of(self.weights) or self.outdated or too_many_terms(self.graph)
@@ -170,16 +176,8 @@ class Job:
 
     def _adapt(self, model: nn.Module, lora: models.LoRA) -> str | None:
         """Gives a flaw if the model can't be traced for its adapters."""
-        names = {name: part.tensor for name, part in source_places(model).items()}
-        for each in built_in_parts(model) if mended() else ():  # A pattern is for all of them.
-            names |= {name: part.tensor for name, part in published_places(*each).items()}
-        weights, plain = self.weights, self.graph
-        absent = chosen(plain, lora, names, lambda n: weights is not None and n not in weights)
-        # A layer that lora.layers names learns its new values through its adapter.
-        named = absent[0] if lora.layers else ()
-        layers = chosen(
-            plain, lora, names, lambda n: bool(weights and weights.lacks(n)) and n not in named
-        )
+        plain = self.graph
+        layers, absent = layers_for(model, plain, lora, self.weights)
         # A trace leaves out what only a gradient needs, such as a no_grad, where nothing learns.
         frozen = {info.name for info in plain.parameters if not info.trainable}
         flaw = None
@@ -249,7 +247,8 @@ class Job:
             for job in self._tracings(sources):
                 if job.graph == stored and (job._spec.weights == spec.weights or not weights_too):
                     return job
-        if recapture.libraries_differ(sources, self.sources):
+        upgraded = recapture.libraries_differ(sources, self.sources)
+        if upgraded and not recapture.code_differs(sources, self.sources):
             for job in self._tracings(sources):
                 if recapture.alike(stored, job.graph) and job._computes_as(stored):
                     return job.with_spec(msgspec.structs.replace(job._spec, graph=stored))
@@ -266,18 +265,26 @@ class Job:
     def _tracings(self, sources: Mapping[str, Any]) -> Iterator["Job"]:
         """This job, and as the release of a run with these sources may have traced it."""
         yield from self._with_either_adapters()
-        if _MENDED in sources or self._earlier is None or not (earlier := self._earlier.job):
+        if _MENDED in sources or self._earlier is None:
             return
+        if not self._earlier.may_have_begun(sources.get("model", {})) or not self._earlier.job:
+            return
+        refitted = not recapture.same_layout(self._earlier.job.graph, self.graph)
+        if refitted and self._earlier.job_in_its_layout:
+            yield from self._traced_as(self._earlier.job_in_its_layout)._with_either_adapters()
+        yield from self._traced_as(self._earlier.job)._with_either_adapters()
+
+    def _traced_as(self, earlier: "Job") -> "Job":
         traced = {"graph": earlier.graph, "model": earlier._spec.model}
         job = self.with_spec(msgspec.structs.replace(self.seal(), **traced))
         job.sources = {key: each for key, each in self.sources.items() if key != _MENDED}
-        job._frozen_graph = earlier._frozen_graph
+        job._frozen_graph, job._unmended = earlier._frozen_graph, _MENDED not in earlier.sources
         if earlier.weights and isinstance(self.weights, FromArrays):  # It placed them otherwise.
             job.weights = earlier.weights
             if "beside" in self.weights.origin:
-                job.sources["model"] = earlier.weights.origin
+                job.sources["model"] = earlier.sources["model"]
             job._spec = msgspec.structs.replace(job._spec, weights=earlier.weights.seal())
-        yield from job._with_either_adapters()
+        return job
 
     def _with_either_adapters(self) -> Iterator["Job"]:
         for graph in filter(None, (self.graph, self._frozen_graph)):
@@ -291,6 +298,8 @@ class Job:
         old = parent.graph
         fitting = (x for x in self._tracings(sources) if recapture.same_layout(old, x.graph))
         job = next(fitting, self)
+        if job._unmended:  # It would lose any edit that its release ignored.
+            raise Refused(_FITS_ONLY_UNMENDED)
         if not recapture.same_training(old, job.graph):
             as_parent = (x for x in fitting if recapture.same_training(old, x.graph))
             job = next((x for x in as_parent if job._loses_nothing_in(x.graph)), job)
@@ -470,24 +479,8 @@ class Job:
                     "with its other layers. To start afresh, use type(model)(model.config)."
                 )
         if self._spec.optimizer.kind == "muon":
-            _check_muon(self.graph, model)
+            check_muon(self.graph, model)
         check_recipe(self._spec)
-
-
-def _check_muon(graph: Graph, model: nn.Module) -> None:
-    matrices = {info.name for info in graph.parameters if info.trainable} & graph.hidden_matrices
-    if not matrices:
-        raise Refused(
-            "Muon is for the weights of hidden linear layers, and this model trains none. "
-            'Set optimizer.kind = "adamw", which Muon would use for all of its parameters.'
-        )
-    places = source_places(model).items()
-    if fused := sorted({part.tensor for name, part in places if part.start and name in matrices}):
-        warnings.warn(
-            "Muon takes each part of these fused layers as a matrix of its own, where "
-            f"PyTorch's takes the layer as one: {first_few(fused, 3)}",
-            stacklevel=4,
-        )
 
 
 def check_recipe(spec: Spec) -> None:

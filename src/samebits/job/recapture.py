@@ -18,6 +18,7 @@ from samebits.graph.graph import Graph, needed_nodes
 from samebits.graph.nodes import Node, ParameterInfo
 from samebits.graph.ops.attention import Settings
 from samebits.job.comparison import difference, results_of
+from samebits.models.pytorch.model import OWN_LINES
 from samebits.nn.mending import UNMENDED_RELEASE
 from samebits.runtime.likelihood import has_frozen_output
 
@@ -31,6 +32,11 @@ def libraries_differ(recorded: Mapping[str, Any], own: Mapping[str, Any]) -> boo
     then, now = (sources.get("captured_with", {}) for sources in (recorded, own))
     changed = {name for name in then.keys() & now.keys() if then[name] != now[name]}
     return bool(changed - {"samebits"} if then.get("samebits") == UNMENDED_RELEASE else changed)
+
+
+def code_differs(recorded: Mapping[str, Any], own: Mapping[str, Any]) -> bool:
+    """Whether other lines of the user's call PyTorch. Release 0.3.0 recorded none."""
+    return len({each[OWN_LINES] for each in (recorded, own) if OWN_LINES in each}) > 1
 
 
 def same_layout(stored: Graph, own: Graph) -> bool:

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from fnmatch import fnmatchcase
 from itertools import count
 
@@ -13,7 +13,7 @@ from samebits.config import Count, Decay, Positive, Section
 from samebits.errors import Refused
 from samebits.graph.graph import LINEAR, Graph, needed_nodes, parameter_type
 from samebits.graph.nodes import Init, Node, ParameterInfo
-from samebits.nn.mending import mended
+from samebits.nn.mending import mended_layout
 from samebits.nn.rebuilding import rebuilt
 from samebits.nn.tape import Tape, current
 from samebits.nn.tensor import record
@@ -57,13 +57,18 @@ def adapted(graph: Graph) -> list[str]:
     return list(dict.fromkeys(found))
 
 
+def networks(graph: Graph) -> Iterator[set[str]]:
+    """The parameters behind each output layer."""
+    for index in graph.output_layers:
+        yield {graph.types[i].parameter for i in needed_nodes(graph.nodes, [index])} - {""}
+
+
 def _teachers(graph: Graph) -> set[str]:
     """The parameters of each network that is wholly frozen, beside another whose output trains."""
     infos = {info.name: info for info in graph.parameters}
     students: set[str] = set()
     frozen = []
-    for index in graph.output_layers:
-        network = {graph.types[i].parameter for i in needed_nodes(graph.nodes, [index])} - {""}
+    for network in networks(graph):
         if any(infos[name].trainable for name in network):
             students |= network
         else:
@@ -86,15 +91,15 @@ def unclear_teacher(plain: Graph, adapted_graph: Graph) -> str | None:
 
 
 def chosen(
-    graph: Graph, lora: LoRA, other_names: Mapping[str, str], is_new: Callable[[str], bool]
+    graph: Graph, lora: LoRA, other_names: Mapping[str, str], new: Collection[str]
 ) -> tuple[list[str], list[str]]:
-    """The weights to adapt, and the parameters to train in full, which the new ones are among."""
+    """The weights to adapt, and the parameters to train in full, which the `new` are among."""
     linear, every = _linear_weights(graph), [info.name for info in graph.parameters]
     full = _matching("train", lora.train, every, other_names)
-    full += [info.name for info in graph.parameters if info.trainable and is_new(info.name)]
+    full += [name for name in every if name in new]
     # A metric that reads a weight gets the frozen one, and must not change what trains.
-    trained = needed_nodes(graph.nodes, [graph.loss, graph.mask] if mended() else graph.results)
-    nodes = [graph.nodes[index] for index in trained]
+    results = [graph.loss, graph.mask] if mended_layout() else graph.results
+    nodes = [graph.nodes[index] for index in needed_nodes(graph.nodes, results)]
     readers: dict[str, set[str]] = defaultdict(set)  # the operations that read each parameter
     for node in nodes:
         for source in node.inputs:

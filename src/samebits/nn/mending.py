@@ -11,17 +11,24 @@ from contextvars import ContextVar
 UNMENDED_RELEASE = "0.3.0"
 
 _MENDED = ContextVar("mended", default=True)
+_MENDED_LAYOUT = ContextVar("mended_layout", default=True)
 
 
 def mended() -> bool:
     return _MENDED.get()
 
 
+def mended_layout() -> bool:
+    """For the fixes that only change which parameters a checkpoint has."""
+    return mended() and _MENDED_LAYOUT.get()
+
+
 @contextmanager
-def unmended() -> Iterator[None]:
-    """Traces as `UNMENDED_RELEASE` did."""
-    token = _MENDED.set(False)
+def unmended(only_layout: bool = False) -> Iterator[None]:
+    """Traces as `UNMENDED_RELEASE` did, or with every fix that its checkpoints can take."""
+    switch = _MENDED_LAYOUT if only_layout else _MENDED
+    token = switch.set(False)
     try:
         yield
     finally:
-        _MENDED.reset(token)
+        switch.reset(token)

@@ -4,10 +4,8 @@ import numpy as np
 import pytest
 
 import samebits
-from samebits import Job, LoRA, Train
+from samebits import Job, LoRA, Train, nn
 from samebits.nn.mending import unmended
-from samebits.spec import Spec
-from samebits.store import RunLog
 from tests.models.pytorch.modules import VOCAB, small, torch
 
 IDS = np.random.default_rng(0).integers(3, VOCAB, (8, 7))
@@ -35,21 +33,15 @@ def regression(frozen=()):
     return Job(model, {"x": np.ones((8, 4), np.float32)}, Train(2, 4), weights=weights)
 
 
-@pytest.mark.filterwarnings("ignore:The fork traces")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The old trace ignores freezing.")
-def test_a_fork_of_an_earlier_releases_import_keeps_new_freezing_or_is_refused(tmp_path):
+def test_a_fork_of_an_earlier_releases_import_refuses_new_freezing(tmp_path):
     with unmended():
         parent = regression()
     samebits.train_reference(parent, tmp_path / "run", until=1)
-    try:
+    with pytest.raises(samebits.Refused, match="such as freezing"):
         samebits.fork(tmp_path / "run", regression(frozen=["mlp.weight"]), tmp_path / "fork")
-    except samebits.Refused:
-        return
-    graph = Spec.decode(RunLog.open(tmp_path / "fork").spec()).graph
-    assert "mlp.weight" not in trainable(graph)
+    samebits.fork(tmp_path / "run", regression(), tmp_path / "fork")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only an import thaws what is new.")
 def test_a_frozen_built_in_model_with_lora_trains_its_added_tokens(tmp_path):
     small("llama").save_pretrained(tmp_path / "base")
     model, weights = samebits.pretrained(tmp_path / "base", vocab=VOCAB + 4)
@@ -59,7 +51,6 @@ def test_a_frozen_built_in_model_with_lora_trains_its_added_tokens(tmp_path):
     assert first[VOCAB:].tobytes() != last[VOCAB:].tobytes()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LoRA thaws it for good.")
 def test_a_frozen_new_head_stays_frozen_after_a_job_with_lora(tmp_path):
     small("llama").save_pretrained(tmp_path)
     model, weights = samebits.pretrained(tmp_path, num_labels=2)
@@ -70,7 +61,6 @@ def test_a_frozen_new_head_stays_frozen_after_a_job_with_lora(tmp_path):
     assert "score.weight" not in trainable(Job(model, data, Train(2, 4), weights=weights).graph)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The model's flags override it.")
 def test_freezing_the_module_counts_after_a_job_that_thawed_the_model():
     module = small("llama").requires_grad_(False)
     model, weights = samebits.from_torch(module)
@@ -79,3 +69,37 @@ def test_freezing_the_module_counts_after_a_job_that_thawed_the_model():
     module.model.layers.requires_grad_(False)
     later = Job(model, DATA, Train(2, 4), weights=weights)
     assert not [name for name in trainable(later.graph) if "layers" in name]
+
+
+def test_setting_a_flag_counts_though_it_had_that_value_at_the_import():
+    model, weights = samebits.from_torch(module := Regression())
+    parameters, data = dict(model.named_parameters()), {"x": np.ones((8, 4), np.float32)}
+    module.requires_grad_(False)
+    assert not any(each.requires_grad for each in model.parameters())
+    for count, name in enumerate(["head.bias", "mlp.bias"], 1):  # the second after a job
+        parameters[name].requires_grad = True
+        assert len(trainable(Job(model, data, Train(2, 4), weights=weights).graph)) == count
+
+
+def test_freezing_only_the_added_tokens_counts_with_lora(tmp_path):
+    small("llama").save_pretrained(tmp_path)
+    model, weights = samebits.pretrained(tmp_path, vocab=VOCAB + 4)
+    model.embed.requires_grad_(False)
+    names = trainable(Job(model, DATA, Train(2, 4), weights=weights, lora=LoRA()).graph)
+    assert [name for name in names if "lora" not in name] == ["head.weight"]
+
+
+def test_a_teachers_added_tokens_stay_frozen_with_lora(tmp_path):
+    class Pair(nn.Module):
+        def __init__(self, student, teacher):
+            self.student, self.teacher = student, teacher
+
+        def forward(self, batch):
+            return nn.mse_loss(*(x.logits(batch["inputs"]) for x in (self.student, self.teacher)))
+
+    small("llama").save_pretrained(tmp_path)
+    loaded = [samebits.pretrained(tmp_path, vocab=VOCAB + 4) for _ in range(2)]
+    model, lora = Pair(loaded[0][0], loaded[1][0]), LoRA(layers=("student.*.query",))
+    job = Job(model.requires_grad_(False), DATA, Train(2, 4), weights=loaded[0][1], lora=lora)
+    whole = {name for name in trainable(job.graph) if "lora" not in name}
+    assert whole == {"student.embed.weight", "student.head.weight"}

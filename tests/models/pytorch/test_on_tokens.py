@@ -57,14 +57,67 @@ def test_so_is_one_that_a_hook_adds():
         require_as_in_pytorch(job_of(module, DATA))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only its value is compared.")
-def test_so_is_a_term_that_starts_at_zero():
-    module = small("llama")
-    start, plain = module.lm_head.weight.detach().clone(), module.loss_function
+def written_out(logits, labels):
+    logits = logits[:, :-1]
+    return (logits.logsumexp(-1) - logits.gather(-1, labels[:, 1:, None])[..., 0]).mean()
 
-    def anchored(**given):
-        return plain(**given) + (module.lm_head.weight - start).square().sum()
 
-    module.loss_function = anchored
+def built_in(logits, labels):
+    return F.cross_entropy(logits[:, :-1].mT, labels[:, 1:])
+
+
+@pytest.mark.parametrize("plain", [built_in, written_out])
+@pytest.mark.parametrize("frozen", [False, True])
+def test_so_is_a_term_that_starts_at_zero(plain, frozen):
+    def job(factor):
+        module = small("llama").requires_grad_(not frozen)
+        start = module.lm_head.weight.detach().clone()
+
+        def anchored(logits, labels, **_):
+            return plain(logits, labels) + factor * (module.lm_head.weight - start).square().sum()
+
+        module.loss_function = anchored
+        model, weights = samebits.from_torch(module)
+        lora = samebits.LoRA() if frozen else None
+        return samebits.Job(model, DATA, samebits.Train(1, 8), weights=weights, lora=lora)
+
+    require_as_in_pytorch(job(0))
+    require_as_in_pytorch(job(torch.tensor(0.0)))
+    with pytest.raises(samebits.Refused, match="has a loss of its own"):
+        require_as_in_pytorch(job(1))
+
+
+def with_a_term(term):
+    class Own(needs.module("transformers").LlamaForCausalLM):
+        step = 0
+
+        def loss_function(self, logits, labels, **_):
+            return built_in(logits, labels) + term(self, logits)
+
+    return Own(small("llama").config)
+
+
+def test_so_is_a_term_that_only_large_logits_meet():
+    module = with_a_term(lambda _, logits: (logits.logsumexp(-1) - 30).relu().mean())
     with pytest.raises(samebits.Refused, match="has a loss of its own"):
         require_as_in_pytorch(job_of(module, DATA))
+
+
+def test_so_is_a_term_that_a_counter_turns_on():
+    def later(module, logits):
+        module.step += 1
+        return logits.square().mean() if module.step > 100 else 0
+
+    with pytest.raises(samebits.Refused, match=r"Own\.step changes"):
+        require_as_in_pytorch(job_of(with_a_term(later), DATA))
+
+
+def test_a_subclass_that_passes_its_labels_on_is_accepted_and_left_as_it_was():
+    class Own(needs.module("transformers").LlamaForCausalLM):
+        def forward(self, input_ids, labels=None):
+            return super().forward(input_ids=input_ids, labels=labels)
+
+    module = Own(small("llama").config)
+    module.lm_head.requires_grad_(False)
+    require_as_in_pytorch(job_of(module, DATA))
+    assert not module.lm_head.weight.requires_grad

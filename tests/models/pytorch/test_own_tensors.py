@@ -134,3 +134,34 @@ def test_weights_at_odd_addresses_are_checked():
         raw = bytearray(1) + p.detach().numpy().tobytes()
         p.data = torch.frombuffer(raw, dtype=torch.float32, offset=1).view_as(p)
     require_as_in_pytorch(job_of(module, {"input_ids": IDS, "labels": IDS}))
+
+
+@pytest.mark.parametrize("name", ["up.weight", "centre"])
+def test_values_that_are_loaded_between_the_import_and_its_job_are_refused(tmp_path, name):
+    model, weights = samebits.from_torch(module := Net())
+    module.load_state_dict(module.state_dict() | {name: module.state_dict()[name] + 1})
+    for _ in range(2):
+        job = Job(model, points(), Train(2, 8), weights=weights)
+        with pytest.raises(Refused, match=f"{name} has changed since from_torch"):
+            samebits.train_reference(job, tmp_path)
+    samebits.train_reference(job_of(module), tmp_path / "again")
+
+
+def test_a_run_that_began_from_the_earlier_values_resumes(tmp_path):
+    def job():
+        model, weights = samebits.from_torch(module := Net())
+        module.up.bias.data += 1
+        return Job(model, points(), Train(2, 8), weights=weights)
+
+    accepted = job()
+    accepted.outdated = None
+    samebits.train_reference(accepted, tmp_path, until=1)
+    samebits.train_reference(job(), tmp_path)
+
+
+def test_a_cast_or_a_load_after_the_first_job_is_no_such_change():
+    model, weights = samebits.from_torch(module := Net())
+    module.bfloat16()
+    first = Job(model, points(), Train(2, 8), weights=weights)
+    module.up.bias.data += 1
+    assert Job(model, points(), Train(2, 8), weights=weights).spec == first.spec

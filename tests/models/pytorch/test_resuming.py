@@ -1,10 +1,13 @@
 """After an upgrade, an unedited module resumes and replays, and an edited one doesn't."""
 
+from types import FunctionType
+
 import numpy as np
 import pytest
 
 import samebits
 from samebits.errors import Refused
+from samebits.models.pytorch.model import OWN_LINES
 from tests.models.pytorch.modules import VOCAB, NanoGPT, small, torch
 from tests.models.pytorch.test_check import F, Net, job_of
 from tests.models.pytorch.test_runs import digests
@@ -12,6 +15,12 @@ from tests.models.pytorch.test_runs import digests
 
 def module(rate=0.1, activation=torch.sin, after=lambda h: h, loss=F.mse_loss):
     return Net(lambda m, h: after(F.dropout(activation(h), rate, m.training)), loss)
+
+
+def without_its_lines(job):
+    """As release 0.3.0 recorded it, so that only the graphs can tell an edit from an upgrade."""
+    del job.sources[OWN_LINES]
+    return job
 
 
 def with_a_term(out, y):
@@ -31,7 +40,7 @@ EDITS = {
 
 @pytest.fixture(params=[torch, samebits], ids=["torch", "samebits"])
 def upgraded_run(request, tmp_path, monkeypatch):
-    samebits.train_reference(job_of(module(), steps=2), tmp_path, until=1)
+    samebits.train_reference(without_its_lines(job_of(module(), steps=2)), tmp_path, until=1)
     monkeypatch.setattr(request.param, "__version__", "99.0")
     return tmp_path
 
@@ -44,11 +53,15 @@ def test_an_upgrade_excuses_no_edit(upgraded_run, edit):
     assert samebits.replay(upgraded_run, job=job, ranks=1).difference.kind == "model code"
 
 
-def test_other_operations_with_the_same_results_keep_the_runs_bits(tmp_path):
+def test_other_operations_with_the_same_results_keep_the_runs_bits(tmp_path, monkeypatch):
     run, events = tmp_path / "run", []
     samebits.train_reference(job_of(module(), steps=2), tmp_path / "whole")
     samebits.train_reference(job_of(module(), steps=2), run, until=1)
-    recaptured = job_of(module(after=lambda h: h.neg().neg()), steps=2)
+    # The new layer is filed under PyTorch, as it would be after an upgrade.
+    code = (lambda self, x: F.linear(x.neg().neg(), self.weight, self.bias)).__code__
+    forward = FunctionType(code.replace(co_filename=torch.__file__), globals())
+    monkeypatch.setattr(torch.nn.Linear, "forward", forward)
+    recaptured = job_of(module(), steps=2)
     with pytest.raises(Refused, match="stored_job"):
         samebits.train_reference(recaptured, run)
     recaptured.sources["captured_with"] |= {"torch": "99.0"}
@@ -89,7 +102,7 @@ def test_an_edit_for_rows_that_never_come_is_refused(tmp_path, before, after):
     def job(factor):
         return job_of(Net(loss=lambda x, y: (x.square() * factor(y)).mean()), steps=2)
 
-    first = job(before)
+    first = without_its_lines(job(before))
     first.sources["captured_with"] |= {"torch": "1.0"}
     samebits.train_reference(first, tmp_path, until=1)
     with pytest.raises(Refused, match="stored_job"):
@@ -104,7 +117,7 @@ def test_attention_that_is_captured_in_another_form_resumes(tmp_path):
         data = {"inputs": ids, "targets": ids}
         return job_of(NanoGPT(fused), data, steps=2, precision="bf16")
 
-    first = job(fused=False)
+    first = without_its_lines(job(fused=False))
     first.sources["captured_with"] |= {"torch": "1.0"}
     samebits.train_reference(first, tmp_path / "whole")
     samebits.train_reference(first, tmp_path / "run", until=1)
@@ -112,8 +125,13 @@ def test_attention_that_is_captured_in_another_form_resumes(tmp_path):
     assert digests(tmp_path / "run") == digests(tmp_path / "whole")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="No row or number shows it.")
-def test_an_edit_that_changes_no_number_and_none_of_the_first_rows_is_refused(tmp_path):
+UNRECORDED = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="Nothing shows it."
+)
+
+
+@pytest.mark.parametrize("recorded", [True, pytest.param(False, marks=UNRECORDED)])
+def test_an_edit_that_changes_no_number_and_none_of_the_first_rows_is_refused(tmp_path, recorded):
     data = {"x": np.ones((4000, 6)), "y": np.ones((4000, 4))}
     data["y"][-1] = 2
 
@@ -121,6 +139,7 @@ def test_an_edit_that_changes_no_number_and_none_of_the_first_rows_is_refused(tm
         return job_of(Net(loss=lambda x, y: F.mse_loss(x, target(y))), data, steps=2)
 
     first = job(lambda y: y * y)
+    first = first if recorded else without_its_lines(first)
     first.sources["captured_with"] |= {"torch": "1.0"}
     samebits.train_reference(first, tmp_path, until=1)
     with pytest.raises(Refused, match="stored_job"):

@@ -1,4 +1,4 @@
-"""Models from PyTorch. Only `capture`, `guards`, `eager` and `published` import it.
+"""Models from PyTorch. The modules that import it are loaded only once a job needs them.
 
 `capture` makes a list of calls, `folding` works out the constant ones, `patterns` and `attention`
 find what our kernels do in one pass, `splits` chooses the TP splits, and `model` records it all

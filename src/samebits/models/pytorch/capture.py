@@ -50,6 +50,7 @@ class WithLoss(torch.nn.Module):  # type: ignore[misc]
         self._adapted = adapted
         self.module, self.arguments = module, _arguments(module, fields, renamed)
         self.beside = _beside_tokens(module, fields, renamed) if mended() else {}
+        self.own_lines: set[str] = set()  # the user's that have called PyTorch
 
     def tensors(self, batch: Mapping[str, Array]) -> dict[str, Any]:
         """Floats have the type of the parameters, and integers 64 bits."""
@@ -58,7 +59,8 @@ class WithLoss(torch.nn.Module):  # type: ignore[misc]
         return {name: torch.tensor(x, dtype=dtypes[x.dtype.kind]) for name, x in batch.items()}
 
     def forward(self, batch: dict[str, Any]) -> dict[str, Any]:
-        with _Watch(gradients.Learning(self._adapted)), gradients.without_checkpoints():
+        watch = _Watch(gradients.Learning(self._adapted), self.own_lines)
+        with watch, gradients.without_checkpoints():
             return self.results(batch)
 
     def results(self, batch: dict[str, Any]) -> dict[str, Any]:
@@ -162,6 +164,17 @@ def current_line() -> str:
     return _users_line(traceback.walk_stack(inspect.currentframe()))
 
 
+def _own_line(frames: Iterable[tuple[FrameType, int]]) -> str:
+    """The text of the line that called PyTorch, unless it is an installed library's."""
+    for frame, number in frames:
+        if frame.f_code is WithLoss.results.__code__:
+            break
+        if not (path := frame.f_code.co_filename).startswith(_NOT_THE_USERS):
+            installed = path.startswith(_INSTALLED) or "-packages" in path
+            return "" if installed else linecache.getline(path, number).strip()
+    return ""
+
+
 def _require_one_path(frames: Iterable[tuple[FrameType, int]]) -> None:
     """The libraries' own branches for tracing only skip shortcuts, and the check covers them."""
     for frame, _ in frames:
@@ -178,15 +191,17 @@ def _require_one_path(frames: Iterable[tuple[FrameType, int]]) -> None:
 class _Watch(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     """Notes the line behind each operation, and refuses a backward that export would drop."""
 
-    def __init__(self, learning: gradients.Learning) -> None:
+    def __init__(self, learning: gradients.Learning, own_lines: set[str]) -> None:
         super().__init__()
-        self._learning = learning
+        self._learning, self._own_lines = learning, own_lines
 
     def __torch_function__(
         self, function: Any, types: Any, args: Any = (), kwargs: Any = None
     ) -> Any:
         here, trusted = inspect.currentframe(), False
         _require_one_path(traceback.walk_stack(here))
+        if line := _own_line(traceback.walk_stack(here)):
+            self._own_lines.add(line)
         if function in (
             torch.Tensor.register_hook,
             torch.Tensor.register_post_accumulate_grad_hook,
@@ -306,7 +321,11 @@ def _steps(program: Any) -> list[tuple[str, str]]:
 
 
 def is_users(part: Any) -> bool:
-    code = getattr(inspect.unwrap(type(part).forward), "__code__", None)
+    return is_users_function(type(part).forward)
+
+
+def is_users_function(function: Any) -> bool:
+    code = getattr(inspect.unwrap(function), "__code__", None)
     return code is not None and not code.co_filename.startswith(_INSTALLED)
 
 

@@ -21,7 +21,8 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
 from samebits.models.pytorch.calls import Call, sample
-from samebits.models.pytorch.capture import Capture, WithLoss, current_line, is_users, loss_in
+from samebits.models.pytorch.capture import Capture, WithLoss, current_line
+from samebits.models.pytorch.own_loss import may_have_own_loss, require_plain_loss
 from samebits.models.pytorch.rewriting import as_called
 from samebits.nn.mending import mended
 from samebits.nn.state import Watch
@@ -144,10 +145,6 @@ def _without_callers_modes() -> Iterator[None]:
         yield
 
 
-def _is_hooked(part: Any) -> bool:
-    return bool(part._forward_hooks)
-
-
 def _has_own_modes(part: Any) -> bool:
     methods = type(part).train, type(part).eval
     return not all(each.__module__.startswith(("torch.", "transformers.")) for each in methods)
@@ -252,34 +249,17 @@ class Eager:
         capture.require_one_mode(training)
 
     def require_plain_loss(self, batch: Mapping[str, Array]) -> None:
-        """On `inputs` and `targets` a language model gets no labels, so it makes no loss."""
-        parts = [part for part in self._parts if hasattr(part, "can_generate")]
-        own = any(
-            is_users(part) or "_loss_function" in vars(part) or _is_hooked(part) for part in parts
-        )
-        if self._wrapped.arguments is not None or not own:
+        if self._wrapped.arguments is not None or not any(map(may_have_own_loss, self._parts)):
             return
-        module, tensors = self._wrapped.module, self._wrapped.tensors(batch)
-        ids = tensors["inputs"]
-        given = {name: tensors[field] for name, field in self._wrapped.beside.items()}
-        takes_targets = "targets" in inspect.signature(module.forward).parameters
-        with torch.no_grad(), _Plain(True, self._ignored, jitter=False):
-            try:
-                logits = module(input_ids=ids, **given).logits
-                given |= {"targets": tensors["targets"]} if takes_targets else {"labels": ids}
-                loss = loss_in(module(input_ids=ids, **given))
-            except Exception:  # It takes no labels, or makes no loss of them.
-                return
-        logits, targets = (
-            (logits, tensors["targets"]) if takes_targets else (logits[:, :-1], ids[:, 1:])
-        )
-        plain = torch.nn.functional.cross_entropy(logits.flatten(0, 1), targets.flatten())
-        if not torch.isclose(loss.float(), plain.float(), equal_nan=True):
-            raise Refused(
-                f"{type(module).__name__} has a loss of its own, but on `inputs` and `targets` a "
-                "language model trains on the cross-entropy of its logits. Give it the fields "
-                "input_ids and labels, or call it from a module that takes inputs and targets."
-            )
+        tensors = self._wrapped.tensors(batch)
+        beside = {name: tensors[field] for name, field in self._wrapped.beside.items()}
+
+        def run(**given: Any) -> Any:
+            with _Plain(True, self._ignored, jitter=False):
+                return self._wrapped.module(**given, **beside)
+
+        with self._undoing_changes():
+            require_plain_loss(self._wrapped.module, run, tensors)
 
     def set_weights(self, precision: str) -> dict[str, Array]:
         """Gives the module the weights for the comparison, and returns them."""

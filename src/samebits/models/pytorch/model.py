@@ -3,14 +3,17 @@
 import copy
 import json
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import replace
 from typing import Any
 
 import numpy as np
+from blake3 import blake3
 
 from samebits import nn
+from samebits.arithmetic.floats import Array
+from samebits.config import Table, Train
 from samebits.errors import Refused
 from samebits.graph.nodes import Field
 from samebits.graph.ops.base import require
@@ -30,6 +33,7 @@ from samebits.models.pytorch.calls import (
 )
 from samebits.models.pytorch.elementwise import ELEMENTWISE, LOSSES, REDEFINED
 from samebits.models.pytorch.folding import fold, numbers_rows
+from samebits.models.pytorch.freezing import Freezable, Freezing
 from samebits.models.pytorch.layers import LAYERS
 from samebits.models.pytorch.losses import BatchTotal
 from samebits.models.pytorch.moves import MOVES
@@ -39,6 +43,7 @@ from samebits.nn import tape
 from samebits.nn.mending import mended
 from samebits.nn.metrics import metric_of_terms
 
+OWN_LINES = "own_lines"  # in the sources: a hash of the user's lines that call PyTorch
 _RULES = {**MOVES, **LAYERS}
 _KNOWN = {*_RULES, *ELEMENTWISE, *LOSSES, "input", "parameter", "constant", "arange"}
 _RANDOM = ("rand", "bernoulli", "normal", "uniform", "multinomial")
@@ -68,6 +73,7 @@ def from_torch(
     )
     model = Imported(module, splits or {}, arguments or {})
     weights = FromArrays(state := module.state_dict(), model.aliases)
+    model.copied = weights.arrays()
     for name, parameter in module.named_parameters():
         if name in state and not _same_values(state[name], parameter):
             weights.absent[name] = (
@@ -83,6 +89,13 @@ def _same_values(saved: Any, parameter: Any) -> bool:
     return np.array_equal(as_array(saved), as_array(parameter), equal_nan=True)
 
 
+def _has_changed(value: Any, copied: Array) -> bool:
+    """A cast to another type is no change."""
+    if not hasattr(value, "new_tensor") or value.is_meta:
+        return False
+    return not _same_values(as_array(value.to_dense().new_tensor(copied)), value)
+
+
 class Imported(Placed):
     """It is captured when a `Job` gives it its data's shapes. `splits` then shows the choice."""
 
@@ -92,17 +105,22 @@ class Imported(Placed):
         self._module, self._wishes, self._arguments = module, dict(wishes), dict(arguments)
         self._calls: list[Call] = []
         self._metrics: dict[str, Call] = {}
+        self._freezing = Freezing()
+        self._wanted: dict[str, bool] = {}  # the flags that replace the module's in a job
         # Until a Job declares the real ones, these are only there to be frozen.
         self._parameters = {
-            name: nn.Parameter(tuple(p.shape) or 1, requires_grad=p.requires_grad)
+            name: nn.Parameter(tuple(p.shape) or 1)
             for name, p in module.named_parameters()
             if p.numel()
         }
         for name, parameter in self._parameters.items():
             parameter.kept_name = name
-        self._as_declared = {name: p.requires_grad for name, p in self._parameters.items()}
-        self._wanted: dict[str, bool] = {}  # each `requires_grad` that was changed on this model
+        self.copied: Mapping[str, Array] = {}  # from_torch's weights, until a Job has seen them
+        # The keys of `pretrained`, if release 0.3.0 ignored some, and how to load it as that did.
+        self.ignored_keys: Table = {}
+        self.reload: Callable[[], Imported] | None = None
         self.splits: dict[str, splits.Split] = {}
+        self.flaw: str | None = None  # why no new run may start from it
         self.places = {}
         self.forces_float32 = False  # whether it turns autocast off, in a run that rounds
         # The loss function and its operand that `predict` returns, if laid out as in PyTorch.
@@ -112,13 +130,14 @@ class Imported(Placed):
         self.aliases = {name: first[id(p)] for name, p in every if name != first[id(p)]}
         self.names = set(first.values())
         self.buffers = {name for name, _ in module.named_buffers(remove_duplicate=False)}
+        self._let_freeze()
 
-    def __copy__(self) -> "Imported":
-        """A Job's copy has parameters of its own, which later freezing leaves as they were."""
-        twin = object.__new__(Imported)
-        vars(twin).update(vars(self))
-        twin._parameters = {name: copy.copy(p) for name, p in self._parameters.items()}
-        return twin
+    def _let_freeze(self) -> None:
+        tensors, plain = dict(self._module.named_parameters()), self._parameters
+        self._parameters = {}
+        for name, parameter in plain.items():
+            source = self.places[name].tensor if self.places else name
+            self._parameters[name] = Freezable(parameter, source, tensors[source], self._freezing)
 
     def __repr__(self) -> str:
         title = f"{type(self._module).__name__}, from PyTorch"
@@ -127,31 +146,65 @@ class Imported(Placed):
         width = max(map(len, self.splits), default=0)
         return "\n".join([title, *(f"  {k:{width}}  {split}" for k, split in self.splits.items())])
 
-    def prepare(
-        self,
-        fields: Mapping[str, Field],
-        batch: int,
-        precision: str = "fp32",
-        weights: object = None,
-        adapted: bool = False,
-    ) -> dict[str, Any]:
-        """If it is to be `adapted`, any of its frozen layers may come to learn."""
-        from samebits.models.pytorch.capture import Capture, WithLoss, is_users
-        from samebits.models.pytorch.described import unlike_config
-        from samebits.models.pytorch.eager import ONE_AT_A_TIME, Eager
+    def for_a_job(
+        self, fields: Mapping[str, Field], train: Train, weights: object, adapted: bool
+    ) -> "Imported":
+        """A captured copy, which later freezing and later jobs leave as it is.
 
-        self._take_freezing()
-        if adapted and isinstance(weights, FromArrays):  # LoRA trains what its base lacks.
-            self._wanted = {k: x for k, x in self._wanted.items() if k not in weights.new_tensors}
-        self._rounds = precision != "fp32" and mended()
+        If it is to be `adapted`, any of its frozen layers may come to learn.
+        """
+        from samebits.models.pytorch.eager import ONE_AT_A_TIME
+
+        model = copy.copy(self)
+        with ONE_AT_A_TIME:  # Another thread's job changes the module's flags for a while.
+            model.flaw = self._stale(weights)
+            model.copied = self.copied if model.flaw else {}
+            model._wanted = self._freezing.settle(self._parameters) if mended() else {}
+            model._capture(fields, train, weights, adapted)
+            vars(self).update(vars(model))
+            self._let_freeze()
+        return model
+
+    def _stale(self, weights: object) -> str | None:
+        """Only for the first job: after it, a script may load what it trained into the module."""
+        if not isinstance(weights, FromArrays) or weights.arrays() is not self.copied:
+            return None
+        for name, value in self._module.state_dict().items():
+            if name in self.copied and _has_changed(value, self.copied[name]):
+                return (
+                    f"The module's {name} has changed since from_torch copied the weights, so it "
+                    "isn't clear which values to start from. Call from_torch after the change. "
+                    "For the earlier values, give Job a copy of the state_dict as weights."
+                )
+        return None
+
+    def _capture(
+        self, fields: Mapping[str, Field], train: Train, weights: object, adapted: bool
+    ) -> None:
+        from samebits.models.pytorch.capture import Capture, WithLoss
+        from samebits.models.pytorch.eager import Eager
+
+        own = {name: p.requires_grad for name, p in self._module.named_parameters()}
+        self._overridden = {name: own[name] for name in own.keys() & self._wanted.keys()}
+        self._rounds = train.precision != "fp32" and mended()
         wrapped = WithLoss(self._module, fields, self._arguments, adapted and mended())
         self.on_tokens = wrapped.arguments is None
         arrays = weights.arrays() if isinstance(weights, FromArrays) and mended() else {}
-        with ONE_AT_A_TIME, with_buffers(self._module, arrays) as self._own_buffers:
+        with with_buffers(self._module, arrays) as self._own_buffers:
             self.eager = Eager(wrapped, self._wanted)
         with self.eager.as_captured():
             self.capture = Capture(wrapped, fields)
-        self.read(batch)
+        self.read(train.batch)
+        self.sources = self._described()
+        if wrapped.own_lines:
+            self.sources[OWN_LINES] = blake3(
+                "\n".join(sorted(wrapped.own_lines)).encode()
+            ).hexdigest()
+
+    def _described(self) -> Table:
+        from samebits.models.pytorch.capture import is_users
+        from samebits.models.pytorch.described import unlike_config
+
         libraries = [name for name in ("samebits", "torch", "transformers") if name in sys.modules]
         versions = {name: str(sys.modules[name].__version__) for name in libraries}
         config: Any = getattr(self._module, "config", None)
@@ -161,27 +214,19 @@ class Imported(Placed):
             "architectures": [type(self._module).__name__]
         }
         own = {"own_code": True} if any(map(is_users, self._module.modules())) else {}
-        with ONE_AT_A_TIME:
-            read = {place.tensor for place in self.places.values()}
-            unlike = {"unlike_config": True} if unlike_config(self._module, read) else {}
+        read = {place.tensor for place in self.places.values()}
+        unlike = {"unlike_config": True} if unlike_config(self._module, read) else {}
         return {"captured_with": versions, "transformers": keys} | own | unlike
-
-    def _take_freezing(self) -> None:
-        trains: dict[str, bool] = {}
-        for name, parameter in self._parameters.items() if mended() else ():
-            source = self.places[name].tensor if self.places else name
-            if trains.setdefault(source, parameter.requires_grad) != parameter.requires_grad:
-                raise Refused(f"{name} is a part of {source}. Freeze all of its parts, or none.")
-            if parameter.requires_grad != self._as_declared[name]:
-                self._wanted = self._wanted | {source: parameter.requires_grad}
-        self._own = {name: p.requires_grad for name, p in self._module.named_parameters()}
 
     @contextmanager
     def afresh(self) -> Iterator["Imported"]:
         """Another import of the module as it was given, for use inside the context."""
+        if self.reload and not mended():
+            yield self.reload()
+            return
         with self.eager.as_captured(), with_buffers(self._module, self._own_buffers):
-            for name in self._wanted:  # The context's end undoes this.
-                self._module.get_parameter(name).requires_grad = self._own[name]
+            for name in () if mended() else self._overridden:  # The context's end undoes this.
+                self._module.get_parameter(name).requires_grad = self._overridden[name]
             yield Imported(self._module, self._wishes, self._arguments)
 
     def read(self, batch: int) -> None:
@@ -261,7 +306,6 @@ class Imported(Placed):
                     requires_grad=trainable[source],
                 )
                 parameter.kept_name = name
-        self._as_declared = {name: p.requires_grad for name, p in self._parameters.items()}
 
     def forward(self, batch: Mapping[str, nn.Tensor]) -> nn.Loss:
         require(self._calls, "A model from from_torch can only be given to a Job, as it is.")
