@@ -29,7 +29,6 @@ Model testers saw each of these once, or only read it in the code, while they tr
 
 **Models**
 
-- `load_state_dict` between `from_torch` and `Job` is ignored, since the weights were copied before.
 - An own `nn` model that never reads the data's `mask` or `documents` is accepted, and the built-in Llama trains without an `attention_mask` field.
 - A masked held-out set that a restart adds is accepted for a module that reads no mask.
 - `torch.export` failed while another thread only ran a PyTorch model.
