@@ -138,3 +138,96 @@ def test_the_whole_of_a_split_dataset_is_not_trained_on(in_memory, restart):
         samebits.train_reference(job(whole), "run", until=2)
     with pytest.raises(Refused, match="would be trained on"):
         samebits.train_reference(job(whole, held_out=samebits.hold_out(whole, 4)[1]), "run")
+
+
+def config(data):
+    model = ", ".join(f"{key} = {value!r}" for key, value in TINY.items())
+    tables = f"model = {{{model}}}\ntrain = {{steps = 8, batch = 2}}\ndata = {{seq = 8, {data}}}\n"
+    Path("job.toml").write_text(tables)
+    return "job.toml"
+
+
+@pytest.mark.parametrize("restart", [False, True])
+@pytest.mark.parametrize("held", ["head.npy", "head.txt", "crlf.txt"])
+def test_nor_is_a_files_head_or_its_copy_with_other_line_ends(held, restart):
+    np.save("head.npy", np.load("b.npy")[:100])
+    Path("b.txt").write_bytes(text := Path("b.txt").read_bytes().replace(b"e", b"\n"))
+    Path("head.txt").write_bytes(text[:100])
+    Path("crlf.txt").write_bytes(text.replace(b"\n", b"\r\n"))
+    path = config('files = "[abc].npy"' if "npy" in held else 'kind = "text", files = "[abc].txt"')
+    if restart:
+        samebits.train_reference(path, "run", until=2)
+    with pytest.raises(Refused, match=r"trained on.* \S*/b\.(npy|txt)"):
+        samebits.train_reference(path, "run", overrides={"data.held_out": held})
+
+
+def test_a_set_that_the_hosts_no_longer_hold_out_may_be_trained_on():
+    path = config('sources.a = {files = "a.npy", weight = 1}')
+    samebits.train_reference(path, "run", until=2, overrides={"held_out.v.files": "b.npy"})
+    source = {"data.sources.b.files": "b.npy", "data.sources.b.weight": 1}
+    with pytest.raises(Refused, match="among the training files"):
+        samebits.amend("run", source)
+    samebits.train_reference(path, "run", until=4, overrides={"held_out.v.files": "c.npy"})
+    samebits.amend("run", source)
+    assert samebits.train_reference(None, "run").step == 8
+    assert not samebits.evaluate("run", ranks=1).sets["v"].data.endswith("began")
+
+
+@pytest.mark.parametrize("held_out", ["4", '"c.npy"'])
+def test_an_amendment_makes_a_runs_data_one_source_of_a_mixture(held_out):
+    samebits.train_reference(config(f'files = "a.npy", held_out = {held_out}'), "run", until=2)
+    old = {"data.sources.a.files": "a.npy", "data.sources.a.weight": 1}
+    new = {"data.sources.b.files": "b.npy", "data.sources.b.weight": 1}
+    with pytest.raises(Refused, match="must be one of the sources"):
+        samebits.amend("run", new)
+    samebits.amend("run", old | new)
+    samebits.train_reference("job.toml", "run", until=4)
+    samebits.train_reference(None, "run")
+    sources = ", ".join(f'sources.{x} = {{files = "{x}.npy", weight = 1}}' for x in "ab")
+    mixture = config(f"held_out = {held_out}, {sources}")
+    samebits.fork("run", mixture, "fork", step=2)
+    samebits.train_reference(mixture, "fork")
+    run, fork = (list(samebits.committed_steps(each))[-1] for each in ("run", "fork"))
+    assert (run.digest, run.eval_loss) == (fork.digest, fork.eval_loss)
+
+
+@pytest.mark.parametrize("in_memory", [False, True])
+def test_a_fork_knows_the_trained_rows_of_a_three_way_split(in_memory):
+    whole = tokens("a.npy").read(np.arange(40)) if in_memory else tokens("a.npy")
+    rest, test = samebits.hold_out(whole, 4)
+    training, validation = samebits.hold_out(rest, 4)
+    samebits.train_reference(job(training, held_out=validation), "run", until=2)
+    fewer, more = samebits.hold_out(whole, 20)
+    for data in (fewer, tokens("c.npy")):
+        with pytest.raises(Refused, match="has trained on"):
+            samebits.fork("run", job(data, held_out=more), "fork", reshuffle=True)
+    samebits.fork("run", job(training, held_out=test), "fork")
+
+
+def masked_config():
+    Path("v2").mkdir()
+    for number, name in enumerate(["a", "b", "c", "v2/a"]):
+        np.save(f"{name}.npy", np.random.default_rng(number).integers(0, 256, 400))
+        np.save(f"{name}.mask.npy", np.arange(400) % 5 != number)
+    return config('files="a.npy", mask="a.mask.npy", held_out="b.npy", held_out_mask="b.mask.npy"')
+
+
+def test_tokens_in_another_folder_do_not_keep_their_namesakes_mask():
+    path, keys = masked_config(), {"data.files": "v2/a.npy"}
+    with pytest.raises(Refused, match="belongs to other tokens"):
+        samebits.train_reference(path, "run", overrides=keys)
+    Path("link").symlink_to("v2")
+    samebits.train_reference(
+        path, "run", until=1, overrides=keys | {"data.mask": "link/a.mask.npy"}
+    )
+
+
+@pytest.mark.parametrize("with_config", [True, False])
+def test_the_held_out_files_of_a_restart_are_checked_as_a_new_runs(with_config):
+    samebits.train_reference(path := masked_config(), "run", until=2)
+    path, keys = path if with_config else None, {"data.held_out": "c.npy"}
+    with pytest.raises(Refused, match="belongs to other tokens"):
+        samebits.train_reference(path, "run", overrides=keys)
+    np.save("c.documents.npy", np.arange(400) % 7 == 0)
+    with pytest.raises(Refused, match="holds packed documents"):
+        samebits.train_reference(path, "run", overrides=keys | {"data.held_out_mask": "c.mask.npy"})

@@ -317,3 +317,22 @@ def test_an_outage_at_an_amendment_costs_only_time(tmp_path, upload, monkeypatch
     monkeypatch.setattr(bucket, "monotonic", lambda: sum(pauses))
     monkeypatch.setattr(client_class, "listing", out_for_ten_seconds)
     assert samebits.train_reference(config, run).reason == "finished"
+
+
+@pytest.mark.parametrize("key", ["data.held_out", "held_out.v.files"])
+def test_an_amendment_does_not_train_on_files_that_a_restart_held_out(tmp_path, upload, key):
+    for name, part in zip(["a", "b", "b-val"], np.split(TOKENS[:3000], 3), strict=True):
+        np.save(tmp_path / f"{name}.npy", part)
+    url, config, run = upload(), tmp_path / "job.toml", tmp_path / "run"
+    config.write_text(
+        'model = {kind = "llama", dim = 8, layers = 1, heads = 2, ffn = 8, vocab = 256}\n'
+        "train = {steps = 8, batch = 2}\n"
+        'data = {seq = 8, sources.a = {files = "a.npy", weight = 1}}\n'
+    )
+    samebits.train_reference(config, run, until=1)
+    samebits.train_reference(config, run, until=2, overrides={key: f"{url}/b-val.npy"})
+    source = {"data.sources.b.files": f"{url}/b*.npy", "data.sources.b.weight": 1}
+    with pytest.raises(Refused, match="among the training files"):
+        samebits.amend(run, source)
+    upload.client.delete("b-val.npy")
+    samebits.amend(run, source)

@@ -9,6 +9,7 @@ import samebits
 from samebits.api.training import job_for
 from samebits.cluster.host.facts import terms_of
 from samebits.config import Settings
+from samebits.job import callers_rows
 from samebits.store import open_store
 from tests.frozen.callers_rows import Line, digests
 
@@ -59,6 +60,15 @@ def test_other_rows_are_refused_by_a_restart_a_fork_and_a_replay(tmp_path, form)
     samebits.train_reference(job(1, form), run)
     samebits.train_reference(job(1, form), tmp_path / "whole")
     assert digests(run) == digests(tmp_path / "whole")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It recorded no rows.")
+def test_so_they_are_in_a_run_of_an_earlier_release(tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(callers_rows, "checked_row_samples", lambda *_: {})
+        samebits.train_reference(job(1), tmp_path, until=2)
+    with pytest.raises(samebits.Refused, match="other rows"):
+        samebits.train_reference(job(2), tmp_path)
 
 
 def test_a_fork_with_another_fingerprint_keeps_its_own_rows(tmp_path):

@@ -102,3 +102,10 @@ def test_an_opening_answer_whose_thought_is_dropped_keeps_its_text(tmp_path):
     )
     messages = [answer("<think>why</think>Hello"), *chat("b", "2")]
     assert targets(tmp_path, template, messages) == ["Hello<done>\n", "2<done>\n"]
+
+
+@pytest.mark.parametrize("text", ["", "1"])
+def test_the_call_of_an_opening_answer_is_a_target(tmp_path, text):
+    body = "{% for c in m.tool_calls %}{{ c.function.name }}(){% endfor %}{{ m.content }}"
+    template = PLAIN.replace(BODY, body).replace("_prompt", "_prompt and messages")
+    assert targets(tmp_path, template, [answer(text, "f")]) == [f"f(){text}<done>\n"]

@@ -12,6 +12,7 @@ def job():
     data, other = masked(), {name: values + 1 for name, values in masked().items()}
     data["x"] = data["x"].data
     sets = {"held_out": samebits.hold_out(other, 2)[1], "held_out_sets": {"all": other}}
+    sets["held_out_sets"]["mixed"] = samebits.Mixture(one=(other, 1))
     return samebits.Job(Line(), data, samebits.Train(STEPS, 2), **sets)
 
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 import samebits
-from tests.models.pytorch.modules import VOCAB, small
+from tests.models.pytorch.modules import VOCAB, small, torch
 
 _IDS = np.random.default_rng(0).integers(3, VOCAB, (4, 7))
 DATA = {"inputs": _IDS[:, :-1], "targets": _IDS[:, 1:]}
@@ -33,3 +33,14 @@ def test_a_run_on_input_ids_refuses_them_too_but_padding_has_any_number(tmp_path
     padded = {"position_ids": PLAIN * real, "attention_mask": real}
     assert samebits.evaluate(tmp_path, data | padded, ranks=1).tokens == 12
     assert len(samebits.predict(tmp_path, {"input_ids": ids} | padded, ranks=1)) == 4
+
+
+def test_an_edited_model_refuses_padding_and_positions_that_it_does_not_read(tmp_path):
+    module = small("llama")
+    module.model.layers[0].mlp = torch.nn.Identity()
+    model, weights = samebits.from_torch(module)
+    job = samebits.Job(model, DATA, samebits.Train(1, 4), weights=weights)
+    samebits.train_reference(job, tmp_path)
+    for name, values in {"attention_mask": PLAIN > 1, "position_ids": PLAIN % 2}.items():
+        with pytest.raises(samebits.Refused, match=f"doesn't follow the batch's {name}"):
+            samebits.predict(tmp_path, DATA | {name: values}, ranks=1)

@@ -2,6 +2,7 @@
 
 import copy
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from functools import partial
 from os import PathLike, fspath
 from os.path import isfile
@@ -29,6 +30,7 @@ from samebits.reference.imports import require_as_in_pytorch
 from samebits.results.record import StepRecord
 from samebits.spec import Spec, differences
 from samebits.store import RunLog, Store, open_store
+from samebits.store.held_out import held_out_in
 from samebits.store.once import check_once
 from samebits.store.starting import keep_weights, stored_weights
 from samebits.system.processes import default_ranks
@@ -169,11 +171,18 @@ def resolve_for(
 
 
 def recorded_sources(run: str | PathLike[str]) -> config.Table:
-    """Where the run found its inputs when it began. Damage is for its start to report."""
-    try:
-        return RunLog(open_store(run)).sources()
-    except Damaged:
-        return {}
+    """Where the run found its inputs when it began, and the named sets that a restart brought.
+
+    Damage is for its start to report.
+    """
+    sources: config.Table = {}
+    with suppress(Damaged):
+        log = RunLog(open_store(run))
+        sources = log.sources()
+        if brought := held_out_in(log.store, log.state.current):
+            tables = sources.get("held_out_tables", {}) | brought.tables
+            sources = sources | {"held_out_tables": tables}
+    return sources
 
 
 def _named_keys(job: object, overrides: Overrides) -> frozenset[str]:

@@ -10,13 +10,14 @@ from samebits import data as datasets
 from samebits.audit.overlap import checked_sources, with_ancestors
 from samebits.config import Evaluation, Table
 from samebits.data.apart import files_read, require_no_copies, trained_held_out_rows
+from samebits.data.bucket import File
 from samebits.data.corpus import samples_of
 from samebits.data.formats import require_apart
 from samebits.data.masks import mispaired_masks
 from samebits.data.memo import afresh, confirmed, memo_for
 from samebits.data.mixture import checked_weights, require_a_weight
 from samebits.data.recorded import addressed, names_held_out_files, sources_of
-from samebits.data.table import files_of
+from samebits.data.table import as_a_mixture, files_of
 from samebits.data.tokens import unread_boundaries
 from samebits.errors import Refused
 from samebits.job import Job, vocab_of
@@ -48,6 +49,9 @@ def with_data(
     job = Job.stored(new, data, sealed=False)
     job.held_out = held_out
     job.sources = {key: sources[key] for key in sources if key != "held_out"} | {"data": table}
+    # The hosts may have other named sets by now than the run's start recorded.
+    first_sets = {key: sources[key] for key in sources.keys() & {"held_out_tables"}}
+    job.sources |= {key: {} for key in first_sets}
     job.hold_out({})
     _require_apart_from(measured, data)
     given = [data] if held_out is None else [data, held_out]
@@ -56,11 +60,17 @@ def with_data(
         raise Refused(flaw)
     read_whole = _seal(stage, data, keys)
     new = replace(job.seal(), weights=old.weights)
+    if new.mixture and not old.mixture and all(share.data != old.data for share in new.mixture):
+        raise Refused(
+            "The run has no mixture yet, and its data must be one of the sources of the new one. "
+            "Set data.sources.NAME.files, and any kind, field or mask, as [data] had them, with a "
+            "weight, which may be 0."
+        )
     recorded = checked_sources(old, with_ancestors(stage.log, sources), after, job, reshuffle)
     job.with_spec(new.after(old, after)).require_targets(after, evaluation)
     for name, source in read_whole.items():  # so that no host reads it whole again
         source.seal(afresh(memo_for(memo_of(stage.log), name)))
-    return new, recorded | _held_out_as_recorded(sources, measured, table)
+    return new, recorded | first_sets | _held_out_as_recorded(sources, measured, table)
 
 
 def _with_weights(new: Spec, sources: Table, keys: Table) -> tuple[Spec, Table]:
@@ -100,6 +110,8 @@ def _table(sources: Table, measured: HeldOut, keys: Table) -> Table:
         table = {key: value for key, value in table.items() if key not in _HELD_OUT}
         if measured.table and not measured.own:
             table |= {key: measured.table[key] for key in _HELD_OUT if key in measured.table}
+    if "sources" not in table and any(key.startswith("sources.") for key in keys):
+        table = as_a_mixture(table)
     table = datasets.resolve(config.override(table, keys), Path.cwd())
     return datasets.pin(table, sources.get("model", {}), sources["data"])
 
@@ -134,7 +146,8 @@ def _require_apart_from(measured: HeldOut, data: datasets.Dataset) -> None:
             raise Refused(f"In held_out.{name}: {problem}") from None
 
 
-def _require_apart(data: datasets.Dataset, files: list[Path]) -> None:
+def _require_apart(data: datasets.Dataset, files: list[File]) -> None:
+    files = [file for file in files if file.exists()]
     require_apart(data.paths, files)
     require_no_copies(data, samples_of(files_read(data)), (), list(map(str, files)))
 

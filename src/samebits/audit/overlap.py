@@ -16,18 +16,23 @@ from samebits.data.apart import (
     files_read,
     require_no_copies,
     require_other_rows,
+    require_other_tokens,
     require_split_off,
     trained_held_out_rows,
 )
 from samebits.data.corpus import Corpus, Samples, samples_of, with_those_of_its_text
 from samebits.data.dataset import Dataset
 from samebits.data.formats import require_bytes
+from samebits.data.masks import mispaired_masks
 from samebits.data.table import held_out_rows
+from samebits.data.tokens import unread_boundaries
 from samebits.errors import Refused
 from samebits.job import Job
 from samebits.job.batches import BATCHES
 from samebits.job.callers_rows import callers_rows
 from samebits.job.finding import Stage
+from samebits.job.masks import require_mask_read
+from samebits.job.padding import require_no_padding
 from samebits.spec import Spec
 from samebits.store import RunLog
 from samebits.store.held_out import HeldOut, held_out_for
@@ -52,6 +57,7 @@ def with_samples(job: Job, inherited: Container[str] = ()) -> Table:
             require_bytes(path)
     require_split_off(job.data, _held_out_sets(job))
     require_no_copies(job.data, samples, _held_out_sets(job), _named_sets_files(job.sources))
+    require_other_tokens(job.data, _held_out_sets(job))
     return job.sources | batches | callers_rows(job) | {"samples": samples}
 
 
@@ -93,7 +99,10 @@ def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: b
 
 
 def require_untrained(job: Job, stages: Sequence[Stage]) -> None:
-    """Refuses a restart whose new held-out data the run trains on, or its ancestors did."""
+    """Refuses a restart whose new held-out data the run trains on, or its ancestors did.
+
+    So it does held-out data that a new run would refuse for its masks or documents.
+    """
     log = stages[0].log
     if not (new := _new_held_out_sets(job, stages)):
         return
@@ -112,9 +121,13 @@ def require_untrained(job: Job, stages: Sequence[Stage]) -> None:
                 raise Refused(
                     f"{min(seen)} is among the training files of later steps. Hold out other data."
                 )
-    if flaw := trained_held_out_rows(job.data, new):
+    flaw = unread_boundaries(job.data, new) or mispaired_masks(new)
+    if flaw := flaw or trained_held_out_rows(job.data, new):
         raise Refused(flaw)
     require_split_off(job.data, new)
+    require_other_tokens(job.data, new)
+    require_mask_read(job, new)
+    require_no_padding(job, new)
 
 
 def _new_held_out_sets(job: Job, stages: Sequence[Stage]) -> list[Dataset]:

@@ -3,14 +3,22 @@
 import sys
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from itertools import product
+from itertools import pairwise, product
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 from samebits.arithmetic.tree import Span
 from samebits.data.corpus import Corpus, Samples, samples_of
 from samebits.data.dataset import Dataset, Rows, Targets
 from samebits.data.formats import identity
 from samebits.data.mixture import Joined
+from samebits.data.tokens import InMemoryTokens, Tokens
 from samebits.errors import Refused
+
+_OPENING, _COMPARED = 64, 1 << 16  # tokens by which files are paired, and that are read at a time
+_EDGE = 8  # A text that was cut ends in other tokens.
 
 
 def trained_held_out_rows(training: Dataset, held_out: Iterable[Dataset]) -> str | None:
@@ -58,8 +66,9 @@ def require_other_rows(
         if whole.paths or (files := (whole.seal(),)) in own:
             continue
         for corpus in (each for each in trained if each.files == files):
-            first = Rows(whole, Span(0, len(whole) - corpus.held_out))
-            if rows.lo < len(first) and (not corpus.held_out or first.seal() == corpus.data):
+            # A run may have trained on the second of the two that `hold_out` returns.
+            second = Rows(whole, Span(corpus.held_out, len(whole)))
+            if rows.lo < len(whole) - corpus.held_out and second.seal() != corpus.data:
                 raise Refused("The run has trained on the new held-out rows. Hold out other data.")
 
 
@@ -96,3 +105,50 @@ def require_no_copies(
                     f"The held-out rows of {file} would be trained on, since the training file "
                     f"{trained.file} is a copy of it. Leave that out, or hold out other data."
                 )
+
+
+def require_other_tokens(training: Dataset, held_out: Iterable[Dataset]) -> None:
+    """Refuses a held-out file that has a training file's tokens until one of the two ends.
+
+    Such are a file's head, and a text with other line ends, which no sample of bytes shows.
+    """
+    kept = [part for dataset in held_out for part in _whole_files(dataset)]
+    trained = defaultdict(list)
+    for part in _whole_files(training) if kept else ():
+        trained[part.opening].append(part)
+    for own in kept:
+        for other in trained[own.opening]:
+            if _are_equal(own, other):
+                raise Refused(
+                    f"The held-out rows of {own.targets.file} would be trained on, since the "
+                    f"training file {other.targets.file} begins with the same tokens. Take them "
+                    "out of that file, or hold out other data."
+                )
+
+
+class _File(NamedTuple):
+    """The `targets` of a `dataset` that begin at the start of a file."""
+
+    dataset: Tokens | InMemoryTokens
+    targets: Targets
+    opening: bytes
+
+    def read(self, start: int, stop: int) -> NDArray[np.int32]:
+        return self.dataset.stretches([(self.targets.file, start)], stop - start)
+
+
+def _whole_files(dataset: Dataset) -> Iterator[_File]:
+    for whole, rows in _ranges(dataset):
+        if not isinstance(whole, Tokens | InMemoryTokens):
+            continue
+        # A stream's first token is no target.
+        files = [x for x in whole.targets(*rows) if x.start <= 1 and x.stop >= _OPENING + _EDGE]
+        openings = whole.stretches([(each.file, 0) for each in files], _OPENING)
+        for each, opening in zip(files, openings, strict=True):
+            yield _File(whole, each, opening.tobytes())
+
+
+def _are_equal(first: _File, second: _File) -> bool:
+    stop = min(first.targets.stop, second.targets.stop) - _EDGE
+    parts = pairwise([*range(0, stop, _COMPARED), stop])
+    return all(np.array_equal(first.read(*part), second.read(*part)) for part in parts)

@@ -161,11 +161,18 @@ def in_mid_run() -> Iterator[None]:
         _IN_MID_RUN.reset(token)
 
 
+def named(url: str, buckets: dict[str, _Bucket]) -> Remote:
+    """The object at `url`, whether or not there is one. Calls share their `buckets`."""
+    name, _, key = url.removeprefix(SCHEME).partition("/")
+    bucket = buckets.setdefault(name, _Bucket(SCHEME + name, _IN_MID_RUN.get()))
+    key = posixpath.normpath(key)  # A disk reads "a//b" and "a/./b" as "a/b".
+    return Remote(f"{bucket.url}/{key}", bucket)
+
+
 def matching(pattern: str, buckets: dict[str, _Bucket]) -> list[Remote]:
     """The objects that `s3://bucket/pattern` names, sorted. Calls share their `buckets`."""
-    name, _, keys = pattern.removeprefix(SCHEME).partition("/")
-    bucket = buckets.setdefault(name, _Bucket(SCHEME + name, _IN_MID_RUN.get()))
-    keys = posixpath.normpath(keys)  # A disk reads "a//b" and "a/./b" as "a/b".
+    whole = named(pattern, buckets)
+    bucket, keys = whole._bucket, whole._key
 
     def walk(folder: str, parts: list[str]) -> Iterator[str]:
         part, *rest = parts
@@ -181,7 +188,6 @@ def matching(pattern: str, buckets: dict[str, _Bucket]) -> list[Remote]:
         else:
             yield from _fitting(files, part)
 
-    whole = Remote(f"{bucket.url}/{keys}", bucket)
     if whole.exists():  # As on a disk, a name that is there is no pattern, whatever signs it has.
         return [whole]
     if whole.with_name(f"{whole.name}.idx").exists():

@@ -46,6 +46,9 @@ def corpora_of(dataset: Dataset, fingerprint: str) -> list[Corpus]:
 
 def _corpus(dataset: Dataset, fingerprint: str) -> Corpus:
     whole = dataset.whole if isinstance(dataset, Rows) else dataset
+    from_the_start = isinstance(dataset, Rows) and not dataset.span.lo
+    while from_the_start and isinstance(whole, Rows) and not whole.span.lo:  # a three-way split
+        whole = whole.whole
     held_out = len(whole) - len(dataset)
     if isinstance(whole, Tokens):
         files, seq = tuple(map(str, whole.paths)), whole.fields["inputs"].shape[0]

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from samebits.data.bucket import File
 from samebits.data.dataset import Dataset
-from samebits.data.formats import Paths, find_anywhere, listed, mask_beside
+from samebits.data.formats import Paths, find_anywhere, identity, listed, mask_beside
 
 _SUFFIX = ".mask.npy"
 
@@ -52,10 +52,11 @@ def mispaired_masks(datasets: Iterable[Dataset]) -> str | None:
 
 
 def _is_anothers(mask: File, tokens: File) -> bool:
-    """Whether `prepare` wrote it for a token file of another name, which is still beside it."""
-    if not mask.name.endswith(_SUFFIX) or _stem(mask) == tokens.stem:
+    """Whether `prepare` wrote it for another token file, which is still beside it."""
+    if not mask.name.endswith(_SUFFIX):
         return False
-    return mask.with_name(_stem(mask) + tokens.suffix).exists()
+    beside = mask.with_name(_stem(mask) + tokens.suffix)
+    return beside.exists() and identity(beside) != identity(tokens)
 
 
 def _stem(mask: File) -> str:

@@ -85,6 +85,14 @@ class Joined(Dataset):
 class InTurns(Joined):
     """A row of each dataset in turn, so that the first rows of a held-out set show them all."""
 
+    def as_the_callers(self) -> Dataset:
+        sources = {name: source.as_the_callers() for name, source in self.sources.items()}
+        if sources == self.sources:
+            return self
+        callers = InTurns(sources)
+        callers.is_callers = True
+        return callers
+
     def _located(self, indices: Indices) -> tuple[Indices, Indices]:
         sizes = np.diff(self._starts)
         owners, rows = np.empty_like(indices), np.empty_like(indices)

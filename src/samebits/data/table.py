@@ -10,7 +10,8 @@ from msgspec.structs import asdict, replace
 
 from samebits.arithmetic.tree import Span
 from samebits.config import Count, Section, Seed, Table, Whole, convert
-from samebits.data import hub
+from samebits.data import bucket, hub
+from samebits.data.bucket import File
 from samebits.data.dataset import Dataset, Rows, Targets, split_off
 from samebits.data.encoding import pieces
 from samebits.data.formats import find, find_anywhere, require_apart
@@ -289,12 +290,23 @@ def named_sets(
     return sets, resolved
 
 
-def files_of(table: Table) -> list[Path]:
-    """Those of a resolved table, and of its sources."""
+def files_of(table: Table) -> list[File]:
+    """Those of a resolved table, and of its sources. No bucket is asked whether it has them."""
     tables = [table, *table.get("sources", {}).values()]
-    return [
-        path for own in tables for name in own.get("files", ()) if (path := Path(name)).exists()
-    ]
+    files: list[File] = []
+    buckets: dict[str, Any] = {}
+    for name in (name for own in tables for name in own.get("files", ())):
+        if name.startswith(bucket.SCHEME):
+            files.append(bucket.named(name, buckets))
+        elif Path(name).exists():
+            files.append(Path(name))
+    return files
+
+
+def as_a_mixture(table: Table) -> Table:
+    """What stays in `[data]`, for all sources, when a table's own data becomes one of them."""
+    common = {key: table[key] for key in table if key in MixtureTable.__struct_fields__}
+    return common | {"kind": "mixture"}
 
 
 def resolve(table: Table, base: Path, tokenizer: str | None = None) -> Table:

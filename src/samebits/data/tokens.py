@@ -26,6 +26,7 @@ from samebits.data.masks import find_masks
 from samebits.errors import Refused
 from samebits.graph.nodes import Field
 
+Place = tuple[File, int]  # of a token in a file
 _TOGETHER = 256  # rows that are fetched from a bucket side by side
 
 
@@ -111,6 +112,10 @@ class Tokens(Dataset):
         last = (stop - 1) * self._stride + self._seq
         return _within(self._files, start * self._stride + 1, last + 1)
 
+    def stretches(self, places: Sequence[Place], width: int) -> NDArray[np.int32]:
+        """`width` tokens from each of these places on."""
+        return self._tokens.rows(_offsets(self._files, places), width)
+
     def seal(self, memo: Memo | None = None) -> str:
         streams = [self._tokens.seal(memo)]
         if self._mask:
@@ -159,6 +164,10 @@ class InMemoryTokens(Dataset):
 
     def targets(self, start: int, stop: int) -> list[Targets]:
         return _within(self._files, start * self._seq + 1, stop * self._seq + 1)
+
+    def stretches(self, places: Sequence[Place], width: int) -> NDArray[np.int32]:
+        starts = _offsets(self._files, places)
+        return np.asarray(self._tokens[starts[:, None] + np.arange(width)], np.int32)
 
     def seal(self, memo: Memo | None = None) -> str:
         arrays = [each for each in (self._tokens, self._firsts) if each is not None]
@@ -246,6 +255,13 @@ class _Stream:
         values = np.frombuffer(data, np.uint8 if array.dtype.kind == "b" else array.dtype)
         _check_range(values, self._limit, self._what, array.extent.path, offset // values.itemsize)
         return values
+
+
+def _offsets(files: Sequence[Targets], places: Sequence[Place]) -> Indices:
+    """Where these places are in the tokens of whole `files`, end to end."""
+    starts = accumulate((each.stop for each in files), initial=0)
+    by_file = dict(zip((each.file for each in files), starts, strict=False))
+    return np.array([by_file[file] + start for file, start in places], np.int64)
 
 
 def _within(files: Sequence[Targets], start: int, stop: int) -> list[Targets]:

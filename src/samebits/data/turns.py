@@ -86,11 +86,18 @@ def _parts(
     for index, message in enumerate(messages):
         if message["role"] != "assistant":
             continue
-        prompt = _prompt(marked[:index], render, layout)
+        prompt = _prompt(marked[:index], render, layout, has_calls="tool_calls" in message)
         starts[index] = layout.start(index, prompt, ending)
         if prompt is None:
             first = layout.before_rest(index, starts[index], message)
             starts[index] = layout.before_tags(first, message)
+            if "tool_calls" in message:  # No mark shows where a call begins.
+                try:
+                    opening = _before_a_text(marked[:index], render)
+                    starts[index] = min(starts[index], layout.start(index, opening, ending))
+                except Refused:  # Some templates let only a call open a chat.
+                    if _last_call(messages, index, render) < starts[index]:
+                        raise
     parts = []
     for index, start in starts.items():
         call, late = _last_call(messages, index, render), []
@@ -208,11 +215,11 @@ class _Layout:
         return [*spans[:-1], (spans[-1][0], end.end())]
 
 
-def _prompt(messages: Messages, render: Render, layout: _Layout) -> _Layout | None:
+def _prompt(messages: Messages, render: Render, layout: _Layout, has_calls: bool) -> _Layout | None:
     """None for an answer that opens the chat, if the template can't ask for one."""
     try:
         prompt = _Layout(render(messages, True))
-        if messages or not layout.places(0):
+        if messages or not (layout.places(0) or has_calls):
             return prompt
         # For no messages, templates leave out their own system text, or the answer's header.
         asks = prompt.text != render(messages, False)
@@ -221,6 +228,13 @@ def _prompt(messages: Messages, render: Render, layout: _Layout) -> _Layout | No
         if any(message["role"] != "system" for message in messages):
             raise
         return None
+
+
+def _before_a_text(messages: Messages, render: Render) -> _Layout:
+    """All that would come before the text of an answer to these messages."""
+    mark = f"{_LEFT}{len(messages)}text{_RIGHT}"
+    rendered = render([*messages, {"role": "assistant", "content": mark}], False)
+    return _Layout(rendered.partition(mark)[0])
 
 
 def _laid_out(messages: Messages, render: Render) -> tuple[Messages, _Layout]:

@@ -15,7 +15,7 @@ from samebits.trained_model.model import Trained
 _AT_ONCE = 256  # rows
 _UNFOLLOWED = (
     "The model doesn't follow the batch's {}, so prompts and padding would count too. Give it a "
-    "dataset of whole rows."
+    "dataset of whole rows, or if it hides them by itself, leave that field out."
 )
 _OTHER_POSITIONS = (
     "The model doesn't follow the batch's position_ids, and they don't count from 0. Give each "
@@ -26,9 +26,7 @@ _OTHER_POSITIONS = (
 
 def unread_fields(trained: Trained) -> set[str]:
     """Those that have a meaning for a published model, if it is one, and that it doesn't read."""
-    sources = trained.sources
-    plain = "transformers" in sources and not sources.keys() & {"own_code", "unlike_config"}
-    if not (plain or trained.table):
+    if not ("transformers" in trained.sources or trained.table):
         return set()
     return {"attention_mask", "position_ids"} - trained.graph.fields.keys()
 

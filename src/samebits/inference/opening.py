@@ -6,7 +6,7 @@ import os
 from samebits import job as jobs
 from samebits import models, nn
 from samebits.config import Train
-from samebits.data import Zipf, token_fields
+from samebits.data import Zipf, hub, token_fields
 from samebits.errors import Refused
 from samebits.models.hf.folder import ADAPTER_CONFIG, CONFIG
 from samebits.models.hf.load import PublishedWeights
@@ -26,7 +26,11 @@ def open_model(source: str | os.PathLike[str], step: int | None = None) -> Train
         return Trained.from_run(name, step)
     if step is not None:
         raise Refused(f"{name} is not a run, so it has no step {step}.")
-    return _published(source)
+    try:
+        return _published(source)
+    except Refused:
+        _require_no_classifier(name)
+        raise
 
 
 def _holds_a_run(name: str) -> bool:
@@ -39,6 +43,16 @@ def _holds_a_run(name: str) -> bool:
     if os.path.exists(folder / ADAPTER_CONFIG):
         raise Refused(f"{name} holds an adapter alone. Name its run, or a merged export.")
     return folder.is_dir()
+
+
+def _require_no_classifier(name: str) -> None:
+    path = expanded(name) / CONFIG
+    kinds = hub.read_json(path).get("architectures") if os.path.exists(path) else None
+    if isinstance(kinds, list) and kinds and str(kinds[0]).endswith("Classification"):
+        raise Refused(
+            f"{name} holds a {kinds[0]}, and only a language model runs from its folder. Name the "
+            "run that trained it, or load the folder with transformers."
+        ) from None
 
 
 def _published(source: str | os.PathLike[str]) -> Trained:

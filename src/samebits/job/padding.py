@@ -3,11 +3,14 @@
 That is right for rows that are padded at their end, out of the loss, and numbered from 0.
 """
 
+from collections.abc import Iterable
+
 import numpy as np
 
-from samebits.data.dataset import Batch
+from samebits.data.dataset import Batch, Dataset
 from samebits.errors import Refused
 from samebits.job.definition import Job
+from samebits.job.masks import require_documents_read, require_mask_read
 
 _SEARCHED, _AT_ONCE = 4096, 256  # rows, spread over the data
 
@@ -54,10 +57,19 @@ _PLAIN = {"attention_mask": _needs_no_mask, "position_ids": is_numbered_from_zer
 
 
 def require_plain_rows(job: Job) -> None:
+    """Refuses a new run or a fork whose rows need a field that its model doesn't read."""
+    every = list(filter(None, (job.data, job.held_out, *job.held_out_sets.values())))
+    if job.other_batches:  # Without the model's code, nobody could make it read them.
+        require_documents_read(job)
+        require_mask_read(job, every)
+    require_no_padding(job, every)
+
+
+def require_no_padding(job: Job, datasets: Iterable[Dataset]) -> None:
     imported = job.unchecked.model
     if not (job.draft.model or (imported and imported.on_tokens)):
         return
-    for data in filter(None, (job.data, job.held_out, *job.held_out_sets.values())):
+    for data in datasets:
         rows = np.arange(0, len(data), len(data) // _SEARCHED + 1)
         for name in sorted(_PLAIN.keys() & (data.fields.keys() - job.graph.fields.keys())):
             parts = (data.read(rows[at : at + _AT_ONCE]) for at in range(0, len(rows), _AT_ONCE))

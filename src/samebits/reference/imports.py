@@ -5,7 +5,6 @@ module's own mode, and the loss, the metrics and the output after `eval()`.
 """
 
 import copy
-import math
 from collections.abc import Mapping
 from functools import partial
 
@@ -16,9 +15,6 @@ from samebits import nn
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.machine import using_threads
 from samebits.arithmetic.tree import Span
-from samebits.data.dataset import Dataset, Rows
-from samebits.data.mixture import Joined
-from samebits.data.tokens import InMemoryTokens, Tokens, Zipf
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
@@ -40,14 +36,12 @@ from samebits.system import machine
 
 # The relative difference of gradients and metrics that passes depends on the model's size.
 _SMALL_FLOPS, _SMALL_TOLERANCE, _LARGE_TOLERANCE = 1e9, 3e-3, 2e-2
-_MOST_MASK_VALUES = 1 << 24
 
 
 def require_as_in_pytorch(job: Job) -> None:
     """Refuses an imported model that computes something else. A job is checked only once."""
     if (model := job.unchecked.model) is None:
         return
-    _require_masks_read(job)
     batch = job.graph.batch
     with model.eager.as_captured():
         model.capture.require_steady_constants()
@@ -67,34 +61,6 @@ def require_as_in_pytorch(job: Job) -> None:
     with model.eager.as_captured():
         model.eager.require_one_mode(model.capture)
     job.unchecked.model = None
-
-
-def _require_masks_read(job: Job) -> None:
-    """Tokens say by two fields which targets count, and which tokens see each other."""
-    unread = job.data.fields.keys() - job.graph.fields.keys()
-    if not {"inputs", "targets"} <= job.data.fields.keys() or not unread & {"mask", "documents"}:
-        return
-    name = "documents" if "documents" in unread else "mask"
-    every = filter(None, (job.data, job.held_out, *job.held_out_sets.values()))
-    if name == "documents" or any(map(_may_hide_targets, every)):
-        raise Refused(
-            f"The data has a field named {name}, but the module's loss doesn't read it. Take "
-            f"`{name}` as an argument of forward and use it, or give data without it."
-        )
-
-
-def _may_hide_targets(data: Dataset) -> bool:
-    """A mask that is too large to read counts as hiding some."""
-    if isinstance(data, Rows):
-        return _may_hide_targets(data.whole)
-    if isinstance(data, Joined):
-        return any(map(_may_hide_targets, data.sources.values()))
-    if isinstance(data, Tokens | InMemoryTokens | Zipf) and not data.masks:
-        return False
-    if len(data) * math.prod(data.fields["mask"].shape) > _MOST_MASK_VALUES:
-        return True
-    parts = np.array_split(np.arange(len(data)), len(data) // ROWS_SEARCHED + 1)
-    return not all(data.read(rows)["mask"].all() for rows in parts)
 
 
 def _require_mean(job: Job, model: Imported) -> None:

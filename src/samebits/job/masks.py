@@ -1,0 +1,67 @@
+"""Tokens say by two fields which targets count, and which tokens see each other.
+
+A field that a model doesn't read is dropped, so the model must have no need of it.
+"""
+
+import math
+from collections.abc import Iterable
+
+import numpy as np
+
+from samebits.data.dataset import Dataset, Rows
+from samebits.data.mixture import Joined
+from samebits.data.tokens import InMemoryTokens, Tokens, Zipf
+from samebits.errors import Refused
+from samebits.graph.graph import Graph
+from samebits.job.definition import Job
+from samebits.runtime.targets import counted_targets
+
+_MOST_VALUES = 1 << 24  # of a mask that is read whole
+_SEARCHED, _AT_ONCE = 4096, 256  # rows, spread over a larger one
+_UNREAD = (
+    "The data has a field named {0}, but the model's loss doesn't read it. Use it in forward, "
+    "which a PyTorch module gets as the argument `{0}`, or give data without it."
+)
+
+
+def require_documents_read(job: Job) -> None:
+    attends = any(node.op in ("attention", "matmul") for node in job.graph.nodes)
+    if _is_unread(job, "documents") and (attends or job.unchecked.model):
+        raise Refused(_UNREAD.format("documents"))
+
+
+def require_mask_read(job: Job, datasets: Iterable[Dataset]) -> None:
+    if not _is_unread(job, "mask"):
+        return
+    fields = job.data.fields
+    if job.unchecked.model is None and fields["mask"].shape != fields["targets"].shape:
+        return
+    if any(_hides_counted_targets(job.graph, data) for data in datasets):
+        raise Refused(_UNREAD.format("mask"))
+
+
+def _is_unread(job: Job, name: str) -> bool:
+    return {"inputs", "targets", name} <= job.data.fields.keys() and name not in job.graph.fields
+
+
+def _hides_counted_targets(graph: Graph, data: Dataset) -> bool:
+    """If a mask is too large to read, some rows must show that the loss hides the same."""
+    if isinstance(data, Rows):
+        return _hides_counted_targets(graph, data.whole)
+    if isinstance(data, Joined):
+        return any(_hides_counted_targets(graph, source) for source in data.sources.values())
+    if isinstance(data, Tokens | InMemoryTokens | Zipf) and not data.masks:
+        return False
+    is_large = len(data) * math.prod(data.fields["mask"].shape) > _MOST_VALUES
+    rows = np.arange(0, len(data), len(data) // _SEARCHED + 1 if is_large else 1)
+    size = _AT_ONCE // graph.leaf_rows * graph.leaf_rows or graph.leaf_rows
+    counted_in, hides_some = counted_targets(graph, size), False
+    for at in range(0, len(rows), size):
+        batch = data.read(np.resize(rows[at : at + size], size))
+        if not (hidden := batch["mask"].ravel() == 0).any():
+            continue
+        counted = counted_in(batch).ravel() if counted_in else None
+        if counted is None or counted.size != hidden.size or counted[hidden].any():
+            return True
+        hides_some = True
+    return is_large and not hides_some

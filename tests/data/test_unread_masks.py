@@ -1,0 +1,62 @@
+"""A model of your own may not train on, or be measured by, targets that the data hides."""
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits import Job, Refused, Train, nn
+from samebits.job import masks
+from tests.inference.test_whose_output import DATA, MASK, VOCAB, Bigrams
+
+WHOLE = DATA | {"mask": np.ones_like(MASK)}
+
+
+class Unmasked(Bigrams):
+    def __init__(self, attends=False, **options):
+        super().__init__()
+        self.attends, self.options = attends, options
+
+    def forward(self, batch):
+        h = self.embed(batch["inputs"])
+        if self.attends:
+            h = nn.attention(h, h, h, heads=1, causal=True)
+        return nn.cross_entropy(self.head(h), batch["targets"], **self.options)
+
+
+def job(data, model=None, **sets):
+    return Job(model or Unmasked(), data, Train(4, 8), **sets)
+
+
+@pytest.mark.parametrize("where", ["data", "held_out", "restart", "fork"])
+def test_a_mask_that_the_loss_does_not_read_is_refused(tmp_path, where):
+    run = tmp_path / "run"
+    if where in ("restart", "fork"):
+        samebits.train_reference(job(WHOLE), run, until=2)
+    with pytest.raises(Refused, match="field named mask"):
+        if where == "fork":
+            samebits.fork(run, job(DATA), tmp_path / "fork")
+        samebits.train_reference(job(DATA) if where == "data" else job(WHOLE, held_out=DATA), run)
+
+
+@pytest.mark.parametrize("large", [False, True])
+@pytest.mark.parametrize("ignored", [-100, VOCAB - 1])
+def test_a_loss_that_leaves_out_the_same_targets_needs_none(tmp_path, monkeypatch, ignored, large):
+    if large:
+        monkeypatch.setattr(masks, "_MOST_VALUES", 1)
+    data = DATA | {"targets": np.where(MASK, DATA["targets"], ignored)}
+    samebits.train_reference(job(data, Unmasked(ignore_index=ignored)), tmp_path)
+
+
+def test_documents_must_be_read_if_the_model_attends(tmp_path):
+    data = WHOLE | {"documents": MASK.astype(int)}
+    with pytest.raises(Refused, match="field named documents"):
+        samebits.train_reference(job(data, Unmasked(attends=True)), tmp_path)
+    samebits.train_reference(job(data), tmp_path)
+
+
+def test_a_stored_run_goes_on_and_forks_with_its_graph(tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(masks, "_hides_counted_targets", lambda *_: False)
+        samebits.train_reference(job(DATA), run := tmp_path / "run", until=2)
+    samebits.fork(run, samebits.stored_job(run, DATA), tmp_path / "fork")
+    assert samebits.train_reference(job(DATA), run).step == 4
