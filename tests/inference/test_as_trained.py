@@ -14,6 +14,7 @@ from samebits.data import token_fields
 from samebits.data.tokenizer import load_tokenizer
 from samebits.inference.detokenizer import Detokenizer
 from samebits.inference.prompts import encode
+from samebits.job import padding
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.trained_model.model import Trained
 from tests.data.tokenizers import sentence_piece
@@ -73,11 +74,14 @@ def test_a_model_that_would_drop_the_documents_is_refused(file, tmp_path, use):
         getattr(samebits, use)(run, rows(file, 0), ranks=1)
 
 
-def test_one_that_trained_on_packed_rows_without_their_documents_runs_as_it_did(file, tmp_path):
+def test_one_that_trained_on_packed_rows_without_their_documents_runs_as_it_did(
+    file, tmp_path, monkeypatch
+):
     class Unaware(Own):
         def forward(self, batch):
             return super().forward({name: batch[name] for name in ("inputs", "targets", "mask")})
 
+    monkeypatch.setattr(padding, "require_documents_read", lambda job: None)  # as in 0.3.0
     run = trained(Unaware, rows(file, 0), tmp_path)
     packed, plain = (samebits.predict(run, rows(file, end), ranks=1) for end in (0, False))
     assert np.array_equal(packed, plain)

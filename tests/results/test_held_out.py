@@ -86,5 +86,5 @@ def test_perplexity_is_that_of_the_cross_entropy_alone(tmp_path, name):
 
 
 def test_a_model_without_cross_entropy_has_no_perplexity(tmp_path):
-    _, score = scored(tmp_path, lambda logits, *_: nn.output(logits).square().mean())
+    _, score = scored(tmp_path, lambda x, _, mask: nn.Loss(nn.output(x).square().mean(-1), mask))
     assert score.perplexity is None and score.loss > 0

@@ -5,6 +5,7 @@ import pytest
 
 import samebits
 from samebits.errors import Refused
+from samebits.job.padding import require_plain_rows
 from samebits.reference.imports import require_as_in_pytorch
 from tests.models.pytorch import modules
 from tests.models.pytorch.modules import VOCAB, torch
@@ -149,9 +150,9 @@ def test_an_unread_mask_is_refused_wherever_it_hides_a_target(place):
         train = samebits.Train(1, 2)
         return samebits.Job(model, training, train, weights=weights, held_out=held_out)
 
-    require_as_in_pytorch(job())
+    require_plain_rows(job())
     with pytest.raises(Refused, match="field named mask"):
-        require_as_in_pytorch(job(**{place: hiding}))
+        require_plain_rows(job(**{place: hiding}))
 
 
 def test_a_ramp_takes_no_sum_that_starts_at_zero_but_any_mean():
