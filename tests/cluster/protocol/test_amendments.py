@@ -3,7 +3,7 @@
 import pytest
 
 from samebits.cluster.protocol import messages as m
-from samebits.cluster.protocol.terms import PROTOCOL
+from samebits.cluster.protocol.terms import PROTOCOL, with_given
 from samebits.config import Cluster
 from samebits.errors import Refused
 from samebits.store import Ended, RunState, Steps
@@ -84,3 +84,16 @@ def test_one_stale_host_does_not_end_the_others(seed):
     world.finish(200)
     assert stale.result.exit_code == Refused.exit_code
     assert [each.result for each in others] == [m.Outcome(10, 10, "finished")] * 3
+
+
+@pytest.mark.parametrize("due", [False, True])
+def test_a_newcomer_takes_the_jobs_value_of_an_amended_setting(due):
+    world = training(2)
+    given = {"cluster.spot_checks": 0.2, "checkpoint.keep": 7}
+    amend(world, ahead=None if due else 1000, settings=given)
+    world.run(TIMEOUT)
+    terms = m.Terms(PROTOCOL, given=given)
+    Host(world, joining=True, terms=terms, settings=with_given(world.settings, given))
+    assert world.run(TIMEOUT, lambda: all(host.ranks for host in world.hosts))
+    wanted = with_given(world.settings, given if due else {})
+    assert [host.agent.settings for host in world.hosts] == [wanted] * 3

@@ -131,11 +131,14 @@ class Context:
             self.actions.append(m.Send(address, envelope))
 
     def adopt(self, given: dict[str, Any]) -> None:
-        """Work with the settings that the job's hosts or its amendments gave."""
+        """Work with the settings that the job's hosts or its amendments gave, and no others.
+
+        This host's own may have the value of an amendment that is not in force.
+        """
         if given != self._adopted:
             self._adopted = given
-            defaults = flatten(Settings())
-            values = {key: defaults[key] for key in self.terms.inherited} | given
+            defaults, own = flatten(Settings()), self._own_setup.terms
+            values = {key: defaults[key] for key in own.inherited | own.given} | given
             self.setup = replace(self.setup, settings=with_given(self._own_setup.settings, values))
 
     def finish(self, result: m.Result) -> None:

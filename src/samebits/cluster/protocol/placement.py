@@ -10,7 +10,9 @@ from samebits.cluster.protocol.context import Setup
 from samebits.cluster.protocol.terms import not_default
 from samebits.cluster.protocol.wrong_hosts import JUDGES, doubt_among
 from samebits.errors import Diverged, Refused
+from samebits.results.spot_checks import Turns
 from samebits.store.entries import Checkpoint, Generation, Host, Quarantined, RunState
+from samebits.store.faults import Checks
 from samebits.store.retention import in_force, retention_for, streaks_after
 
 
@@ -74,7 +76,7 @@ def next_generation(
         settings.eval,
         cause,
         settings.trace,
-        state.checks.turns_at(step),
+        _turns_in_use(state.checks, step),
         amendments=state.amendments_through(step),
     )
     checked = plan.workers if settings.cluster.spot_checks else []
@@ -106,6 +108,12 @@ def next_generation(
         marks={} if checked else state.checks.marks_before(state.step),
         cores=earlier | cores,
     )
+
+
+def _turns_in_use(checks: Checks, step: int) -> Turns:
+    """Without the kinds that the sweeps have left behind, as only an earlier layout had them."""
+    turns = checks.turns_at(step).items()
+    return {kind: steps for kind, steps in turns if checks.turns[kind][-1] >= checks.cleared}
 
 
 def _cores(hosts: Sequence[m.Peer]) -> dict[str, tuple[str, ...]]:

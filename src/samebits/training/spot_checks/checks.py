@@ -18,7 +18,7 @@ from samebits.training.spot_checks.debts import Debts
 from samebits.training.spot_checks.judges import Judges
 from samebits.training.spot_checks.pieces import Piece, Redo
 from samebits.training.spot_checks.sampler import Sample, Sampler
-from samebits.training.spot_checks.schedule import MOST_KINDS, Coverage, Schedule, cleared_by
+from samebits.training.spot_checks.schedule import MOST_KINDS, Clearing, Coverage, Schedule
 from samebits.training.spot_checks.tally import Tally
 from samebits.transport.mesh import Mesh, sent_by
 
@@ -43,11 +43,12 @@ class SpotChecks:
         self._host = layout.host_of(mesh.rank)
         self._judges = Judges(layout, machines)
         self._sampler, self._schedule = Sampler(self._result), Schedule(budget, earlier)
-        self._coverage, self._cleared = Coverage(earlier), 0
+        self._coverage, self._clearing = Coverage(earlier), Clearing(earlier)
         kernels.watch(self._sampler.watched if budget else None)
         # Where ranks outnumber cores, a step's wall time is mostly that of other ranks.
         self._clock = time.perf_counter if spin else time.process_time
         self._steps = 0
+        self._loaded_step = 0  # the one before this generation's first
         self._began = self._seconds = self._cost = 0.0
         self._kinds: dict[int, list[Kind]] = {}  # of each open step's round
         self._given: list[Piece] | None = None  # in the step before, if that had a round
@@ -62,7 +63,7 @@ class SpotChecks:
         if not self._kinds:
             self._began = self._clock()
             if not self._steps:
-                self._earlier_work = step - 1
+                self._loaded_step = self._earlier_work = step - 1
         owed = self._debts.owed
         self._kinds[step] = kinds = self._schedule.choose(step)
         if self._budget and (kinds or owed or not self._schedule.taken):
@@ -117,10 +118,13 @@ class SpotChecks:
         if not (kinds := self._schedule.account(step - 1, total)):
             return None
         turns = {} if difference else total.turns
-        self._cleared = max(self._cleared, cleared_by(turns))
-        return Round(
-            step - 1, tuple(kinds), total.agreed, self._cleared, difference, turns, total.lapsed
-        )
+        clearing = self._clearing
+        # If every step so far was skipped, the sweeps lack the kinds of earlier steps' updates.
+        if turns and any(kind.phase == "update" for kind in self._schedule.taken):
+            clearing.add(turns)
+        cleared = clearing.cleared
+        lapsed = max(total.lapsed, self._loaded_step if clearing.has_lapsed else 0)
+        return Round(step - 1, tuple(kinds), total.agreed, cleared, difference, turns, lapsed)
 
     def end(self, step: int, updated: bool, with_rows: Container[int]) -> None:
         """`with_rows` has the hosts that ran a pass."""

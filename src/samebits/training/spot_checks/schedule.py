@@ -76,3 +76,21 @@ class Coverage:
 
 def cleared_by(turns: Turns) -> int:
     return min((steps[0] for steps in turns.values()), default=0)
+
+
+class Clearing:
+    """How far the turns of all ranks have `cleared` the run.
+
+    A kind of the `earlier` turns that this layout doesn't compute can't be checked any more. It
+    holds the sweeps back until they have passed its last turn, and then it has lapsed.
+    """
+
+    def __init__(self, earlier: Turns | None = None) -> None:
+        self._earlier = earlier or {}
+        self.cleared, self.has_lapsed = 0, False
+
+    def add(self, turns: Turns) -> None:
+        absent = {kind: steps for kind, steps in self._earlier.items() if kind not in turns}
+        if absent and cleared_by(turns) > max(steps[-1] for steps in absent.values()):
+            absent, self.has_lapsed = {}, True
+        self.cleared = max(self.cleared, cleared_by(absent | turns))
