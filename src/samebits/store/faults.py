@@ -133,7 +133,8 @@ class Checks(Struct, frozen=True, omit_defaults=True):
     `machines` has, for each hostname, the step after which its work is not cleared, and `since` the
     step after which each present one has worked without a break. `turns` outlast a generation.
     `suspects` are left out if confirmed, and otherwise may train only where a third host can judge.
-    `earlier` has the marks from before a generation with no spot checks, which ends all the rest.
+    `earlier` has the marks of machines whose gaps lost their name, as they were thinned or since a
+    generation had no spot checks, which ends all the rest.
     """
 
     passed: Count = 0
@@ -155,14 +156,14 @@ class Checks(Struct, frozen=True, omit_defaults=True):
     def marks(self) -> dict[str, int]:
         """The step after which each machine answers for the run, if it is found wrong now.
 
-        One that left no step unchecked, as after a void, answers only for its present stay.
+        That is where its first stay began that no sweep has followed, and no void has taken.
         """
-        marks = {}
-        for name, mark in self.machines.items():
-            if any(gap.machine in (name, "") and gap.last >= mark for gap in self._all_gaps()):
-                marks[name] = mark
-            elif name in self.since:
-                marks[name] = max(mark, self.since[name])
+        if not self.since:  # Release 0.2.0 recorded no stays.
+            return self.machines | self.earlier
+        stays = self.since.copy()
+        for gap in self.gaps:
+            stays[gap.machine] = min(gap.first - 1, stays.get(gap.machine, gap.last))
+        marks = {n: max(mark, stays[n]) for n, mark in self.machines.items() if n in stays}
         return marks | self.earlier
 
     def marks_before(self, last: int) -> dict[str, int]:

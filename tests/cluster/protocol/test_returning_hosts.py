@@ -6,7 +6,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.config import Checkpoints, Cluster
 from samebits.store import RunLog
 from tests.cluster.protocol.test_voiding import run_to
-from tests.cluster.protocol.test_wrong_hosts import SWEEP, caught, checked
+from tests.cluster.protocol.test_wrong_hosts import SWEEP, caught, checked, readmit
 from tests.cluster.simulation.scenes import TIMEOUT, members
 from tests.cluster.simulation.world import Host
 
@@ -57,3 +57,46 @@ def test_each_preemption_leaves_one_gap_and_no_checkpoint(hostname):
         assert len(world.promises.kept) <= 6
     state = RunLog(world.store).state
     assert len(state.checks.gaps) == 30 and len(state.current.cores) < 25
+
+
+def on_cores(world, machine, cores):
+    me = m.Peer(f"h{len(world.hosts):03d}", machine, (1,), computer=cores, hostname=machine)
+    return Host(world, address=machine, joining=True, me=me)
+
+
+def leave(world, host):
+    host.terminate()
+    assert world.run(TIMEOUT, lambda: not host.alive)
+
+
+@pytest.mark.parametrize("meanwhile", ["another host moved", "it was here briefly"])
+def test_a_readmitted_machine_answers_only_for_steps_that_it_computed(meanwhile):
+    world = checked(2, checkpoint=Checkpoints(every=20, keep=50))
+    bad, other = on_cores(world, "bad", "0-3"), on_cores(world, "n17", "0-3")
+    run_to(world, 60)
+    caught(world, bad)
+    bad.kill()
+    run_to(world, 150)
+    if meanwhile == "another host moved":
+        leave(world, other)
+        on_cores(world, "n17", "4-7")
+    run_to(world, 250)
+    readmit(world, bad)
+    del world.wrong[bad.address]
+    if meanwhile == "it was here briefly":
+        brief = on_cores(world, "bad", "0-3")
+        assert world.run(TIMEOUT, lambda: brief.ranks and brief.ranks.step > brief.ranks.plan.step)
+        leave(world, brief)
+    assert caught(world, on_cores(world, "bad", "0-3")).kept >= 250
+
+
+def test_one_that_is_back_on_other_cores_still_answers_for_its_last_steps():
+    world = checked(3, checkpoint=Checkpoints(every=20, keep=2))
+    bad = on_cores(world, "bad", "0-3")
+    run_to(world, 60)
+    world.run(TIMEOUT, lambda: world.promises.step % SWEEP == 2)
+    world.wrong[bad.address] = 0
+    leave(world, bad)
+    run_to(world, 200)
+    assert world.promises.wrong_steps and not world.promises.faults
+    assert caught(world, on_cores(world, "bad", "4-7")).kept < 70

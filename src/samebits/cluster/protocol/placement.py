@@ -90,6 +90,7 @@ def next_generation(
     moved = (name for name, ids in cores.items() if Counter(earlier.get(name, ())) - Counter(ids))
     unknown = state.checks.machines.keys() - earlier  # Releases up to 0.3.0 recorded no cores.
     thinned = {*_thinned(state.current.hosts if state.current else (), named), *moved, *unknown}
+    marks = state.checks.marks_before(state.step)
     return plan, Generation(
         number,
         setup.me.name,
@@ -105,7 +106,7 @@ def next_generation(
         skipped,
         revived=checkpoint is not None and checkpoint not in state.checkpoints,
         thinned=tuple(sorted(thinned)),
-        marks={} if checked else state.checks.marks_before(state.step),
+        marks={name: mark for name, mark in marks.items() if name in thinned or not checked},
         cores=earlier | cores,
     )
 
