@@ -5,18 +5,39 @@ import shutil
 import pytest
 
 import samebits
-from samebits.errors import Damaged
-from tests.jobs import small_job
+from tests.audit.test_held_out_apart import files  # noqa: F401
+from tests.audit.test_held_out_later import configure, train
 
 
-@pytest.mark.xfail(strict=True, raises=Damaged, reason="Nothing makes the amended spec again.")
-def test_a_backup_that_took_the_specs_before_an_amendment_resumes(tmp_path):
-    run, backup = tmp_path / "run", tmp_path / "backup"
-    samebits.train_reference(small_job(), run, until=2)
-    shutil.copytree(run / "specs", backup / "specs")
-    samebits.amend(run, {"optimizer.lr": 1e-4})
-    samebits.train_reference(small_job(), run, until=4)
-    shutil.copytree(run, backup, ignore=shutil.ignore_patterns("specs"), dirs_exist_ok=True)
-    for each in (run, backup):
-        samebits.train_reference(small_job(), each, until=6)
-    assert samebits.status(backup).last.digest == samebits.status(run).last.digest
+def backup_across(change, early):
+    """It takes the `early` folders before the change, and the rest two steps after it."""
+    configure('kind = "text", files = "a.txt"')
+    train(2)
+    for folder in early:
+        shutil.copytree(f"run/{folder}", f"backup/{folder}")
+    change()
+    train(4, job=None)
+    shutil.copytree("run", "backup", ignore=shutil.ignore_patterns(*early), dirs_exist_ok=True)
+
+
+def require_same_end():
+    assert samebits.verify("backup").ok
+    for each in "run", "backup":
+        samebits.train_reference(None, each)
+    ours, theirs = samebits.status("backup").last, samebits.status("run").last
+    assert (ours.step, ours.digest, ours.eval_loss) == (6, theirs.digest, theirs.eval_loss)
+
+
+@pytest.mark.parametrize("keys", [{"optimizer.lr": 0.1, "train.batch": 4}, {"data.files": "b.txt"}])
+def test_a_backup_that_took_the_specs_before_an_amendment_resumes(keys, tmp_path):
+    backup_across(lambda: samebits.amend("run", keys), ["specs", "sources"])
+    require_same_end()
+    assert samebits.replay("backup", plain=True).ok
+    for folder in "specs", "sources":
+        ours, theirs = ((tmp_path / each / folder).iterdir() for each in ("backup", "run"))
+        assert {file.name for file in ours} == {file.name for file in theirs}
+
+
+def test_so_does_one_that_took_the_sources_before_a_restart_with_other_held_out_files():
+    backup_across(lambda: train(3, {"data.held_out": "c.txt"}), ["sources"])
+    require_same_end()

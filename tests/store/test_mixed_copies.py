@@ -8,11 +8,12 @@ import time
 import pytest
 
 import samebits
-from samebits.errors import Damaged
+from samebits.errors import Damaged, Unavailable
 from samebits.store import Retired, Rewound, RunLog, collect_garbage, open_store
 from samebits.store.faults import Fault
 from samebits.store.older_log import catch_up
 from samebits.store.records import entry_name
+from samebits.store.splices import require_one_history
 from tests.store.test_restores import (  # noqa: F401
     files_of,
     job,
@@ -179,3 +180,19 @@ def test_an_outage_of_some_seconds_hides_no_splice(tmp_path, job):
     with pytest.raises(Damaged, match="two histories"):
         catch_up(spied(spliced(tmp_path, 20).store, around, patience=30), job.spec)
     assert asked
+
+
+@pytest.mark.parametrize(("failures", "error"), [(1, Damaged), (100, Unavailable)])
+@pytest.mark.parametrize("begins_at", [entry_name(2), "manifest.json"])
+def test_nor_does_one_that_outlasts_all_patience(tmp_path, job, begins_at, failures, error):
+    writer, failed = spliced(tmp_path, 20), []
+
+    def around(method, name, call):
+        if (failed or name.endswith(begins_at)) and len(failed) < failures:
+            failed.append(name)
+            raise OSError("503 SlowDown")
+        return call()
+
+    with pytest.raises(error):
+        require_one_history(spied(writer.store, around, patience=0), writer.log.state)
+    assert failed

@@ -1,16 +1,17 @@
 """A bucket that fails for a moment, loses a request, or can't read one log entry."""
 
 import errno
+import os
 
 import pytest
 
 import samebits
 from samebits.errors import Damaged, Unavailable
-from samebits.store import Rewound, RunLog, open_store
+from samebits.store import Rewound, RunLog, open_store, read_manifest
 from samebits.store.log import skip_damage
 from samebits.store.records import entry_name
 from tests.jobs import small_job
-from tests.store.writer import Writer
+from tests.store.writer import Writer, flip
 
 
 @pytest.fixture
@@ -68,3 +69,41 @@ def test_an_entry_that_alone_stays_unreadable_can_be_skipped(
     if others_read:
         assert len(skip_damage(store)) == 1
         assert RunLog(store).state.saved == 2
+
+
+@pytest.mark.parametrize("kind", ["a long entry", "the spec", "the only manifest"])
+def test_a_file_that_rots_on_minios_drive_is_damaged(minio, s3_url, monkeypatch, kind):
+    samebits.train_reference(small_job(), s3_url, until=1)
+    log = RunLog(store := open_store(s3_url, patience=0))
+    log.append(Rewound(1, reason=os.urandom(len(log.spec())).hex()))
+    name = {
+        "a long entry": entry_name(log.state.entries - 1),
+        "the spec": f"specs/{log.state.start.spec}.json",
+        "the only manifest": f"{log.state.latest.folder}/manifest.json",
+    }[kind]
+    on_the_drive = minio.folder / "data" / s3_url.removeprefix("s3://") / name
+    flip(max(on_the_drive.rglob("*"), key=lambda path: path.is_file() * path.stat().st_size), -100)
+    monkeypatch.setattr("samebits.store.files.PATIENCE", 0)
+    with pytest.raises(Damaged, match=rf"{name}.*so this one is damaged"):
+        RunLog(store).spec()
+        read_manifest(store, log.state.latest)
+
+
+def test_a_gateway_that_cuts_long_replies_damages_no_spec(s3_url, bucket, monkeypatch):
+    samebits.train_reference(small_job(), s3_url, until=1)
+    log = RunLog(open_store(s3_url, patience=0))
+    too_long = len(log.spec())
+
+    def cutting(real):
+        def read(*arguments):
+            if len(data := real(*arguments)) >= too_long:
+                raise OSError(errno.EIO, "error decoding response body")
+            return data
+
+        return read
+
+    for method in "read", "read_range":
+        monkeypatch.setattr(bucket, method, cutting(getattr(bucket, method)))
+    monkeypatch.setattr("samebits.store.files.PATIENCE", 0)
+    with pytest.raises(Unavailable):
+        log.spec()

@@ -9,6 +9,7 @@ from click.testing import CliRunner
 import samebits
 from samebits.audit import history
 from samebits.cli.log import command
+from samebits.errors import Rejected
 from samebits.store import Retired, Rewound, RunLog, open_store
 from samebits.store.endings import sweep_finished
 from samebits.store.records import entry_name
@@ -72,3 +73,30 @@ def test_no_reader_of_steps_shows_a_rewind_that_is_then_forgotten(power, monkeyp
     polls = [lambda: None, lose_it_and_go_on]
     monkeypatch.setattr(history, "time", SimpleNamespace(sleep=lambda _: polls.pop(0)()))
     assert next(history.follow(follower)) == Rewound(2)
+
+
+def test_no_audit_names_a_head_that_is_then_forgotten(power, tmp_path):
+    url, job = power.store.url, small_job()
+    heads = {
+        "verify": samebits.verify(url).head,
+        "replay": samebits.replay(url, job=job, plain=True).head,
+        "fork": samebits.fork(url, job, tmp_path / "fork")[0].head,
+    }
+    samebits.report(url, tmp_path / "report.html")
+    power.cut()
+    head = RunLog.open(url).head
+    assert heads == dict.fromkeys(heads, head)
+    assert head in (tmp_path / "report.html").read_text()
+
+
+def test_verify_takes_the_head_that_its_writer_was_given(power):
+    assert samebits.verify(power.store.url, RunLog(power.store).head).ok
+
+
+def test_an_auditor_who_may_not_read_the_marks_ends_before_it_too(power, monkeypatch):
+    def denied(*_):
+        raise Rejected("It denied access")
+
+    monkeypatch.setattr(type(power.store.backend), "is_settled", denied)
+    found = samebits.verify(power.store.url)
+    assert found.ok and found.checkpoints == (1, 2)

@@ -10,9 +10,10 @@ from samebits.graph.nodes import ParameterInfo
 from samebits.optim.optimizer import Floats
 from samebits.results.record import StepRecord
 from samebits.spec import Spec, differences
-from samebits.store import Amended, RunLog
+from samebits.store import Amended, RunLog, open_store
 from samebits.store.contents import CheckpointReader
 from samebits.store.reading import was_retired
+from samebits.store.settling import open_settled
 
 
 class TensorDifference(Struct, frozen=True):
@@ -53,7 +54,7 @@ class Diff(Struct, frozen=True):
 
 def diff(a: Run, b: Run) -> Diff:
     """Compares two runs. One that is merely longer doesn't differ."""
-    logs = RunLog.open(a), RunLog.open(b)
+    logs = open_settled(open_store(a)), open_settled(open_store(b))
     left, right = map(_records, logs)
     pairs = [(record, right[step]) for step, record in left.items() if step in right]
     first = next((pair for pair in pairs if _differ(*pair)), None)

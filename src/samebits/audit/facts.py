@@ -31,7 +31,8 @@ from samebits.store import (
 )
 from samebits.store.description import read_sources, read_spec
 from samebits.store.hashed import FORMAT
-from samebits.store.log import last_good_state, survey
+from samebits.store.log import last_good_state
+from samebits.store.settling import settled_survey
 from samebits.store.steps import committed
 
 EventKind = Literal["start", "generation", "fault", "checkpoint", "rewind", "amendment", "end"]
@@ -76,7 +77,7 @@ def gather(
     checkpoints: bool = False,
 ) -> Report:
     store = open_store(run)
-    found = survey(store)
+    found = settled_survey(store, head)
     records = [record for record in found if isinstance(record, Record)]
     state = last_good_state(found)
     start = state.start or Start("")

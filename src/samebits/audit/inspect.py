@@ -32,7 +32,8 @@ from samebits.errors import Refused
 from samebits.job.finding import stages_of
 from samebits.reference.plain.interpreter import Leaf
 from samebits.results.record import StepRecord
-from samebits.store import RunLog
+from samebits.store import open_store
+from samebits.store.settling import open_settled
 from samebits.store.steps import committed
 from samebits.system import machine, shared
 from samebits.text import count, duration
@@ -219,7 +220,7 @@ def inspect(
         overrides, ranks, tp, threads, hosts, scratch, min_hosts, address, on_event
     )
     ranks, meeting = computers.ranks, computers.scratch
-    log = RunLog.open(run)
+    log = open_settled(open_store(run))
     last = min(log.state.step + 1, last_step(log))
     step = own_step(log, last if step is None else step, last)
     loaded, records = tokenizer_for(log, step, tokenizer), list(log.history())

@@ -34,6 +34,7 @@ from samebits.job.finding import Stage, stage_after, stages_of
 from samebits.results.record import StepRecord
 from samebits.spec import differences
 from samebits.store import RunLog, open_store
+from samebits.store.settling import open_settled
 from samebits.system import machine
 from samebits.text import printable
 
@@ -82,7 +83,7 @@ def replay(
         overrides, ranks, tp, threads, hosts, scratch, min_hosts, address, on_event, plain
     )
     shared, cluster = computers.scratch, computers.hosts
-    log = RunLog.open(run)
+    log = open_settled(open_store(run))
     _require_a_use(log, parents, job is None and "data.tokenizer" in computers.overrides)
     records = list(log.history())
     spec = log.state.start.spec if log.state.start else ""

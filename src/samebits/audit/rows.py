@@ -21,7 +21,8 @@ from samebits.data.tokenizer import Tokenizer, load_tokenizer
 from samebits.data.unchanged import unchanged_tokenizer
 from samebits.errors import Refused, SamebitsError
 from samebits.job.finding import memo_of, stage_after, stages_of
-from samebits.store import RunLog
+from samebits.store import RunLog, open_store
+from samebits.store.settling import open_settled
 from samebits.text import printable
 
 
@@ -55,7 +56,7 @@ def rows(
 
     `step` is by default the last committed one. The data is found as `replay` finds it.
     """
-    log = RunLog.open(run)
+    log = open_settled(open_store(run))
     state, last = log.state, last_step(log)
     step = max(state.step, state.first_step + 1) if step is None else step
     step = own_step(log, step, last)

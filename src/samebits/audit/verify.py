@@ -27,9 +27,10 @@ from samebits.store import (
 from samebits.store.contents import CheckpointReader
 from samebits.store.description import read_sources, read_spec
 from samebits.store.held_out import held_out_in
-from samebits.store.log import NoCheckpoint, last_good_state, survey
+from samebits.store.log import NoCheckpoint, last_good_state
 from samebits.store.reading import read_whole, was_retired
 from samebits.store.records import Flaw
+from samebits.store.settling import settled_survey
 from samebits.store.starting import StoredWeights
 from samebits.store.steps import drop_voided, with_lost_rewinds
 
@@ -58,7 +59,7 @@ def verify(
     that one is found, even if the chain was rebuilt. `on_checkpoint` gets each sound one's step.
     """
     store = open_store(run)
-    return check_run(store, survey(store), head, on_checkpoint)
+    return check_run(store, settled_survey(store, head), head, on_checkpoint)
 
 
 def check_run(

@@ -12,6 +12,7 @@ from samebits.data.tokenizer import BYTES
 from samebits.errors import Damaged, Refused
 from samebits.models.arrays import kept_in_the_run
 from samebits.spec import Spec
+from samebits.store.enclosures import enclosed
 from samebits.store.entries import Amended, Start
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store, read_twice
 from samebits.store.lost_sources import rebuilt_sources
@@ -32,7 +33,7 @@ def describe(store: Store, spec: Spec, sources: dict[str, Any]) -> tuple[str, st
 
 
 def read_spec(store: Store, start: Start | Amended) -> bytes:
-    return read_by_hash(store, "specs", start.spec)
+    return read_by_hash(store, "specs", start.spec, later=isinstance(start, Amended))
 
 
 def specs_of(store: Store, start: Start, amendments: Sequence[Amended]) -> list[Spec]:
@@ -54,8 +55,9 @@ def spec_after(store: Store, start: Start, amendments: Sequence[Amended]) -> Spe
 def read_sources(store: Store, start: Start | Amended) -> dict[str, Any]:
     if start.sources is None:
         return {}
+    encoded = read_by_hash(store, "sources", start.sources, later=isinstance(start, Amended))
     try:
-        sources = msgspec.json.decode(read_by_hash(store, "sources", start.sources), type=dict)
+        sources = msgspec.json.decode(encoded, type=dict)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise Damaged(f"The file in {store.path('sources')} is malformed: {error}.") from None
     data = sources.get("data")
@@ -87,9 +89,15 @@ def _mend_dotted_names(tables: Table) -> None:
 
 
 @read_twice
-def read_by_hash(store: Store, folder: str, hash: str) -> bytes:
+def read_by_hash(store: Store, folder: str, hash: str, later: bool = False) -> bytes:
+    """A file that came `later` than the run's start may be missing from a backup."""
     name = f"{folder}/{hash}.json"
-    data = store.read(name)
+    try:
+        data = store.read(name)
+    except Damaged as error:
+        raise type(error)(f"{error} Copy that file from a backup.") from None
+    if data is None and later:
+        data = enclosed(store, name)
     if data is not None and blake3(data).hexdigest() == hash:
         return data
     if folder == "sources" and (rebuilt := rebuilt_sources(store, hash)):

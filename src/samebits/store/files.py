@@ -10,7 +10,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from functools import cached_property, wraps
 from pathlib import Path
 from typing import Any, Literal, ParamSpec, TypeAlias, TypeVar
@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 from samebits.errors import Damaged, Full, NoBucket, Refused, Rejected, Unavailable
 from samebits.store.backend import Backend
 from samebits.store.directory import Directory
+from samebits.store.witnesses import BAD_MEDIUM, DENIED, DESCRIPTION, LASTING, fails_alone
 from samebits.system.signals import interruptible
 
 Buffer: TypeAlias = bytes | bytearray | memoryview | NDArray[Any]
@@ -35,12 +36,7 @@ MAX_DOCUMENT_BYTES = 64 << 20
 THREADS = 8
 MOST_AHEAD = 96  # requests under way. More would only queue for the interpreter's lock.
 _WRONG_PATH = (errno.ENAMETOOLONG, errno.ELOOP)
-_DENIED = (errno.EACCES, errno.EPERM, errno.EROFS, errno.EEXIST)
-_BAD_MEDIUM = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 _NO_SPACE = (errno.ENOSPC, errno.EDQUOT)
-_DESCRIPTION = ("specs", "log")  # A run has files in these for as long as it exists.
-_LASTING = (*_DESCRIPTION, "sources", "checkpoints", "weights")
-_MOST_WITNESSES = 4
 _BUCKETS = ("s3://", "az://")
 
 
@@ -254,65 +250,23 @@ class Store:
     def _never_worked(self, kind: Kind, error: OSError) -> bool:
         if isinstance(error, NoBucket):
             return not self._accepted
-        denied = isinstance(error, Rejected) or error.errno in _DENIED
+        denied = isinstance(error, Rejected) or error.errno in DENIED
         return denied and kind not in self._accepted
 
     def _verdict(
         self, kind: Kind, name: str, attempt: Callable[[], object], error: OSError, problem: str
     ) -> Exception:
         """What a failure is that has outlasted all patience: the file's own, or the store's."""
-        if kind == "read" and error.errno in _BAD_MEDIUM and self._fails_alone(name, attempt):
-            return _Unreadable(f"{problem} Other files can be read, so this one is damaged.")
-        if kind == "read" and error.errno in _DENIED and self._fails_alone(name, attempt):
+        # A host gives up sooner and asks again, and must not end its job for a passing fault.
+        hasty = self.patience < PATIENCE
+        if kind == "read" and fails_alone(self.backend, name, attempt, error, hasty):
+            if error.errno in BAD_MEDIUM:
+                return _Unreadable(f"{problem} Other files can be read, so this one is damaged.")
             return Refused(f"{problem} Other files can be read, so check its owner and mode.")
         return (Full if error.errno in _NO_SPACE else Unavailable)(
             f"{problem} Gave up after {self.patience:g} s. Nothing saved is lost: "
             "once the store works and has space, run the same command again."
         )
-
-    def _fails_alone(self, name: str, attempt: Callable[[], object]) -> bool:
-        """Whether `attempt` fails once more, just after a file like this one has been read."""
-        try:
-            if not any(map(self._reads, self._witnesses(name))):
-                return False
-        except OSError:
-            return False
-        try:
-            attempt()
-        except OSError as error:
-            return error.errno in (*_BAD_MEDIUM, *_DENIED)
-        return False
-
-    def _witnesses(self, name: str) -> Sequence[str]:
-        """A checkpoint's file is compared with other checkpoints': they may have their own disk.
-
-        In a bucket only one as large counts, since a gateway may be cutting long replies.
-        """
-        top, own = name.partition("/")[0], os.path.basename(name)
-        alike: list[str] = []
-        folders = sorted(self.backend.list(top, True)) if top == "checkpoints" else []
-        for folder in folders[-_MOST_WITNESSES:]:
-            files = sorted(self.backend.list(f"{top}/{folder}", False))
-            files = [file for file in files if Path(file).suffix == Path(own).suffix]
-            alike += (f"{top}/{folder}/{file}" for file in files if file in (own, files[0]))
-        alike = [file for file in alike if file != name]
-        if self.backend.remote:
-            # A host gives up sooner and asks again, and must not end its job for a passing fault.
-            if top == "log" and self.patience >= PATIENCE:
-                alike = [f"specs/{file}" for file in self.backend.list("specs", False)]
-            size = 0
-            with suppress(OSError):
-                size = self.backend.size(name) or 0
-            return [file for file in alike if (self.backend.size(file) or 0) >= size]
-        specs = (f"specs/{file}" for file in self.backend.list("specs", False))
-        others = [file for file in (*specs, "log/000000/000000000.json") if file != name]
-        return (alike or others) if top in _LASTING else []
-
-    def _reads(self, name: str) -> bool:
-        try:
-            return bool(self.backend.read(name, MAX_DOCUMENT_BYTES))
-        except OSError:
-            return False
 
     def _look(self, kind: Kind, name: str, ask: Callable[[], Result], nothing: object) -> Result:
         """`retry`. An empty mount point, or a server without its drive, finds `nothing` too."""
@@ -320,12 +274,12 @@ class Store:
 
         def attempt() -> Result:
             if (found := ask()) != nothing:
-                if top in _DESCRIPTION and kind == "read":
+                if top in DESCRIPTION and kind == "read":
                     self._accepted.add("run")
                 return found
-            if top not in _LASTING or "run" not in self._accepted:
+            if top not in LASTING or "run" not in self._accepted:
                 return found
-            if not any(self.backend.list(folder, True) for folder in _DESCRIPTION):
+            if not any(self.backend.list(folder, True) for folder in DESCRIPTION):
                 raise OSError("The run's folder was restored, deleted or unmounted, and is empty")
             return ask()
 

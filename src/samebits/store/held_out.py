@@ -47,7 +47,7 @@ def held_out_in(store: Store, generation: Generation | None) -> HeldOut | None:
     if generation is None or generation.held_out is None:
         return None
     try:
-        data = read_by_hash(store, "sources", generation.held_out)
+        data = read_by_hash(store, "sources", generation.held_out, later=True)
         return msgspec.json.decode(data, type=HeldOut)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise Damaged(f"The file in {store.path('sources')} is malformed: {error}.") from None

@@ -17,6 +17,7 @@ from samebits.results.record import StepRecord
 from samebits.spec import Spec
 from samebits.store.checkpoints import MANIFEST, PENDING
 from samebits.store.description import read_sources, read_spec, spec_after, write_by_hash
+from samebits.store.enclosures import enclosures_for
 from samebits.store.entries import (
     Amended,
     Checkpoint,
@@ -389,7 +390,9 @@ def _claim(store: Store, state: RunState, head: str, writer: str, entry: Entry) 
     index = state.entries
     after = fold(state, entry)
     carried = None if isinstance(entry, Steps) and index % STATE_EVERY else after
-    data, _ = encode_hashed(Record(index, head, round(time.time(), 3), writer, entry, carried))
+    files = enclosures_for(store, state, entry)
+    now = round(time.time(), 3)
+    data, _ = encode_hashed(Record(index, head, now, writer, entry, carried, files=files))
     if len(data) > MAX_DOCUMENT_BYTES:
         raise Refused(f"A log entry would have {len(data):,} bytes, and the limit is 64 MiB.")
     ours = parse(store, index, data)  # Never store what can't be read back.

@@ -14,6 +14,7 @@ from samebits.spec import Spec
 from samebits.store.checkpoints import Manifest, amendments_hash, read_manifest
 from samebits.store.contents import CheckpointReader
 from samebits.store.description import read_by_hash
+from samebits.store.enclosures import restore_enclosed
 from samebits.store.entries import Checkpoint, Retired, Rewound, RunState, Steps
 from samebits.store.files import Store
 from samebits.store.folders import checkpoint_in, has_all_files, is_pending, is_voided, list_folders
@@ -34,6 +35,7 @@ def catch_up(store: Store, spec: Spec) -> str | None:
         return None
     state = log.state
     require_one_history(store, state)
+    restore_enclosed(store, state)
     if not later or RunLog(store).head != log.head:  # A live job saves past any log just read.
         return None
     needed = not (state.latest and has_all_files(store, state.latest))

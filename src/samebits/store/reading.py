@@ -12,9 +12,10 @@ from typing import TypeVar
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.store.checkpoints import MANIFEST, manifest_name
 from samebits.store.entries import FOLDER_NAME, Checkpoint, RunState
-from samebits.store.files import Store
+from samebits.store.files import Store, open_store
 from samebits.store.folders import checkpoint_in
 from samebits.store.log import RunLog
+from samebits.store.settling import open_settled, settled_log
 
 Result = TypeVar("Result")
 
@@ -29,8 +30,8 @@ def open_named(name: str | os.PathLike[str], step: int | None) -> tuple[RunLog, 
     """
     run, inside, folder = os.fspath(name).rstrip("/").rpartition("checkpoints/")
     if not (inside and FOLDER_NAME.fullmatch(folder)):
-        return RunLog.open(name), None
-    log = RunLog.open(run or ".")
+        return open_settled(open_store(name)), None
+    log = open_settled(open_store(run or "."))
     found = [each for each in log.state.voided if each.folder == inside + folder]
     kept = any(each.folder == inside + folder for each in log.state.checkpoints)
     if kept or step is not None:
@@ -90,7 +91,7 @@ def read_whole(
         try:
             return read(log, checkpoint)
         except Damaged:
-            log = RunLog(log.store)
+            log = settled_log(log.store)
             if checkpoint in log.state.stored:
                 raise
     raise Unavailable(

@@ -28,6 +28,7 @@ class Record(Struct, frozen=True, omit_defaults=True):
     """An entry in its slot. `state`, where present, is the fold up to and including it.
 
     `time` is the writer's clock, for people only. `hash` is filled in on reading.
+    `files` has copies of those that the entry adds to `specs/` and `sources/`.
     """
 
     index: Number
@@ -37,6 +38,7 @@ class Record(Struct, frozen=True, omit_defaults=True):
     entry: Entry
     state: RunState | None = None
     hash: str = ""
+    files: dict[str, bytes] = {}
 
 
 class Flaw(Struct, frozen=True):

@@ -7,7 +7,7 @@ the log's tail sees only those, and so goes on with the history that was to be r
 import shlex
 from contextlib import suppress
 
-from samebits.errors import Damaged, SamebitsError
+from samebits.errors import Damaged, Refused, SamebitsError, Unavailable
 from samebits.store.entries import RunState
 from samebits.store.files import Store
 from samebits.store.folders import unkept_checkpoints
@@ -28,16 +28,29 @@ def require_one_history(store: Store, state: RunState) -> None:
 
 
 def _splice_in(store: Store, state: RunState) -> int | None:
-    """One that is not recent has brought checkpoints that the log doesn't keep.
+    """A resume doesn't need the old entries, so one that alone can't be read only ends the search.
 
-    A resume doesn't need the old entries, so one that can't be read only ends the search.
+    An outage must not end it. So the search is made again, once the newest entry has been read.
     """
+    for _ in range(2):
+        try:
+            return _search(store, state)
+        except Unavailable:
+            read_record(store, state.entries - 1)
+        except (Damaged, Refused):
+            break
+    return None
+
+
+def _search(store: Store, state: RunState) -> int | None:
+    """A splice that is not recent has brought checkpoints that the log doesn't keep."""
+    has_others = True
     with suppress(SamebitsError):
         has_others = next(unkept_checkpoints(store, state), None) is not None
-        first = 0 if has_others else max(0, state.entries - RECENT_ENTRIES)
-        for found in scan(store, state.entries, state.lost, first, packed=has_others):
-            if isinstance(found, Flaw) and found.intact and _is_splice(store, found):
-                return found.index
+    first = 0 if has_others else max(0, state.entries - RECENT_ENTRIES)
+    for found in scan(store, state.entries, state.lost, first, packed=has_others):
+        if isinstance(found, Flaw) and found.intact and _is_splice(store, found):
+            return found.index
     return None
 
 
