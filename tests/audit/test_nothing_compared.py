@@ -9,10 +9,9 @@ import samebits
 from samebits import Refused, nn
 from samebits.audit.activity import condition_of
 from samebits.job import resolve
-from samebits.store import open_store
+from samebits.store import RunLog
 from samebits.store.lease import Lease
 from tests.audit.runs import command
-from tests.store.writer import Writer
 
 
 def seeds_of(run):
@@ -107,10 +106,30 @@ def test_a_replay_refuses_what_its_steps_have_no_use_for(run, unused):
         samebits.replay(run, plain=True, **unused)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It renews no lease.")
-def test_a_killed_reference_is_down_after_a_time_out(run):
-    log = Writer(open_store(run)).train(13).log
-    assert condition_of(log, Lease(0, released=True), 0.5, time.time() + 21)[0] == "down"
+def test_a_replay_checks_the_parent_even_if_no_step_is_in_it(run, config, tmp_path):
+    samebits.fork(run, config, fork := tmp_path / "fork", overrides={"train.steps": 30})
+    samebits.train_reference(None, fork, until=13)
+    assert samebits.replay(fork, plain=True, parents=[run]).ok
+    for parents in ["/nothing"], [fork], [run, "/nothing"]:
+        with pytest.raises(Refused, match="parent"):
+            samebits.replay(fork, plain=True, parents=parents)
+
+
+def test_a_reference_is_down_after_a_time_out_only_if_it_was_killed(run, config, monkeypatch):
+    def condition(now):
+        return condition_of(RunLog.open(run), Lease(0, released=True), 0.5, now)[0]
+
+    def save_slowly_and_die(*_):
+        overdue, deadline = time.time() + 2.1, time.monotonic() + 120
+        while condition(overdue) != "training":
+            assert time.monotonic() < deadline
+            time.sleep(0.05)
+        raise SystemExit
+
+    monkeypatch.setattr(samebits.store, "write_shards", save_slowly_and_die)
+    with pytest.raises(SystemExit):
+        samebits.train_reference(config, run, overrides={"cluster.timeout": 2})
+    assert condition(time.time() + 2.1) == "down"
 
 
 def test_a_sample_that_misses_the_parent_does_not_accuse_its_config(run, config, tmp_path):

@@ -80,7 +80,6 @@ def test_diff_compares_a_superseded_parent_as_it_was(line, changes):
     assert samebits.diff(run, fork).spec == (("train.seed: 0 against 1",) if changes else ())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a config has amendments since.")
 def test_a_host_with_no_config_names_the_fork_that_superseded_its_run(line):
     run, _, fork = line
     samebits.fork(*line, supersede=True)

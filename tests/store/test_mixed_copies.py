@@ -15,6 +15,7 @@ from samebits.store.older_log import catch_up
 from samebits.store.records import entry_name
 from samebits.store.splices import require_one_history
 from tests.store.test_restores import (  # noqa: F401
+    backup_at,
     files_of,
     job,
     prepare,
@@ -196,3 +197,65 @@ def test_nor_does_one_that_outlasts_all_patience(tmp_path, job, begins_at, failu
     with pytest.raises(error):
         require_one_history(spied(writer.store, around, patience=0), writer.log.state)
     assert failed
+
+
+def test_a_pack_of_the_replaced_entries_hides_no_splice(tmp_path, job, monkeypatch):
+    for module in "records", "holes":
+        monkeypatch.setattr(f"samebits.store.{module}.FOLDER_ENTRIES", 16)
+    monkeypatch.setattr("samebits.store.splices.RECENT_ENTRIES", 5)
+    store = spliced(tmp_path, 40).store
+    assert store.files("log-packs")
+    with pytest.raises(Damaged, match="two histories"):
+        catch_up(store, job.spec)
+
+
+def test_any_later_start_marks_what_a_full_disk_had_no_room_for(run):
+    def around(method, name, call):
+        if method == "create" and name.endswith("/voided"):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return call()
+
+    full = spied(Writer(open_store(run)).save(1, 2).store, around, patience=0)
+    assert RunLog(full).append(Rewound(1))
+    Writer(full).train(3)
+    Writer(open_store(run))
+    assert (run / state_of(run).voided[0].folder / "voided").exists()
+
+
+def test_a_voided_checkpoint_serves_once_the_log_has_its_digest(prepare, train, run, tmp_path):
+    prepare(run, 6)
+    samebits.rewind(run, 4)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    prepare(run, 10)
+    replace_folder(run, backup, "log")
+    (voided,) = state_of(backup).voided
+    shutil.rmtree(next(backup.glob("checkpoints/step-000000004-*")))
+    train(backup, 11)
+    assert state_of(backup).current.checkpoint == voided and not state_of(backup).voided
+    assert not list(backup.glob("checkpoints/*/voided"))
+    for each in run, backup:
+        train(each)
+    assert state_of(backup).latest.digest == state_of(run).latest.digest
+
+
+def test_a_report_lists_the_steps_that_an_older_log_has_no_record_of(prepare, job, run, tmp_path):
+    backup = backup_at(job, run, 4, tmp_path / "backup", until=9)
+    replace_folder(run, backup, "checkpoints")
+    prepare(backup)
+    receipts = [samebits.replay(backup, *each, job=job, plain=True) for each in [(1, 4), (10, 12)]]
+    facts = samebits.report(backup, receipts=receipts)
+    assert [(each.first, each.last) for each in facts.audits.not_recomputed] == [(5, 9)]
+    assert [(each.first, each.last) for each in facts.spot_checks.not_cleared] == [(1, 12)]
+    assert "step 9" in facts.verification.notes[0]
+
+
+def test_diff_compares_the_specs_of_those_steps(prepare, job, run, tmp_path):
+    backup = backup_at(job, run, 4, tmp_path / "backup", until=9)
+    other = shutil.copytree(backup, tmp_path / "other")
+    replace_folder(run, backup, "checkpoints")
+    prepare(backup)
+    samebits.amend(other, {"optimizer.lr": 0.5}, step=7)
+    prepare(other, 6)
+    assert samebits.diff(backup, other).equal
+    prepare(other, 8)
+    assert "optimizer.lr" in samebits.diff(backup, other).spec[0]

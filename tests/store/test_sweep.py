@@ -4,6 +4,7 @@ import errno
 import itertools
 import os
 import shutil
+import time
 
 import numpy as np
 import pytest
@@ -216,13 +217,23 @@ def test_a_linked_folder_knows_its_run_from_a_copy_at_its_name(tmp_path, copied_
     assert steps_in(Writer(open_store(place)).save(3, 4).store) == steps
 
 
-def test_prune_deletes_nothing_that_may_be_another_runs(tmp_path):
+def copy_of_an_old_linked_run(tmp_path, copy_function):
+    """It is made once the file system's clock has moved on from the log's last entry."""
     Writer(open_store(run := tmp_path / "run")).save(1, 2)
     shutil.rmtree(run / UNLINKED)  # as in a run of an earlier release
     (run / "checkpoints").symlink_to((run / "checkpoints").rename(tmp_path / "large"))
+    later = time.time() + 0.01
+    while run.stat().st_ctime < later:
+        run.touch()
+    return shutil.copytree(run, tmp_path / "copy", symlinks=True, copy_function=copy_function)
+
+
+@pytest.mark.parametrize("copy_function", [shutil.copy, shutil.copy2, os.link])
+def test_prune_deletes_nothing_that_may_be_another_runs(tmp_path, copy_function):
+    copy = copy_of_an_old_linked_run(tmp_path, copy_function)
     with pytest.warns(UserWarning, match="another run's"):
-        samebits.prune(run, [1])
-    assert steps_in(open_store(run)) == [1, 2]
+        samebits.prune(copy, [1])
+    assert steps_in(Writer(open_store(copy)).save(3, 4).store) == [1, 2, 3, 4]
 
 
 def test_a_rewind_leaves_a_linked_folder_alone_that_no_run_has_claimed(tmp_path):
@@ -303,13 +314,28 @@ def test_a_piece_of_starting_weights_that_is_there_already_is_compared(local):
     keep_weights(local, weights).check()
 
 
-UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="They may be another run's.")
-
-
-@pytest.mark.parametrize("earlier_release", [False, pytest.param(True, marks=UNKNOWN)])
+@pytest.mark.parametrize("earlier_release", [False, True])
 def test_checkpoints_from_before_a_link_go_when_they_are_retired(tmp_path, earlier_release):
     Writer(open_store(run := tmp_path / "run")).save(1, 2)
     if earlier_release:
         shutil.rmtree(run / UNLINKED)
     (run / "checkpoints").symlink_to((run / "checkpoints").rename(tmp_path / "large"))
     assert steps_in(Writer(open_store(run)).save(3, 4).store) == [3, 4]
+
+
+@pytest.mark.parametrize("number", [errno.EIO, None])
+def test_an_old_entry_that_cannot_be_read_ends_no_sweep(local, monkeypatch, number):
+    def around(method, name, call):
+        if method == "read" and name == entry_name(4):
+            raise OSError(number, "It has rotted")
+        return call()
+
+    for module in "records", "holes":
+        monkeypatch.setattr(f"samebits.store.{module}.FOLDER_ENTRIES", 100)
+    writer = Writer(local).train(3, batch=1)
+    writer.manifest(3, writer.shards(3))
+    writer.train(200, batch=1).store = writer.log.store = spied(local, around, patience=0)
+    for step in 200, 201, 202:
+        commit(writer, step)
+    assert steps_in(local)[-2:] == [201, 202] and 200 not in steps_in(local)
+    assert local.size("log-packs/000001")

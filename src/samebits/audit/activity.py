@@ -3,12 +3,13 @@
 from typing import Literal, cast, get_args
 
 from samebits.store import Generation, RunLog, RunState, Start, Steps
+from samebits.store.heartbeat import last_beat
 from samebits.store.lease import Lease
 
 Activity = Literal["training", "waiting", "recovering", "stalled"]
 Condition = Literal[Activity, "down", "new", "finished", "stopped", "failed", "rewound"]
 
-# Where no lease tells of the job, as with the reference trainer, it is down after this silence.
+# Where no lease or heartbeat tells of the job, it is down after this silence.
 _SILENT_SECONDS = 60.0
 _SILENT_STEPS = 10
 _PROGRESS = Start, Generation, Steps
@@ -62,6 +63,8 @@ def _of_the_job(
         return said, lease.detail
     unleased = not lease.activity or last.time > lease.time + lease.seconds
     recent = now < last.time + _SILENT_SECONDS + _SILENT_STEPS * step_seconds
+    if not said and (beat := last_beat(log.store, state.generation)):
+        recent = now < max(beat.time, last.time) + beat.seconds
     if not said and not (unleased and recent):
         return "down", "no host leads the job"
     if isinstance(last.entry, Generation):

@@ -67,10 +67,26 @@ def diff(a: Run, b: Run) -> Diff:
     step, tensors = _first_kept(logs, specs, first[0].step) if first else (None, [])
     lengths = logs[0].state.step, logs[1].state.step
     amended = logs[0].state.amendments, logs[1].state.amendments
-    lines = tuple(differences(specs[0], _placed_like(specs[0], specs[1], max(at))))
+    lines = _spec_lines(specs, max(at))
+    if compared and not first and not lines:
+        lines = _spec_lines_after(logs, compared[0].step)
     common = sum(all(log.state.first_step < pair[0].step for log in logs) for pair in pairs)
     last = compared[0].step if compared else None
     return Diff(lines, lengths, common, first, step, tuple(tensors), amended, last)
+
+
+def _spec_lines(specs: list[Spec], step: int) -> tuple[str, ...]:
+    return tuple(differences(specs[0], _placed_like(specs[0], specs[1], step)))
+
+
+def _spec_lines_after(logs: tuple[RunLog, RunLog], compared: int) -> tuple[str, ...]:
+    """Both runs may have reached later steps, whose records one of them has lost."""
+    reached = min(log.state.step for log in logs)
+    amended = {(each.after or 0) + 1 for log in logs for each in log.state.all_amendments}
+    for step in sorted(step for step in amended if compared < step <= reached):
+        if lines := _spec_lines([_spec_of(log, step) for log in logs], step):
+            return lines
+    return ()
 
 
 def _spec_of(log: RunLog, step: int) -> Spec:

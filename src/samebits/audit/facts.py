@@ -105,7 +105,7 @@ def gather(
         generations=tuple(filter(None, map(period_of, records))),
         events=tuple(_events(records)),
         steps=tuple(committed(records)),
-        audits=check(receipts, records, start.spec, state.first_step),
+        audits=check(receipts, records, state),
         spot_checks=summarize(records, state),
         amendments=state.amendments,
     )

@@ -1,6 +1,6 @@
 """A replay's receipt, and what a set of receipts says about a run's history."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from os import PathLike
 from typing import Literal
 
@@ -10,7 +10,7 @@ from msgspec import Struct
 from samebits.audit.inputs import Difference
 from samebits.errors import Refused
 from samebits.results.record import StepRecord
-from samebits.store import Record
+from samebits.store import Record, RunState
 from samebits.store.entries import Hash, Number
 from samebits.store.steps import committed
 from samebits.text import printable
@@ -20,7 +20,7 @@ MOST_MIB = 16
 
 
 class StepRange(Struct, frozen=True):
-    """Consecutive steps, and the digest of the last."""
+    """Consecutive steps, and the digest of the last, if the log has it."""
 
     first: Number
     last: Number
@@ -82,11 +82,16 @@ class Audits(Struct, frozen=True):
 
 
 def spans(records: Iterable[StepRecord]) -> tuple[StepRange, ...]:
+    digests = {record.step: record.digest for record in records}
+    return spans_of(digests, digests)
+
+
+def spans_of(steps: Iterable[int], digests: Mapping[int, str]) -> tuple[StepRange, ...]:
     found: list[StepRange] = []
-    for record in sorted(records, key=lambda record: record.step):
-        joins = found and found[-1].last >= record.step - 1
-        first = found.pop().first if joins else record.step
-        found.append(StepRange(first, record.step, record.digest))
+    for step in sorted(steps):
+        joins = found and found[-1].last >= step - 1
+        first = found.pop().first if joins else step
+        found.append(StepRange(first, step, digests.get(step, "")))
     return tuple(found)
 
 
@@ -107,9 +112,10 @@ def read_receipt(path: str | PathLike[str]) -> Replay:
 
 
 def check(
-    receipts: Iterable[tuple[str, Replay]], records: Sequence[Record], spec: str, origin: int
+    receipts: Iterable[tuple[str, Replay]], records: Sequence[Record], state: RunState
 ) -> Audits:
-    """Ties named receipts to a log. Steps up to `origin` are those of a fork's parent."""
+    """Ties named receipts to a log, whose last state this is."""
+    spec, origin = state.start.spec if state.start else "", state.first_step
     slots = {record.hash: slot for slot, record in enumerate(records)}
     now = {record.step: record for record in committed(records)}
     checked, vouched = [], set[int]()
@@ -132,8 +138,6 @@ def check(
         found = receipt.difference
         disputes = found is not None and (found.step not in then or found.step in same)
         checked.append(Checked(name, receipt, foreign, disputes and not foreign))
-    return Audits(
-        tuple(checked),
-        spans(now[step] for step in vouched),
-        spans(now[step] for step in now.keys() - vouched),
-    )
+    digests = {step: record.digest for step, record in now.items()}
+    others = {*now, *range(origin + 1, state.step + 1)} - vouched  # A repair may have lost records.
+    return Audits(tuple(checked), spans_of(vouched, digests), spans_of(others, digests))

@@ -20,6 +20,7 @@ from samebits.audit.status import Run
 from samebits.audit.stretches import (
     forget_passing_checkpoints,
     go_back,
+    require_parents,
     sample_of,
     stretches_of,
 )
@@ -84,7 +85,8 @@ def replay(
     )
     shared, cluster = computers.scratch, computers.hosts
     log = open_settled(open_store(run))
-    _require_a_use(log, parents, job is None and "data.tokenizer" in computers.overrides)
+    require_parents(log, parents)
+    _require_a_use(log, job is None and "data.tokenizer" in computers.overrides)
     records = list(log.history())
     spec = log.state.start.spec if log.state.start else ""
     if shared:
@@ -172,12 +174,10 @@ def _require_sample(sample: int | None, seed: str | None) -> None:
         )
 
 
-def _require_a_use(log: RunLog, parents: Sequence[Run], names_tokenizer: bool) -> None:
-    """Nothing would be compared with these. A fork's parent may have read text, though."""
+def _require_a_use(log: RunLog, names_tokenizer: bool) -> None:
+    """Nothing would be compared with it. A fork's parent may have read text, though."""
     if log.state.origin:
         return
-    if parents:
-        raise Refused(f"{log.store.url} is no fork, so leave out --parent.")
     if names_tokenizer and not any(tokenizes(x.sources.get("data", {})) for x in stages_of(log)):
         raise Refused("No step of this run read a tokenizer, so leave out data.tokenizer.")
 

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-from samebits.audit.receipts import StepRange, spans
+from samebits.audit.receipts import StepRange, spans_of
 from samebits.store import Record, Rewound, RunState
 from samebits.store.faults import Fault
 from samebits.store.steps import committed
@@ -24,11 +24,13 @@ class SpotCheckSummary(Struct, frozen=True):
 
 def summarize(records: Sequence[Record], state: RunState) -> SpotCheckSummary:
     """`state` is what the `records` add up to."""
-    checks, present = state.checks, committed(records)
+    checks = state.checks
+    digests = {record.step: record.digest for record in committed(records)}
+    steps = {*digests, *range(state.first_step + 1, state.step + 1)}  # Records may be lost.
     unchecked = {step for a, b in checks.unchecked(0, state.step) for step in range(a, b + 1)}
     return SpotCheckSummary(
         checks.passed,
-        spans(each for each in present if each.step not in unchecked),
-        spans(each for each in present if each.step in unchecked),
+        spans_of(steps - unchecked, digests),
+        spans_of(steps & unchecked, digests),
         tuple(r.entry.fault for r in records if isinstance(r.entry, Rewound) and r.entry.fault),
     )

@@ -125,6 +125,15 @@ def stretches_of(
             first = end + 1
 
 
+def require_parents(log: RunLog, parents: Sequence[Run]) -> None:
+    """Each must be the parent of the one before, even if none of its steps is asked for."""
+    for place in parents:
+        start, origin = log.state.start, log.state.origin
+        if not (start and start.parent and origin):
+            raise Refused(f"{log.store.url} is no fork, so leave out --parent {place}.")
+        log, _ = _open_parent(start.parent, origin.digest, [place])
+
+
 def _open_parent(parent: Parent, digest: str, moved: Sequence[Run]) -> tuple[RunLog, list[Record]]:
     """A fork's parent, and its history as it was then, whatever was rewound since."""
     try:

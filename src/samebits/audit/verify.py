@@ -16,6 +16,7 @@ from samebits.store import (
     Generation,
     Record,
     Retired,
+    Rewound,
     RunLog,
     RunState,
     Saved,
@@ -196,5 +197,7 @@ def _notes(records: Sequence[Record], state: RunState) -> tuple[str, ...]:
         if isinstance(record.entry, Retired) and record.entry.damage
         for checkpoint in record.entry.checkpoints
     ]
+    entries = (record.entry for record in records)
+    lost += [entry.reason for entry in entries if isinstance(entry, Rewound) and entry.found]
     amended = (amendment.describe() for amendment in state.amendments)
     return (*amended, *lost, *dropped, *(fault.text for fault in state.checks.faults))

@@ -6,6 +6,7 @@ either the old checkpoint or the new one, and at worst garbage, which is collect
 
 import os
 from collections.abc import Callable, Collection, Generator
+from contextlib import suppress
 from functools import cache, partial
 from itertools import compress
 from typing import Any
@@ -16,6 +17,7 @@ from samebits.errors import Damaged, Refused, Unavailable
 from samebits.store.checkpoints import (
     MANIFEST,
     PENDING,
+    VOIDED,
     Manifest,
     amendments_hash,
     manifest_name,
@@ -36,6 +38,7 @@ from samebits.store.folders import (
     has_all_files,
     is_pending,
     list_folders,
+    mark_voided,
     was_retired_here,
 )
 from samebits.store.hashed import CHECKPOINT_FORMAT, encode_hashed
@@ -147,15 +150,30 @@ def collect_garbage(store: Store, state: RunState, retired: Collection[str] | No
         replaced = folder.step <= state.saved and has_newest()
         return replaced and was_retired_here(store, state, folder)
 
+    def is_known_garbage(folder: Folder) -> bool:
+        with suppress(Unavailable):  # An old entry that can't be read costs only this space.
+            return may_delete(folder)
+        return False
+
     unkept = [f for f in list_folders(store) if is_garbage(state, *f) and f.name not in shared]
-    garbage = list(compress(unkept, store.each(may_delete, unkept)))
+    garbage = list(compress(unkept, store.each(is_known_garbage, unkept)))
     with store.pinned() as ours:
         if not _is_in_the_log(ours, state):
             return
         ours.each(partial(_delete, ours), garbage)
         if retired is None:  # A writer may have died just after its commit, or emptied the mark.
             ours.each(ours.delete, [f"{each.folder}/{PENDING}" for each in state.stored])
+            _mend_void_marks(ours, state, shared)
     pack_folders(store, state.entries)
+
+
+def _mend_void_marks(store: Store, state: RunState, shared: Collection[str]) -> None:
+    """A rewind's writer may have been killed, or found the disk full, before it made them."""
+    voided = (Folder(each.step, each.generation) for each in state.voided)
+    mark_voided(store, [folder for folder in voided if folder.name not in shared])
+    revived = state.current.checkpoint if state.current and state.current.revived else None
+    if revived and revived in state.checkpoints:
+        store.delete(f"{revived.folder}/{VOIDED}")
 
 
 def _delete(store: Store, folder: Folder) -> None:

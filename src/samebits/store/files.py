@@ -10,7 +10,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import cached_property, wraps
 from pathlib import Path
 from typing import Any, Literal, ParamSpec, TypeAlias, TypeVar
@@ -257,16 +257,20 @@ class Store:
         self, kind: Kind, name: str, attempt: Callable[[], object], error: OSError, problem: str
     ) -> Exception:
         """What a failure is that has outlasted all patience: the file's own, or the store's."""
-        # A host gives up sooner and asks again, and must not end its job for a passing fault.
-        hasty = self.patience < PATIENCE
-        if kind == "read" and fails_alone(self.backend, name, attempt, error, hasty):
-            if error.errno in BAD_MEDIUM:
-                return _Unreadable(f"{problem} Other files can be read, so this one is damaged.")
+        if kind == "read" and error.errno in BAD_MEDIUM and self._fails_alone(name, attempt):
+            return _Unreadable(f"{problem} Other files can be read, so this one is damaged.")
+        if kind == "read" and error.errno in DENIED and self._fails_alone(name, attempt):
             return Refused(f"{problem} Other files can be read, so check its owner and mode.")
         return (Full if error.errno in _NO_SPACE else Unavailable)(
             f"{problem} Gave up after {self.patience:g} s. Nothing saved is lost: "
             "once the store works and has space, run the same command again."
         )
+
+    def _fails_alone(self, name: str, attempt: Callable[[], object]) -> bool:
+        # A host gives up sooner and asks again, and must not end its job for a passing fault.
+        with suppress(OSError):
+            return fails_alone(self.backend, name, attempt, hasty=self.patience < PATIENCE)
+        return False
 
     def _look(self, kind: Kind, name: str, ask: Callable[[], Result], nothing: object) -> Result:
         """`retry`. An empty mount point, or a server without its drive, finds `nothing` too."""

@@ -5,11 +5,11 @@ restore may bring back an older log.
 """
 
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
-from samebits.errors import Damaged, SamebitsError
+from samebits.errors import Damaged, Refused, SamebitsError, Unavailable
 from samebits.store.checkpoints import (
     MANIFEST,
     PENDING,
@@ -22,6 +22,8 @@ from samebits.store.files import Store
 from samebits.store.hashed import decode_hashed
 from samebits.store.records import STATE_EVERY, Record, read_ahead, read_record, scan
 from samebits.store.shards import Shard, check_header, read_shard
+
+_MARK_PATIENCE = 3.0
 
 
 class Folder(NamedTuple):
@@ -52,9 +54,17 @@ def is_voided(store: Store, folder: str) -> bool:
     return store.size(f"{folder}/{VOIDED}") is not None
 
 
-def mark_voided(store: Store, folder: Folder) -> None:
-    if store.size(f"{folder.name}/{MANIFEST}") is not None:
-        store.create(f"{folder.name}/{VOIDED}", [b""])
+def mark_voided(store: Store, folders: Sequence[Folder]) -> None:
+    """The rewind counts without that, so a full disk is no failure."""
+    store = store.with_patience(min(store.patience, _MARK_PATIENCE))
+
+    def mark(folder: Folder) -> None:
+        has_manifest = store.size(f"{folder.name}/{MANIFEST}") is not None
+        if has_manifest and not is_voided(store, folder.name):
+            store.create(f"{folder.name}/{VOIDED}", [b""])
+
+    with suppress(Refused, Unavailable):
+        store.each(mark, folders)
 
 
 def checkpoint_in(store: Store, folder: str) -> tuple[Checkpoint, Manifest]:

@@ -6,7 +6,6 @@ import time
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-from functools import partial
 from typing import Any
 
 import msgspec
@@ -55,7 +54,6 @@ from samebits.store.records import (
 from samebits.store.steps import backwards_with_lost_rewinds, committed
 
 _LIST_EVERY = 16  # entries
-_MARK_PATIENCE = 3.0
 
 
 class NoCheckpoint(Refused):
@@ -115,10 +113,6 @@ class RunLog:
         voided = []
         if isinstance(entry, Rewound) and not entry.found:  # Listed before the run can save anew.
             voided = [folder for folder in list_folders(self.store) if folder.step > entry.step]
-        if isinstance(entry, Generation) and not (self.state.live or self.state.ended):
-            # A rewind's writer may have been killed before it marked them.
-            later = (each for each in self.state.voided if each.step > self.state.step)
-            voided = [Folder(each.step, each.generation) for each in later]
         record = _claim(self.store, self.state, self.head, self._writer, entry)
         if record is None:
             return False
@@ -132,13 +126,11 @@ class RunLog:
         return True
 
     def _mark_voided(self, folders: Sequence[Folder]) -> None:
-        """The entry counts without that, so a full disk or another run's folder is no failure."""
-        store = self.store.with_patience(min(self.store.patience, _MARK_PATIENCE))
+        """The entry counts without that, so another run's folder is no failure."""
         with suppress(Refused, Unavailable):
-            if not is_unclaimed(store):
-                shared = claim_checkpoints(store)
-                own = [folder for folder in folders if folder.name not in shared]
-                store.each(partial(mark_voided, store), own)
+            if not is_unclaimed(self.store):
+                shared = claim_checkpoints(self.store)
+                mark_voided(self.store, [each for each in folders if each.name not in shared])
 
     def _unmark(self, name: str) -> None:
         """A store that can't delete can still train, and only one save waits to find that out."""

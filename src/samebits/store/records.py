@@ -11,7 +11,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from samebits.errors import Damaged
+from samebits.errors import Damaged, Unavailable
 from samebits.store.entries import Entry, Illegal, Lost, Number, RunState, fold
 from samebits.store.faults import Checks
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store
@@ -221,10 +221,18 @@ def pack_folders(store: Store, entries: int) -> None:
     packs = set(store.files(PACKS)) if full else set()
     for folder in full:
         if f"{folder:06d}" not in packs:
-            names = map(entry_name, slots_of(folder))
-            data = b"".join(entry or b"" for entry in store.ahead(store.read, names))
-            fits = len(data) <= MAX_DOCUMENT_BYTES
-            store.create(f"{PACKS}/{folder:06d}", [data if fits else b""])
+            with suppress(Unavailable):  # A bucket says so of a rotten entry too.
+                store.create(f"{PACKS}/{folder:06d}", [_pack_of(store, folder)])
+
+
+def _pack_of(store: Store, folder: int) -> bytes:
+    """It is empty if the folder can have none."""
+    with suppress(Damaged):
+        names = map(entry_name, slots_of(folder))
+        data = b"".join(entry or b"" for entry in store.ahead(store.read, names))
+        if len(data) <= MAX_DOCUMENT_BYTES:
+            return data
+    return b""
 
 
 def _read_packed(store: Store, slots: range) -> Iterator[tuple[int, Record | Damaged]]:

@@ -12,7 +12,7 @@ from samebits.store.log import RunLog
 
 
 class Spares(Struct, frozen=True):
-    """Checkpoints that have their files, though the log has retired them or never heard of them.
+    """Checkpoints that have their files, though the log has retired or voided them, or lacks them.
 
     The `proven` ones have the digest that the log has for their step. `later` is the path of the
     newest one past the log's last step, for which nothing vouches.
@@ -28,6 +28,8 @@ def find_spares(log: RunLog, before: int = 2**48) -> Spares:
     found = list(unkept_checkpoints(log.store, state))
     if state.lost:  # Skipping entries set aside those that lacked a file, which may be back.
         found += (c for c in state.damaged if has_all_files(log.store, c))
+    rewound = (c for c in state.voided if c in state.stored and c.step <= state.step)
+    found += (c for c in rewound if has_all_files(log.store, c))
     found.sort(key=lambda checkpoint: checkpoint.step)
     within = [c for c in found if state.first_step < c.step <= min(state.step, before - 1)]
     logged = log.steps_after(within[0].step - 1) if within else {}
@@ -45,7 +47,7 @@ def best_first(state: RunState, spares: Spares) -> list[Checkpoint]:
     """The checkpoints to resume from. A spare comes before the kept ones of earlier steps."""
     order = list(reversed(state.checkpoints))
     for spare in spares.proven:
-        if (spare in state.damaged or spare not in state.stored) and spare.step <= state.step:
+        if spare not in state.checkpoints and spare.step <= state.step:
             place = next((i for i, c in enumerate(order) if c.step < spare.step), len(order))
             order.insert(place, spare)
     return order

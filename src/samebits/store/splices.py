@@ -10,7 +10,7 @@ from contextlib import suppress
 from samebits.errors import Damaged, Refused, SamebitsError, Unavailable
 from samebits.store.entries import RunState
 from samebits.store.files import Store
-from samebits.store.folders import unkept_checkpoints
+from samebits.store.folders import Folder, unkept_checkpoints, was_retired_here
 from samebits.store.records import Flaw, read_record, scan
 
 RECENT_ENTRIES = 1000
@@ -43,12 +43,16 @@ def _splice_in(store: Store, state: RunState) -> int | None:
 
 
 def _search(store: Store, state: RunState) -> int | None:
-    """A splice that is not recent has brought checkpoints that the log doesn't keep."""
+    """A splice that is not recent has brought checkpoints that this log never retired.
+
+    A pack won't do, since it may be from before the copy.
+    """
     has_others = True
     with suppress(SamebitsError):
-        has_others = next(unkept_checkpoints(store, state), None) is not None
+        unkept = (Folder(each.step, each.generation) for each in unkept_checkpoints(store, state))
+        has_others = not all(was_retired_here(store, state, folder) for folder in unkept)
     first = 0 if has_others else max(0, state.entries - RECENT_ENTRIES)
-    for found in scan(store, state.entries, state.lost, first, packed=has_others):
+    for found in scan(store, state.entries, state.lost, first):
         if isinstance(found, Flaw) and found.intact and _is_splice(store, found):
             return found.index
     return None

@@ -16,23 +16,16 @@ _MOST_FOLDERS = 4
 _MOST_BYTES = 64 << 20
 
 
-def fails_alone(
-    backend: Backend, name: str, attempt: Callable[[], object], error: OSError, hasty: bool
-) -> bool:
-    """Whether `attempt`, which gave `error`, fails once more just after such a file has been read.
+def fails_alone(backend: Backend, name: str, attempt: Callable[[], object], hasty: bool) -> bool:
+    """Whether `attempt` fails once more, just after a file like this one has been read.
 
     A gateway may be cutting long replies, so a bucket's file that is longer than that one is read
     in pieces. There a `hasty` reader only compares one checkpoint's file with another.
     """
-    if error.errno not in (*BAD_MEDIUM, *DENIED):
-        return False
-    try:
-        witnesses = _witnesses(backend, name, hasty)
-        if backend.remote:
-            witnesses.sort(key=lambda each: _size(backend, each), reverse=True)
-        witness = next((each for each in witnesses if _reads(backend, each)), None)
-    except OSError:
-        return False
+    witnesses = _witnesses(backend, name, hasty)
+    if backend.remote:
+        witnesses.sort(key=lambda each: _size(backend, each), reverse=True)
+    witness = next((each for each in witnesses if _reads(backend, each)), None)
     if witness is None:
         return False
     try:
@@ -40,8 +33,8 @@ def fails_alone(
             _read_in_pieces(backend, name, length)
         else:
             attempt()
-    except OSError as again:
-        return again.errno in (*BAD_MEDIUM, *DENIED)
+    except OSError as error:
+        return error.errno in (*BAD_MEDIUM, *DENIED)
     return False
 
 
