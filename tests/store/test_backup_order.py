@@ -41,3 +41,10 @@ def test_a_backup_that_took_the_specs_before_an_amendment_resumes(keys, tmp_path
 def test_so_does_one_that_took_the_sources_before_a_restart_with_other_held_out_files():
     backup_across(lambda: train(3, {"data.held_out": "c.txt"}), ["sources"])
     require_same_end()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The backup has no copy of them.")
+def test_so_does_one_whose_amendment_an_earlier_release_made(monkeypatch):
+    monkeypatch.setattr("samebits.store.log.enclosures_for", lambda *_: {})
+    backup_across(lambda: samebits.amend("run", {"data.files": "b.txt"}), ["specs", "sources"])
+    require_same_end()

@@ -405,14 +405,38 @@ def test_train_takes_the_secret_file_that_it_asks_for(job, run, tmp_path):
     assert samebits.train(job, run, ranks=1, secret_file=secret).reason == "finished"
 
 
-@pytest.mark.xfail(strict=True, raises=Damaged, reason="Nothing shows that no amendment was lost.")
+@pytest.fixture
+def backup_by_an_earlier_release(job, prepare, run, tmp_path, monkeypatch):
+    """Its log ends at step 2, and a later generation saved its checkpoints."""
+
+    def make(amendment=None):
+        with monkeypatch.context() as patch:
+            patch.setattr("samebits.store.commit.amendments_hash", lambda *_: None)
+            backup = backup_at(job, run, 2, tmp_path / "backup", until=5)
+            prepare(run, 6)
+            if amendment:
+                samebits.amend(run, amendment)
+            prepare(run, 10)
+        samebits.prune(run, [5])
+        replace_folder(run, backup, "checkpoints")
+        return backup
+
+    return make
+
+
 def test_an_older_log_takes_up_a_later_generation_of_an_earlier_release(
-    job, prepare, run, tmp_path, monkeypatch
+    backup_by_an_earlier_release, train, digests
 ):
-    with monkeypatch.context() as patch:
-        patch.setattr("samebits.store.commit.amendments_hash", lambda *_: None)
-        backup = backup_at(job, run, 2, tmp_path / "backup", until=5)
-        prepare(run, 10)
-    samebits.prune(run, [5])
-    replace_folder(run, backup, "checkpoints")
-    prepare(backup)
+    train(backup := backup_by_an_earlier_release())
+    assert state_of(backup).current.checkpoint.step == 10 and is_finished(backup, digests)
+
+
+def test_but_not_if_that_had_an_amendment(backup_by_an_earlier_release, train):
+    with pytest.raises(Damaged, match="samebits fork"):
+        train(backup_by_an_earlier_release({"optimizer.lr": 0.5}))
+
+
+@pytest.mark.xfail(strict=True, raises=Damaged, reason="Only its steps show a lost amendment.")
+def test_and_also_if_its_steps_take_long(backup_by_an_earlier_release, prepare, monkeypatch):
+    monkeypatch.setattr("samebits.audit.old_checkpoints.LONGEST_SECONDS", 0)
+    prepare(backup_by_an_earlier_release())

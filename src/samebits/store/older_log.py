@@ -26,8 +26,11 @@ class LostAmendment(Damaged):
     """The log lacks an amendment that its only checkpoints were trained with."""
 
 
-def catch_up(store: Store, spec: Spec) -> str | None:
-    """Does so if it is needed, for a job with this first spec. Returns what to tell the user."""
+def catch_up(store: Store, spec: Spec, proven: Checkpoint | None = None) -> str | None:
+    """Does so if it is needed, for a job with this first spec. Returns what to tell the user.
+
+    The `proven` checkpoint has the digest that the log's spec leads to.
+    """
     try:
         log = RunLog(store)
         later = list(_past_the_end(log, spec))
@@ -45,7 +48,7 @@ def catch_up(store: Store, spec: Spec) -> str | None:
     usable = next((each for each in later if has_all_files(store, each[0])), None)
     if usable and (problem := _lost_amendment(log, *usable)):
         raise LostAmendment(f"{problem} {_ways_on(store, state, usable[0])}")
-    same = [found for found, manifest in later if _has_the_logs_amendments(state, manifest)]
+    same = [c for c, manifest in later if c == proven or _has_the_logs_amendments(state, manifest)]
     best = next((found for found in same if _is_whole(store, spec, found)), None)
     if best is None:
         return None
@@ -63,6 +66,21 @@ def catch_up(store: Store, spec: Spec) -> str | None:
     if lost:
         return f"{lost} The run goes on from step {best.step} without that amendment."
     return reason
+
+
+def unproven_checkpoint(store: Store, spec: Spec) -> Checkpoint | None:
+    """The newest whole one, if the run has no other way on, and no amendment that the log knows."""
+    with suppress(Damaged):  # The job's start reports that.
+        log = RunLog(store)
+        state, later = log.state, list(_past_the_end(log, spec))
+        if not later or state.amendments or not state.checkpoints:
+            return None
+        if any(has_all_files(store, each) for each in state.checkpoints):
+            return None
+        found, manifest = next((x for x in later if _is_whole(store, spec, x[0])), (None, None))
+        if manifest and manifest.amendments is None and manifest.generation > state.generation:
+            return found
+    return None
 
 
 def _lost_amendment(log: RunLog, checkpoint: Checkpoint, manifest: Manifest) -> str | None:
