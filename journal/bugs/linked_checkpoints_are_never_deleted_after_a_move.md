@@ -19,4 +19,4 @@ that kept the link loses what the original retires, as with any release.
 **Test:** `tests/store/test_sweep.py`: `test_checkpoints_from_before_a_link_go_when_they_are_retired`, and
 `test_prune_deletes_nothing_that_may_be_another_runs`, which now runs on three kinds of copy.
 
-**Cost:** About 230 reads for each such checkpoint, once.
+**Cost:** For each such checkpoint, once: the search for its save, and 64 entries.
