@@ -5,9 +5,10 @@ from msgspec.structs import replace
 
 import samebits
 from samebits.results.times import Times
-from samebits.store import Ended, Generation, Host, RunLog, Steps
+from samebits.store import Ended, Generation, Host, RunLog, Steps, open_store
 from samebits.store.downtime import times_at
 from tests.audit.runs import command
+from tests.store.writer import Writer
 
 
 def test_status_shows_progress_and_each_recovery(run):
@@ -77,3 +78,11 @@ def test_a_run_with_no_step_has_a_status_and_a_report(run, tmp_path):
     assert "nothing yet" in command("status", run).stdout
     assert samebits.report(run, tmp_path / "report.html").steps == ()
     assert command("replay", run).returncode == 2
+
+
+def test_steps_that_record_no_times_are_not_shown_as_time_lost(run):
+    """As those of `reference`, or of a release before 0.3.0."""
+    writer = Writer(open_store(run)).train(13)
+    time.sleep(0.002)  # An entry's time has three decimals.
+    writer.append(Ended(writer.generation, "stopped"))
+    assert not samebits.status(run).shares

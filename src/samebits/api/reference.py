@@ -3,7 +3,7 @@
 import signal
 import socket
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
 from os import PathLike
 
@@ -29,6 +29,7 @@ from samebits.results.record import StepRecord
 from samebits.spec import Spec, differences
 from samebits.store.endings import pin, sweep_finished
 from samebits.store.folders import last_generation
+from samebits.store.heartbeat import Heartbeat
 from samebits.store.held_out import with_held_out
 from samebits.store.lease import require_idle
 from samebits.store.older_log import catch_up
@@ -71,13 +72,15 @@ def train_reference(
     stop = _Stop()
     guard = Guard(deliver, stop.ask)
     generation = _Generation(job, place, settings, plain)
-    with handled({number: partial(stop.ask, number) for number in STOP_SIGNALS}):
+    heartbeat = Heartbeat(place, settings.cluster.timeout)
+    handlers = {number: partial(stop.ask, number) for number in STOP_SIGNALS}
+    with handled(handlers), closing(heartbeat):
         while True:  # one generation for each amendment
             reference, steps = generation.reference, generation.steps
             last = min(until or steps, steps)
             with suppress(_Overtaken):
                 if reference.steps < last:
-                    generation.train(last, stop, guard)
+                    generation.train(last, stop, guard, heartbeat)
                 if stop.asked or (reference.steps >= last and not generation.amended):
                     break
             generation = _Generation(job, place, settings, plain)
@@ -141,11 +144,12 @@ class _Generation:
         self.reference, self._checkpoint = self._resume()
         self._pending: list[StepRecord] = []
 
-    def train(self, until: int, stop: _Stop, tell: OnEvent) -> None:
+    def train(self, until: int, stop: _Stop, tell: OnEvent, heartbeat: Heartbeat) -> None:
         """Takes the steps up to `until`, or to the next amendment, and tells what is committed."""
         reference, evaluation = self.reference, self._settings.eval
         last = min(until, self._log.state.boundary(reference.steps) or until)
         logged = self._log.steps_after(reference.steps)
+        heartbeat.begin(self._number)
         policy = self._begin(last, tell)
         logged_at = saved_at = time.monotonic()
 

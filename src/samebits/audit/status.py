@@ -15,7 +15,7 @@ from samebits.audit.activity import Condition, condition_of, said_by
 from samebits.errors import Damaged
 from samebits.layout.layout import Layout
 from samebits.results.record import RATE_STEPS, StepRecord, rows_a_second, tokens_a_second
-from samebits.results.times import against_median
+from samebits.results.times import Times, against_median
 from samebits.store import (
     Amended,
     Generation,
@@ -128,6 +128,8 @@ def status(run: Run) -> Status:
     first = _first_steps(log)
     idle = condition in ("waiting", "recovering", "stalled", "down")
     times = times_at(log, state.position, now if idle else last.time)
+    if latest and latest[-1].times is None:  # `reference` keeps none, so only losses would show.
+        times = Times()
     return Status(
         url=log.store.url,
         condition=condition,

@@ -413,6 +413,7 @@ def _begin(state: RunState, entry: Generation) -> RunState:
     )
     if entry.revived and (revived := entry.checkpoint):
         state = replace(state, damaged=tuple(c for c in state.damaged if c != revived))
+        state = replace(state, voided=tuple(c for c in state.voided if c != revived))
         _require(
             revived not in state.stored and state.first_step <= revived.step <= state.step,
             f"the checkpoint of step {revived.step} can't be revived",
