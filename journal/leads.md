@@ -4,17 +4,7 @@ Model testers saw each of these once, or only read it in the code, while they tr
 
 **Stores**
 
-- An old log entry that a bucket can't read ended a sweep, with a notice. With a failed save near that entry, it may end every sweep.
 - One round on MinIO waited a minute in vain for a save.
-- A rotten spec on MinIO gives code 75, as if the store were down.
-- `replay FORK --parent /nope` passes when no step of the parent is replayed.
-- A replay with an ancestor's config from outside the replayed range gives code 4.
-- A rewind on a disk with no free inodes writes no marks on the checkpoints that it voids.
-
-**Backups**
-
-- A restore gave code 3 though a checkpoint that a rewind had voided was whole, and the log had its digest again.
-- A tool that lists a large log folder slowly might miss an entry of a live run.
 
 **Spot checks**
 

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from samebits import config
 from samebits.api.stored import from_the_run, records_settings
 from samebits.api.tracking import CALL
+from samebits.audit.old_checkpoints import prove_and_catch_up
 from samebits.audit.overlap import require_untrained, with_samples
 from samebits.cluster.events import Event, Notice
 from samebits.cluster.host.launch import Outcome, require_counts, run_hosts, spread
@@ -245,10 +246,14 @@ def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None
     if (since := log.state.amendments[len(had.amendments) :]) and on_event:
         changes = " ".join(each.describe() for each in since)
         on_event(Notice(f"This host follows the amendments since its config. {changes}"))
+    elif had.amendments and had.amendments[-1].steps < had.first_step and on_event:
+        on_event(Notice(had.amendments[-1].describe()))  # It names a superseding fork.
     if isinstance(job, HostJob) and on_event and not records_settings(log):
         on_event(Notice(_NO_SETTINGS))
     require_untrained(resumed, stages)
-    return _with_kept_weights(store, for_the_run(resumed, stages))
+    host_job = _with_kept_weights(store, for_the_run(resumed, stages))
+    prove_and_catch_up(store, host_job, on_event or (lambda _: None))
+    return host_job
 
 
 def _seal(job: Job, log: RunLog) -> None:

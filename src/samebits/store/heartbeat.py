@@ -10,14 +10,13 @@ from msgspec import Struct
 from samebits.errors import SamebitsError
 from samebits.store.files import Store
 
-_FILE = "cluster/heartbeat"
+_FOLDER = "cluster/heartbeats"
 _BEATS = 4  # in a time-out
 
 
 class Beat(Struct, frozen=True):
-    """If the writer of `generation` is alive, it beats again within `seconds` of `time`."""
+    """If a generation's writer is alive, it beats again within `seconds` of `time`."""
 
-    generation: int
     time: float
     seconds: float
 
@@ -47,14 +46,12 @@ class Heartbeat:
             self._beat()
 
     def _beat(self) -> None:
-        beat = Beat(self._generation, round(time.time(), 3), self._timeout)
+        beat = Beat(round(time.time(), 3), self._timeout)
         with suppress(SamebitsError):  # The training reports a store that stays down.
-            self._store.replace(_FILE, msgspec.json.encode(beat))
+            self._store.replace(f"{_FOLDER}/{self._generation}", msgspec.json.encode(beat))
 
 
 def last_beat(store: Store, generation: int) -> Beat | None:
     with suppress(msgspec.DecodeError, UnicodeDecodeError):
-        beat = msgspec.json.decode(store.read(_FILE) or b"", type=Beat)
-        if beat.generation == generation:
-            return beat
+        return msgspec.json.decode(store.read(f"{_FOLDER}/{generation}") or b"", type=Beat)
     return None
