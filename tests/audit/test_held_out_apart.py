@@ -231,3 +231,49 @@ def test_the_held_out_files_of_a_restart_are_checked_as_a_new_runs(with_config):
     np.save("c.documents.npy", np.arange(400) % 7 == 0)
     with pytest.raises(Refused, match="holds packed documents"):
         samebits.train_reference(path, "run", overrides=keys | {"data.held_out_mask": "c.mask.npy"})
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_fork_onto_other_files_may_keep_its_parents_held_out_rows(restart):
+    training, kept = samebits.hold_out(tokens("a.npy"), 4)
+    samebits.train_reference(job(training, held_out=kept), "run", until=2)
+    if restart:
+        samebits.fork("run", job(tokens("c.npy")), "fork")
+
+    def go_on(held_out):
+        made = job(tokens("c.npy"), held_out=held_out)
+        return (
+            samebits.train_reference(made, "fork")
+            if restart
+            else samebits.fork("run", made, "fork")
+        )
+
+    for trained in (samebits.hold_out(tokens("a.npy"), 5)[1], training):
+        with pytest.raises(Refused, match="has trained on"):
+            go_on(trained)
+    go_on(kept)
+
+
+def test_short_texts_under_one_licence_are_other_data():
+    licence = "".join(f"Clause {number}.\n" for number in range(99))
+    for name in "abc":
+        Path(f"{name}.txt").write_text(licence + Path(f"{name}.txt").read_text())
+    samebits.train_reference(path := config('kind = "text", files = "a.txt"'), "run", until=1)
+    keys = {"data.held_out": "b.txt"}
+    samebits.train_reference(path, "run", until=2, overrides=keys)
+    samebits.fork("run", path, "fork", overrides=keys | {"data.files": "c.txt"})
+
+
+@pytest.mark.parametrize("suffix", ["npy", "txt"])
+@pytest.mark.parametrize("key", ["data.held_out", "held_out.v.files"])
+def test_a_first_config_does_not_hold_out_what_an_amendment_trains_on(key, suffix):
+    kind = {"npy": "tokens", "txt": "text"}[suffix]
+    path = config(f'kind = "{kind}", files = "a.{suffix}"')
+    first = {key: f"b.{suffix}"} | ({} if key == "data.held_out" else {"held_out.v.kind": kind})
+    later = first | {key: f"c.{suffix}"}
+    samebits.train_reference(path, "run", until=1, overrides=first)
+    samebits.train_reference(path, "run", until=2, overrides=later)
+    samebits.amend("run", {"data.files": f"b.{suffix}"})
+    with pytest.raises(Refused, match="among the training files"):
+        samebits.train_reference(path, "run", overrides=first)
+    samebits.train_reference(path, "run", overrides=later)

@@ -132,15 +132,44 @@ def focal(model, batch):
     return ((1 - (-losses).exp()) * (losses * batch["mask"].float())).sum(1).mean()
 
 
-@pytest.mark.parametrize("loss", [mean_of_each_row, filled, focal])
+def selected(model, batch):
+    losses = losses_of(model, batch)
+    library = library_of(losses)
+    return library.where(batch["mask"], losses, library.zeros_like(losses)).sum(1).mean()
+
+
+def shared_out(model, batch):
+    mask = batch["mask"].float()
+    return (losses_of(model, batch) * (mask * batch["gain"] / mask.sum(1, keepdim=True))).mean()
+
+
+def selected_gain(model, batch):
+    losses = losses_of(model, batch)
+    return (losses * library_of(losses).where(batch["mask"], batch["gain"], 0.0)).mean()
+
+
+def two_terms(model, batch):
+    losses = losses_of(model, batch)
+    first, second = (losses * batch["mask"][:, :6].float() for _ in range(2))
+    return (first + second.square()).mean()
+
+
+def library_of(tensor):
+    return nn if isinstance(tensor, nn.Tensor) else needs.module("torch")
+
+
+@pytest.mark.parametrize(
+    "loss", [mean_of_each_row, filled, focal, selected, shared_out, selected_gain, two_terms]
+)
 def test_a_mask_that_is_applied_before_a_rows_sum_counts(tmp_path, job_of, loss):
-    samebits.train_reference(job_of(loss, DATA), tmp_path)
+    data = DATA | {"gain": np.arange(8.0)[:, None]}
+    samebits.train_reference(job_of(loss, data), tmp_path)
     losses = policys_losses(tmp_path)
-    scores = samebits.score(tmp_path, DATA, ranks=1)
+    scores = samebits.score(tmp_path, data, ranks=1)
     assert [each.tokens for each in scores] == MASK.sum(1).tolist()
     found = [each.log_likelihood for each in scores]
     np.testing.assert_allclose(found, -(losses * MASK).sum(1), rtol=1e-5)
-    perplexity = samebits.evaluate(tmp_path, DATA, ranks=1).perplexity
+    perplexity = samebits.evaluate(tmp_path, data, ranks=1).perplexity
     assert perplexity == pytest.approx(np.exp(losses[MASK].mean()), rel=1e-4)
 
 

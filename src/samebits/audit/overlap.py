@@ -14,13 +14,22 @@ from msgspec.structs import replace
 from samebits.config import Table
 from samebits.data.apart import (
     files_read,
+    ranges_of,
     require_no_copies,
     require_other_rows,
     require_other_tokens,
     require_split_off,
     trained_held_out_rows,
 )
-from samebits.data.corpus import Corpus, Samples, samples_of, with_those_of_its_text
+from samebits.data.corpus import (
+    Corpus,
+    Samples,
+    last_rows,
+    marks_in,
+    marks_of,
+    samples_of,
+    with_those_of_its_text,
+)
 from samebits.data.dataset import Dataset
 from samebits.data.formats import require_bytes
 from samebits.data.masks import mispaired_masks
@@ -67,9 +76,8 @@ def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: b
     recorded = with_samples(job, {old.data, *(share.data for share in old.mixture), *used})
     in_use = [each for each in _sampled(old, sources) if each.data in used]
     trained = _trained(old, sources, step)
-    held_out = _held_out_files(job)
-    samples = samples_of(held_out, retyped=True).values()
-    seen = {file for each in trained for file in _shared(each, held_out, samples)}
+    named = _named_held_out_files(job.sources)
+    seen = _trained_files(trained, job, _held_out_sets(job), named)
     if (_held_out_fingerprints(job.sources) - _held_out_fingerprints(sources)) & used.keys():
         seen = seen or {"the new held-out rows"}
     if seen:
@@ -80,8 +88,9 @@ def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: b
         if any(corpus.data == each.data for each in in_use):  # It only goes on.
             continue
         by_file = samples_of(corpus.files, retyped=True)
+        marks = marks_of(by_file)
         for earlier in trained:
-            if not (shared := _shared(earlier, corpus.files, by_file.values())):
+            if not (shared := _shared(earlier, corpus.files, marks)):
                 continue
             if corpus.held_out > (most := _most_held_out(corpus, earlier, by_file)):
                 raise Refused(
@@ -108,19 +117,16 @@ def require_untrained(job: Job, stages: Sequence[Stage]) -> None:
         return
     step = log.state.step
     stages = stages[len(log.state.amendments_before(step)) :]
-    samples = samples_of(_read_held_out_files(job, new), retyped=True).values()
     trained = _trained(stages[0].spec, with_ancestors(log, stages[0].sources), step)
     require_other_rows(trained, _corpora(stages[0].spec, stages[0].sources), new)
-    for corpus in trained:
-        if seen := _shared(corpus, (), samples):
-            raise Refused(f"The run has trained on {min(seen)}. Hold out other data.")
+    if seen := _trained_files(trained, job, new):
+        raise Refused(f"The run has trained on {min(seen)}. Hold out other data.")
     # Of the stages that go on from one step, only the last has any.
     for stage in {max(each.first_step, step + 1): each for each in stages}.values():
-        for corpus in _sampled(stage.spec, stage.sources):
-            if seen := _shared(corpus, (), samples):
-                raise Refused(
-                    f"{min(seen)} is among the training files of later steps. Hold out other data."
-                )
+        if seen := _trained_files(list(_sampled(stage.spec, stage.sources)), job, new):
+            raise Refused(
+                f"{min(seen)} is among the training files of later steps. Hold out other data."
+            )
     flaw = unread_boundaries(job.data, new) or mispaired_masks(new)
     if flaw := flaw or trained_held_out_rows(job.data, new):
         raise Refused(flaw)
@@ -179,11 +185,32 @@ def _trained(spec: Spec, sources: Table, step: int) -> list[Corpus]:
     return list(dict.fromkeys(msgspec.convert(sources.get(_KEY, ()), list[Corpus]) + own))
 
 
-def _shared(corpus: Corpus, files: Iterable[str], samples: Iterable[Samples]) -> list[str]:
-    """The files of `corpus` that have a name or a sample in common with these."""
-    known = set(files).union(*samples)
+def _trained_files(
+    corpora: Sequence[Corpus], job: Job, sets: Sequence[Dataset], named: Iterable[str] = ()
+) -> set[str]:
+    """The files of `corpora` that have rows of these held-out `sets`, or are `named` as such.
+
+    The job's own training files, whose last rows may be held out, are compared elsewhere.
+    """
+    own = set(files_read(job.data))
+    parts: list[tuple[list[str], Corpus | None]] = [(list(named), None)]
+    for whole, rows in (part for each in sets for part in ranges_of(each)):
+        parts.append((sorted({*files_read(whole)} - own), last_rows(whole, len(whole) - rows.lo)))
+    seen: set[str] = set()
+    for files, tail in parts:
+        by_file = samples_of(files, retyped=True)
+        marks = marks_of(by_file)
+        for corpus in corpora:
+            if tail is None or tail.held_out > _most_held_out(tail, corpus, by_file):
+                seen.update(_shared(corpus, files, marks))
+    return seen
+
+
+def _shared(corpus: Corpus, files: Iterable[str], marks: set[str]) -> list[str]:
+    """The files of `corpus` that have a name or a mark in common with these."""
+    known = marks.union(files)
     own = dict(zip(corpus.files, corpus.samples, strict=False))
-    return [file for file in corpus.files if known & {file, *own.get(file, ())}]
+    return [file for file in corpus.files if known & {file, *marks_in(own.get(file, ()))}]
 
 
 def _sampled(spec: Spec, sources: Table) -> Iterator[Corpus]:
@@ -226,16 +253,6 @@ def _most_held_out(corpus: Corpus, earlier: Corpus, by_file: dict[str, Samples])
 
 def _held_out_sets(job: Job) -> list[Dataset]:
     return [each for each in (job.held_out, *job.held_out_sets.values()) if each is not None]
-
-
-def _held_out_files(job: Job) -> list[str]:
-    read = _read_held_out_files(job, _held_out_sets(job))
-    return sorted({*read, *_named_held_out_files(job.sources)})
-
-
-def _read_held_out_files(job: Job, sets: Iterable[Dataset]) -> list[str]:
-    """But for the training files, whose last rows may be held out."""
-    return sorted({file for each in sets for file in files_read(each)} - {*files_read(job.data)})
 
 
 def _named_held_out_files(sources: Table) -> list[str]:

@@ -39,14 +39,14 @@ def trained_held_out_rows(training: Dataset, held_out: Iterable[Dataset]) -> str
 
 def files_read(dataset: Dataset) -> list[str]:
     """Those that its rows were cut from, of tokens or of text."""
-    targets = [each for whole, _ in _ranges(dataset) for each in whole.targets(0, len(whole))]
+    targets = [each for whole, _ in ranges_of(dataset) for each in whole.targets(0, len(whole))]
     return sorted({*map(str, dataset.paths), *(str(each.file) for each in targets)})
 
 
 def require_split_off(training: Dataset, held_out: Iterable[Dataset]) -> None:
     """Refuses rows that `hold_out` took from a dataset, if the training data still has them."""
-    kept = [part for each in held_out for part in _ranges(each) if part[1].size < len(part[0])]
-    for (whole, rows), (trained, own) in product(kept, _ranges(training)):
+    kept = [part for each in held_out for part in ranges_of(each) if part[1].size < len(part[0])]
+    for (whole, rows), (trained, own) in product(kept, ranges_of(training)):
         if len(whole) != len(trained) or max(rows.lo, own.lo) >= min(rows.hi, own.hi):
             continue
         has_files = whole.paths or trained.paths  # They are compared without reading them whole.
@@ -62,7 +62,7 @@ def require_other_rows(
 ) -> None:
     """Refuses rows in memory that were `trained` on, but for those of the `current` data."""
     own = {corpus.files for corpus in current}
-    for whole, rows in (part for each in held_out for part in _ranges(each)):
+    for whole, rows in (part for each in held_out for part in ranges_of(each)):
         if whole.paths or (files := (whole.seal(),)) in own:
             continue
         for corpus in (each for each in trained if each.files == files):
@@ -72,11 +72,11 @@ def require_other_rows(
                 raise Refused("The run has trained on the new held-out rows. Hold out other data.")
 
 
-def _ranges(dataset: Dataset) -> Iterator[tuple[Dataset, Span]]:
+def ranges_of(dataset: Dataset) -> Iterator[tuple[Dataset, Span]]:
     """The whole datasets that it is made of, each with the rows that it has of them."""
     if isinstance(dataset, Joined):
         for source in dataset.sources.values():
-            yield from _ranges(source)
+            yield from ranges_of(source)
         return
     first, whole = 0, dataset
     while isinstance(whole, Rows):
@@ -138,7 +138,7 @@ class _File(NamedTuple):
 
 
 def _whole_files(dataset: Dataset) -> Iterator[_File]:
-    for whole, rows in _ranges(dataset):
+    for whole, rows in ranges_of(dataset):
         if not isinstance(whole, Tokens | InMemoryTokens):
             continue
         # A stream's first token is no target.

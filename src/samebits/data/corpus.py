@@ -1,10 +1,10 @@
 """What a dataset was cut from, by which a fork knows the same data in other rows."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
-from itertools import product
+from itertools import pairwise, product
 from os import SEEK_END
 from os.path import isfile
 from pathlib import Path
@@ -13,6 +13,7 @@ from typing import BinaryIO
 import numpy as np
 from blake3 import blake3
 from msgspec import Struct
+from msgspec.structs import replace
 
 from samebits.data.bucket import REQUESTS, SCHEME, File, opened, size_of
 from samebits.data.dataset import Dataset, Rows
@@ -24,6 +25,7 @@ from samebits.errors import Refused
 
 Samples = tuple[str, ...]  # hashes of a file's start and end
 _SAMPLE = 1 << 18  # bytes: more than a prompt that two sets of chats may both begin with
+_SHORT = 1 << 17  # bytes: a longer file's samples are longer than a licence
 _WIDTHS = (1, 2, 4, 8)  # of a token, in bytes
 
 
@@ -50,10 +52,16 @@ def _corpus(dataset: Dataset, fingerprint: str) -> Corpus:
     while from_the_start and isinstance(whole, Rows) and not whole.span.lo:  # a three-way split
         whole = whole.whole
     held_out = len(whole) - len(dataset)
-    if isinstance(whole, Tokens):
-        files, seq = tuple(map(str, whole.paths)), whole.fields["inputs"].shape[0]
-        return Corpus(fingerprint, files, seq, held_out)
+    if of_files := last_rows(whole, held_out):
+        return replace(of_files, data=fingerprint)
     return Corpus(fingerprint, (whole.seal() if held_out else fingerprint,), 1, held_out)
+
+
+def last_rows(whole: Dataset, held_out: int) -> Corpus | None:
+    """That of token files of which so many rows are held out, with no fingerprint."""
+    if not isinstance(whole, Tokens):
+        return None
+    return Corpus("", tuple(map(str, whole.paths)), whole.fields["inputs"].shape[0], held_out)
 
 
 def samples_of(names: Sequence[str], retyped: bool = False) -> dict[str, Samples]:
@@ -67,6 +75,35 @@ def samples_of(names: Sequence[str], retyped: bool = False) -> dict[str, Samples
     with ThreadPoolExecutor(REQUESTS) as pool:
         found = pool.map(partial(_samples, retyped=retyped), files)
         return dict(zip(map(str, files), found, strict=True))
+
+
+def marks_of(samples: Mapping[str, Samples]) -> set[str]:
+    """What shows, among the `marks_in` another file's samples, that it has these files' data.
+
+    Any sample does. But short texts may share a licence, so one counts only whole.
+    """
+    marks: set[str] = set()
+    for name, own in samples.items():
+        if text := _short_text(name):
+            own = ("".join(_hashes(text, text, len(text))[-2:]),)
+        marks.update(own)
+    return marks
+
+
+def marks_in(samples: Samples) -> set[str]:
+    """Each sample, and each with the next. A short file's last two cover all of it."""
+    return {*samples, *map("".join, pairwise(samples))}
+
+
+def _short_text(name: str) -> bytes | None:
+    if name.startswith(SCHEME):  # A bucket has only tokens.
+        return None
+    path = Path(name)
+    with suppress(Refused, UnicodeDecodeError), opened(path) as file, unpacked(file, path) as plain:
+        text = plain.read(_SHORT)
+        if len(text) < _SHORT and "\0" not in text.decode():
+            return text
+    return None
 
 
 def with_those_of_its_text(name: str, recorded: Samples) -> Samples:

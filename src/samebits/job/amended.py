@@ -137,11 +137,18 @@ def _describes(record: HeldOut, job: Job) -> bool:
 
 def _require_held_out_apart(job: HostJob, stages: Sequence[Stage]) -> None:
     """The job has checked its held-out files only against its own training files."""
-    sets = [*job.held_out_sets.values(), job.held_out if job.owns_held_out else None]
-    paths = [path for each in sets if each is not None for path in each.paths]
-    for stage in _with_steps(stages) if paths else ():
-        if stage.spec.data != job.brought.training:
-            require_apart(files_of(stage.sources.get("data", {})), paths)
+    sets = job.held_out_sets.values()
+    files = [part.file for each in sets for part in each.targets(0, len(each))]
+    if job.owns_held_out and job.held_out is not None:
+        files += job.held_out.paths
+    for stage in _with_steps(stages):
+        held_out = files if stage.spec.data != job.brought.training else []
+        # An amendment's record keeps the first files while the hosts bring their own.
+        if stage.amendments and not job.owns_held_out:
+            table = HeldOut.of(stage.sources).table or {}
+            held_out = held_out + files_of({"files": table.get("held_out", ())})
+        if held_out:
+            require_apart(files_of(stage.sources.get("data", {})), held_out)
 
 
 def _with_steps(stages: Sequence[Stage]) -> Iterable[Stage]:

@@ -2,8 +2,12 @@
 
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
 from samebits.graph.graph import Graph, learning_nodes, needed_nodes
+from samebits.graph.nodes import Node
 from samebits.graph.ops import OPS
 from samebits.graph.ops.elementwise import Elementwise
 
@@ -105,7 +109,8 @@ def _later_masks(graph: Graph, entropy: int) -> set[Mask] | None:
     at_the_ends = []
     for index in needed_nodes(nodes, [graph.loss]):
         node = nodes[index]
-        if not (before := [passed[i] for i in node.inputs if i in passed]):
+        before = [passed[i] for i in node.inputs if i in passed]
+        if not before or _constants(graph, index):
             continue
         if node.op in ("slice", "matmul"):
             return None
@@ -126,19 +131,47 @@ def _factors(graph: Graph, index: int, like: int) -> set[Mask]:
     node = graph.nodes[index]
     if mask := _as_mask(graph, index, like):
         return {mask}
-    whole = graph.types[index].size == graph.types[like].size
-    if whole and node.op in ("multiply", "reshape"):
-        return {mask for i in node.inputs for mask in _factors(graph, i, index)}
-    return set()
+    if graph.types[index].size != graph.types[like].size:
+        return set()
+    if node.op == "where":
+        return _condition(graph, index, only_zeros=True)
+    factors = {"multiply": 2, "divide": 1, "reshape": 1, "detach": 1}.get(node.op, 0)
+    return {mask for i in node.inputs[:factors] for mask in _factors(graph, i, index)}
 
 
-def _condition(graph: Graph, index: int) -> set[Mask]:
+def _condition(graph: Graph, index: int, only_zeros: bool = False) -> set[Mask]:
     """That of a `where` which puts a constant in place of some values."""
     node = graph.nodes[index]
     if node.op != "where" or not (mask := _as_mask(graph, node.inputs[0], index)):
         return set()
-    first, second = (graph.nodes[i].op == "constant" for i in node.inputs[1:])
-    return {mask._replace(keeps_zeros=first)} if first or second else set()
+    for keeps_zeros, branch in zip((True, False), node.inputs[1:], strict=True):
+        values = _constants(graph, branch)
+        if values and not (only_zeros and any(each.any() for each in values)):
+            return {mask._replace(keeps_zeros=keeps_zeros)}
+    return set()
+
+
+def _constants(graph: Graph, index: int) -> list[Array]:
+    """Those that a node only lays out or chooses among, as `zeros_like` does. Else none."""
+    node = graph.nodes[index]
+    if node.op == "constant":
+        return [graph.constants[node.ints[0]].array()]
+    if node.op in ("reshape", "detach"):
+        return _constants(graph, node.inputs[0])
+    if node.op == "where" and (first := _constants(graph, node.inputs[1])):
+        second = _constants(graph, node.inputs[2])
+        return first + second if second else []
+    return []
+
+
+def _first_alike(graph: Graph, index: int) -> int:
+    """The first node that is computed as this one is, since a loss may spell a mask twice."""
+    firsts: list[int] = []
+    known: dict[Node, int] = {}
+    for at, node in enumerate(graph.nodes[: index + 1]):
+        alike = replace(node, inputs=tuple(firsts[i] for i in node.inputs), layer="")
+        firsts.append(known.setdefault(alike, at))
+    return firsts[index]
 
 
 def _as_mask(graph: Graph, index: int, like: int) -> Mask | None:
@@ -155,7 +188,9 @@ def _as_mask(graph: Graph, index: int, like: int) -> Mask | None:
     fields = _sources(graph, index, "input").items()
     floats = {i for name, i in fields if graph.types[i].dtype == "float32" and "mask" not in name}
     marks = not floats or floats <= _weights_of_means(graph)
-    return Mask(index) if marks and kind.size == graph.types[like].size else None
+    if not marks or kind.size != graph.types[like].size:
+        return None
+    return Mask(_first_alike(graph, index))
 
 
 def _weights_of_means(graph: Graph) -> set[int]:
