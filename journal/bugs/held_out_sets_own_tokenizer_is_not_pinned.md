@@ -6,8 +6,7 @@
 
 **Cause.** Only the tokenizer of `[data]` was pinned.
 
-**Fix.** A set of text with another tokenizer is pinned in its own table. One that a restart added, or an earlier release recorded, has no commit in the run's first sources,
-so a start with the config still takes the branch as it is then.
+**Fix.** A set of text with another tokenizer is pinned in its own table. One that a restart added has no commit in the run's first sources, so a later start takes that of the hosts' last record.
 
 **Test.** `tests/data/test_pinned_held_out.py`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only the training data was [read as that release read it](masked_arrays_lose_their_mask.md).
 
-**Fix.** Held-out data is too, in such a run and its forks, unless a rank would then have other rows. A held-out `Mixture` of masked arrays is still refused: filling them moves no trained bit.
+**Fix.** Held-out data is too, in such a run and its forks, unless a rank would then have other rows. So are the sources of a held-out `Mixture`.
 
 **Test.** `tests/frozen/test_masked_held_out.py`.
 

@@ -10,7 +10,7 @@
 Hosts compare it too, as they may begin a run together. Ranks refuse a value that a module keeps, and now advise one thread. The script still fails, as it wants both runs to train.
 
 Reading row 0 with one thread was rejected: it would change the bits of a 0.3.0 run on such a class, and wouldn't reach `__init__`.
-Rows outside the sample aren't compared, and a run of 0.3.0 or earlier has no sample.
+Rows outside the sample aren't compared, and [a run of 0.3.0 or earlier has no sample](old_run_has_no_hash_of_its_rows.md).
 
 **Test.** `tests/data/test_stated_rows.py` and `tests/frozen/test_row_samples.py`.
 
