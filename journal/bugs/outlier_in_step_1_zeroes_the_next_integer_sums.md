@@ -11,7 +11,8 @@ norm of exactly 0. In the last of eight leaves, it zeroed steps 2 to 5.
 later step. With two leaves, a rise of 128 left step 2's norm 19% off, and one of 32 left it 0.1% off. A faster fall after sums of all zeros was
 rejected: a loss that is really flat for two steps, such as a hinge's, would saturate when it wakes.
 
-A step 1 that has one leaf, or outliers in two of its first three, has nothing to be measured against. Its size counts as the usual one, and the quanta fall from there.
+A step 1 of one leaf at first had nothing to be measured against, and is now compared with the next two leaves of the sample order.
+If two of the three are that large, theirs counts as the usual size, and the quanta fall from there.
 
 **Test.** `tests/optim/test_first_quanta.py`, and the frozen run `median_quanta`.
 

@@ -92,6 +92,12 @@ def peak(gradient: Array) -> float:
     return found if math.isfinite(found) else math.inf
 
 
+def first_leaves(spec: Spec) -> range:
+    """Those of step 1 that may be measured. A lone one is compared with the rows that follow it."""
+    leaves = spec.leaves(1)
+    return range(_MEASURED if spec.median_quanta and leaves == 1 else leaves)
+
+
 def first(spec: Spec, by_leaf: Iterable[Peaks]) -> dict[str, float]:
     """Each parameter's quantum for all its rows, from step 1's first leaves with a gradient."""
     names = caps(spec.graph)

@@ -180,7 +180,8 @@ class Reference:
     def _integer_sums(self, step: int) -> tuple[np.float32, int, dict[str, Floats]]:
         leaves = self.spec.leaves(step)
         if step == 1:
-            by_leaf = (self._pass(1, Span(leaf, leaf + 1))[2] for leaf in range(leaves))
+            measured = quanta.first_leaves(self.spec)
+            by_leaf = (self._pass(1, Span(leaf, leaf + 1))[2] for leaf in measured)
             for name, quantum in first_quanta(self.spec, by_leaf).items():
                 self.arrays[name][-1].fill(quantum)
         sizes = {use.parameter: self.arrays[use.parameter][-1][:, 0] for use in self.graph.uses}

@@ -245,7 +245,7 @@ class Worker:
             peaks = compute.between_passes(partial(compute.first_peaks, leaf))
             return self._totals.all_reduce(Totals(f"leaf {leaf}", self.rank, peaks=peaks)).peaks
 
-        first = quanta.first(self._spec, map(peaks_of, range(self._spec.leaves(1))))
+        first = quanta.first(self._spec, map(peaks_of, quanta.first_leaves(self._spec)))
         self._detach_snapshot()
         self.optimizer.set_quanta(first)
         for later in range(1 + self._delay):
