@@ -1,4 +1,4 @@
-"""The search for a bad host's first wrong step keeps its two rules, whatever else happens."""
+"""The search for a bad host's first wrong step keeps its rules, whatever else happens."""
 
 from collections import Counter
 from functools import partial
@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from samebits.cluster.protocol import backtracking, wrong_hosts
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.colocation import machines_of
-from samebits.cluster.protocol.leader import Leader
+from samebits.cluster.protocol.redos import Redos, Void
 from samebits.config import Checkpoints
 from samebits.errors import Diverged, Refused
 from samebits.store import Rewound, RunLog
@@ -53,9 +53,9 @@ def give_up_at_an_amendment(patch):
 def trust_any_second_redo(patch):
     def void(self, redo):
         finding = m.Finding(redo.plan.generation, redo.step, (), "It differs.")
-        self._void(partial(wrong_hosts.void_for_first_try, finding, redo.plan))
+        return Void(partial(wrong_hosts.void_for_first_try, finding, redo.plan))
 
-    patch(Leader, "_repeat", void)
+    patch(Redos, "_repeat", void)
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,6 @@
 """Random schedules in which a host is barred long after its fault began, among other troubles.
 
-They check the two rules of `backtracking` at every entry of the log.
+They check the first two rules of `backtracking` at every entry of the log.
 
 To see one: python -m tests.cluster.simulation.search SEED
 """

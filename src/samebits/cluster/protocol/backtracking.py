@@ -1,7 +1,7 @@
 """The search for a bad host's first wrong step, which may be older than its last sweep.
 
 After the void, the steps before it are redone and compared with the log. If there are none, the
-first voided step stands in. The search keeps two rules, which the simulator checks:
+first voided step stands in. The search keeps four rules, which the simulator checks:
 
 1. No step is committed on top of one that the host spoiled, if it spoiled all from that one on.
    So the search goes on until a redo agrees, through amendments, other voids and restarts.
@@ -9,6 +9,10 @@ first voided step stands in. The search keeps two rules, which the simulator che
    checks, and come out the same again with every host in another place. Only a redo that was too
    short for the checks goes back without that, which gives them room. It always takes two
    machines, not all of them suspects: one alone may be the wrong one, and pass its own checks.
+3. No step counts as cleared unless the cores that computed it have passed since. A search that
+   stops unsettled leaves none cleared.
+4. It ends. Each of its voids goes further back, and a redo with no witness is repeated only once
+   for each host.
 """
 
 from collections.abc import Iterable, Iterator

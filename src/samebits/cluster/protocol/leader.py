@@ -4,7 +4,7 @@ Messages only update what the leader knows. `advance` looks at that and takes th
 is announced until it is in the log.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from functools import partial
 
 from msgspec.structs import replace
@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from samebits.cluster.protocol import backtracking, requests, wrong_hosts
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.admission import Admission
-from samebits.cluster.protocol.backtracking import Redo, VoidedTry
+from samebits.cluster.protocol.backtracking import VoidedTry
 from samebits.cluster.protocol.commit_tracker import CommitTracker, SaveCost
 from samebits.cluster.protocol.context import Context, Setup
 from samebits.cluster.protocol.failure_policy import FailurePolicy
@@ -20,6 +20,7 @@ from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.monitor import AMENDED, GenerationMonitor
 from samebits.cluster.protocol.placement import Placement, choose, next_generation
+from samebits.cluster.protocol.redos import Redos, Repeat, Stop, Void, VoidFor
 from samebits.errors import Diverged
 from samebits.results.times import Times
 from samebits.store import entries as log
@@ -50,8 +51,7 @@ class Leader:
         self._policy = FailurePolicy(context, self.membership)
         self._monitor: GenerationMonitor | None = None
         self._save_costs: list[SaveCost] = []
-        self._redo: Redo | None = None  # that the next generation is to repeat
-        self._unwitnessed = 0  # redos since the last void that differed with no witness
+        self._redos = Redos(context, self.membership, self._policy)
         self._compared: log.Checkpoint | None = None  # with a voided try of an outdated spec
         self._steps_down = False
         self._fruitless = 0
@@ -378,7 +378,7 @@ class Leader:
         now, steps = self._context.now, self._setup.steps
         checked = backtracking.checks_second_try(self._log.state)
         logged = {plan.step + 1: tried.digest} if tried else logged
-        search = checked, self._redo, bool(tried and tried.is_outdated)
+        search = checked, self._redos.pending, bool(tried and tried.is_outdated)
         tracker = CommitTracker(plan, logged, self._save_costs, now, streaks, times, steps, *search)
         self._monitor = GenerationMonitor(self._context, self.membership, self._policy, tracker)
         self._log.collect_later()
@@ -412,55 +412,26 @@ class Leader:
             self.membership.tell_all(m.Notice(text))
 
     def _on_difference(self, finding: m.Finding, tracker: CommitTracker) -> None:
-        state = self._log.state
-        steps = tracker.plan.step, finding.step, tracker.whole_step
-        unchecked = backtracking.goes_back_unchecked(state, *steps)
-        is_cut_short = backtracking.checks_second_try(state) and not tracker.second_try_cleared
-        blames_first_try = tracker.repeats_earlier or tracker.second_try_cleared or unchecked
-        if tracker.redo and blames_first_try and backtracking.depth(state):
-            if not backtracking.has_a_witness(state, tracker.plan.working_hosts):
-                self._call_witnesses(tracker.redo)
-            elif tracker.repeats_earlier or (unchecked and is_cut_short):
-                self._void(partial(wrong_hosts.void_for_first_try, finding, tracker.plan))
-            else:
-                self._repeat(tracker.redo)
-            return
-        untils = (member.pong.until for member in self.membership.members.values())
-        job_ends = min(max(untils, default=0), self._setup.steps_in(self._log.state))
-        if not self._void(partial(wrong_hosts.void_for_redo, finding, tracker.plan, job_ends)):
-            self._end(wrong_hosts.advice_for_redo(finding, self._log.state), finding.step)
+        match self._redos.judge(finding, tracker, self._log.state):
+            case Void(entry_for):
+                self._void(entry_for)
+            case Repeat(cause):
+                self._cause = cause
+            case Stop(failure, step):
+                self._end(failure, step)
 
-    def _call_witnesses(self, redo: Redo) -> None:
-        """Hosts that had no part in it may be witnesses. Each gets its turn, or the job ends."""
-        hosts = [member.pong.host for member in self.membership.members.values()]
-        state = self._log.state
-        self._unwitnessed += 1
-        if self._unwitnessed >= len(hosts) or not backtracking.has_a_witness(state, hosts):
-            self._end(backtracking.lack_of_a_witness(state, redo.step), redo.step)
-            return
-        self._policy.quarantine.acquit(host.name for host in hosts)
-        self._repeat(redo)
-
-    def _repeat(self, redo: Redo) -> None:
-        """One of its hosts may err where no check looks. In another place it errs otherwise."""
-        if self._redo and (failure := self._redo.contradiction(redo)):
-            self._end(failure, redo.step)
-            return
-        self._redo, self._cause = redo, f"to redo step {redo.step} once more"
-        self._policy.move_round()
-
-    def _void(self, entry_for: Callable[[log.RunState], log.Rewound | None]) -> bool:
+    def _void(self, entry_for: VoidFor) -> None:
         """One entry voids the steps and bars the host, so a crash can't come between the two."""
         if entry := entry_for(self._log.state):
             self._monitor = None
             self.membership.ping(*m.HALT)
             self._log.propose(entry, self._on_void, afresh=partial(self._void, entry_for))
-        return entry is not None
 
     def _on_void(self) -> None:
         state, membership = self._log.state, self.membership
         fault = state.checks.faults[-1]
-        self._cause, self._redo, self._unwitnessed = fault.cause, None, 0
+        self._cause = fault.cause
+        self._redos.on_void()
         self._policy.spares = Spares()  # They may be of voided steps.
         self._log.collect_later()
         notice = wrong_hosts.notice_of(fault, state)
@@ -572,8 +543,7 @@ class Leader:
 
     def _on_steps(self, tracker: CommitTracker, entry: log.Steps) -> None:
         tracker.committed = entry.records[-1].step
-        if self._redo and tracker.committed >= self._redo.step:  # This time it agreed.
-            self._redo = None
+        self._redos.on_committed(tracker.committed)
         news = m.Committed(
             entry.generation, tracker.orders, entry.records, None, self._log.state.entries
         )
