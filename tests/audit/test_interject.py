@@ -1,9 +1,13 @@
 """Writing to, and opening, the log of a run whose leader is much nearer the store."""
 
+from types import SimpleNamespace
+
 import pytest
+from msgspec.structs import replace
 
 import samebits
 from samebits.cluster.protocol.terms import PROTOCOL
+from samebits.errors import Refused
 from samebits.store import RunLog, Store
 from samebits.store.lease import Lease, read_lease, write_lease
 from tests.store.writer import Writer
@@ -38,3 +42,21 @@ def test_rewind_takes_the_lease_to_get_its_entry_in_and_gives_it_back(leader):
     assert samebits.rewind(leader.store.url, 7) == 5
     assert RunLog(leader.store).state.step == 7
     assert read_lease(leader.store).released
+
+
+@pytest.mark.parametrize("alive", [True, False])
+def test_nothing_is_written_under_a_live_job_of_another_release(tmp_path, monkeypatch, alive):
+    store = Writer(Store(str(tmp_path / "run"))).save(5, 10).store
+    write_lease(store, Lease(1, "a", "127.0.0.1:1", protocol="10-earlier", seconds=0.1))
+
+    def renew(_):
+        lease = read_lease(store)
+        write_lease(store, replace(lease, number=lease.number + 1))
+
+    if not alive:
+        assert samebits.rewind(store.url, 7) == 5
+        return
+    monkeypatch.setattr("samebits.store.lease.time", SimpleNamespace(monotonic=int, sleep=renew))
+    with pytest.raises(Refused, match="Another release"):
+        samebits.rewind(store.url, 7)
+    assert RunLog(store).state.step == 10

@@ -83,9 +83,14 @@ def amend(
     try:
         if caught_up := catch_up(log.store, log.spec_after(())):
             warnings.warn(caught_up, stacklevel=2)
-    except LostAmendment:
+    except LostAmendment as lost:
         if step is None:  # With one, this may be that amendment, given again.
             raise
+        if step <= log.state.step:
+            raise Refused(
+                f"The log has step {step}, so a lost amendment of that step followed a rewind. To "
+                f"rewind again would give up the later steps. {lost.way_past_a_rewind}"
+            ) from None
         is_repair = True
     return interject(open_store(run), entry)[1]
 

@@ -11,7 +11,7 @@ from samebits.config import Table, dotted, override
 from samebits.data.tokenizer import BYTES
 from samebits.errors import Damaged, Refused
 from samebits.models.arrays import kept_in_the_run
-from samebits.spec import Spec
+from samebits.spec import Place, Spec
 from samebits.store.enclosures import enclosed
 from samebits.store.entries import Amended, Start
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store, read_twice
@@ -27,9 +27,19 @@ def write_by_hash(store: Store, folder: str, data: bytes) -> str:
 
 
 def describe(store: Store, spec: Spec, sources: dict[str, Any]) -> tuple[str, str]:
-    """Stores the files that an amendment names, and returns their hashes."""
-    encoded = msgspec.json.encode(sources)
-    return write_by_hash(store, "specs", spec.encode()), write_by_hash(store, "sources", encoded)
+    """Stores the files that an amendment names, and returns their hashes.
+
+    The spec has no place in the data, since an earlier amendment's step may still be open. Release
+    0.3.0 stored one, and a run of that release gets a lost file back from a new run.
+    """
+    if spec != unplaced(spec):
+        write_by_hash(store, "specs", spec.encode())
+    spec_hash = write_by_hash(store, "specs", unplaced(spec).encode())
+    return spec_hash, write_by_hash(store, "sources", msgspec.json.encode(sources))
+
+
+def unplaced(spec: Spec) -> Spec:
+    return replace(spec, start=Place())
 
 
 def read_spec(store: Store, start: Start | Amended) -> bytes:

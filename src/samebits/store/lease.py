@@ -63,25 +63,31 @@ def write_lease(store: Store, lease: Lease) -> Lease:
     return lease
 
 
-def require_idle(store: Store, timeout: float) -> None:
-    """Refuses a run whose lease is being renewed. It waits out a holder that is silent.
+def renewed_lease(store: Store, timeout: float) -> Lease | None:
+    """The lease, if it is being renewed. It waits out a holder that is silent.
 
     A refused call would prove nothing: the holder's address may be its own machine's loopback.
     """
     first = read_lease(store)
     if first.released:
-        return
+        return None
     timeout = first.seconds or timeout  # The job renews by its own time-out.
     deadline = time.monotonic() + timeout
     while time.monotonic() < deadline:
         time.sleep(timeout / 60)
         if (lease := read_lease(store)).released:
-            return
+            return None
         if lease != first:
-            raise Refused(
-                f"The run in {store.url} is being trained, led by host {lease.holder}. Stop that "
-                "job first, or use another --run. To check its steps, use `samebits replay`."
-            )
+            return lease
+    return None
+
+
+def require_idle(store: Store, timeout: float) -> None:
+    if lease := renewed_lease(store, timeout):
+        raise Refused(
+            f"The run in {store.url} is being trained, led by host {lease.holder}. Stop that "
+            "job first, or use another --run. To check its steps, use `samebits replay`."
+        )
 
 
 def _numbers(store: Store) -> list[int]:

@@ -13,9 +13,9 @@ from samebits.errors import Damaged, Refused
 from samebits.spec import Spec
 from samebits.store.checkpoints import Manifest, amendments_hash, read_manifest
 from samebits.store.contents import CheckpointReader
-from samebits.store.description import read_by_hash
+from samebits.store.description import read_by_hash, unplaced
 from samebits.store.enclosures import restore_enclosed
-from samebits.store.entries import Checkpoint, Retired, Rewound, RunState, Steps
+from samebits.store.entries import Amended, Checkpoint, Retired, Rewound, RunState, Start, Steps
 from samebits.store.files import Store
 from samebits.store.folders import checkpoint_in, has_all_files, is_pending, is_voided, list_folders
 from samebits.store.log import RunLog
@@ -24,6 +24,8 @@ from samebits.store.splices import require_one_history
 
 class LostAmendment(Damaged):
     """The log lacks an amendment that its only checkpoints were trained with."""
+
+    way_past_a_rewind = ""  # for an amendment that can't be given again
 
 
 def catch_up(store: Store, spec: Spec, proven: Checkpoint | None = None) -> str | None:
@@ -42,16 +44,19 @@ def catch_up(store: Store, spec: Spec, proven: Checkpoint | None = None) -> str 
     if not later or RunLog(store).head != log.head:  # A live job saves past any log just read.
         return None
     needed = not (state.latest and has_all_files(store, state.latest))
-    lost = _lost_amendment(log, *later[0])
+    lost = None if later[0][0] == proven else _lost_amendment(log, *later[0])
     if not needed:
         return lost and f"{lost} The run goes on from step {state.saved} without that amendment."
     usable = next((each for each in later if has_all_files(store, each[0])), None)
-    if usable and (problem := _lost_amendment(log, *usable)):
-        raise LostAmendment(f"{problem} {_ways_on(store, state, usable[0])}")
+    if usable and usable[0] != proven and (problem := _lost_amendment(log, *usable)):
+        error = LostAmendment(f"{problem} {_ways_on(store, state, usable[0])}")
+        error.way_past_a_rewind = f"Restore a newer log, or {_by_a_fork(store, usable[0])}"
+        raise error
     same = [c for c, manifest in later if c == proven or _has_the_logs_amendments(state, manifest)]
     best = next((found for found in same if _is_whole(store, spec, found)), None)
+    passed_over = _passed_over(log, usable[0]) if usable and usable[0] not in same else None
     if best is None:
-        return None
+        return passed_over
     # A replay starts again at each amendment, so it needs those checkpoints too.
     boundaries = {each.after for each in state.amendments}
     on_the_way = {c.step: c for c in reversed(same) if c.step in boundaries and c.step < best.step}
@@ -65,7 +70,7 @@ def catch_up(store: Store, spec: Spec, proven: Checkpoint | None = None) -> str 
     _retire_missing(log)
     if lost:
         return f"{lost} The run goes on from step {best.step} without that amendment."
-    return reason
+    return f"{reason} {passed_over}" if passed_over else reason
 
 
 def unproven_checkpoint(store: Store, spec: Spec) -> Checkpoint | None:
@@ -84,11 +89,48 @@ def unproven_checkpoint(store: Store, spec: Spec) -> Checkpoint | None:
 
 
 def _lost_amendment(log: RunLog, checkpoint: Checkpoint, manifest: Manifest) -> str | None:
-    if manifest.amendments in (None, amendments_hash(log.state, checkpoint.step)):
+    if manifest.amendments is None:
+        if manifest.generation <= log.state.generation or not _has_unlogged_spec(log):
+            return None
+        return (
+            f"The log in {log.store.url} ends at step {log.state.step}, and lacks an amendment "
+            f"that specs/ holds, so it is from an older backup. The checkpoint of step "
+            f"{checkpoint.step} may have been trained with that."
+        )
+    if manifest.amendments == amendments_hash(log.state, checkpoint.step):
         return None
     return (
         f"The log in {log.store.url} ends at step {log.state.step}, and lacks an amendment that "
         f"the checkpoint of step {checkpoint.step} was trained with, so it is from an older backup."
+    )
+
+
+def _has_unlogged_spec(log: RunLog) -> bool:
+    """That it has none proves nothing, since `specs/` may be from the older backup too."""
+    hashes = _hashes_of_specs(log.store)
+    if len(hashes) < 2:
+        return False
+    entries = (record.entry for record in log.history())
+    logged = {entry.spec for entry in entries if isinstance(entry, Start | Amended)}
+    known = [unplaced(spec) for spec in _readable(log.store, logged)]
+    return any(unplaced(spec) not in known for spec in _readable(log.store, hashes - logged))
+
+
+def _hashes_of_specs(store: Store) -> set[str]:
+    return {name.removesuffix(".json") for name in store.files("specs")}
+
+
+def _readable(store: Store, hashes: set[str]) -> Iterator[Spec]:
+    for hash in hashes:
+        with suppress(Damaged):
+            yield Spec.decode(read_by_hash(store, "specs", hash))
+
+
+def _passed_over(log: RunLog, newest: Checkpoint) -> str:
+    return (
+        f"The log is older than the checkpoint of step {newest.step}, and nothing shows which "
+        "amendments that has, so the run doesn't use it. To keep its steps, "
+        f"{_by_a_fork(log.store, newest)}"
     )
 
 
@@ -98,17 +140,18 @@ def require_rows_known(log: RunLog, state: RunState, origin: Checkpoint, new: Sp
     If that lacks an amendment, the fork's own spec or a file in `specs/` shows what it changed.
     """
     store, had = log.store, state.amendments_before(origin.step)
-    if read_manifest(store, origin).amendments in (None, amendments_hash(state, origin.step)):
+    recorded = read_manifest(store, origin).amendments
+    if recorded == amendments_hash(state, origin.step):
+        return
+    if recorded is None and origin.generation <= state.generation:
         return
     had = tuple(each for each in had if each in state.amendments)  # An open one has no step yet.
     known = {each.spec for each in (state.start, *had) if each}
-    specs = [new]
-    for hash in {name.removesuffix(".json") for name in store.files("specs")} - known:
-        with suppress(Damaged):
-            specs.append(Spec.decode(read_by_hash(store, "specs", hash)))
+    specs = [new, *_readable(store, _hashes_of_specs(store) - known)]
     if any(_taking_of_rows(spec) != _taking_of_rows(log.spec_after(had)) for spec in specs):
+        lacks = "may lack" if recorded is None else "lacks"
         raise Refused(
-            f"The log lacks an amendment that the checkpoint of step {origin.step} has, so it "
+            f"The log {lacks} an amendment that the checkpoint of step {origin.step} has, so it "
             "doesn't show which rows were trained on. Give each lost amendment again, at the step "
             f"that it began with: `samebits amend {shlex.quote(store.url)} --step STEP --set "
             "KEY=VALUE`. Or accept rows that repeat or are left out, with --reshuffle."
@@ -120,14 +163,18 @@ def _taking_of_rows(spec: Spec) -> tuple[object, ...]:
 
 
 def _ways_on(store: Store, state: RunState, newest: Checkpoint) -> str:
-    folder, run = shlex.quote(store.path(newest.folder)), shlex.quote(store.url)
+    run = shlex.quote(store.url)
     return (
         "Restore a newer log, or give each lost amendment again, at the step that it began with: "
         f"`samebits amend {run} --step STEP --set KEY=VALUE`. Take a wrong try back first, with "
-        "--withdraw in place of --set. Or go on in a new run: "
-        f"`samebits fork {folder} CONFIG --run NEW`, with the amended config. "
+        f"--withdraw in place of --set. Or {_by_a_fork(store, newest)} "
         f"Or give up the later steps: `samebits rewind {run} --to {state.step}`."
     )
+
+
+def _by_a_fork(store: Store, newest: Checkpoint) -> str:
+    line = f"samebits fork {shlex.quote(store.path(newest.folder))} CONFIG --run NEW"
+    return f"go on in a new run: `{line}`, with the amended config."
 
 
 def _has_the_logs_amendments(state: RunState, manifest: Manifest) -> bool:
