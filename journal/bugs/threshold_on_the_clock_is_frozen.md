@@ -6,10 +6,11 @@
 
 **Cause:** Every pass of the trace comes before the threshold, and a clock is no state that a pass changes.
 
-**Fix:** **Open.** Two ways were weighed, and neither was built. Refusing every look at a clock would refuse timing and
-rate-limited logging. A pass with a shifted clock would leave false times in the user's state, and `datetime` can't be
-shifted.
+**Fix:** If the code that ran names a clock of `time` or `datetime`, it runs once more as if a year had passed, and is refused if
+it then records or computes something else. Refusing every look at a clock would refuse rate-limited logging. Plain shifted readings
+would stay in the user's state, so a reading holds the true time, and only computes and compares as the later one. The pass doesn't
+see a clock that is kept in an attribute or read by another package, nor a branch that is taken only for a while.
 
-**Test:** `test_so_is_a_threshold_on_the_clock` in `tests/nn/test_state.py`, which is expected to fail.
+**Test:** `test_so_is_a_threshold_on_the_clock` and the next in `tests/nn/test_state.py`, and the last of `tests/models/pytorch/test_check.py`.
 
-**Cost:** none.
+**Cost:** Two more passes for such a model, in one of which its rate-limited logging fires.

@@ -110,3 +110,19 @@ def test_an_adapter_that_peft_would_ignore_is_refused(tmp_path):
     samebits.train_reference(job, tmp_path / "run")
     with pytest.raises(Refused, match="where PEFT would ignore that"):
         samebits.export(tmp_path / "run", tmp_path / "out", adapter=True)
+
+
+@pytest.mark.parametrize(("published", "named"), [(2, False), (1, True), (None, True)])
+def test_a_classifier_names_no_base_with_another_padding_token(tmp_path, published, named):
+    needs.module("torch")
+    from tests.models.pytorch.modules import small
+
+    module = small("llama")
+    module.config.pad_token_id = published
+    module.save_pretrained(tmp_path / "base")
+    model, weights = samebits.pretrained(tmp_path / "base", num_labels=2, pad_token_id=1)
+    data = {"input_ids": np.full((2, 4), 5), "labels": np.arange(2)}
+    job = Job(model, data, Train(1, 2), weights=weights, lora=LoRA(rank=2))
+    samebits.train_reference(job, tmp_path / "run")
+    base, notes = base_and_notes(tmp_path / "run", tmp_path / "out")
+    assert (base is not None, "pad_token_id = 1" in notes) == (named, not named)

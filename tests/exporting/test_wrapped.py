@@ -101,3 +101,24 @@ def test_a_decoder_starts_from_the_token_that_it_trained_with(tmp_path):
     samebits.export(tmp_path / "run", tmp_path / "out", tokenizer=tmp_path / "tokenizer")
     loaded = needs.module("transformers").GenerationConfig.from_pretrained(tmp_path / "out")
     assert (loaded.decoder_start_token_id, loaded.forced_eos_token_id) == (7, 9)
+
+
+CHANGES = {
+    "activation": lambda m: setattr(m.model.layers[0].mlp, "act_fn", torch.nn.ReLU()),
+    "own activation": lambda m: setattr(m.model.layers[0].mlp.act_fn, "forward", lambda x: x * x),
+    "rotary": lambda m: m.model.rotary_emb.inv_freq.div_(4),
+    "hook": lambda m: m.model.layers[0].register_forward_hook(lambda _, x, y: y + 1),
+}
+HARMLESS = {
+    "hook that logs": lambda m: m.model.norm.register_forward_hook(lambda _, x, y: [y.sum(), y][1]),
+    "loss": lambda m: setattr(m, "loss_function", lambda logits, **_: logits.square().mean()),
+    "16 bits": lambda m: m.bfloat16(),
+    "checkpointing": lambda m: m.gradient_checkpointing_enable(),
+}
+
+
+@pytest.mark.parametrize("change", CHANGES | HARMLESS)
+def test_a_config_that_describes_another_function_is_left_out(tmp_path, change):
+    (CHANGES | HARMLESS)[change](module := llama())
+    exported(module, tmp_path)
+    assert (tmp_path / "out/config.json").exists() == (change in HARMLESS)

@@ -267,3 +267,17 @@ def test_an_own_models_export_has_one_layout_whatever_it_began_from(tmp_path):
     samebits.export(second, tmp_path / "b", step=0)
     files = [(tmp_path / name / "model.safetensors").read_bytes() for name in "ab"]
     assert files[0] == files[1]
+
+
+def test_a_published_model_that_repeats_a_block_starts_from_its_own_run(tmp_path):
+    base = exported(tmp_path / "base", llama(layers=2))
+
+    def looped():
+        model, weights = samebits.pretrained(base)
+        model.blocks.insert(0, model.blocks[0])
+        return model, weights
+
+    model, weights = looped()
+    first = trained(tmp_path / "first", model, weights=weights)
+    second = trained(tmp_path / "second", looped()[0], weights=first)
+    assert logits(second, step=0).tobytes() == logits(first).tobytes()

@@ -1,9 +1,11 @@
 """A model whose forward pass counts or draws is refused, and nothing else changes a trace."""
 
 import copy
+import datetime
 import gc
 import itertools
 import os
+import pickle
 import random
 import sys
 import threading
@@ -12,6 +14,7 @@ import types
 import warnings
 from collections import ChainMap, OrderedDict, UserDict, UserList
 from contextvars import ContextVar
+from time import perf_counter
 
 import numpy as np
 import pytest
@@ -160,11 +163,42 @@ def test_so_is_one_that_is_kept_by_the_thread_or_the_process(place, monkeypatch)
         harness.trace(Model(number), BATCH)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Every pass is before it.")
-def test_so_is_a_threshold_on_the_clock():
-    start = time.monotonic()
-    with pytest.raises(Refused):
-        harness.trace(Model(lambda model: time.monotonic() - start), BATCH)
+def after_a_deadline(start):
+    if time.time() > start + 100_000:
+        raise SystemExit("Out of time.")
+    return 0
+
+
+@pytest.mark.parametrize(
+    ("clock", "number"),
+    [
+        (time.monotonic, lambda start: (time.monotonic() - start) / 100),
+        (perf_counter, lambda start: 2000 * (start + 100_000 < perf_counter())),
+        (time.time_ns, lambda start: (time.time_ns() - start) // 10**11),
+        (time.time, lambda start: (int(time.time()) - start) / 100),
+        (datetime.datetime.now, lambda start: (datetime.datetime.now() - start).days * 10),
+        (time.time, after_a_deadline),
+    ],
+)
+def test_so_is_a_threshold_on_the_clock(clock, number):
+    start, clocks = clock(), (time.time, perf_counter, datetime)
+    with pytest.raises(Refused, match="reads a clock"):
+        harness.trace(Model(lambda model: number(start)), BATCH)
+    assert clocks == (time.time, perf_counter, datetime)
+
+
+def test_logging_at_a_limited_rate_is_accepted_and_keeps_true_times():
+    log = {"last": time.time(), "next": 0, "date": None}
+
+    def number(model):
+        if (now := time.time()) - log["last"] > 100_000:
+            log.update(last=now, next=now + 60, date=datetime.datetime.now())
+        return 0
+
+    harness.trace(Model(number), BATCH)
+    for kept in (log, pickle.loads(pickle.dumps(log))):
+        assert abs(kept["last"] - time.time()) < 100_000 > abs(kept["next"] - time.time())
+        assert abs(datetime.datetime.now() - kept["date"]).days == 0
 
 
 def test_a_copy_of_a_generator_draws_the_same_in_every_pass():

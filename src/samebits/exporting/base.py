@@ -28,6 +28,7 @@ _SAME_BASE = re.compile(
     r"|num_labels|id2label|label2id|problem_type|use_cache|pad_token(_id)?|\w*(drop|implementation)\w*"
 )
 _REWRITTEN = {"dtype", "torch_dtype", "transformers_version", "_name_or_path", "vocab_size"}
+_PADDING = "pad_token_id"
 _COMPARED = 8  # values, by which a matrix is known for one that was drawn
 
 
@@ -78,22 +79,27 @@ def _origin(trained: Trained) -> Table:
 def _changed_settings(trained: Trained, origin: Table, commit: str | None) -> Table:
     """Those of the run that differ from the base's. If the base is gone, all that were set."""
     ours, theirs = origin, {}
+    config = trained.sources.get("transformers", {})
+    # A decoder that classifies finds each row's last token by the padding.
+    pools = "".join(config.get("architectures", ())).endswith("ForSequenceClassification")
+
+    def is_inert(key: str) -> bool:
+        return bool(_SAME_BASE.fullmatch(key)) and not (pools and key == _PADDING)
+
     try:
         if found := trained.trained_architecture():
             folder = Folder(origin["pretrained"], commit)
             theirs = table_of(build(folder.table(origin.get("ignore", ()))))
             ours = table_of(found[1])
-        elif "adapter_base" in trained.sources or not all(map(_SAME_BASE.fullmatch, origin)):
+        elif "adapter_base" in trained.sources or not all(map(is_inert, origin)):
             theirs = hub.read_json(hub.fetch(origin["pretrained"], [CONFIG], commit) / CONFIG)
             if "adapter_base" in trained.sources:  # Its model came from elsewhere.
-                ours = _plain_settings(trained.sources.get("transformers", {}), theirs) | origin
+                ours = _plain_settings(config, theirs) | origin
     except Refused:
         pass
-    return {
-        key: value
-        for key, value in ours.items()
-        if not _SAME_BASE.fullmatch(key) and value != theirs.get(key)
-    }
+    if theirs.get(_PADDING) is None:  # Such a base asks for one when it gets several rows.
+        ours = {key: value for key, value in ours.items() if key != _PADDING}
+    return {key: x for key, x in ours.items() if not is_inert(key) and x != theirs.get(key)}
 
 
 def _plain_settings(config: Table, published: Table) -> Table:

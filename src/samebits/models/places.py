@@ -56,14 +56,16 @@ def own_places(model: nn.Module, by_any_holder: bool = False) -> dict[str, list[
     A tensor is laid out as the layer that names it would have it in PyTorch. Up to release
     0.3.0 it was `by_any_holder`: transposed if any layer that shares it is a `RowLinear`.
     """
-    held, places = holders(model), {}
-    for name, parameter in model.named_parameters():
+    held, places, parameters = holders(model), {}, dict(model.named_parameters())
+    for name, parameter in parameters.items():
         every = [
             SourceRows(path, isinstance(layer, nn.RowLinear) and layer.weight is parameter)
             for path, layer in held[id(parameter)]
         ]
         transposed = any(each.transposed for each in (every if by_any_holder else every[:1]))
-        places[name] = [SourceRows(name, transposed), *every[1:]]
+        # A published parameter keeps its name when it moves, so a path may be another's name.
+        others = [x for x in every[1:] if parameters.get(x.tensor, parameter) is parameter]
+        places[name] = [SourceRows(name, transposed), *others]
     return places
 
 

@@ -21,7 +21,7 @@ from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from functools import partial
 from itertools import count, islice, repeat
-from operator import length_hint
+from operator import eq, length_hint
 from types import (
     BuiltinMethodType,
     CodeType,
@@ -36,6 +36,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from samebits.nn.clocks import BRANCHES_ON_TIME, a_year_later, may_read_a_clock
 from samebits.nn.tape import Tape
 from samebits.nn.traced import Aliased
 
@@ -156,6 +157,21 @@ class Watch:
             if place in again and place not in anyway:
                 return (_DRAWN_ONCE if value.draws else _COUNTED_ONCE).format(value.name)
         return None
+
+    def clock_flaw(
+        self, outcome: Callable[[], Any], same: Callable[[Any, Any], bool] = eq
+    ) -> str | None:
+        """Says so if the `outcome` of a pass would be another at a later time."""
+        code = {each: x for each, x in self._code.items() if not self._is_others(x)}
+        if not may_read_a_clock(code):
+            return None
+        now = outcome()
+        try:
+            with a_year_later(code):
+                later = outcome()
+        except (Exception, SystemExit) as error:  # as at a deadline
+            return f"{BRANCHES_ON_TIME} With the clock put forward, it ended with {error!r}."
+        return None if same(now, later) else BRANCHES_ON_TIME
 
     def _changed_by(self, action: Callable[[], object]) -> dict[str, _Value]:
         before = self._state()

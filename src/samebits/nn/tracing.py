@@ -100,13 +100,14 @@ def _watched(
         return Trace(graph, tape.flaw)
     again = graph
 
-    def second_pass() -> None:
+    def second_pass() -> Graph:
         nonlocal again
         with suppress(Refused):  # as when a cache holds tensors of the first pass
             again = _graph_of(*_forward(model, fields, train.batch, thawed), fields, train)
+        return again
 
-    flaw = watch.flaw(second_pass)
-    return Trace(graph, flaw or (None if again == graph else _UNSTEADY))
+    flaw = watch.flaw(second_pass) or (None if again == graph else _UNSTEADY)
+    return Trace(graph, flaw or watch.clock_flaw(second_pass))
 
 
 @contextmanager

@@ -2,6 +2,8 @@
 
 import pickle
 import random
+import time
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -308,3 +310,17 @@ def test_an_export_takes_no_stack_traces_and_leaves_pytorch_as_it_was():
     for program in job_of(Net()).unchecked.model.capture._programs:
         assert not any(node.stack_trace for node in program.graph.nodes)
     assert not torch.fx.config.do_not_emit_stack_traces
+
+
+@pytest.mark.parametrize("later", [torch.tanh, torch.Tensor.detach, None])
+def test_a_branch_on_the_clock_is_refused_unless_it_only_logs(later):
+    start = time.time()
+
+    def between(module, h):
+        if time.time() - start < 100_000:
+            return h
+        print(h.norm().item())
+        return later(h) if later else h
+
+    with pytest.raises(Refused, match="reads a clock") if later else nullcontext():
+        require_as_in_pytorch(job_of(Net(between)))

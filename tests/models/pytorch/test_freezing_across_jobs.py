@@ -6,6 +6,7 @@ import pytest
 import samebits
 from samebits import Job, LoRA, Train, nn
 from samebits.nn.mending import unmended
+from tests import needs
 from tests.models.pytorch.modules import VOCAB, small, torch
 
 IDS = np.random.default_rng(0).integers(3, VOCAB, (8, 7))
@@ -103,3 +104,28 @@ def test_a_teachers_added_tokens_stay_frozen_with_lora(tmp_path):
     job = Job(model.requires_grad_(False), DATA, Train(2, 4), weights=loaded[0][1], lora=lora)
     whole = {name for name in trainable(job.graph) if "lora" not in name}
     assert whole == {"student.embed.weight", "student.head.weight"}
+
+
+@pytest.mark.parametrize("saved", ["MaskedLM", "SequenceClassification"])
+def test_lora_trains_the_head_that_transformers_drew_for_a_module(tmp_path, saved):
+    small("bert", saved).save_pretrained(tmp_path)
+    kind = needs.module("transformers").AutoModelForSequenceClassification
+    model, weights = samebits.from_torch(kind.from_pretrained(tmp_path))
+    data = {"input_ids": IDS, "labels": IDS[:, 0] % 2}
+    names = trainable(Job(model, data, Train(2, 4), weights=weights, lora=LoRA()).graph)
+    whole = {name.rpartition(".")[0] for name in names if "lora" not in name}
+    assert whole == ({"classifier", "bert.pooler.dense"} if saved == "MaskedLM" else set())
+
+
+def test_a_run_in_which_that_head_was_frozen_resumes(tmp_path):
+    small("bert", "MaskedLM").save_pretrained(tmp_path / "base")
+    kind = needs.module("transformers").AutoModelForSequenceClassification
+    module = kind.from_pretrained(tmp_path / "base")
+    data = {"input_ids": IDS, "labels": IDS[:, 0] % 2}
+    model, weights = samebits.from_torch(module)
+    weights.new_tensors = set()  # as in release 0.3.0
+    begun = Job(model, data, Train(2, 4), weights=weights, lora=LoRA())
+    samebits.train_reference(begun, tmp_path / "run", until=1)
+    model, weights = samebits.from_torch(module)
+    job = Job(model, data, Train(2, 4), weights=weights, lora=LoRA())
+    samebits.train_reference(job, tmp_path / "run")

@@ -121,3 +121,10 @@ def test_a_subclass_that_passes_its_labels_on_is_accepted_and_left_as_it_was():
     module.lm_head.requires_grad_(False)
     require_as_in_pytorch(job_of(module, DATA))
     assert not module.lm_head.weight.requires_grad
+
+
+def test_a_model_that_sees_the_next_token_is_refused_if_that_is_its_target():
+    require_as_in_pytorch(job_of(small("bert", is_decoder=True), DATA))
+    require_as_in_pytorch(job_of(small("bert"), {"inputs": IDS // 2, "targets": IDS}))
+    with pytest.raises(samebits.Refused, match="sees the next token"):
+        require_as_in_pytorch(job_of(small("bert"), DATA))

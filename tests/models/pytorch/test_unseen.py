@@ -243,6 +243,7 @@ def test_a_relu_that_is_off_stops_an_infinite_gradient():
     "function",
     [
         lambda zero, h: torch.xlogy(zero, h.abs()),
+        lambda zero, h: torch.special.xlog1py(zero, 3 * h),
         lambda zero, h: zero.sinc(),
         lambda zero, h: F.hardsigmoid(zero + 3) + F.hardsigmoid(zero - 3),
         lambda zero, h: F.hardswish(zero + 3) + 2 * F.hardswish(zero - 3),
@@ -319,3 +320,18 @@ def test_a_module_that_was_made_in_inference_mode_is_refused():
         module = Net()
     with pytest.raises(Refused, match="Make it outside"):
         job_of(module)
+
+
+@pytest.mark.parametrize(
+    "loss",
+    [
+        lambda logs, y: F.nll_loss(logs.view(-1, 4), y.view(-1)),
+        lambda logs, y: F.nll_loss(logs.transpose(1, 2), y),
+        lambda logs, y: F.nll_loss(logs[:, :-1].reshape(-1, 4), y[:, 1:].reshape(-1)),
+    ],
+)
+def test_nll_loss_takes_a_view_of_a_log_softmax(loss):
+    data = points((4, 6)) | {"y": np.arange(32).reshape(8, 4) % 3}
+    require_as_in_pytorch(job_of(Net(loss=lambda x, y: loss(x.log_softmax(-1), y)), data))
+    with pytest.raises(Refused, match="nll_loss"):  # Its classes are on another axis.
+        job_of(Net(loss=lambda x, y: loss(x.log_softmax(1), y)), data)

@@ -4,6 +4,7 @@ import contextlib
 import inspect
 import linecache
 import math
+import sys
 import traceback
 import warnings
 from collections.abc import Container, Iterable, Mapping
@@ -170,9 +171,13 @@ def _own_line(frames: Iterable[tuple[FrameType, int]]) -> str:
         if frame.f_code is WithLoss.results.__code__:
             break
         if not (path := frame.f_code.co_filename).startswith(_NOT_THE_USERS):
-            installed = path.startswith(_INSTALLED) or "-packages" in path
-            return "" if installed else linecache.getline(path, number).strip()
+            return "" if is_installed(path) else linecache.getline(path, number).strip()
     return ""
+
+
+def is_installed(path: str) -> bool:
+    checkout = getattr(sys.modules.get("transformers"), "__path__", ())
+    return path.startswith((_INSTALLED, *checkout)) or "-packages" in path
 
 
 def _require_one_path(frames: Iterable[tuple[FrameType, int]]) -> None:

@@ -1,14 +1,27 @@
-"""Whether transformers could load a module's tensors by its config."""
+"""Whether transformers would build a module again from its config."""
 
 import copy
 import sys
-from collections.abc import Set
+from collections.abc import Sequence, Set
 from typing import Any
 
 import torch
 
+from samebits.models.pytorch.calls import Call, in_order
+from samebits.models.pytorch.capture import is_installed
 
-def unlike_config(module: Any, read: Set[str]) -> bool:
+_LIBRARIES = ("torch.", "transformers.")
+_ROUNDING = 1e-2  # relative, for a table that was cast to 16 bits
+
+
+def has_users_operations(calls: Sequence[Call]) -> bool:
+    """Whether a hook or a patch of the user's comes before the last layer. A loss comes after."""
+    layers = [call for call in calls if call.op == "dense"]
+    before = in_order(layers[-1]) if layers else []
+    return any(call.line and not is_installed(call.line.partition(" (`")[0]) for call in before)
+
+
+def unlike_config(module: Any, read: Set[str], patched: bool) -> bool:
     """`read` has the parameters that its loss reads. A user's subclass is taken to load itself."""
     transformers = sys.modules.get("transformers")
     if not transformers or not isinstance(module, transformers.PreTrainedModel):
@@ -20,12 +33,40 @@ def unlike_config(module: Any, read: Set[str]) -> bool:
             plain = type(module)(copy.deepcopy(module.config))
     except Exception:  # Its class takes more than a config, or refuses this one.
         return True
+    if patched or _has_other_layers(module, plain):
+        return True
+    if any(map(_has_other_frequencies, module.modules())):
+        return True
     if not read <= dict(plain.named_parameters(remove_duplicate=False)).keys():
         return True
     own = dict(module.named_parameters(remove_duplicate=False))
     # A whole part may be left out, as a pooler is, if nothing is in its place.
     needed = {name: x.shape for name, x in plain.named_parameters() if _has_place(module, name)}
     return any(name not in own or own[name].shape != shape for name, shape in needed.items())
+
+
+def _has_other_layers(module: Any, plain: Any) -> bool:
+    """Of those with no parameters, such as activations. The user's own show by their operations."""
+    own = dict(module.named_modules(remove_duplicate=False))
+    for name, part in plain.named_modules():
+        bare = next(part.parameters(), None) is None and not isinstance(part, torch.nn.Dropout)
+        kind = type(own.get(name, part))
+        if bare and kind is not type(part) and kind.__module__.startswith(_LIBRARIES):
+            return True
+    return False
+
+
+def _has_other_frequencies(part: Any) -> bool:
+    """Rotary frequencies are never saved: transformers computes them from the config."""
+    tables = {k: x for k, x in part.named_buffers(recurse=False) if k.endswith("inv_freq")}
+    if not tables:
+        return False
+    try:
+        plain = type(part)(part.config)
+        pairs = ((plain.get_buffer(name).float(), x.float()) for name, x in tables.items())
+        return not all(torch.allclose(*pair, rtol=_ROUNDING, atol=1e-7) for pair in pairs)
+    except Exception:  # It takes more than a config.
+        return False
 
 
 def _has_place(module: Any, name: str) -> bool:

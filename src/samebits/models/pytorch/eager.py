@@ -10,7 +10,7 @@ import warnings
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 from weakref import WeakSet
 
 import numpy as np
@@ -22,7 +22,8 @@ from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
 from samebits.models.pytorch.calls import Call, sample
 from samebits.models.pytorch.capture import Capture, WithLoss, current_line
-from samebits.models.pytorch.own_loss import may_have_own_loss, require_plain_loss
+from samebits.models.pytorch.gradients import steps_back
+from samebits.models.pytorch.own_loss import may_have_own_loss, require_causal, require_plain_loss
 from samebits.models.pytorch.rewriting import as_called
 from samebits.nn.mending import mended
 from samebits.nn.state import Watch
@@ -178,6 +179,16 @@ def _copied(attributes: dict[str, Any]) -> dict[str, Any]:
     return {k: copy.copy(v) if isinstance(v, dict | list) else v for k, v in attributes.items()}
 
 
+class _Pass(NamedTuple):
+    results: list[float]
+    steps_back: list[str]
+
+    def is_like(self, other: "_Pass") -> bool:
+        if (len(self.results), self.steps_back) != (len(other.results), other.steps_back):
+            return False
+        return np.allclose(self.results, other.results, equal_nan=True)
+
+
 class Eager:
     """Remembers the module as it is, since exports and a script's next job may change it."""
 
@@ -249,7 +260,7 @@ class Eager:
         capture.require_one_mode(training)
 
     def require_plain_loss(self, batch: Mapping[str, Array]) -> None:
-        if self._wrapped.arguments is not None or not any(map(may_have_own_loss, self._parts)):
+        if self._wrapped.arguments is not None:
             return
         tensors = self._wrapped.tensors(batch)
         beside = {name: tensors[field] for name, field in self._wrapped.beside.items()}
@@ -259,7 +270,9 @@ class Eager:
                 return self._wrapped.module(**given, **beside)
 
         with self._undoing_changes():
-            require_plain_loss(self._wrapped.module, run, tensors)
+            require_causal(self._wrapped.module, run, tensors)
+            if any(map(may_have_own_loss, self._parts)):
+                require_plain_loss(self._wrapped.module, run, tensors)
 
     def set_weights(self, precision: str) -> dict[str, Array]:
         """Gives the module the weights for the comparison, and returns them."""
@@ -297,13 +310,15 @@ class Eager:
                     results = self._results(batch)
                 if results["loss"].requires_grad:
                     results["loss"].backward()
-        if not jitter and (flaw := watch.flaw(partial(self._forward_only, batch))):
+        again = partial(self._forward_only, batch)
+        if not jitter and (flaw := watch.flaw(again) or watch.clock_flaw(again, _Pass.is_like)):
             raise Refused(flaw)
         return {name: np.array(x.item(), float) for name, x in results.items()}
 
-    def _forward_only(self, batch: Mapping[str, Array]) -> None:
+    def _forward_only(self, batch: Mapping[str, Array]) -> _Pass:
         with _spilling(self._trains), _Plain(True, self._ignored, jitter=False):
-            self._results(batch)
+            results = self._results(batch)
+        return _Pass([x.item() for x in results.values()], steps_back(results["loss"]))
 
     def evaluate(
         self, batch: Mapping[str, Array], predicted: tuple[Call, int] | None, jitter: bool

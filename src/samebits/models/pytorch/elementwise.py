@@ -67,6 +67,11 @@ def _xlogy(c: Call) -> Any:
     return x * nn.where((x == 0) & ((y <= 0) | (y == math.inf)), 1.0, y).log()
 
 
+def _xlog1py(c: Call) -> Any:
+    x, y = as_tensor(c[0]).float(), as_tensor(c[1]).float()
+    return x * nn.where((x == 0) & ((y <= -1) | (y == math.inf)), 0.0, y).log1p()
+
+
 def _sinc(c: Call) -> Any:
     angle = nn.where(c[0] == 0, 1.0, c[0] * math.pi)
     return nn.where(c[0] == 0, 1.0, angle.sin() / angle)
@@ -96,6 +101,7 @@ _METHODS = "exp log log1p sqrt rsqrt sin cos tanh sigmoid relu abs square detach
 # PyTorch's definitions of these in other operations have another gradient at some points.
 REDEFINED: Mapping[str, Rule] = {
     "xlogy": _xlogy,
+    "special_xlog1py": _xlog1py,
     "sinc": _sinc,
     "hardsigmoid": lambda c: _hardsigmoid(c[0]),
     "hardswish": lambda c: c[0] * _hardsigmoid(c[0]),

@@ -1,6 +1,6 @@
 """Writes into the exported graph where autograd is off, which torch.export only partly records."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
@@ -69,6 +69,19 @@ def call(function: Any, args: Any, kwargs: dict[str, Any], learning: Learning) -
     result = function(*args, **kwargs)
     # What returns its own argument, as `float` does for a float, leaves it its gradient.
     return tree_map_only(torch.Tensor, lambda x: originals.get(id(x), x), result)
+
+
+def steps_back(loss: Any, ends_at: Callable[[Any], bool] = lambda _: False) -> list[str]:
+    """Autograd's names for the operations that the gradient of `loss` passes."""
+    names, waiting, seen = [], [loss.grad_fn], {None}
+    while waiting:
+        if (node := waiting.pop()) in seen:
+            continue
+        seen.add(node)
+        names.append(type(node).__name__)
+        if not ends_at(node):
+            waiting += [source for source, _ in node.next_functions]
+    return names
 
 
 @contextmanager

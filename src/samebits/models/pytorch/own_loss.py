@@ -1,4 +1,7 @@
-"""On `inputs` and `targets` a language model gets no labels, so a loss of its own would be lost."""
+"""Checks a language model on `inputs` and `targets`, which trains on its logits' cross-entropy.
+
+It gets no labels, so a loss of its own would be lost.
+"""
 
 import inspect
 from collections.abc import Callable, Mapping
@@ -11,9 +14,30 @@ from torch.autograd.graph import saved_tensors_hooks
 
 from samebits.errors import Refused
 from samebits.models.pytorch.capture import is_users, is_users_function, loss_in
+from samebits.models.pytorch.gradients import steps_back
 from samebits.nn.state import Watch
 
+_ROUNDING = 1e-5  # of the largest logit
 _NOISE = 0.02  # on every weight, so that a term that starts at zero shows too
+
+
+def require_causal(module: Any, run: Callable[..., Any], batch: Mapping[str, Any]) -> None:
+    """Refuses a model that sees the next token, if that is its target."""
+    ids, targets = batch["inputs"], batch["targets"]
+    counted = ((targets >= 0) & (batch.get("mask", True) != 0))[:, :-1]
+    if not counted.any() or (ids[:, 1:] != targets[:, :-1])[counted].any():
+        return
+    row, place = counted.nonzero()[-1].tolist()
+    other = ids.clone()
+    other[row, place + 1] = 1 if ids[row, place + 1] == 0 else ids[row, place + 1] - 1
+    with torch.no_grad():
+        first, second = (run(input_ids=x).logits[row, place].clone() for x in (ids, other))
+    if (first - second).abs().max() > _ROUNDING * first.nan_to_num(0, 0, 0).abs().max():
+        raise Refused(
+            f"{type(module).__name__} sees the next token, which is its target. It takes a causal "
+            "model to learn from this data: for BERT and its like, set is_decoder=True. For a "
+            "masked language model, give its class the fields input_ids and labels."
+        )
 
 
 def may_have_own_loss(part: Any) -> bool:
@@ -45,9 +69,9 @@ def require_plain_loss(module: Any, run: Callable[..., Any], batch: Mapping[str,
         for p in weights:  # A frozen one may get an adapter.
             p.requires_grad = True
         with saved_tensors_hooks(_if_a_scalar, lambda x: x):
-            ends = _ends(loss_in(forward(**labels)))
-        if any(name.startswith("NllLoss") for name in ends):
-            return "AccumulateGrad" in ends
+            steps = steps_back(loss_in(forward(**labels)), _ends_a_term)
+        if any(map(_is_cross_entropy, steps)):
+            return "AccumulateGrad" in steps  # A gradient reaches a weight in another way.
         # Its cross-entropy is written out, so only its value tells it from another term.
         draws = torch.Generator().manual_seed(0)
         for p in weights:
@@ -59,7 +83,8 @@ def require_plain_loss(module: Any, run: Callable[..., Any], batch: Mapping[str,
     with suppress(Exception):  # It takes no labels, or makes no loss of them.
         with watch.first_pass():
             differs = has_other_value()
-        flaw = watch.flaw(has_other_value)  # as for a term that a counter turns on
+        # A counter or a clock may turn a term on.
+        flaw = watch.flaw(has_other_value) or watch.clock_flaw(has_other_value)
         differs = differs or has_other_term()
     if differs:
         raise Refused(
@@ -76,19 +101,12 @@ def _if_a_scalar(x: Any) -> Any:
     return x.detach() if x.numel() == 1 else torch.ones(())
 
 
-def _ends(loss: Any) -> set[str]:
-    """Autograd's names for what the gradient meets first: a cross-entropy, or else a weight."""
-    ends: set[str] = set()
-    waiting, seen = [loss.grad_fn], {None}
-    while waiting:
-        if (node := waiting.pop()) in seen:
-            continue
-        seen.add(node)
-        if (name := type(node).__name__).startswith(("NllLoss", "AccumulateGrad")):
-            ends.add(name)
-        elif not _is_times_zero(node):
-            waiting += [source for source, _ in node.next_functions]
-    return ends
+def _is_cross_entropy(name: str) -> bool:
+    return name.startswith("NllLoss")
+
+
+def _ends_a_term(node: Any) -> bool:
+    return _is_cross_entropy(type(node).__name__) or _is_times_zero(node)
 
 
 def _is_times_zero(node: Any) -> bool:

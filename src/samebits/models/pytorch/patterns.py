@@ -124,11 +124,28 @@ def _gated(call: Call) -> None:
             return
 
 
+def _is_log_softmax(call: Call, axis: int) -> bool:
+    """Whether it is one over this axis, or a view of one that keeps the axis whole."""
+    if axis >= len(call.shape):
+        return False
+    if call.op == "log_softmax":
+        return bool(call["dim"] % len(call.shape) == axis)
+    if call.op == "permute":
+        return _is_log_softmax(call[0], call["dims"][axis])
+    if call.op == "slice":
+        return call["dim"] != axis and _is_log_softmax(call[0], axis)
+    if call.op != "reshape":
+        return False
+    shape, rest = call[0].shape, (call.shape[axis], math.prod(call.shape[axis + 1 :]))
+    same = (at for at, size in enumerate(shape) if (size, math.prod(shape[at + 1 :])) == rest)
+    return any(_is_log_softmax(call[0], at) for at in same)
+
+
 def _log_likelihood(call: Call, of_logs: bool) -> None:
     """Both ways to write cross-entropy, with the classes moved last."""
-    logs = call[0] if call.op in ("nll_loss", "nll_loss_nd") else call
-    if logs is not call and logs.op == "log_softmax" and logs["dim"] % len(logs.shape) == 1:
-        call.become("cross_entropy_loss", **call.args | {"self": logs if of_logs else logs[0]})
+    if call.op in ("nll_loss", "nll_loss_nd") and _is_log_softmax(logs := call[0], 1):
+        logits = logs[0] if logs.op == "log_softmax" and not of_logs else logs
+        call.become("cross_entropy_loss", **call.args | {"self": logits})
     if call.op == "cross_entropy_loss" and len(call[0].shape) > 2:
         x = call[0]
         dims = [0, *range(2, len(x.shape)), 1]
