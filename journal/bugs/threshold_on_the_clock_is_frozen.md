@@ -6,10 +6,11 @@
 
 **Cause:** Every pass of the trace comes before the threshold, and a clock is no state that a pass changes.
 
-**Fix:** If the code that ran names a clock of `time` or `datetime`, it runs once more as if a year had passed, and is refused if
+**Fix:** If the code that ran read a clock of `time` or `datetime`, it runs once more as if a year had passed, and is refused if
 it then records or computes something else. Refusing every look at a clock would refuse rate-limited logging. Plain shifted readings
-would stay in the user's state, so a reading holds the true time, and only computes and compares as the later one. The pass doesn't
-see a clock that is kept in an attribute or read by another package, nor a branch that is taken only for a while.
+would stay in the user's state, so a reading holds the true time, and only computes and compares as the later one. A clock that can't
+be put forward, as one that is kept in an attribute, is refused. The pass doesn't see one that another package reads, nor a branch
+that is taken only for a while.
 
 **Test:** `test_so_is_a_threshold_on_the_clock` and the next in `tests/nn/test_state.py`, and the last of `tests/models/pytorch/test_check.py`.
 

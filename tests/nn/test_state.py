@@ -178,6 +178,7 @@ def after_a_deadline(start):
         (time.time, lambda start: (int(time.time()) - start) / 100),
         (datetime.datetime.now, lambda start: (datetime.datetime.now() - start).days * 10),
         (time.time, after_a_deadline),
+        (time.time, lambda start, kept=time.time: (kept() - start) / 100),
     ],
 )
 def test_so_is_a_threshold_on_the_clock(clock, number):
@@ -193,6 +194,7 @@ def test_logging_at_a_limited_rate_is_accepted_and_keeps_true_times():
     def number(model):
         if (now := time.time()) - log["last"] > 100_000:
             log.update(last=now, next=now + 60, date=datetime.datetime.now())
+            assert isinstance(log["date"], datetime.datetime)
         return 0
 
     harness.trace(Model(number), BATCH)

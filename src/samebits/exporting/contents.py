@@ -25,9 +25,10 @@ EDITION = 2  # of the rules for which tensors an export holds. Up to release 0.3
 # Runs of that release show only by their tensors' names that PEFT or torch.compile wrapped a layer.
 _WRAPPED = re.compile(r"(^|\.)(_orig_mod|base_layer|base_model\.model)\.")
 _UNLIKE_CONFIG = (
-    "There is no config.json, since the module's config describes another model, as when PEFT or "
-    "torch.compile wraps it, or a layer, a table or a hook changes it. Load the run's state_dict "
-    "into your module. To save a wrapped one, unwrap or merge it, and call save_pretrained."
+    "There is no config.json, since the module's config describes other tensors or operations "
+    "than it has, as when PEFT or torch.compile wraps it, or a hook changes it. Load the run's "
+    "state_dict into your module. To save a wrapped one, unwrap or merge it, and call "
+    "save_pretrained."
 )
 
 

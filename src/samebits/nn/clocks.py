@@ -19,17 +19,25 @@ BRANCHES_ON_TIME = (
     "forward reads a clock, and does something else once enough time has passed. But forward is "
     "recorded once, so every step would do what it does now. Put what changes in the dataset."
 )
+CANT_BE_SHIFTED = (
+    "{} reads a clock in a way that hides whether it branches on the time, which a run would never "
+    "see pass. Remove that, or call the clock by its module, as in time.time()."
+)
 _AHEAD = 366 * 24 * 3600 + 4567  # seconds, and no whole number of minutes
 _SECONDS = ("time", "monotonic", "perf_counter", "process_time", "thread_time", "clock_gettime")
 _NAMES = [name for each in _SECONDS for name in (each, f"{each}_ns") if hasattr(time, name)]
+_DATES = ("now", "utcnow", "today")
 _OPERATORS = ("lt", "le", "gt", "ge", "sub", "mul", "truediv", "floordiv", "mod")
 _DateTime = datetime.datetime
 Code = Mapping[CodeType, dict[str, Any]]  # with its globals
 
 
-def may_read_a_clock(code: Code) -> bool:
-    named = any(name in ("datetime", *_NAMES) for each in code for name in each.co_names)
-    return named or any(_is_a_clock(variables[name]) for variables, name in _globals(code))
+def reads_a_clock(function: Any) -> bool:
+    """For a built-in function."""
+    if function.__self__ is time:
+        return function.__name__ in _NAMES
+    is_date = function.__self__ is _DateTime or function.__self__ is datetime.date
+    return is_date and function.__name__ in _DATES
 
 
 def _globals(code: Code) -> Iterator[tuple[dict[str, Any], str]]:
@@ -57,6 +65,11 @@ def a_year_later(code: Code) -> Iterator[None]:
         yield
 
 
+class _AnyDateTime(type):
+    def __instancecheck__(cls, value: object) -> bool:
+        return isinstance(value, _DateTime)
+
+
 class _Shift:
     def __init__(self, code: Code) -> None:
         self._code = code
@@ -74,9 +87,8 @@ class _Shift:
         if clock is datetime:
             return SimpleNamespace(**vars(datetime) | {"datetime": self.stand_in(_DateTime)})
         if clock is _DateTime:
-            clocks = ("now", "utcnow", "today")
-            methods = {name: staticmethod(self.stand_in(getattr(clock, name))) for name in clocks}
-            return type("datetime", (_DateTime,), methods)
+            methods = {name: staticmethod(self.stand_in(getattr(clock, name))) for name in _DATES}
+            return _AnyDateTime("datetime", (_DateTime,), methods)
 
         def read(*args: Any, **kwargs: Any) -> Any:
             now = clock(*args, **kwargs)

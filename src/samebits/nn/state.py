@@ -36,7 +36,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from samebits.nn.clocks import BRANCHES_ON_TIME, a_year_later, may_read_a_clock
+from samebits.nn import clocks
 from samebits.nn.tape import Tape
 from samebits.nn.traced import Aliased
 
@@ -79,6 +79,7 @@ class Watch:
         self._called: FrameType | None = None  # the outermost call into another package
         self._code: dict[CodeType, dict[str, Any]] = {}  # the user's, with its globals
         self._unseeded: set[object] = set()  # generators that the system has seeded
+        self._clock_readers: set[CodeType] = set()
 
     @property
     def ran_users_code(self) -> bool:
@@ -116,6 +117,8 @@ class Watch:
                     self._unseeded.add(generator)
         elif called is os.urandom and self._is_models_call(frame):
             self._unseeded.add(called)
+        elif event == "c_call" and frame.f_code in self._code and clocks.reads_a_clock(called):
+            self._clock_readers.add(frame.f_code)
 
     def _is_models_call(self, frame: FrameType) -> bool:
         """A library may seed generators of its own, as when it is first imported."""
@@ -163,15 +166,19 @@ class Watch:
     ) -> str | None:
         """Says so if the `outcome` of a pass would be another at a later time."""
         code = {each: x for each, x in self._code.items() if not self._is_others(x)}
-        if not may_read_a_clock(code):
+        unseen = sys.getprofile() is not None and bool(code)  # Then any of it may read one.
+        if self._clock_readers.isdisjoint(code) and not unseen:
             return None
-        now = outcome()
+        now, watch = outcome(), Watch(self._parts, any_growth=False)
         try:
-            with a_year_later(code):
+            with clocks.a_year_later(code), watch.first_pass():
                 later = outcome()
         except (Exception, SystemExit) as error:  # as at a deadline
-            return f"{BRANCHES_ON_TIME} With the clock put forward, it ended with {error!r}."
-        return None if same(now, later) else BRANCHES_ON_TIME
+            return f"{clocks.BRANCHES_ON_TIME} With the clock put forward, it ended with {error!r}."
+        if not same(now, later):
+            return clocks.BRANCHES_ON_TIME
+        unshifted = sorted(each.co_qualname for each in watch._clock_readers & code.keys())
+        return clocks.CANT_BE_SHIFTED.format(unshifted[0]) if unshifted else None
 
     def _changed_by(self, action: Callable[[], object]) -> dict[str, _Value]:
         before = self._state()
