@@ -13,6 +13,4 @@ Model testers saw each of these once, or only read it in the code, while they tr
 
 **Models**
 
-- `torch.export` failed while another thread only ran a PyTorch model.
-- `special.entr` and `xlog1py` gave values that aren't finite. `nll_loss` of a reshaped `log_softmax` is refused.
-- A published model with a block that it loops over can't start from its own run.
+- `torch.export` failed while another thread ran a transformers model: in one of four tries, in the package `kernels`, and that thread failed too. The job is refused, and can be made again.
