@@ -7,6 +7,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from samebits.arithmetic.floats import Array
 from samebits.data.dataset import Batch, Dataset
 from samebits.errors import Refused
 from samebits.job.definition import Job
@@ -17,7 +18,18 @@ _SEARCHED, _AT_ONCE = 4096, 256  # rows, spread over the data
 
 def is_padded_at_the_end(batch: Batch) -> bool:
     real = batch["attention_mask"] != 0
-    return bool((real[:, :-1] >= real[:, 1:]).all() if real.ndim == 2 else real.all())
+    if real.ndim == 2:
+        return bool((real[:, :-1] >= real[:, 1:]).all())
+    return bool(real.all()) or _is_causal(batch["attention_mask"])
+
+
+def _is_causal(mask: Array) -> bool:
+    """Whether it hides just the later keys: by a 0, a 1 or a large negative number."""
+    if mask.ndim < 3 or mask.shape[-1] != mask.shape[-2]:
+        return False
+    seen = np.tri(mask.shape[-1], dtype=bool)
+    forms = mask == seen, mask == ~seen, np.where(seen, mask == 0, mask <= -1e4)
+    return any(each.all() for each in forms)
 
 
 def counts_padding(batch: Batch) -> bool:
