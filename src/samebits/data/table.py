@@ -10,7 +10,7 @@ from msgspec.structs import asdict, replace
 
 from samebits.arithmetic.tree import Span
 from samebits.config import Count, Section, Seed, Table, Whole, convert
-from samebits.data import bucket, hub
+from samebits.data import bucket, document_starts, hub
 from samebits.data.bucket import File
 from samebits.data.dataset import Dataset, Rows, Targets, split_off
 from samebits.data.encoding import pieces
@@ -34,6 +34,7 @@ class _Tokenized(Section, frozen=True, kw_only=True):
     tokenizer_revision: str | None = None
     tokenizer_rules: Rules = RULES
     tokenizer_built: str | None = None
+    tokenizer_starts: bool = False
     commits: dict[str, str] = {}  # noqa: RUF012
 
     def named(self, tokenizer: str) -> TokenizerName:
@@ -176,9 +177,9 @@ def _datasets(table: Table, vocab: int, new: bool) -> tuple[Dataset, Dataset | N
         case TokensTable():
             common: dict[str, Any] = {"seq": data.seq, "vocab": vocab, "dtype": data.dtype}
             common["documents"] = data.documents
-            train = Tokens(data.files, mask=data.mask, **common)
+            train = _tokens(data.files, data, mask=data.mask, **common)
             if not isinstance(data.held_out, int):
-                held_out = Tokens(data.held_out, mask=data.held_out_mask, **common)
+                held_out = _tokens(data.held_out, data, mask=data.held_out_mask, **common)
                 if new:
                     require_apart(train.paths, held_out.paths)
                 return train, held_out
@@ -230,7 +231,12 @@ def _held_out_files(files: Patterns, data: MixtureTable, vocab: int, new: bool) 
                 "way of the held-out files."
             )
     keys: dict[str, Any] = {"dtype": dtype, "documents": documents, "mask": data.held_out_mask}
-    return Tokens(files, seq=data.seq, vocab=vocab, **keys)
+    return _tokens(files, data, seq=data.seq, vocab=vocab, **keys)
+
+
+def _tokens(files: Patterns, data: _Tokenized, **keys: Any) -> Tokens:
+    tokens = Tokens(files, **keys)
+    return tokens if data.tokenizer_starts else tokens.as_the_callers()
 
 
 def _resolved_source(name: str, own: object, data: MixtureTable, base: Path) -> Table:
@@ -425,6 +431,8 @@ def _text(patterns: Patterns, data: TextTable, vocab: int, new: bool) -> Dataset
     tokens, firsts = np.concatenate(parts), None
     if (end := end_token(data.documents, vocab)) is not None:
         firsts = np.append(False, tokens[:-1] == end)
+        if data.tokenizer_starts and document_starts.has_start_tokens(tokens, end):
+            firsts[1:] &= ~document_starts.starts_in(tokens[None], end)[0]
     elif data.documents:
         firsts = np.isin(np.arange(count), starts)
     return InMemoryTokens(tokens, name, seq=data.seq, vocab=vocab, firsts=firsts, files=files)

@@ -1,5 +1,6 @@
 """Datasets for language models: rows of `seq` inputs, each with the next token as its target."""
 
+import copy
 import math
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
@@ -11,7 +12,8 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from samebits.arithmetic import random
-from samebits.data.bucket import File
+from samebits.data import document_starts
+from samebits.data.bucket import File, opened
 from samebits.data.chunks import CheckedFiles, Memo, fingerprint_of, memo_for
 from samebits.data.dataset import Batch, Dataset, Indices, Targets
 from samebits.data.formats import (
@@ -88,6 +90,9 @@ class Tokens(Dataset):
         self.remote = any(stream.files.remote for stream in self._streams)
         self._stride = _stride(arrays, seq)
         self._rows = _count_rows(self._tokens.length, seq, self._stride, arrays[0].extent.path)
+        self._has_starts = False
+        if self.end is not None:
+            self._has_starts = document_starts.has_start_tokens(_head(arrays[0]), self.end)
 
     def __len__(self) -> int:
         return self._rows
@@ -97,9 +102,27 @@ class Tokens(Dataset):
         mask = self._mask.rows(starts, width) if self._mask else None
         rows = self._tokens.rows(starts, width)
         if self.end is not None:
-            return _shifted(rows, mask, rows[:, :-1] == self.end)
+            return _shifted(rows, mask, self._ends(rows, starts, self.end))
         firsts = self._firsts.rows(starts, width)[:, 1:] > 0 if self._firsts else None
         return _shifted(rows, mask, firsts)
+
+    def _ends(self, rows: NDArray[np.int32], places: Indices, end: int) -> NDArray[np.bool_]:
+        """The inputs that end a document, in rows that begin at these `places`."""
+        ends: NDArray[np.bool_] = rows[:, :-1] == end
+        if not self._has_starts:
+            return ends
+        starts = document_starts.starts_in(rows, end)
+        if self._stride == self._seq:  # In a stream, the token before the row decides.
+            unsure = starts[:, 0] & (places > 0)
+            starts[unsure, 0] = self._tokens.rows(places[unsure] - 1, 1)[:, 0] == end
+        return ends & ~starts
+
+    def as_the_callers(self) -> "Tokens":
+        if not self._has_starts:
+            return self
+        earlier = copy.copy(self)
+        earlier._has_starts, earlier.is_callers = False, True
+        return earlier
 
     def prefetch(self, indices: Indices) -> None:
         for stream in self._streams:
@@ -124,6 +147,8 @@ class Tokens(Dataset):
             streams += ["documents", self._firsts.seal(memo_for(memo, "documents"))]
         elif self.end is not None:
             streams += ["end", str(self.end)]
+        if self._has_starts:
+            streams.append("starts")
         return fingerprint_of("tokens", self._seq, self._stride, *streams)
 
 
@@ -255,6 +280,14 @@ class _Stream:
         values = np.frombuffer(data, np.uint8 if array.dtype.kind == "b" else array.dtype)
         _check_range(values, self._limit, self._what, array.extent.path, offset // values.itemsize)
         return values
+
+
+def _head(array: ArrayFile) -> NDArray[Any]:
+    path, offset, size = array.extent
+    with opened(path) as file:
+        file.seek(offset)
+        data = file.read(min(size, document_starts.HEAD * array.dtype.itemsize))
+    return np.frombuffer(data, array.dtype)
 
 
 def _offsets(files: Sequence[Targets], places: Sequence[Place]) -> Indices:

@@ -23,8 +23,9 @@ from samebits.inference.masks import require_plain, require_within_mask, unread_
 from samebits.inference.ranks import Arrangement, RankState, micro_batch
 from samebits.inference.runner import Runner, StrPath, counting, runner_for
 from samebits.runtime.decoding import position_limit
-from samebits.runtime.likelihood import require_trained_output
+from samebits.runtime.likelihood import read_by, require_trained_output
 from samebits.system import shared
+from samebits.trained_model.model import Trained
 
 _LEAST_PADDED = 16
 
@@ -76,6 +77,7 @@ def score(
         dataset = datasets.as_dataset(items)
         groups = [(dataset, range(len(dataset)))]
     elif rows := _rows(runner, prompts.listed(items)):
+        _require_usual_fields(runner.trained, rows)
         groups = _by_length(runner, rows)
     else:
         return []
@@ -127,6 +129,22 @@ def _row(runner: Runner, template: ChatTemplate | None, item: Any) -> _Row:
     if not tokenizer.start and tokenizer.end is not None and not given:
         start = (tokenizer.end,)  # as between documents, so that the first token has a probability
     return _Row((*start, *body.tolist()), np.arange(-len(start), len(body)) >= given)
+
+
+def _require_usual_fields(trained: Trained, rows: Sequence[_Row]) -> None:
+    """An item becomes `inputs`, their `targets`, and a `mask` that says which of those count."""
+    graph = trained.graph
+    if "inputs" in graph.fields and "targets" not in graph.fields:
+        raise Refused(
+            f"{trained.name} makes its own targets, so it can't be told which tokens of an item "
+            "to score. Score a dataset of rows like those that it trained on."
+        )
+    has_prompts = not all(row.targets[1:].all() for row in rows)
+    if has_prompts and graph.output is not None and "mask" in read_by(graph, graph.output, "input"):
+        raise Refused(
+            f"The logits of {trained.name} depend on the batch's mask, which would hide a prompt "
+            "from them. Score each whole text and its prompt alone, and subtract."
+        )
 
 
 def _by_length(runner: Runner, rows: Sequence[_Row]) -> list[tuple[datasets.Dataset, list[int]]]:

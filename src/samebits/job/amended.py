@@ -76,7 +76,12 @@ def change_for(job: Job, log: RunLog, amendments: tuple[Amended, ...]) -> Change
     host = job if isinstance(job, HostJob) else HostJob(job)
     stage, training, held_out = stage_after(log, amendments), job.data, job.held_out
     if stage.spec.data != host.brought.training:
-        training = DataFinder(job.data, host.named, memo_of(log)).dataset(stage)
+        try:
+            training = DataFinder(job.data, host.named, memo_of(log)).dataset(stage)
+        except Refused as problem:
+            if "--set" not in str(problem):
+                raise
+            raise type(problem)(f"{problem} Leave out any config when you do.") from None
     recorded = HeldOut.of(stage.sources)
     if not host.owns_held_out and recorded.fingerprint != host.brought.held_out:
         held_out = _held_out(recorded, stage, training)

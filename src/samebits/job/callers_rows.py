@@ -11,7 +11,7 @@ from functools import partial
 import numpy as np
 
 from samebits.config import Table
-from samebits.data import Dataset, Mixture
+from samebits.data import Dataset, Mixture, document_starts
 from samebits.data.memo import confirmed, memo_for
 from samebits.data.recorded import sources_of
 from samebits.errors import Refused
@@ -81,6 +81,8 @@ def _as_they_read(data: Dataset, logs: Sequence[RunLog]) -> Dataset:
 def _as_read(source: Dataset, name: str | None, log: RunLog) -> Dataset:
     callers = source.as_the_callers()
     if callers is source or log.state.start is None:
+        return source
+    if log.sources().get("data", {}).get(document_starts.KEY):  # This release began it.
         return source
     recorded = log.sources().get(_KEY)
     every = {each for stage in stages_of(log) for each in stage.fingerprints}

@@ -10,6 +10,7 @@ import msgspec
 from samebits import config, models
 from samebits import data as datasets
 from samebits.config import Optimizer, Schedule, Settings, Train
+from samebits.data.document_starts import cuts_at_a_token, with_start_tokens
 from samebits.data.table import named_sets
 from samebits.errors import Refused
 from samebits.job.definition import Job, Recorded
@@ -127,7 +128,8 @@ def load(
     table = models.resolve(file.model, base)
     data_table = datasets.resolve(file.data, base, table.get("pretrained"))
     pinned = "pretrained" in table or "tokenizer" in data_table or table.get("kind") == "stored"
-    earlier = recorded() if pinned or "weights" in table else {}
+    earlier = recorded() if pinned or "weights" in table or cuts_at_a_token(data_table) else {}
+    data_table = with_start_tokens(data_table, earlier.get("data", {}))
     earlier = _with_own_paths(earlier, table, file.model)
     settings = Settings(file.checkpoint, file.layout, file.cluster, file.eval, file.trace)
     if stored and _holds_the_model(earlier, table):

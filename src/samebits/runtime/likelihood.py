@@ -46,10 +46,10 @@ def has_frozen_output(graph: Graph) -> bool:
     if graph.output is None:
         return False
     trainable = {info.name for info in graph.parameters if info.trainable}
-    return bool(trainable) and trainable.isdisjoint(_sources(graph, graph.output, "parameter"))
+    return bool(trainable) and trainable.isdisjoint(read_by(graph, graph.output, "parameter"))
 
 
-def _sources(graph: Graph, index: int, op: str) -> dict[str, int]:
+def read_by(graph: Graph, index: int, op: str) -> dict[str, int]:
     """The parameters or the inputs that a node is computed from, by name."""
     needed = needed_nodes(graph.nodes, [index])
     return {graph.nodes[i].name: i for i in needed if graph.nodes[i].op == op}
@@ -80,13 +80,13 @@ def _has_given_targets(graph: Graph, index: int) -> bool:
     targets = graph.nodes[index].inputs[1]
     while graph.nodes[targets].op == "where":
         targets = graph.nodes[targets].inputs[1]
-    return not _sources(graph, targets, "parameter")
+    return not read_by(graph, targets, "parameter")
 
 
 def _is_a_chunk(graph: Graph, index: int) -> bool:
     """Whether it takes a part of a field's targets, and other cross-entropies the rest."""
     nodes, types = graph.nodes, graph.types
-    fields = _sources(graph, nodes[index].inputs[1], "input")
+    fields = read_by(graph, nodes[index].inputs[1], "input")
     # A row's first token is no target, if the model shifts them itself.
     in_part = {
         name for name, i in fields.items() if types[index].size < types[i].size - graph.batch
@@ -95,7 +95,7 @@ def _is_a_chunk(graph: Graph, index: int) -> bool:
     others = [i for i in trained if i != index and nodes[i].op == "cross_entropy"]
     for name in in_part:
         sizes = [
-            types[i].size for i in others if name in _sources(graph, nodes[i].inputs[1], "input")
+            types[i].size for i in others if name in read_by(graph, nodes[i].inputs[1], "input")
         ]
         if sizes and types[index].size + sum(sizes) <= types[fields[name]].size:
             return True
@@ -181,11 +181,11 @@ def _as_mask(graph: Graph, index: int, like: int) -> Mask | None:
     or are the weights of a mean.
     """
     kind = graph.types[index]
-    if kind.size == 1 or _sources(graph, index, "parameter"):
+    if kind.size == 1 or read_by(graph, index, "parameter"):
         return None
     if not kind.batch:
         return Mask(index, shape=kind.shape, row=graph.types[like].shape[1:])
-    fields = _sources(graph, index, "input").items()
+    fields = read_by(graph, index, "input").items()
     floats = {i for name, i in fields if graph.types[i].dtype == "float32" and "mask" not in name}
     marks = not floats or floats <= _weights_of_means(graph)
     if not marks or kind.size != graph.types[like].size:

@@ -1,0 +1,32 @@
+"""An item is scored only by a model that takes its fields as they are meant."""
+
+import pytest
+
+import samebits
+from samebits import Refused, nn
+from tests.inference.test_other_losses import trained
+from tests.inference.test_whose_output import DATA, Own
+
+
+def test_a_mask_that_attention_reads_may_hide_padding_but_no_prompt(tmp_path):
+    def loss(model, batch):
+        h = model.policy.embed(batch["inputs"])
+        h = nn.attention(h, h, h, 2, mask=batch["mask"])
+        return nn.cross_entropy(model.policy.head(h), batch["targets"], batch["mask"])
+
+    trained(Own(loss), DATA, tmp_path)
+    assert samebits.score(tmp_path, [[1, 2, 3, 4]], ranks=1)[0].tokens == 3
+    with pytest.raises(Refused, match="would hide a prompt"):
+        samebits.score(tmp_path, [([1, 2], [3, 4])], ranks=1)
+
+
+def test_a_model_that_shifts_its_own_targets_scores_only_rows(tmp_path):
+    def loss(model, batch):
+        ids = batch["inputs"]
+        logits = nn.output(model.policy.head(model.policy.embed(ids)))[:, :-1]
+        return nn.cross_entropy(logits, ids[:, 1:], batch["mask"][:, 1:])
+
+    trained(Own(loss), DATA, tmp_path)
+    assert len(samebits.score(tmp_path, DATA, ranks=1)) == 8
+    with pytest.raises(Refused, match="makes its own targets"):
+        samebits.score(tmp_path, [([1, 2], [3, 4])], ranks=1)
