@@ -1,5 +1,8 @@
 """An item is scored only by a model that takes its fields as they are meant."""
 
+from contextlib import nullcontext
+
+import numpy as np
 import pytest
 
 import samebits
@@ -30,3 +33,15 @@ def test_a_model_that_shifts_its_own_targets_scores_only_rows(tmp_path):
     assert len(samebits.score(tmp_path, DATA, ranks=1)) == 8
     with pytest.raises(Refused, match="makes its own targets"):
         samebits.score(tmp_path, [([1, 2], [3, 4])], ranks=1)
+
+
+@pytest.mark.parametrize("chunk", [2, 6])
+def test_generation_does_not_drop_the_models_own_part_of_the_documents(tmp_path, chunk):
+    def loss(model, batch):
+        h = model.policy.embed(batch["inputs"])
+        h = nn.attention(h, h, h, 2, documents=batch["documents"] * 6 + np.arange(6) // chunk)
+        return nn.cross_entropy(model.policy.head(h), batch["targets"], batch["mask"])
+
+    trained(Own(loss), DATA | {"documents": np.zeros((8, 6), int)}, tmp_path)
+    with pytest.raises(Refused, match="edge of a document") if chunk < 6 else nullcontext():
+        samebits.generate(tmp_path, [[1, 2, 3]], max_tokens=2, ranks=1)

@@ -12,6 +12,7 @@ from samebits.config import Evaluation, Table
 from samebits.data.apart import files_read, require_no_copies, trained_held_out_rows
 from samebits.data.bucket import File
 from samebits.data.corpus import samples_of
+from samebits.data.document_starts import with_start_tokens
 from samebits.data.formats import require_apart
 from samebits.data.masks import mispaired_masks
 from samebits.data.memo import afresh, confirmed, memo_for
@@ -113,6 +114,7 @@ def _table(sources: Table, measured: HeldOut, keys: Table) -> Table:
     if "sources" not in table and any(key.startswith("sources.") for key in keys):
         table = as_a_mixture(table)
     table = datasets.resolve(config.override(table, keys), Path.cwd())
+    table = with_start_tokens(table, sources["data"])
     return datasets.pin(table, sources.get("model", {}), sources["data"])
 
 

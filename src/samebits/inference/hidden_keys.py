@@ -24,7 +24,17 @@ class HiddenKeys:
             for node, decoded in zip(graph.nodes, graph.decoded_nodes, strict=True)
             for index in set(node.inputs).difference(decoded.inputs)
         }
-        self._masks = [index for index in sorted(dropped) if self._reads_tokens(index)]
+        self._masks = [
+            index
+            for index in sorted(dropped)
+            if self._reads_tokens(index) or self._has_fixed_edges(index)
+        ]
+
+    def _has_fixed_edges(self, index: int) -> bool:
+        """Whether it numbers documents, with a table that the model adds to the data's."""
+        graph = self._graph
+        fixed = (i for i in needed_nodes(graph.nodes, [index]) if not graph.types[i].batch)
+        return graph.types[index].dtype == "int32" and any(graph.types[i].size > 1 for i in fixed)
 
     def _reads_tokens(self, index: int) -> bool:
         sources = [self._graph.nodes[i] for i in needed_nodes(self._graph.nodes, [index])]

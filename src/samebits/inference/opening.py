@@ -59,10 +59,13 @@ def _published(source: str | os.PathLike[str]) -> Trained:
     model, weights = models.pretrained(source)
     if isinstance(model, Imported):
         seq = min(_PUBLISHED_SEQ, model.positions or _PUBLISHED_SEQ)
-        rows = Zipf(seq=seq, vocab=model.vocab)  # Only their shape matters.
-        job = jobs.Job(model, rows, _PUBLISHED_TRAIN, weights=weights)
+        job = _captured(model, weights, seq, _PUBLISHED_TRAIN)
         start = Trained.at_start(source, job.draft, job.sources, job.weights)
-        return dataclasses.replace(start, step=None)
+        return dataclasses.replace(
+            start,
+            step=None,
+            captured_for=lambda *given: _captured(model, weights, *given).draft.graph,
+        )
     if isinstance(weights, PublishedWeights) and (flaw := weights.flaw or weights.ambiguity):
         raise Refused(flaw)
     seq = min(_PUBLISHED_SEQ, getattr(model.config, "positions", _PUBLISHED_SEQ))
@@ -75,3 +78,10 @@ def _published(source: str | os.PathLike[str]) -> Trained:
         sources={"model": weights.origin},
         weights=weights,
     )
+
+
+def _captured(model: Imported, weights: models.Weights, seq: int, train: Train) -> jobs.Job:
+    if model.positions and seq > model.positions:
+        raise Refused(f"The model takes {model.positions:,} tokens a row at most, not {seq:,}.")
+    rows = Zipf(seq=seq, vocab=model.vocab)  # Only their shape matters.
+    return jobs.Job(model, rows, train, weights=weights)

@@ -62,6 +62,8 @@ class Trained:
     lost: str | None = None  # the damage that its copy of `starting` has
     forked: bool = False  # Its frozen weights are then its parent's, not its starting weights.
     measured_on: Callable[[], HeldOut] | None = None  # A restart may have brought other data.
+    # Gives the graph of a published PyTorch model for rows of another length, or a precision.
+    captured_for: Callable[[int, Train], Graph] | None = None
 
     @staticmethod
     def from_run(run: str | os.PathLike[str], step: int | None = None) -> "Trained":
@@ -136,7 +138,7 @@ class Trained:
         return None if self.table is None else build(self.table)
 
     def graph_for(self, fields: Mapping[str, Field], precision: PrecisionName | None) -> Graph:
-        """The graph for such rows. Only a built-in model can be traced again for other ones."""
+        """The graph for such rows. A run's own model can't be traced again for others."""
         train = msgspec.structs.replace(self.train, precision=precision or self.train.precision)
         train, needs = convert(train, Train), self.graph.fields
         fits = train == self.train and all(fields.get(name) == needs[name] for name in needs)
@@ -151,6 +153,11 @@ class Trained:
                 f"The data holds packed documents, which the model of {self.name} was not traced "
                 "to keep apart. Give it data without documents, or prepare it without --pack."
             )
+        if self.captured_for and (inputs := fields.get("inputs")) and len(inputs.shape) == 1:
+            graph = self.captured_for(inputs.shape[0], train)
+            reads_them = all(fields.get(name) == each for name, each in graph.fields.items())
+            if reads_them and not unread and _stored(graph) == _stored(self.graph):
+                return graph
         if (model := self.model()) is None:
             how = f"on {needs}, not on {dict(fields)}"
             if train != self.train:
@@ -301,3 +308,7 @@ def _built_in(spec: Spec) -> Table | None:
 
 def _structure(graph: Graph) -> object:
     return graph.nodes, graph.constants, [info.shape for info in graph.parameters]
+
+
+def _stored(graph: Graph) -> object:
+    return [(info.name, info.shape, info.split) for info in graph.parameters], graph.by_inputs
