@@ -311,3 +311,20 @@ def test_a_run_whose_release_recorded_no_settings_keeps_them():
     keys = PLACES | {"held_out.other.files": str(LATER / "inputs/other.npy")}
     samebits.train_reference(None, run, overrides=keys)
     assert steps_of(run) == (LATER / "mixture.txt").read_text()
+
+
+def test_a_host_with_a_config_is_told_to_leave_it_out_for_an_amendments_moved_data():
+    train(MIXED, 2)
+    samebits.amend("run", ADDED)
+    Path("old/b.npy").rename("b.npy")
+    with pytest.raises(Refused, match=r"sources\.b\.files=PATH\. Leave out any config"):
+        train(MIXED)
+    assert train({"data.sources.b.files": "b.npy"}, config=None).step == 8
+
+
+def test_an_amendment_takes_numpys_numbers_and_paths():
+    train(MIXED, 2)
+    samebits.amend("run", {"data.sources.a.weight": np.float64(2)})
+    added = {"data.sources.b.files": Path("old/b.npy"), "data.sources.b.weight": np.float32(1)}
+    samebits.amend("run", added)
+    assert train({}, config=None).step == 8
