@@ -1,0 +1,13 @@
+# `generate` dropped the model's own part of attention's `documents`
+
+**Found by** the model tester of models: `models-t/generate_drops_a_fixed_part_of_the_attention_mask`.
+
+**How it showed.** With fixed chunks added to the data's documents, its logits were not those of `predict`.
+
+**Cause.** Only what was computed from the tokens was checked.
+
+**Fix.** So are documents that have a fixed table, and a sequence that crosses one of their edges is refused. A table in a `mask` of the data is still taken for a part of the padding, as in `positions < lengths`.
+
+**Test.** `tests/inference/test_scored_items.py`.
+
+**Cost.** None.
