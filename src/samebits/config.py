@@ -267,12 +267,17 @@ def _pair(setting: str) -> tuple[str, Any]:
         return key.strip(), text.strip()
 
 
-def convert(table: object, kind: type[Typed], where: str = "") -> Typed:
-    """`table` as a `kind`, with every key and range checked. `where` is its name in the config."""
+def as_builtins(table: object, where: str) -> Any:
+    """With Python's own numbers and strings in place of NumPy's numbers and paths."""
     try:
-        builtins = msgspec.to_builtins(table, enc_hook=_plain)
+        return msgspec.to_builtins(table, enc_hook=_plain)
     except TypeError as error:
         raise Refused(f"Bad value in {where or 'the config'}: {error}.") from None
+
+
+def convert(table: object, kind: type[Typed], where: str = "") -> Typed:
+    """`table` as a `kind`, with every key and range checked. `where` is its name in the config."""
+    builtins = as_builtins(table, where)
     _refuse_non_finite(builtins, where)
     try:
         return msgspec.convert(builtins, kind)

@@ -34,7 +34,7 @@ def with_data(
 ) -> tuple[Spec, Table]:
     """`new` with the data that `keys` of `[data]` give the steps `after` one, and its sources."""
     old, sources, store = stage.spec, stage.sources, stage.log.store
-    keys = config.convert(keys, dict, "data")  # They are recorded, so they must be plain values.
+    keys = config.as_builtins(keys, "data")  # They are to be recorded.
     if keys.keys() <= {f"sources.{share.name}.weight" for share in new.mixture}:
         new, sources = _with_weights(new, sources, keys)
         _require_targets(stage, new.after(old, after), after)
