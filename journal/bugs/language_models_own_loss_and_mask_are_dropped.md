@@ -19,6 +19,12 @@ graph, and refuses a gradient that reaches a weight past the cross-entropy, unle
 that is written out is compared again at disturbed weights. The check also finds a counter that would turn a term on, and a
 `loss_function` that a subclass defines.
 
+The model tester of models found three more (`models/overridden_loss_function_is_dropped_on_tokens`, `models/own_mean_for_each_row_is_dropped_on_masked_tokens`,
+`models/own_loss_that_reads_the_mask_is_dropped_on_tokens`).
+A decorator of the user's now counts as the user's `forward`, and the losses are also compared under the data's mask, which a
+`forward` that takes it gets. One of the user's that names its labels and then fails with them is refused: that error was swallowed.
+The same tester saw that a model that PEFT wraps didn't get its `token_type_ids`. The wrapped model's arguments count now.
+
 **Test:** `tests/models/pytorch/test_on_tokens.py`.
 
-**Cost:** The check of such a module takes five to seven more forward passes for each number of rows.
+**Cost:** The check of such a module takes five to nine more forward passes for each number of rows.

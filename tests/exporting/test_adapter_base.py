@@ -1,6 +1,7 @@
 """An exported adapter gives the run's results on the base that it names, or it names none."""
 
 import json
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -126,3 +127,17 @@ def test_a_classifier_names_no_base_with_another_padding_token(tmp_path, publish
     samebits.train_reference(job, tmp_path / "run")
     base, notes = base_and_notes(tmp_path / "run", tmp_path / "out")
     assert (base is not None, "pad_token_id = 1" in notes) == (named, not named)
+
+
+@pytest.mark.parametrize("scaled", [True, False])
+def test_an_adapter_inside_a_layer_that_does_more_than_its_product_is_refused(tmp_path, scaled):
+    needs.module("torch")
+    from tests.models.pytorch.test_check import Net, points
+
+    layer = (module := Net()).up
+    layer.forward = lambda x: (x / 4 if scaled else x) @ layer.weight.T + layer.bias
+    model, weights = samebits.from_torch(module)
+    job = Job(model, points(), Train(1, 8), weights=weights, lora=LoRA(rank=2))
+    samebits.train_reference(job, tmp_path / "run")
+    with pytest.raises(Refused, match="up does more") if scaled else nullcontext():
+        samebits.export(tmp_path / "run", tmp_path / "out", adapter=True)

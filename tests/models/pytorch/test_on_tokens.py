@@ -1,5 +1,8 @@
 """A language model of transformers on `inputs` and `targets` loses neither a mask nor a loss."""
 
+import functools
+from contextlib import nullcontext
+
 import numpy as np
 import pytest
 
@@ -128,3 +131,57 @@ def test_a_model_that_sees_the_next_token_is_refused_if_that_is_its_target():
     require_as_in_pytorch(job_of(small("bert"), {"inputs": IDS // 2, "targets": IDS}))
     with pytest.raises(samebits.Refused, match="sees the next token"):
         require_as_in_pytorch(job_of(small("bert"), DATA))
+
+
+def test_a_loss_that_a_decorator_adds_is_refused():
+    base = needs.module("transformers").LlamaForCausalLM
+
+    @functools.wraps(base.forward)
+    def doubled(*args, **kwargs):
+        output = base.forward(*args, **kwargs)
+        return output if output.loss is None else {"loss": 2 * output.loss}
+
+    module = type("Own", (base,), {"forward": doubled})(small("llama").config)
+    with pytest.raises(samebits.Refused, match="has a loss of its own"):
+        require_as_in_pytorch(job_of(module, DATA))
+
+
+def test_a_mean_for_each_row_is_refused_if_the_rows_have_other_numbers_of_targets():
+    def by_rows(logits, labels, **_):
+        each = F.cross_entropy(logits[:, :-1].mT, labels[:, 1:], reduction="none")
+        return (each.sum(1) / (labels[:, 1:] >= 0).sum(1)).mean()
+
+    masked, module = DATA | {"mask": np.arange(6) >= np.arange(8)[:, None] % 4}, small("llama")
+    for plain in (built_in, written_out):
+        module.loss_function = lambda logits, labels, plain=plain, **_: plain(logits, labels)
+        require_as_in_pytorch(job_of(module, masked))
+    module.loss_function = by_rows
+    require_as_in_pytorch(job_of(module, DATA))
+    with pytest.raises(samebits.Refused, match="has a loss of its own"):
+        require_as_in_pytorch(job_of(module, masked))
+
+
+@pytest.mark.parametrize("z", [0.0, 0.1])
+def test_a_loss_that_takes_the_mask_is_compared_under_it(z):
+    class Own(needs.module("transformers").LlamaForCausalLM):
+        def forward(self, input_ids, targets=None, mask=None):
+            output = super().forward(input_ids=input_ids)
+            if targets is not None:
+                each = F.cross_entropy(output.logits.mT, targets, reduction="none")
+                each = each + z * output.logits.logsumexp(-1)
+                output["loss"] = (each * mask).sum() / mask.sum()
+            return output
+
+    job = job_of(Own(small("llama").config), DATA | {"mask": IDS[:, 1:] % 3 > 0})
+    with pytest.raises(samebits.Refused, match="has a loss of its own") if z else nullcontext():
+        require_as_in_pytorch(job)
+    with pytest.raises(samebits.Refused, match="may have a loss of its own"):
+        require_as_in_pytorch(job_of(Own(small("llama").config), DATA))
+
+
+def test_a_model_that_peft_wraps_gets_its_other_fields():
+    peft = needs.module("peft")
+    module = peft.get_peft_model(small("gpt2"), peft.LoraConfig(r=2, task_type="CAUSAL_LM"))
+    job = job_of(module, DATA | {"token_type_ids": IDS[:, 1:] % 2})
+    require_as_in_pytorch(job)
+    assert "token_type_ids" in job.graph.fields

@@ -110,7 +110,9 @@ def _beside_tokens(
     module: Any, fields: Mapping[str, Field], renamed: Mapping[str, str]
 ) -> dict[str, str]:
     """The field for each other argument of a language model, such as its `token_type_ids`."""
-    named = (fields.keys() & _accepted(module).keys()) - _NOT_PASSED
+    by_peft = type(module).__module__ == "peft.peft_model"
+    inner = module.get_base_model() if by_peft else module
+    named = (fields.keys() & {*_accepted(module), *_accepted(inner)}) - _NOT_PASSED
     return {name: name for name in sorted(named.difference(renamed.values()))} | dict(renamed)
 
 
@@ -330,8 +332,15 @@ def is_users(part: Any) -> bool:
 
 
 def is_users_function(function: Any) -> bool:
-    code = getattr(inspect.unwrap(function), "__code__", None)
-    return code is not None and not code.co_filename.startswith(_INSTALLED)
+    """Or whether the user's decorator wraps it."""
+
+    def has_users_code(each: Any) -> bool:
+        code = getattr(each, "__code__", None)
+        return code is not None and not code.co_filename.startswith(
+            (_INSTALLED, contextlib.__file__)
+        )
+
+    return has_users_code(inspect.unwrap(function, stop=has_users_code))
 
 
 class Capture:

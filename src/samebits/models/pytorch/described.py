@@ -1,4 +1,4 @@
-"""Whether transformers would build a module again from its config."""
+"""Whether transformers would build a module again from its config, and PEFT adapt it alike."""
 
 import copy
 import sys
@@ -10,8 +10,21 @@ import torch
 from samebits.models.pytorch.calls import Call, in_order
 from samebits.models.pytorch.capture import is_installed
 
+_LINEAR = ("dense", "parameter", "constant", "reshape", "permute", "cast")
 _LIBRARIES = ("torch.", "transformers.")
 _ROUNDING = 1e-2  # relative, for a table that was cast to 16 bits
+
+
+def layers_that_do_more(calls: Sequence[Call]) -> list[str]:
+    """The linear layers whose forward computes something besides their product and their bias."""
+
+    def does_more(call: Call) -> bool:
+        bias = call.op == "add" and any(x.op in ("parameter", "constant") for x in call.inputs())
+        return call.op not in _LINEAR and not bias
+
+    weights = [(x.layer, x["weight"]) for x in calls if x.op == "dense"]
+    owners = {layer for layer, x in weights if (x["of"] or x["name"]) == f"{layer}.weight"}
+    return sorted({x.layer for x in calls if x.layer in owners and does_more(x)})
 
 
 def has_users_operations(calls: Sequence[Call]) -> bool:

@@ -194,6 +194,7 @@ class Imported(Placed):
         self, fields: Mapping[str, Field], train: Train, weights: object, adapted: bool
     ) -> None:
         from samebits.models.pytorch.capture import Capture, WithLoss
+        from samebits.models.pytorch.described import layers_that_do_more
         from samebits.models.pytorch.eager import Eager
 
         own = {name: p.requires_grad for name, p in self._module.named_parameters()}
@@ -208,6 +209,8 @@ class Imported(Placed):
             self.capture = Capture(wrapped, fields)
         self.read(train.batch)
         self.sources = self._described()
+        if adapted and (layers := layers_that_do_more(self._calls)):
+            self.sources["not_only_linear"] = layers
         if wrapped.own_lines:
             self.sources[OWN_LINES] = blake3(
                 "\n".join(sorted(wrapped.own_lines)).encode()

@@ -18,13 +18,22 @@ from samebits.models.pytorch.gradients import steps_back
 from samebits.nn.state import Watch
 
 _ROUNDING = 1e-5  # of the largest logit
+_IGNORED = -100
+_ADVICE = (
+    "On `inputs` and `targets` a language model trains on the cross-entropy of its logits. Give it "
+    "the fields input_ids and labels, or call it from a module that takes inputs and targets."
+)
 _NOISE = 0.02  # on every weight, so that a term that starts at zero shows too
+
+
+def _counted(batch: Mapping[str, Any]) -> Any:
+    return (batch["targets"] >= 0) & (batch.get("mask", True) != 0)
 
 
 def require_causal(module: Any, run: Callable[..., Any], batch: Mapping[str, Any]) -> None:
     """Refuses a model that sees the next token, if that is its target."""
     ids, targets = batch["inputs"], batch["targets"]
-    counted = ((targets >= 0) & (batch.get("mask", True) != 0))[:, :-1]
+    counted = _counted(batch)[:, :-1]
     if not counted.any() or (ids[:, 1:] != targets[:, :-1])[counted].any():
         return
     row, place = counted.nonzero()[-1].tolist()
@@ -50,50 +59,75 @@ def may_have_own_loss(part: Any) -> bool:
 
 def require_plain_loss(module: Any, run: Callable[..., Any], batch: Mapping[str, Any]) -> None:
     """`run` calls it with its other arguments. The caller undoes the changes to its parameters."""
-    ids = batch["inputs"]
-    takes_targets = "targets" in inspect.signature(module.forward).parameters
-    labels = {"targets": batch["targets"]} if takes_targets else {"labels": ids}
-    forward = partial(run, input_ids=ids)
+    name, loss = type(module).__name__, _OwnLoss(module, run, batch)
+    watch = Watch(list(module.named_modules(prefix=name)), any_growth=False)
+    try:
+        with watch.first_pass():
+            differs = loss.has_other_value()
+    except Refused:  # It makes no loss.
+        return
+    except Exception as error:
+        if not (loss.is_declared and is_users(module)):
+            return
+        raise Refused(
+            f"{name} may have a loss of its own, but fails with labels: {error!r}. {_ADVICE}"
+        ) from error
+    flaw = None
+    with suppress(Exception):  # as a loss does that takes no label of -100
+        # A counter or a clock may turn a term on.
+        flaw = watch.flaw(loss.has_other_value) or watch.clock_flaw(loss.has_other_value)
+        differs = differs or loss.has_other_term() or loss.has_other_value(ignoring=True)
+    if differs:
+        raise Refused(f"{name} has a loss of its own. {_ADVICE}")
+    if flaw:
+        raise Refused(flaw)
 
-    def has_other_value() -> bool:
+
+class _OwnLoss:
+    """The loss that a module makes of `targets`, or else of `labels`, which it shifts itself."""
+
+    def __init__(self, module: Any, run: Callable[..., Any], batch: Mapping[str, Any]) -> None:
+        self._module, ids = module, batch["inputs"]
+        accepted = inspect.signature(module.forward).parameters
+        self._argument = "targets" if "targets" in accepted else "labels"
+        self.is_declared = self._argument in accepted
+        self._first = int(self._argument == "labels")
+        self._labels = ids if self._first else batch["targets"]
+        self._ignoring = self._labels.clone()
+        counted = _counted(batch)[:, : ids.shape[1] - self._first]
+        if counted.any():
+            self._ignoring[:, self._first :][~counted] = _IGNORED
+        self._gets_mask = "mask" in accepted and "mask" in batch and not self._first
+        masks = {"mask": batch["mask"]} if self._gets_mask else {}
+        self._forward = partial(run, input_ids=ids, **masks)
+
+    def _of(self, labels: Any) -> Any:
+        return loss_in(self._forward(**{self._argument: labels}))
+
+    def has_other_value(self, ignoring: bool = False) -> bool:
+        """`ignoring` the targets that the data masks shows a mean for each row."""
+        labels = self._ignoring if ignoring else self._labels
+        targets = (self._ignoring if self._gets_mask else labels)[:, self._first :]
         with torch.no_grad():
-            logits, targets = forward().logits, batch["targets"]
-            loss = loss_in(forward(**labels))
-        if not takes_targets:
-            logits, targets = logits[:, :-1], ids[:, 1:]
+            loss = self._of(labels)
+            logits = self._forward().logits[:, : targets.shape[1]]
         plain = torch.nn.functional.cross_entropy(logits.flatten(0, 1), targets.flatten())
         return not torch.isclose(loss.float(), plain.float(), equal_nan=True)
 
-    def has_other_term() -> bool:
-        weights = [p for p in module.parameters() if p.is_floating_point() and not p.is_inference()]
+    def has_other_term(self) -> bool:
+        every = self._module.parameters()
+        weights = [p for p in every if p.is_floating_point() and not p.is_inference()]
         for p in weights:  # A frozen one may get an adapter.
             p.requires_grad = True
         with saved_tensors_hooks(_if_a_scalar, lambda x: x):
-            steps = steps_back(loss_in(forward(**labels)), _ends_a_term)
+            steps = steps_back(self._of(self._labels), _ends_a_term)
         if any(map(_is_cross_entropy, steps)):
             return "AccumulateGrad" in steps  # A gradient reaches a weight in another way.
         # Its cross-entropy is written out, so only its value tells it from another term.
         draws = torch.Generator().manual_seed(0)
         for p in weights:
             p.data = torch.empty_like(p).normal_(0, _NOISE, generator=draws).add_(p.data)
-        return has_other_value()
-
-    differs, flaw = False, None
-    watch = Watch(list(module.named_modules(prefix=type(module).__name__)), any_growth=False)
-    with suppress(Exception):  # It takes no labels, or makes no loss of them.
-        with watch.first_pass():
-            differs = has_other_value()
-        # A counter or a clock may turn a term on.
-        flaw = watch.flaw(has_other_value) or watch.clock_flaw(has_other_value)
-        differs = differs or has_other_term()
-    if differs:
-        raise Refused(
-            f"{type(module).__name__} has a loss of its own, but on `inputs` and `targets` a "
-            "language model trains on the cross-entropy of its logits. Give it the fields "
-            "input_ids and labels, or call it from a module that takes inputs and targets."
-        )
-    if flaw:
-        raise Refused(flaw)
+        return self.has_other_value()
 
 
 def _if_a_scalar(x: Any) -> Any:
