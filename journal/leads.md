@@ -2,10 +2,6 @@
 
 Model testers saw each of these once, or only read it in the code, while they tried the fixes after release 0.3.0. None has a script.
 
-**Stores**
-
-- One round on MinIO waited a minute in vain for a save.
-
 **Spot checks**
 
 - A link that stalls while its window holds frames back may make checks rare in a small job. That would clear steps later, and none wrongly.

@@ -7,7 +7,7 @@
 **Cause:** The hosts can't read an entry of format 3.
 
 **Fix:** These commands refuse a run whose lease is being renewed under another protocol. An earlier release's `reference` has no lease, and
-so can still be ended this way.
+so can still be ended this way, as by its own release's commands.
 
 **Test:** `tests/audit/test_interject.py`: `test_nothing_is_written_under_a_live_job_of_another_release`.
 

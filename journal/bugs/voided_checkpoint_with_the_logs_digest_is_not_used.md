@@ -12,4 +12,4 @@ removes its mark.
 
 **Test:** `tests/store/test_mixed_copies.py`: `test_a_voided_checkpoint_serves_once_the_log_has_its_digest`.
 
-**Cost:** Once revived, it is retired and deleted like any other.
+**Cost:** None.

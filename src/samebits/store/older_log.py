@@ -19,6 +19,7 @@ from samebits.store.entries import Amended, Checkpoint, Retired, Rewound, RunSta
 from samebits.store.files import Store
 from samebits.store.folders import checkpoint_in, has_all_files, is_pending, is_voided, list_folders
 from samebits.store.log import RunLog
+from samebits.store.retention import retention_of
 from samebits.store.splices import require_one_history
 
 
@@ -41,9 +42,11 @@ def catch_up(store: Store, spec: Spec, proven: Checkpoint | None = None) -> str 
     state = log.state
     require_one_history(store, state)
     restore_enclosed(store, state)
-    if not later or RunLog(store).head != log.head:  # A live job saves past any log just read.
+    if not later:
         return None
-    needed = not (state.latest and has_all_files(store, state.latest))
+    if RunLog(store).head != log.head:
+        return _again(store, spec, proven)
+    needed = _is_catching_up(log) or not (state.latest and has_all_files(store, state.latest))
     lost = None if later[0][0] == proven else _lost_amendment(log, *later[0])
     if not needed:
         return lost and f"{lost} The run goes on from step {state.saved} without that amendment."
@@ -57,20 +60,38 @@ def catch_up(store: Store, spec: Spec, proven: Checkpoint | None = None) -> str 
     passed_over = _passed_over(log, usable[0]) if usable and usable[0] not in same else None
     if best is None:
         return passed_over
-    # A replay starts again at each amendment, so it needs those checkpoints too.
-    boundaries = {each.after for each in state.amendments}
-    on_the_way = {c.step: c for c in reversed(same) if c.step in boundaries and c.step < best.step}
-    for found in (*(on_the_way[step] for step in sorted(on_the_way)), best):
-        reason = (
-            f"The log ends at step {state.step}, and keeps no checkpoint of that time, so it is "
-            f"from an older backup. The run goes on from the checkpoint of step {found.step}."
-        )
-        if not log.append(Rewound(log.state.step, reason, settles=True, found=found)):
-            return None
+    reason = (
+        f"The log ends at step {state.step}, and keeps no checkpoint of that time, so it is "
+        f"from an older backup. The run goes on from the checkpoint of step {best.step}."
+    )
+    for found in (*_on_the_way(log, same, best), best):
+        why = reason if found == best else f"An older log took up step {found.step}'s checkpoint."
+        if not log.append(Rewound(log.state.step, why, settles=True, found=found)):
+            return _again(store, spec, proven)
     _retire_missing(log)
     if lost:
         return f"{lost} The run goes on from step {best.step} without that amendment."
     return f"{reason} {passed_over}" if passed_over else reason
+
+
+def _again(store: Store, spec: Spec, proven: Checkpoint | None) -> str | None:
+    """After another writer's entry. A live job saves past any log just read, and needs no help."""
+    return catch_up(store, spec, proven) if _is_catching_up(RunLog(store)) else None
+
+
+def _is_catching_up(log: RunLog) -> bool:
+    """That takes several entries, whose writer may have been killed."""
+    last = next(log.newest_first()).entry
+    return isinstance(last, Rewound) and last.found is not None
+
+
+def _on_the_way(log: RunLog, newest_first: list[Checkpoint], best: Checkpoint) -> list[Checkpoint]:
+    """The earlier ones that the lost entries kept for good, where a replay or rewind starts."""
+    boundaries = {each.after for each in log.state.amendments}
+    every = retention_of(log.state).keep_every
+    by_step = {each.step: each for each in reversed(newest_first) if each.step < best.step}
+    steps = (step for step in sorted(by_step) if step in boundaries or (every and not step % every))
+    return [by_step[step] for step in steps if has_all_files(log.store, by_step[step])]
 
 
 def unproven_checkpoint(store: Store, spec: Spec) -> Checkpoint | None:

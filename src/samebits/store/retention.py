@@ -22,16 +22,21 @@ def retention_of(state: RunState) -> Retention:
     return state.retention or Retention(keep=3, keep_every=1000)
 
 
-def retention_for(state: RunState, wishes: Checkpoints, until: int) -> Retention:
+def retention_for(
+    state: RunState, wishes: Checkpoints, until: int, start: Checkpoint | None = None
+) -> Retention:
     """What the next generation records: the run's own retention, but for what `wishes` set.
 
     A new `keep_every` is for new checkpoints. What the old one kept is pinned, and so is `until`.
+    So is a checkpoint that is revived to `start` from, since lost entries may have pinned it.
     """
     old = retention_of(state)
     every = old.keep_every if wishes.keep_every is None else wishes.keep_every
     kept = {checkpoint.step for checkpoint in kept_for_good(state)}
     if state.retention and every == old.keep_every:
         kept &= set(old.pinned)
+    if start and start not in state.checkpoints:
+        kept.add(start.step)
     return Retention(wishes.keep or old.keep, every, tuple(sorted({*kept, until})))
 
 
