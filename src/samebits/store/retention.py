@@ -22,22 +22,25 @@ def retention_of(state: RunState) -> Retention:
     return state.retention or Retention(keep=3, keep_every=1000)
 
 
-def retention_for(
-    state: RunState, wishes: Checkpoints, until: int, start: Checkpoint | None = None
-) -> Retention:
+def retention_for(state: RunState, wishes: Checkpoints, until: int) -> Retention:
     """What the next generation records: the run's own retention, but for what `wishes` set.
 
     A new `keep_every` is for new checkpoints. What the old one kept is pinned, and so is `until`.
-    So is a checkpoint that is revived to `start` from, since lost entries may have pinned it.
     """
     old = retention_of(state)
     every = old.keep_every if wishes.keep_every is None else wishes.keep_every
     kept = {checkpoint.step for checkpoint in kept_for_good(state)}
     if state.retention and every == old.keep_every:
-        kept &= set(old.pinned)
-    if start and start not in state.checkpoints:
-        kept.add(start.step)
+        kept &= _pinned(state)
     return Retention(wishes.keep or old.keep, every, tuple(sorted({*kept, until})))
+
+
+def _pinned(state: RunState) -> set[int]:
+    """A checkpoint that the last generation revived counts, as lost entries may have pinned it."""
+    steps = set(retention_of(state).pinned)
+    if (current := state.current) and current.revived and current.checkpoint:
+        steps.add(current.checkpoint.step)
+    return steps
 
 
 def in_force(wishes: Checkpoints, retention: Retention) -> Checkpoints:
@@ -92,7 +95,7 @@ def kept_for_good(state: RunState) -> set[Checkpoint]:
     if every := retention.keep_every:
         earliest = {step // every: by_step[step] for step in sorted(by_step, reverse=True)}
         earliest.pop(state.first_step // every, None)
-    pinned = (by_step[step] for step in retention.pinned if step in by_step)
+    pinned = (by_step[step] for step in _pinned(state) if step in by_step)
     origin = (c for c in state.checkpoints if c == state.origin)
     return {*earliest.values(), *pinned, *origin, *state.boundaries}
 

@@ -63,7 +63,7 @@ def next_generation(
     number = state.generation + skipped + 1
     step = checkpoint.step if checkpoint else 0
     until = min(until, state.boundary(step) or until, setup.steps_in(state))
-    retention = retention_for(state, settings.checkpoint, until, checkpoint)
+    retention = retention_for(state, settings.checkpoint, until)
     saving = in_force(settings.checkpoint, retention)
     plan = m.GenerationPlan(
         number,
