@@ -11,19 +11,21 @@ from tests import jobs
 from tests.audit.test_voids import void
 
 KEPT = 2
-amendments = pytest.mark.parametrize("is_amended", [False, True])
+cases = pytest.mark.parametrize(
+    ("is_amended", "skip"), [(False, ()), (True, ()), (False, [KEPT + 1]), (True, [KEPT + 1])]
+)
 
 
-def voided_back_to_a_checkpoint(tmp_path, is_amended, **first_try):
+def voided_back_to_a_checkpoint(tmp_path, is_amended, skip=(), **first_try):
     """The barred host computed all four steps, and only the last two are voided."""
-    job, run = jobs.small_job(), tmp_path / "run"
+    job, run = jobs.small_job(train__skip=list(skip)), tmp_path / "run"
     samebits.train_reference(job, tmp_path / "all")
     steps = samebits.committed_steps(tmp_path / "all")
     samebits.train_reference(job, run, until=KEPT, overrides={"checkpoint.every": 1})
     log = RunLog.open(run)
     hosts = (Host("bad-1", 1, hostname="bad"),)
     assert log.append(Generation(2, "bad-1", hosts, log.checkpoint(KEPT - 1)))
-    tried = (replace(record, **first_try) for record in steps[KEPT : KEPT + 2])
+    tried = (r if r.skipped else replace(r, **first_try) for r in steps[KEPT : KEPT + 2])
     assert log.append(Steps(2, (steps[KEPT - 1], *tried), Passed(10, KEPT)))
     void(log, KEPT + 2, "bad")
     assert log.state.step == log.state.saved == KEPT
@@ -32,9 +34,9 @@ def voided_back_to_a_checkpoint(tmp_path, is_amended, **first_try):
     return job, run
 
 
-@amendments
-def test_it_ends_with_code_4_if_the_step_differs(is_amended, tmp_path):
-    job, run = voided_back_to_a_checkpoint(tmp_path, is_amended, digest="0" * 64)
+@cases
+def test_it_ends_with_code_4_if_the_step_differs(is_amended, skip, tmp_path):
+    job, run = voided_back_to_a_checkpoint(tmp_path, is_amended, skip, digest="0" * 64)
     for _ in range(2):
         with pytest.raises(samebits.Diverged, match=f"The steps up to {KEPT} may be wrong"):
             samebits.train_reference(job, run)
@@ -45,9 +47,9 @@ def test_it_ends_with_code_4_if_the_step_differs(is_amended, tmp_path):
     assert samebits.train_reference(job, run).reason == "finished"
 
 
-@amendments
-def test_it_goes_on_if_the_step_agrees(is_amended, tmp_path):
-    job, run = voided_back_to_a_checkpoint(tmp_path, is_amended)
+@cases
+def test_it_goes_on_if_the_step_agrees(is_amended, skip, tmp_path):
+    job, run = voided_back_to_a_checkpoint(tmp_path, is_amended, skip)
     assert samebits.train_reference(job, run).reason == "finished"
     assert samebits.replay(run, plain=True).ok
 

@@ -215,21 +215,21 @@ class _Generation:
     def _require_voided_try_to_agree(self, tell: OnEvent) -> None:
         """A void that leaves no step to redo may have left wrong ones. See `backtracking`."""
         log, checkpoint = self._log, self._checkpoint
-        if not (checkpoint and backtracking.compares_voided_step(log.state, checkpoint.step)):
+        if not (checkpoint and backtracking.may_compare_voided_step(log.state, checkpoint.step)):
             return
         if not (tried := backtracking.first_try_after(checkpoint, log.state, log.newest_first())):
             return
-        step, manifest = checkpoint.step + 1, store.read_manifest(log.store, checkpoint)
+        step, manifest = tried.step, store.read_manifest(log.store, checkpoint)
         if tried.is_outdated:
             try:
                 trial = self._reference_for(tried.amendments)
                 trial.load(log.store, manifest)
-                digest = trial.step().digest
+                digest = _digest_at(trial, step)
             except Refused as error:  # That spec's data may be gone, and the run needs it no more.
                 tell(events.Notice(backtracking.not_compared(step, str(error))))
                 return
         else:
-            digest = self.reference.step().digest
+            digest = _digest_at(self.reference, step)
             self.reference.load(log.store, manifest)
         if digest != tried.digest:
             failure = backtracking.lack_of_a_witness(log.state, step)
@@ -295,6 +295,12 @@ class _Generation:
             )
             if late or isinstance(entry, store.Generation):
                 raise _Overtaken
+
+
+def _digest_at(reference: Reference, step: int) -> str:
+    while reference.steps < step:
+        reference.step()
+    return reference.digest()
 
 
 def _require_trusted(state: store.RunState) -> None:

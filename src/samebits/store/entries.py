@@ -108,8 +108,8 @@ class Generation(Struct, frozen=True, tag="generation"):
     kept checkpoint is whole, the log keeps a `revived` one again, which has its step's digest.
 
     `cores` says which ones each machine's hosts have, or last had. The `thinned` machines had
-    several hosts in the last generation and have fewer now, or are back on other cores. A
-    generation with no spot checks hands on the `marks` of the machines that came before it.
+    several hosts in the last generation and have fewer now, or are back on other cores. It
+    hands on their `marks`, and if it has no spot checks, those of all machines before it.
     """
 
     number: Number

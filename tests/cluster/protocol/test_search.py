@@ -23,7 +23,7 @@ from tests.cluster.simulation.promises import Broken
 from tests.cluster.simulation.scenes import ENDLESS, TIMEOUT, errors, goes_on_undisturbed, members
 from tests.cluster.simulation.world import Host, World
 
-SCHEDULES, CHUNK = 200, 50
+SCHEDULES, CHUNK = 300, 50
 
 
 @pytest.mark.parametrize("first", range(0, SCHEDULES, CHUNK))
@@ -297,3 +297,18 @@ def test_a_host_in_doubt_does_not_train_where_too_few_hosts_get_ranks():
 def test_a_slash_in_their_names_does_not_make_machines_one():
     names = "rack/a", "rack/b", "rack/b/0", "rack/b/1"
     assert machines_of([m.Peer(name, name, (1,), hostname=name) for name in names]) == [0, 1, 1, 1]
+
+
+def test_the_voids_of_a_finished_search_are_not_held_against_the_next_redo():
+    world = checked(4, seconds=2, checkpoint=Checkpoints(every=20, keep=50))
+    err_unseen(world, bad := members(world)[0], 25)
+    run_to(world, 90)
+    caught(world, bad)
+    world.run(10 * TIMEOUT)
+    assert [bool(fault.hosts) for fault in world.promises.faults[-2:]] == [False, False]
+    assert world.run(TIMEOUT, lambda: world.promises.step % 20 == 15)
+    kill_all(world)
+    hosts = world.launch(4, joining=True)
+    world.wrong[hosts[1].address] = 0
+    world.run(10 * TIMEOUT)
+    assert hosts[1].address in world.promises.barred and not world.promises.wrong_steps

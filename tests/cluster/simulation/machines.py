@@ -248,7 +248,7 @@ def run(world):
             site.sizes[bad] = late
             site.start(bad)
         rng.choice(TROUBLES)(site, rng.choice(list(site.sizes)))
-    world.run(TIMEOUT + 4)
+    world.run(max(TIMEOUT + 4, onset - world.now))
     see_it_through(site)
 
 

@@ -48,7 +48,8 @@ class Promises:
         self.waiting = []  # the amendments that begin when the live generation ends
 
     def reference(self, step):
-        return reference(step, tuple(each[:2] for each in sorted(self.amendments)))
+        amendments = tuple(each[:2] for each in sorted(self.amendments))
+        return reference(step, amendments, self.world.skip)
 
     def _settle(self):
         reached = max(self.digests, default=0)

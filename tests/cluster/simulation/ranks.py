@@ -25,14 +25,16 @@ def partial_digest(blocks):
 
 
 @cache
-def reference(step, amendments=()):
+def reference(step, amendments=(), skip=()):
     """The blocks after `step` in one process, and their digest.
 
     An amendment is the last step before it, and a number that goes into every later update.
     """
     blocks = {id: id + 1 for id in range(BLOCKS)}
+    if step in skip:
+        return reference(step - 1, amendments, skip)
     if step:  # Steps are asked for in order, so the one before is in the cache.
-        before = reference(step - 1, amendments)[0]
+        before = reference(step - 1, amendments, skip)[0]
         recipe = [0, *(recipe for after, recipe in amendments if after < step)][-1]
         blocks = {
             id: update(value, sum(before.values()), step, recipe) for id, value in before.items()
@@ -140,13 +142,14 @@ class Ranks:
             total += peer.votes[self.step][0]
             flags |= peer.votes[self.step][1]
         recipe = int(self.plan.amendments[-1].spec, 16) if self.plan.amendments else 0
-        self.blocks = {
-            id: update(value, total, self.step, recipe) for id, value in self.blocks.items()
-        }
-        if (kind := world.wrong.get(self.host.address)) is not None:
-            self.blocks[self.index] ^= 1
-            self.erred[self.step] = kind
-        record = StepRecord(self.step, 1.0, 1.0, 1, world.now - self.began, "")
+        if not (skipped := self.step in world.skip):
+            self.blocks = {
+                id: update(value, total, self.step, recipe) for id, value in self.blocks.items()
+            }
+            if (kind := world.wrong.get(self.host.address)) is not None:
+                self.blocks[self.index] ^= 1
+                self.erred[self.step] = kind
+        record = StepRecord(self.step, 1.0, 1.0, 1, world.now - self.began, "", skipped)
         self.began = world.now
         digest, checks = partial_digest(self.blocks), self.spot_checks(self.step - 1)
         self.host.deliver(m.Stepped(self.plan.generation, record, digest, checks))
@@ -166,7 +169,8 @@ class Ranks:
                 hosts = [(index + n) % workers for n in range(max(2, min(workers, 3)))]
                 results = [Result(host, host, 0, str(n > 0)) for n, host in enumerate(hosts)]
                 return Round(step, (kind,), workers - 1, 0, Difference(step, kind, *results))
-        first = step - sweep + 1
+        applied = next(each for each in range(step, -1, -1) if each not in self.world.skip)
+        first = min(step - sweep + 1, applied)  # The update has no turn in a skipped step.
         return Round(step, (kind,), workers, first * (first > self.plan.step))
 
     def snapshot(self, last):

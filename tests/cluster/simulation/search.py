@@ -21,6 +21,8 @@ from tests.cluster.simulation.promises import Promises, require
 from tests.cluster.simulation.schedules import TIMEOUT, strike
 from tests.cluster.simulation.world import Host, World
 
+FIRST_WITH_SKIPS = 200  # of the seeds
+
 
 class Searching(Promises):
     def __init__(self, world):
@@ -32,7 +34,7 @@ class Searching(Promises):
         self.is_searching = False
 
     def sabotage(self, ranks, step):
-        if bit := self.unseen.get(ranks.host.address):
+        if step not in self.world.skip and (bit := self.unseen.get(ranks.host.address)):
             ranks.blocks = {id: value ^ bit for id, value in ranks.blocks.items()}
             ranks.erred.setdefault(step, None)
         return False
@@ -41,8 +43,11 @@ class Searching(Promises):
         super()._on_steps(entry)
         last = entry.records[-1].step
         if self.is_searching:
-            require(all(last < step for step in self.standing), "it trained on from a wrong step")
-            self.is_searching = last <= self.faults[-1].kept
+            kept = self.faults[-1].kept  # A skipped step that is only redone adds nothing.
+            built = [r.step for r in entry.records if not r.skipped or r.step > kept]
+            is_sound = all(max(built, default=0) < step for step in self.standing)
+            require(is_sound, "it trained on from a wrong step")
+            self.is_searching = last <= kept
         for ranks in self.world.generations[entry.generation].values():
             if ranks.host.address == self.first_bad:
                 found = {r.step for r in entry.records if r.step in ranks.erred}
@@ -70,6 +75,8 @@ def make_world(seed):
     world.promises = world.disk.watcher = Searching(world)
     world.sweep, world.step_seconds = choose([2, 5]), 0.3
     world.sabotage = world.promises.sabotage
+    if seed >= FIRST_WITH_SKIPS:
+        world.skip = range(first := choose(range(3, 35)), first + choose([1, 3, 9]))
     world.excuses.add(Diverged)
     return world
 

@@ -49,6 +49,7 @@ class World:
         self.excuses = set()  # the kinds of error that a host may end with
         self.ranks_class = Ranks
         self.sabotage = lambda ranks, step: False
+        self.skip = ()  # the steps that change no state
         self.sweep = 0  # the kinds of piece, of which each step checks one; 0 for no spot checks
         self.wrong = {}  # address: the kind of piece that the machine there gets wrong
         self.promises = Promises(self)

@@ -1,7 +1,8 @@
 """The search for a bad host's first wrong step, which may be older than its last sweep.
 
-After the void, the steps before it are redone and compared with the log. If there are none, the
-first voided step stands in. The search keeps four rules, which the simulator checks:
+After the void, the steps before it are redone and compared with the log. A skipped step shows
+nothing. If there are no others, the first voided step that was applied stands in.
+The search keeps four rules, which the simulator checks:
 
 1. No step is committed on top of one that the host spoiled, if it spoiled all from that one on.
    So the search goes on until a redo agrees, through amendments, other voids and restarts.
@@ -15,7 +16,7 @@ first voided step stands in. The search keeps four rules, which the simulator ch
    for each host.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import takewhile
 from typing import NamedTuple
 
@@ -30,12 +31,16 @@ from samebits.text import first_few
 
 
 class VoidedTry(NamedTuple):
-    """A voided step that stands in for a redo. If its spec `is_outdated`, a generation takes that
-    one step with the `amendments` that it had, and commits nothing."""
+    """A voided step that stands in for a redo, with the `amendments` that it had."""
 
+    step: int
     digest: str
     amendments: tuple[Amended, ...]
-    is_outdated: bool
+    is_outdated: bool  # if the run has another spec for it now
+
+    def needs_a_trial(self, start: int) -> bool:
+        """Whether a generation from `start` only compares it, and commits nothing on the way."""
+        return self.is_outdated or self.step > start + 1
 
 
 class Redo(NamedTuple):
@@ -73,8 +78,20 @@ def depth(state: RunState) -> int:
 
     A rewind to just that step takes the search up again, which only repeats its last comparison.
     """
-    step = state.step
-    for count, fault in enumerate(reversed(state.checks.faults), 1):
+    return _depth(state.checks.faults, state.step)
+
+
+def unexplained(state: RunState) -> int:
+    """How many of the latest voids in a row named no host, and were not of a search for one's."""
+    faults = state.checks.faults
+    for count, fault in enumerate(reversed(faults)):
+        if fault.hosts or _depth(faults[: -count - 1], fault.last):
+            return count
+    return len(faults)
+
+
+def _depth(faults: Sequence[Fault], step: int) -> int:
+    for count, fault in enumerate(reversed(faults), 1):
         if fault.kept != step:
             break
         if fault.hosts:
@@ -140,12 +157,12 @@ def goes_back_unchecked(state: RunState, start: int, differing: int, reached: in
     return checks_second_try(state) and reached == state.boundary(start)
 
 
-def compares_voided_step(state: RunState, start: int) -> bool:
-    """For a generation from `start`. If it has no step to redo, the first voided one stands in."""
-    if not depth(state) or start != state.step or start == state.first_step:
+def may_compare_voided_step(state: RunState, start: int) -> bool:
+    """For a generation from `start`. Only the log's entries say whether it has steps to compare."""
+    if not depth(state) or start == state.first_step:
         return False
-    here = takewhile(lambda fault: fault.kept == start, reversed(state.checks.faults))
-    return any(fault.last > start for fault in here)
+    here = takewhile(lambda fault: fault.kept == state.step, reversed(state.checks.faults))
+    return any(fault.last > state.step for fault in here)
 
 
 def not_compared(step: int, reason: str) -> str:
@@ -155,20 +172,28 @@ def not_compared(step: int, reason: str) -> str:
 def first_try_after(
     checkpoint: Checkpoint, state: RunState, newest_first: Iterable[Record]
 ) -> VoidedTry | None:
-    """The oldest try of the step after it that faults voided, if possible with its present spec.
+    """The oldest try of the first step after it that was applied, if faults have voided that.
 
-    The oldest is the likeliest to be from before a fault began.
+    One with the present spec is preferred. The oldest is the likeliest to be from before a fault.
     """
+    records = list(_voided_since(checkpoint, state.checks.faults[-1], newest_first))
+    steps = (r for each in records if isinstance(each.entry, Steps) for r in each.entry.records)
+    applied = (r.step for r in steps if r.step > checkpoint.step and not r.skipped)
+    step = min(applied, default=checkpoint.step + 1)
+    if step <= state.step:
+        return None
     spec = _spec_hash(state, state.amendments_through(checkpoint.step))
     tries: list[VoidedTry] = []
     digests: list[str] = []  # The next entry that carries its state has their spec.
-    for record in _voided_since(checkpoint, state.checks.faults[-1], newest_first):
+    for record in records:
         if isinstance(entry := record.entry, Steps):
-            digests += [r.digest for r in entry.records if r.step == checkpoint.step + 1]
+            digests += [r.digest for r in entry.records if r.step == step]
         if then := record.state:
             amendments = then.amendments[: then.followed]
             is_outdated = _spec_hash(then, amendments) != spec
-            tries += [VoidedTry(digest, amendments, is_outdated) for digest in digests]
+            # A spec that began among the skipped steps doesn't describe those before it.
+            if all((each.after or 0) <= checkpoint.step for each in amendments):
+                tries += [VoidedTry(step, digest, amendments, is_outdated) for digest in digests]
             digests = []
     return min(reversed(tries), key=lambda each: each.is_outdated, default=None)
 

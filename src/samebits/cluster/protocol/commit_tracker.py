@@ -114,8 +114,13 @@ class CommitTracker:
         )
 
     @property
+    def is_trial(self) -> bool:
+        """Whether nothing more is to be committed or saved."""
+        return self.only_compares or self.differing is not None
+
+    @property
     def orders(self) -> m.Orders:
-        if self.differing:
+        if self.is_trial:
             limit = self.whole_step + RUN_AHEAD
             return m.Orders(limit, self._save, self.stopping, self.stalls, trial=True)
         limit = self.committed + RUN_AHEAD
@@ -135,7 +140,7 @@ class CommitTracker:
                 self.saved_at = now
                 if self.ready and self._times != Times():  # The first start is not a loss.
                     self._times = self._times.plus(starting=now - self._began)
-            case m.Written() if not self.differing:
+            case m.Written() if not self.is_trial:
                 self._written.setdefault(report.step, {})[host] = report
                 self.saving_since = self.saving_since or now
             case m.Stepped():
@@ -164,7 +169,7 @@ class CommitTracker:
             not by_time
             or not self.ready
             or self.saving_since
-            or self.differing
+            or self.is_trial
             or now < self.saved_at + self.interval
         ):
             return False
@@ -238,10 +243,10 @@ class CommitTracker:
         if self.differing:
             self._after_difference(self.differing, record.step, checks.cleared if checks else 0)
             return
-        if self.only_compares:
-            self.stopped = True
-            return
         self.whole_step = record.step
+        if self.only_compares:
+            self.stopped = record.step == self.plan.until
+            return
         self._step_seconds.append(record.seconds)
         self.digests[record.step] = digest
         self.steps.append(replace(record, times=self._times_after(record)))

@@ -52,7 +52,7 @@ class Leader:
         self._monitor: GenerationMonitor | None = None
         self._save_costs: list[SaveCost] = []
         self._redos = Redos(context, self.membership, self._policy)
-        self._compared: log.Checkpoint | None = None  # with a voided try of an outdated spec
+        self._compared: log.Checkpoint | None = None  # with a voided try, in a trial
         self._steps_down = False
         self._fruitless = 0
         self._start_at = self._log_at = self._look_at = self._leave_at = 0.0
@@ -265,7 +265,7 @@ class Leader:
                 self._policy.checkpoint(state),
                 partial(self._place, pongs, resizing),
             )
-            if checkpoint and backtracking.compares_voided_step(state, checkpoint.step):
+            if checkpoint and backtracking.may_compare_voided_step(state, checkpoint.step):
                 self._log.ask(requests.FindVoidedTry(checkpoint), place)
             else:
                 place(None)
@@ -273,7 +273,8 @@ class Leader:
     def _place(self, pongs: list[m.Pong], resizing: bool, tried: VoidedTry | None) -> None:
         context, state = self._context, self._log.state
         checkpoint = self._policy.checkpoint(state)
-        if tried and tried.is_outdated and checkpoint == self._compared:
+        is_trial = tried and checkpoint and tried.needs_a_trial(checkpoint.step)
+        if is_trial and checkpoint == self._compared:
             tried = None
         context.amendments = state.amendments_through(checkpoint.step if checkpoint else 0)
         if tried:
@@ -352,9 +353,9 @@ class Leader:
         plan, entry = next_generation(
             self._setup, state, placed, checkpoint, until, self._cause, out, skipped
         )
-        if tried and tried.is_outdated:
-            cause = f"to compare step {plan.step + 1} with its voided try, under that try's spec"
-            plan = replace(plan, amendments=tried.amendments, until=plan.step + 1, cause=cause)
+        if tried and tried.needs_a_trial(plan.step):
+            cause = f"to compare step {tried.step} with its voided try, under that try's spec"
+            plan = replace(plan, amendments=tried.amendments, until=tried.step, cause=cause)
             entry = replace(entry, cause=cause)
         begin = m.Begin(plan, self._admission.given(), state.settings)
         self._log.ask(
@@ -377,8 +378,8 @@ class Leader:
         streaks = self._log.state.current.streaks if self._log.state.current else ()
         now, steps = self._context.now, self._setup.steps
         checked = backtracking.checks_second_try(self._log.state)
-        logged = {plan.step + 1: tried.digest} if tried else logged
-        search = checked, self._redos.pending, bool(tried and tried.is_outdated)
+        logged = {tried.step: tried.digest} if tried else logged
+        search = checked, self._redos.pending, bool(tried and tried.needs_a_trial(plan.step))
         tracker = CommitTracker(plan, logged, self._save_costs, now, streaks, times, steps, *search)
         self._monitor = GenerationMonitor(self._context, self.membership, self._policy, tracker)
         self._log.collect_later()
@@ -408,7 +409,7 @@ class Leader:
         """The old spec's data may be gone, and that must not end a job which needs it no more."""
         self._compared, self._cause = plan.checkpoint, AMENDED
         if failure:
-            text = backtracking.not_compared(plan.step + 1, failure.text)
+            text = backtracking.not_compared(plan.until, failure.text)
             self.membership.tell_all(m.Notice(text))
 
     def _on_difference(self, finding: m.Finding, tracker: CommitTracker) -> None:

@@ -62,7 +62,7 @@ class GenerationMonitor:
         if (
             tracker.stopped
             or tracker.failure
-            or (tracker.differing and tracker.stopping)  # There is nothing to save.
+            or (tracker.is_trial and tracker.stopping)  # There is nothing to save.
             or self._own_trouble
             or self._host_lost()
             or self._troubled()
@@ -205,7 +205,8 @@ class GenerationMonitor:
                 joining.append(name)
         if leaving:
             return f"{some(leaving)} left"
-        if any(each.after is None or each.after < plan.until for each in state.unfollowed):
+        due = (each.after is None or each.after < plan.until for each in state.unfollowed)
+        if any(due) and not self.tracker.only_compares:
             return AMENDED
         if joining and context.now >= min(
             membership.last_arrival + 2 * context.beat,

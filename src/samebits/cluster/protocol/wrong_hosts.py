@@ -77,8 +77,7 @@ def void_for_redo(
     checks = state.checks
     if not (checks.machines and checks.passed):
         return None
-    recent = checks.faults[-MOST_UNEXPLAINED:]
-    if sum(not fault.hosts for fault in recent) == MOST_UNEXPLAINED:
+    if backtracking.unexplained(state) >= MOST_UNEXPLAINED:
         return None
     spans = checks.awaiting_sweep(state.first_step, finding.step)
     trusted = next((first - 1 for first, last in spans if last == finding.step), plan.step)
@@ -99,7 +98,8 @@ def advice_for_redo(finding: m.Finding, state: RunState) -> m.Failure:
         f"{finding.text} That means bad hardware or a bug, and the error may be older. Run"
         f" `samebits replay RUN --from {first} --to {step}` on a machine that you trust: it begins"
         " at the first step that nothing has checked. If it finds a step that differs, go on after"
-        " `samebits rewind` to the step before that one.",
+        " `samebits rewind` to the step before that one. If it finds none, go on on other"
+        " machines.",
         Diverged.exit_code,
     )
 

@@ -1,0 +1,17 @@
+# The search for older wrong steps ended at skipped steps
+
+**Found by:** the model tester of the clients' record, with `record/search_ends_at_skipped_steps`.
+
+**How it showed:** The steps between two checkpoints were skipped. The search reached them, and the job exited with 0 on top of 40 wrong updates.
+
+**Cause:** A skipped step has the same digest whatever was computed, so its redo always agreed.
+
+**Fix:** If no applied step is left to redo, the first voided one stands in. A generation takes the skipped steps up to it and commits nothing.
+Comparing losses was rejected: they show no fault of the update.
+
+**Open:** if an amendment begins among those skipped steps, nothing is compared. A generation has one spec, and the later one may not skip the earlier
+steps, or give them rows. Going further back with no comparison would void sound steps on nobody's word.
+
+**Test:** `tests/cluster/protocol/test_skipped_steps.py`, `tests/cluster/test_reference_search.py`, and 100 more schedules of `test_search.py`.
+
+**Cost:** Those skipped steps are computed twice.

@@ -1,0 +1,65 @@
+"""A skipped step's digest is the same whatever was computed, so it can't end a search."""
+
+import pytest
+
+from samebits.config import Checkpoints
+from tests.cluster.protocol.test_voiding import run_to
+from tests.cluster.protocol.test_wrong_hosts import caught, checked
+from tests.cluster.simulation.amendments import amend
+from tests.cluster.simulation.scenes import TIMEOUT, goes_on_undisturbed, members
+from tests.cluster.simulation.world import Host
+
+
+def skipping(skip, every, onset):
+    """A member spoils each applied step after `onset`, in no kind of piece."""
+
+    def spoil(ranks, step):
+        if ranks.host is bad and step > onset and step not in skip:
+            ranks.blocks = {id: value ^ 4 for id, value in ranks.blocks.items()}
+            ranks.erred[step] = None
+
+    world = checked(4, seconds=2, checkpoint=Checkpoints(every=every, keep=300))
+    bad, world.sabotage, world.skip = members(world)[0], spoil, skip
+    world.wrong["nowhere"] = 0
+    return world, bad
+
+
+@pytest.mark.parametrize(
+    ("skip", "every", "seen"),
+    [
+        pytest.param(range(61, 81), 20, 120, id="one interval"),
+        pytest.param(range(26, 40), 1, 50, id="every step saved"),
+        pytest.param(range(61, 400), 20, 440, id="longer than ranks run ahead"),
+        pytest.param(range(50, 98), 30, 90, id="where the void lands"),
+    ],
+)
+def test_the_search_goes_on_past_them(skip, every, seen):
+    world, bad = skipping(skip, every, onset=20)
+    run_to(world, seen)
+    caught(world, bad)
+    reached = world.promises.step
+    assert world.run(200 * TIMEOUT, lambda: len(world.promises.digests) > reached)
+    assert not world.promises.wrong_steps and min(f.kept for f in world.promises.faults) <= 20
+
+
+@pytest.mark.parametrize("meanwhile", [amend, lambda world: Host(world, joining=True)])
+def test_they_send_no_sound_run_back(meanwhile):
+    world, bad = skipping(range(50, 98), 30, onset=10**6)
+    run_to(world, 90)
+    fault = caught(world, bad)
+    assert 60 < fault.kept < 97
+    assert world.run(TIMEOUT, lambda: "voided try" in world.promises.generations[-1].cause)
+    meanwhile(world)
+    world.run(10 * TIMEOUT)
+    assert world.promises.faults == [fault] and goes_on_undisturbed(world, TIMEOUT)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="One generation has one spec.")
+def test_it_goes_on_past_an_amendment_among_them():
+    world, bad = skipping(range(61, 81), 20, onset=25)
+    run_to(world, 66)
+    amend(world)
+    run_to(world, 120)
+    caught(world, bad)
+    world.run(20 * TIMEOUT)
+    assert not world.promises.wrong_steps
