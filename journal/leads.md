@@ -2,11 +2,6 @@
 
 Model testers saw each of these once, or only read it in the code, while they tried the fixes after release 0.3.0. None has a script.
 
-**Spot checks**
-
-- A link that stalls while its window holds frames back may make checks rare in a small job. That would clear steps later, and none wrongly.
-- Nobody but their author has let a rank's checks lapse or altered frames.
-
 **Models**
 
 - `torch.export` failed while another thread ran a transformers model: in one of four tries, in the package `kernels`, and that thread failed too. The job is refused, and can be made again.

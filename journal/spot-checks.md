@@ -87,3 +87,10 @@ in size, and the checker got no NaN. That is tested only after hashes differ, so
 
 We ran 80 seeded jobs of `tests/combinations`, with every kind checked in every step and each piece redone on a random instruction set.
 All 8,329 pieces agreed, over all 18 kernels that can be pieces. Four minutes of the soak had 60 faults, 18,006 pieces and no alarm.
+
+## Leads that were no bugs
+
+- **A stalled link may make checks rare.** A byte's price is the time that the window held frames back, divided by all bytes sent so far. So a stall raises it, and
+  it falls again as the job sends more. Only the schedule reads the price: a step still needs three turns of every kind, so it is cleared later and never wrongly. This is from reading, and was not measured.
+- **Lapsed checks.** In 60 runs of three hosts, one had rows at random, a core that went wrong at a random step, and debts that lapsed after 12 steps. None of its wrong steps was cleared.
+- **Altered frames.** Two jobs of three hosts, with float and with integer sums, had 90 random bits flipped in what they sent. Both finished, with all 400 steps equal to the reference and no void.

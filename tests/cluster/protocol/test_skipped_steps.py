@@ -45,7 +45,7 @@ def test_the_search_goes_on_past_them(skip, every, seen):
 @pytest.mark.parametrize("meanwhile", [amend, lambda world: Host(world, joining=True)])
 def test_they_send_no_sound_run_back(meanwhile):
     world, bad = skipping(range(50, 98), 30, onset=10**6)
-    run_to(world, 90)
+    assert world.run(20 * TIMEOUT, lambda: bad.ranks.step == 99)
     fault = caught(world, bad)
     assert 60 < fault.kept < 97
     assert world.run(TIMEOUT, lambda: "voided try" in world.promises.generations[-1].cause)
