@@ -11,6 +11,7 @@ from samebits import Job, LoRA, Optimizer, Refused, Train
 from samebits.data import Zipf
 from tests import needs
 from tests.models.folders import edit_config
+from tests.models.pytorch.modules import small
 
 torch, transformers = needs.module("torch"), needs.module("transformers")
 safetensors = needs.module("safetensors.torch")
@@ -159,3 +160,12 @@ def test_buffers_come_from_the_starting_weights_and_integers_are_exported_whole(
     out = safetensors.load_file(tmp_path / "out/model.safetensors")
     assert torch.equal(out["row_of"], saved.row_of) and out["embed.weight"].dtype == torch.bfloat16
     assert samebits.verify_export(tmp_path / "out").ok
+
+
+def test_a_head_of_another_size_is_refused_with_advice_that_works(tmp_path):
+    small("bert", "SequenceClassification").save_pretrained(tmp_path)
+    with pytest.raises(samebits.Refused, match=r"classifier\.bias .*\(2,\).*\(3,\).*from_torch"):
+        samebits.pretrained(tmp_path, num_labels=3)
+    kind = transformers.AutoModelForSequenceClassification
+    module = kind.from_pretrained(tmp_path, num_labels=3, ignore_mismatched_sizes=True)
+    assert samebits.from_torch(module)[1].new_tensors == {"classifier.weight", "classifier.bias"}

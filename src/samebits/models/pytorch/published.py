@@ -71,10 +71,12 @@ def _load(
                 use_safetensors=True,
                 trust_remote_code=False,
                 output_loading_info=True,
+                ignore_mismatched_sizes=True,  # They are refused by name.
             )
     except (OSError, ValueError, RuntimeError) as error:
         reason = str(error).strip().partition("\n")[0]
         raise Refused(f"transformers can't load {origin['pretrained']}: {reason}") from error
+    _require_same_shapes(report, origin)
     module.config.name_or_path = module.name_or_path = str(folder)
     for name, parameter in module.named_parameters():
         if name in report["missing_keys"] and parameter.ndim > 1:  # PyTorch's draws differ by host.
@@ -99,6 +101,17 @@ def _load(
         weights.absent = _absent(published, module, report, origin)
         weights.flaw = weights.flaw or _left_over(published, report, origin)
     return model, weights
+
+
+def _require_same_shapes(report: Table, origin: Table) -> None:
+    if not report["mismatched_keys"]:
+        return
+    name, found, needed = min(report["mismatched_keys"])
+    raise Refused(
+        f"{name} in {origin['pretrained']} has the shape {tuple(found)}, but the model's settings "
+        f"need {tuple(needed)}. To start such a layer afresh, seed PyTorch, load the model with "
+        "from_pretrained(..., ignore_mismatched_sizes=True), and give it to samebits.from_torch."
+    )
 
 
 def _with_written(kind: Any, folder: Path, keys: Table) -> tuple[Any, Table] | None:
