@@ -277,3 +277,19 @@ def test_a_first_config_does_not_hold_out_what_an_amendment_trains_on(key, suffi
     with pytest.raises(Refused, match="among the training files"):
         samebits.train_reference(path, "run", overrides=first)
     samebits.train_reference(path, "run", overrides=later)
+
+
+def test_a_fork_knows_that_its_parent_trained_on_the_second_part_of_a_split():
+    first, second = samebits.hold_out(whole := tokens("a.npy").read(np.arange(40)), 30)
+    samebits.train_reference(job(second), "run", until=2)
+    with pytest.raises(Refused, match="has trained on"):
+        samebits.fork("run", job(tokens("c.npy"), held_out=whole), "fork")
+    samebits.fork("run", job(tokens("c.npy"), held_out=first), "fork")
+
+
+def test_an_amendment_may_bring_files_that_have_no_mask():
+    samebits.train_reference(masked_config(), "run", until=2)
+    np.save("plain.npy", np.arange(300) % 256)
+    samebits.amend("run", ["data.files=plain.npy", "data.mask=[]"])
+    samebits.train_reference(None, "run", until=3)
+    assert samebits.committed_steps("run")[-1].tokens == 16

@@ -88,3 +88,15 @@ def test_hosts_that_begin_a_run_together_compare_their_rows(tmp_path):
     assert one != two
     samebits.train_reference(job(1), tmp_path, until=1)
     assert facts(1) == one
+
+
+def test_a_fingerprint_that_changed_after_the_spec_was_read_is_the_one_recorded(tmp_path):
+    items = Cached("old")
+    made = samebits.Job(Line(), items, samebits.Train(4, 2))
+    samebits.train_reference(made, tmp_path / "old", until=1)
+    assert made.spec.data
+    items.fingerprint = "new"
+    with pytest.raises(samebits.Refused, match="fingerprint"):
+        samebits.train_reference(made, tmp_path / "old")
+    samebits.train_reference(made, tmp_path / "new", until=1)
+    samebits.train_reference(samebits.Job(Line(), items, samebits.Train(4, 2)), tmp_path / "new")

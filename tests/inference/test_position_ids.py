@@ -44,3 +44,15 @@ def test_an_edited_model_refuses_padding_and_positions_that_it_does_not_read(tmp
     for name, values in {"attention_mask": PLAIN > 1, "position_ids": PLAIN % 2}.items():
         with pytest.raises(samebits.Refused, match=f"doesn't follow the batch's {name}"):
             samebits.predict(tmp_path, DATA | {name: values}, ranks=1)
+
+
+def test_token_types_that_training_lacked_are_refused_and_so_is_text(tmp_path):
+    model, weights = samebits.from_torch(small("bert"))
+    data = {"input_ids": DATA["inputs"], "labels": DATA["targets"]}
+    job = samebits.Job(model, data, samebits.Train(1, 4), weights=weights)
+    samebits.train_reference(job, tmp_path)
+    assert len(samebits.predict(tmp_path, data | {"token_type_ids": PLAIN * 0}, ranks=1)) == 4
+    with pytest.raises(samebits.Refused, match="doesn't follow the batch's token_type_ids"):
+        samebits.predict(tmp_path, data | {"token_type_ids": PLAIN // 3}, ranks=1)
+    with pytest.raises(samebits.Refused, match="give it a dataset"):
+        samebits.score(tmp_path, [[1, 2, 3]], ranks=1)

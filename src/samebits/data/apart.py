@@ -66,9 +66,10 @@ def require_other_rows(
         if whole.paths or (files := (whole.seal(),)) in own:
             continue
         for corpus in (each for each in trained if each.files == files):
-            # A run may have trained on the second of the two that `hold_out` returns.
-            second = Rows(whole, Span(corpus.held_out, len(whole)))
-            if rows.lo < len(whole) - corpus.held_out and second.seal() != corpus.data:
+            part = Span(corpus.held_out, len(whole))  # the second that `hold_out` returns
+            if Rows(whole, part).seal() != corpus.data:
+                part = Span(0, len(whole) - corpus.held_out)
+            if max(rows.lo, part.lo) < min(rows.hi, part.hi):
                 raise Refused("The run has trained on the new held-out rows. Hold out other data.")
 
 

@@ -327,7 +327,9 @@ def resolve(table: Table, base: Path, tokenizer: str | None = None) -> Table:
         if isinstance(patterns := getattr(data, key, None), str | tuple):
             files = find_anywhere(patterns, base)
             resolved[key] = list(map(str, files))
-        if (masks := getattr(data, mask_key, None)) is not None:
+        if (masks := getattr(data, mask_key, None)) == ():  # TOML has no other way to unset it.
+            resolved[mask_key] = None
+        elif masks is not None:
             resolved[mask_key] = list(map(str, find_masks(masks, files, base)))
     if isinstance(data, MixtureTable):
         sources = data.sources.items()

@@ -17,6 +17,10 @@ _UNFOLLOWED = (
     "The model doesn't follow the batch's {}, so prompts and padding would count too. Give it a "
     "dataset of whole rows, or if it hides them by itself, leave that field out."
 )
+_OTHER_TYPES = (
+    "The model doesn't follow the batch's token_type_ids, since it trained without them. Leave "
+    "them out to give every token the type 0, or export the run and use transformers."
+)
 _OTHER_POSITIONS = (
     "The model doesn't follow the batch's position_ids, and they don't count from 0. Give each "
     "document a row of its own, or a built-in model a `documents` field that numbers them. To "
@@ -28,7 +32,10 @@ def unread_fields(trained: Trained) -> set[str]:
     """Those that have a meaning for a published model, if it is one, and that it doesn't read."""
     if not ("transformers" in trained.sources or trained.table):
         return set()
-    return {"attention_mask", "position_ids"} - trained.graph.fields.keys()
+    known = {"attention_mask", "position_ids"}
+    if (trained.sources.get("transformers", {}).get("type_vocab_size") or 0) > 1:
+        known.add("token_type_ids")
+    return known - trained.graph.fields.keys()
 
 
 def require_plain(
@@ -46,6 +53,8 @@ def require_plain(
             unseen = causal and is_padded_at_the_end(batch)
             if not unseen or (scored and counts_padding(batch)):
                 raise Refused(_UNFOLLOWED.format("attention_mask"))
+        if "token_type_ids" in unread and batch["token_type_ids"].any():
+            raise Refused(_OTHER_TYPES)
         if "documents" not in graph.fields:
             batch.pop("documents", None)
         if "position_ids" in unread and not is_numbered_from_zero(batch, causal and scored):

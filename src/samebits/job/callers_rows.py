@@ -44,6 +44,8 @@ def with_the_runs_rows(job: Job, logs: Sequence[RunLog]) -> Job:
     if samples := checked_row_samples(data, logs):
         job = copy.copy(job)
         job.sources = job.sources | {ROW_SAMPLES: samples}
+        # A class may have stated another fingerprint since the job's spec was first read.
+        job._sealed = job._sealed and data.seal() == job._spec.data
     return job
 
 

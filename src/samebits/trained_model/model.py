@@ -233,6 +233,11 @@ class Trained:
     def seq(self) -> int:
         """The length of the rows that a language model was traced for."""
         inputs = self.graph.fields.get("inputs")
+        if inputs is None and "input_ids" in self.graph.fields:
+            raise Refused(
+                f"{self.name} trained on input_ids, and text is made into `inputs` and `targets`. "
+                "In Python, give it a dataset with the fields that it trained on."
+            )
         if inputs is None or inputs.dtype != "int32" or len(inputs.shape) != 1:
             raise Refused(f"{self.name} is not a language model: it reads no row of input tokens.")
         return inputs.shape[0]
