@@ -293,3 +293,16 @@ def test_an_amendment_may_bring_files_that_have_no_mask():
     samebits.amend("run", ["data.files=plain.npy", "data.mask=[]"])
     samebits.train_reference(None, "run", until=3)
     assert samebits.committed_steps("run")[-1].tokens == 16
+
+
+@pytest.mark.parametrize(
+    ("bare", "held_out"), [("a", '"[cd].txt"'), ("d", '"[cd].txt"'), ("a", "40")]
+)
+def test_a_file_of_only_the_licence_bars_no_other(bare, held_out):
+    licence = "".join(f"Clause {number}.\n" for number in range(12))
+    for number, name in enumerate("abcd"):
+        text = np.random.default_rng(number).integers(97, 123, 200, np.uint8).tobytes().decode()
+        Path(f"{name}.txt").write_text(licence + text * (name != bare))
+    files = "[ab].txt" if "txt" in held_out else "[abcd].txt"
+    path = config(f'kind = "text", files = "{files}", held_out = {held_out}')
+    samebits.train_reference(path, "run", until=1)

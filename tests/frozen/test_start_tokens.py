@@ -2,6 +2,7 @@
 
 import shutil
 
+import numpy as np
 import pytest
 
 import samebits
@@ -15,3 +16,16 @@ def test_it_resumes_with_its_config_and_without(tmp_path, name):
     samebits.train_reference(config, run, until=3)
     samebits.train(None, run, ranks=2, overrides={"data.files": str(tmp_path / "t.npy")})
     assert steps_of(run) == (STORED / f"{name}.txt").read_text()
+
+
+@pytest.mark.parametrize("name", ["earlier", "kept"])
+def test_token_files_are_scored_by_its_rule(tmp_path, name):
+    write_inputs(tmp_path)
+    file, run = tmp_path / "t.npy", STORED / name
+    data = samebits.Tokens(file, seq=7, vocab=8, documents=0)
+    read = data.as_the_callers() if name == "earlier" else data
+    rows = read.read(np.arange(len(data)))
+    wanted = samebits.evaluate(run, rows, ranks=1).loss
+    assert [samebits.evaluate(run, each, ranks=1).loss for each in (file, data)] == [wanted] * 2
+    for use in (samebits.score, samebits.predict):
+        assert np.array_equal(use(run, data, ranks=1), use(run, rows, ranks=1))

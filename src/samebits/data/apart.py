@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samebits.arithmetic.tree import Span
+from samebits.data.bucket import File
 from samebits.data.corpus import Corpus, Samples, samples_of
 from samebits.data.dataset import Dataset, Rows, Targets
 from samebits.data.formats import identity
@@ -18,6 +19,7 @@ from samebits.data.tokens import InMemoryTokens, Tokens
 from samebits.errors import Refused
 
 _OPENING, _COMPARED = 64, 1 << 16  # tokens by which files are paired, and that are read at a time
+_MOST_FILES = 16  # of a held-out set that are compared
 _EDGE = 8  # A text that was cut ends in other tokens.
 
 
@@ -109,22 +111,30 @@ def require_no_copies(
 
 
 def require_other_tokens(training: Dataset, held_out: Iterable[Dataset]) -> None:
-    """Refuses a held-out file that has a training file's tokens until one of the two ends.
+    """Refuses held-out files that have training files' tokens until one of the two ends.
 
-    Such are a file's head, and a text with other line ends, which no sample of bytes shows.
+    Such are a file's head, and a text with other line ends, which no sample of bytes shows. They
+    must be most of a set, since a few files may hold nothing but a licence.
     """
-    kept = [part for dataset in held_out for part in _whole_files(dataset)]
-    trained = defaultdict(list)
-    for part in _whole_files(training) if kept else ():
-        trained[part.opening].append(part)
-    for own in kept:
-        for other in trained[own.opening]:
-            if _are_equal(own, other):
-                raise Refused(
-                    f"The held-out rows of {own.targets.file} would be trained on, since the "
-                    f"training file {other.targets.file} begins with the same tokens. Take them "
-                    "out of that file, or hold out other data."
-                )
+    trained: dict[bytes, list[_File]] = defaultdict(list)
+    own = [whole for whole, _ in ranges_of(training)]
+    for dataset in held_out:
+        files = [file for file in _whole_files(dataset) if file.dataset not in own]
+        longest = sorted(files, key=lambda file: -file.targets.stop)[:_MOST_FILES]
+        for file in _whole_files(training) if longest and not trained else ():
+            trained[file.opening].append(file)
+        pairs = [(file, other) for file in longest for other in trained.get(file.opening, ())]
+        shared: dict[File, tuple[int, File]] = {}
+        for file, other in pairs:
+            if (count := _shared_tokens(file, other)) > shared.get(file.targets.file, (0,))[0]:
+                shared[file.targets.file] = count, other.targets.file
+        if 2 * sum(count for count, _ in shared.values()) > sum(x.targets.stop for x in longest):
+            name, (_, source) = next(iter(shared.items()))
+            raise Refused(
+                f"The held-out rows of {name} would be trained on, since the training file "
+                f"{source} begins with the same tokens. Take them out of that file, or hold out "
+                "other data."
+            )
 
 
 class _File(NamedTuple):
@@ -149,7 +159,8 @@ def _whole_files(dataset: Dataset) -> Iterator[_File]:
             yield _File(whole, each, opening.tobytes())
 
 
-def _are_equal(first: _File, second: _File) -> bool:
-    stop = min(first.targets.stop, second.targets.stop) - _EDGE
-    parts = pairwise([*range(0, stop, _COMPARED), stop])
-    return all(np.array_equal(first.read(*part), second.read(*part)) for part in parts)
+def _shared_tokens(first: _File, second: _File) -> int:
+    """All of the shorter one's, or none."""
+    count = min(first.targets.stop, second.targets.stop)
+    parts = pairwise([*range(0, count - _EDGE, _COMPARED), count - _EDGE])
+    return count * all(np.array_equal(first.read(*part), second.read(*part)) for part in parts)

@@ -119,7 +119,7 @@ def _score(
     on_progress: Callable[[int, int], None],
     own: bool,
 ) -> Score:
-    dataset = to_score(dataset)
+    dataset = runner.as_read(to_score(dataset))
     # The run's own data is read as the run read it.
     as_trained = dataset.seal() == runner.trained.data or own
     unread = unread_fields(runner.trained)

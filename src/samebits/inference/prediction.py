@@ -35,7 +35,7 @@ def predict(
     `source` is a run, or a Hugging Face name or folder. `data` needs no targets.
     """
     runner = runner_for(source, step=step, ranks=ranks, tp=tp, threads=threads)
-    trained, dataset = runner.trained, datasets.as_dataset(data)
+    trained, dataset = runner.trained, runner.as_read(datasets.as_dataset(data))
     graph = runner.graph_for(_as_in_training(trained, dataset.fields))
     if graph.output is None:
         raise Refused(f"{trained.name} predicts nothing: no nn.output(x) leads to its loss.")

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from samebits.arithmetic import selftest
 from samebits.arithmetic.tree import Span
 from samebits.config import PrecisionName
+from samebits.data import Dataset
 from samebits.data.tokenizer import Tokenizer
 from samebits.data.unchanged import TokenizerChanged
 from samebits.errors import Refused
@@ -26,6 +27,7 @@ from samebits.inference.ranks import (
     micro_batch,
     run_on_ranks,
 )
+from samebits.job.callers_rows import with_the_runs_documents
 
 StrPath = str | os.PathLike[str]
 
@@ -86,6 +88,13 @@ class Runner:
             if (key := tuple(fields.items())) not in self._graphs:
                 self._graphs[key] = self.trained.graph_for(fields, None)
             return self._graphs[key]
+
+    def as_read(self, data: Dataset) -> Dataset:
+        """`data` as the model's run would have read it."""
+        trained = self.trained
+        if trained.spec and "documents" in trained.graph.fields:
+            return with_the_runs_documents(data, trained.sources)
+        return data
 
     def arrange(self, graph: Graph, tasks: int) -> Arrangement:
         return arrange(graph, *self._asked, tasks)

@@ -74,7 +74,7 @@ def score(
     rows: list[_Row] = []
     groups: Sequence[tuple[datasets.Dataset, Sequence[int]]]
     if isinstance(items, datasets.Dataset | Mapping):
-        dataset = datasets.as_dataset(items)
+        dataset = runner.as_read(datasets.as_dataset(items))
         groups = [(dataset, range(len(dataset)))]
     elif rows := _rows(runner, prompts.listed(items)):
         _require_usual_fields(runner.trained, rows)

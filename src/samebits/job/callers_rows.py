@@ -128,3 +128,12 @@ def _compare(dataset: Dataset, parent: socket.socket) -> None:
         dataset.read(np.arange(1))
     except Refused:
         parent.sendall(b"n")
+
+
+def with_the_runs_documents(data: Dataset, sources: Table) -> Dataset:
+    """Token files, cut into documents as by a run that has these `sources` and reads documents."""
+    if table := sources.get("data"):
+        is_earlier = document_starts.cuts_at_a_token(table) and not table.get(document_starts.KEY)
+    else:
+        is_earlier = sources.get(_KEY) != []
+    return data.as_the_callers() if is_earlier and data.paths else data
