@@ -136,6 +136,7 @@ class _Generation:
             )
         state = log.state
         self.steps = state.length(job.spec.train.steps)
+        self._unamended = settings
         self._settings = with_given(settings, state.settings)
         self._number = max(state.generation, last_generation(place)) + 1
         self._damaged: dict[store.Checkpoint, str] = {}
@@ -180,6 +181,11 @@ class _Generation:
                     break
         except NonFinite as error:  # The steps just before it are the ones that will be looked at.
             self._commit()
+            if (step := reference.steps + 1) in logged:
+                raise Diverged(
+                    f"Step {step} is not finite in the reference, but the log has a finite "
+                    "result. See `samebits replay`."
+                ) from error
             self._append(store.Ended(self._number, "failed", str(error), error.exit_code))
             raise
         finished = reference.steps == self.steps and not self.amended
@@ -200,7 +206,7 @@ class _Generation:
             self._checkpoint,
             cause=cause,
             retention=retention,
-            settings=not_default(self._settings),
+            settings=not_default(self._unamended),
             skipped=self._number - state.generation - 1,
             revived=self._checkpoint is not None and self._checkpoint not in state.checkpoints,
             marks=state.checks.marks_before(state.step),

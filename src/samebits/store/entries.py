@@ -102,7 +102,7 @@ class Generation(Struct, frozen=True, tag="generation"):
     """An election and a fence: from here on, no earlier generation can commit anything.
 
     `streaks` has the steps that were trained between the latest failures, and since the last.
-    `settings` has those that are not at their defaults, by dotted key.
+    `settings` has its hosts' that are not at their defaults, by dotted key, without amendments.
 
     After a restore, folders may have numbers that the log doesn't know, which are `skipped`. If no
     kept checkpoint is whole, the log keeps a `revived` one again, which has its step's digest.

@@ -56,6 +56,7 @@ class Setup(Struct, frozen=True):
     terms: m.Terms = m.Terms(PROTOCOL)
     store: str = ""
     damaged: dict[Checkpoint, str] = {}
+    unamended: Settings | None = None  # if amendments have changed `settings`
 
     @property
     def last_step(self) -> int:
@@ -102,7 +103,7 @@ class Context:
     def __init__(self, setup: Setup) -> None:
         self.setup = self._own_setup = setup
         self.terms = setup.terms  # with the job's settings, once this host has been in it
-        self._adopted = setup.terms.inherited | setup.terms.given
+        self._adopted: object = setup.terms.inherited | setup.terms.given, {}
         self.amendments: tuple[Amended, ...] = ()  # for which the leader is choosing a layout
         self.entries = 0  # how long the log is known to have been
         self.name = setup.me.name
@@ -130,16 +131,20 @@ class Context:
         else:
             self.actions.append(m.Send(address, envelope))
 
-    def adopt(self, given: dict[str, Any]) -> None:
+    def adopt(self, given: dict[str, Any], amended: dict[str, Any]) -> None:
         """Work with the settings that the job's hosts or its amendments gave, and no others.
 
         This host's own may have the value of an amendment that is not in force.
         """
-        if given != self._adopted:
-            self._adopted = given
-            defaults, own = flatten(Settings()), self._own_setup.terms
-            values = {key: defaults[key] for key in own.inherited | own.given} | given
-            self.setup = replace(self.setup, settings=with_given(self._own_setup.settings, values))
+        if (given, amended) != self._adopted:
+            self._adopted = given, amended
+            defaults, own = flatten(Settings()), self._own_setup
+            values = {key: defaults[key] for key in own.terms.inherited | own.terms.given} | given
+            self.setup = replace(
+                self.setup,
+                settings=with_given(own.settings, values | amended),
+                unamended=with_given(own.settings, values),
+            )
 
     def finish(self, result: m.Result) -> None:
         """End the agent. The first result stands."""

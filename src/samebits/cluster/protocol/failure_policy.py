@@ -61,12 +61,13 @@ SMALL = 0.8  # of the usual host's memory
 class Verdict(Struct, frozen=True):
     """The `cause` to log for the next generation, and the hosts that are to end with a failure.
 
-    With `end`, the whole job ends instead.
+    With `end`, the whole job ends instead. `step` is the one that its ranks failed in, if any.
     """
 
     cause: str = ""
     end: m.Failure | None = None
     dismissed: dict[str, m.Failure] = {}
+    step: int = 0
 
 
 @dataclass
@@ -221,7 +222,8 @@ class FailurePolicy:
         self, case: _Case, plan: m.GenerationPlan, trouble: m.Trouble, cause: str, state: RunState
     ) -> Verdict:
         if trouble.kind != "damaged" or plan.checkpoint is None:
-            return Verdict(end=_lasting(trouble, case.tries, state.step, cause))
+            failure = _lasting(trouble, case.tries, state.step, cause)
+            return Verdict(end=failure, step=trouble.step + 1)
         text = self.damaged[plan.checkpoint] = trouble.failure.text
         self.spares = None
         return Verdict(f"the checkpoint of step {plan.step} is damaged: {text}")

@@ -75,7 +75,7 @@ class Follower:
             case m.Challenge(proof) if proof != self._proving:
                 self._prove(proof)
             case m.Begin(plan, given, amended):
-                context.adopt(given | amended)
+                context.adopt(given, amended)
                 context.terms = replace(context.terms, given=given)
                 self._begin(plan)
             case m.Committed():

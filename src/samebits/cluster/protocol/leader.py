@@ -20,7 +20,7 @@ from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.monitor import AMENDED, GenerationMonitor
 from samebits.cluster.protocol.placement import Placement, choose, next_generation
-from samebits.cluster.protocol.redos import Redos, Repeat, Stop, Void, VoidFor
+from samebits.cluster.protocol.redos import Redos, Repeat, Stop, Void, VoidFor, difference_behind
 from samebits.errors import Diverged
 from samebits.results.times import Times
 from samebits.store import entries as log
@@ -202,6 +202,9 @@ class Leader:
         if tracker.only_compares and (tracker.stopped or verdict.end):
             self._on_compared(tracker.plan, verdict.end)
             return
+        if stop := difference_behind(verdict, tracker, state):
+            self._end(stop.failure, stop.step)
+            return
         if verdict.end:
             self._end(verdict.end)
             return
@@ -226,7 +229,7 @@ class Leader:
             or self._lacks_checkpoint()
         ):
             return
-        context.adopt(self._admission.given() | self._log.state.settings)
+        context.adopt(self._admission.given(), self._log.state.settings)
         pongs = [member.pong for _, member in sorted(membership.members.items())]
         # Hosts come back one by one after all were lost, and the first must not refuse the job.
         returning = self._setup.joining and self._log.state.generation > 0

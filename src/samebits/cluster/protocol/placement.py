@@ -102,7 +102,7 @@ def next_generation(
         retention,
         quarantined,
         streaks_after(state),
-        not_default(settings),
+        not_default(setup.unamended or settings),
         skipped,
         revived=checkpoint is not None and checkpoint not in state.checkpoints,
         thinned=tuple(sorted(thinned)),

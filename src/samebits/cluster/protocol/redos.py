@@ -9,8 +9,9 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.backtracking import Redo
 from samebits.cluster.protocol.commit_tracker import CommitTracker
 from samebits.cluster.protocol.context import Context
-from samebits.cluster.protocol.failure_policy import FailurePolicy
+from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
 from samebits.cluster.protocol.membership import Membership
+from samebits.errors import NonFinite
 from samebits.store.entries import Rewound, RunState
 
 VoidFor = Callable[[RunState], Rewound | None]
@@ -91,3 +92,14 @@ class Redos:
         self.pending = redo
         self._policy.move_round()
         return Repeat(f"to redo step {redo.step} once more")
+
+
+def difference_behind(verdict: Verdict, tracker: CommitTracker, state: RunState) -> Stop | None:
+    """A step that isn't finite is no step to skip, if it or one before it has had two results."""
+    if not verdict.end or verdict.end.exit_code != NonFinite.exit_code:
+        return None
+    finding = tracker.differing
+    if not finding and 0 < verdict.step <= state.step:
+        text = f"Step {verdict.step} was redone and is not finite, but the log has a finite result."
+        finding = m.Finding(tracker.plan.generation, verdict.step, (), text)
+    return Stop(wrong_hosts.advice_for_redo(finding, state), finding.step) if finding else None
