@@ -79,12 +79,14 @@ def test_a_run_keeps_the_rule_that_it_began_with(tmp_path, monkeypatch, begun_by
             patch.setattr("samebits.audit.overlap.callers_rows", lambda job: {})
         samebits.train_reference(job(), run, until=1)
     samebits.train_reference(job(), run, until=2)
-    samebits.fork(run, job(), fork := tmp_path / "fork")
-    samebits.train_reference(job(), fork)
+    samebits.fork(run, path, fork := tmp_path / "fork")
+    samebits.train_reference(path, fork, until=3)
+    samebits.train_reference(None, fork)
     if begun_by == "config":
         samebits.train_reference(None, run, until=3)
         assert samebits.evaluate(run, ranks=1).rows == 2
     samebits.train_reference(script(), run)
     assert samebits.replay(run, job=job(), plain=True).ok
-    assert samebits.committed_steps(run)[-1].digest == samebits.committed_steps(fork)[-1].digest
+    last, forks = (samebits.committed_steps(each)[-1] for each in (run, fork))
+    assert (last.digest, last.eval_loss) == (forks.digest, forks.eval_loss)
     assert (samebits.stored_job(run, script().data).spec.data == new) != earlier

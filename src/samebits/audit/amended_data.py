@@ -115,7 +115,7 @@ def _table(sources: Table, measured: HeldOut, keys: Table) -> Table:
     if "sources" not in table and any(key.startswith("sources.") for key in keys):
         table = as_a_mixture(table)
     table = datasets.resolve(config.override(table, keys), Path.cwd())
-    table = with_start_tokens(table, sources["data"])
+    table = with_start_tokens(table, sources)
     return datasets.pin(table, sources.get("model", {}), sources["data"])
 
 

@@ -12,6 +12,7 @@ import numpy as np
 
 from samebits.config import Table
 from samebits.data import Dataset, Mixture, document_starts
+from samebits.data.dataset import CALLERS_ROWS
 from samebits.data.memo import confirmed, memo_for
 from samebits.data.recorded import sources_of
 from samebits.errors import Refused
@@ -21,15 +22,13 @@ from samebits.job.row_samples import ROW_SAMPLES, checked_row_samples
 from samebits.store import Generation, RunLog, Steps
 from samebits.system import processes
 
-_KEY = "callers_rows"  # in a run's sources: the fingerprints of the datasets that are still read so
-
 
 def callers_rows(job: Job) -> Table:
     """What a new run or a fork records of its sealed job."""
     if "data" in job.sources:
         return {}
     every = [*sources_of(job.data).values(), job.held_out, *job.held_out_sets.values()]
-    return {_KEY: [each.seal() for each in every if each is not None and each.is_callers]}
+    return {CALLERS_ROWS: [each.seal() for each in every if each is not None and each.is_callers]}
 
 
 def with_the_runs_rows(job: Job, logs: Sequence[RunLog]) -> Job:
@@ -58,6 +57,8 @@ def as_the_runs_read(data: Dataset, logs: Sequence[RunLog]) -> Dataset:
 
 def as_the_runs_scored(held_out: Dataset, logs: Sequence[RunLog]) -> Dataset:
     """No bit depends on held-out data, so it needs to be no run's own, only the same in ranks."""
+    for log in dict.fromkeys(logs):
+        held_out = with_the_runs_documents(held_out, log.sources())
     if not any(map(_has_callers_rows, dict.fromkeys(logs))):
         return held_out
     callers = held_out.as_the_callers()
@@ -66,7 +67,7 @@ def as_the_runs_scored(held_out: Dataset, logs: Sequence[RunLog]) -> Dataset:
 
 def _has_callers_rows(log: RunLog) -> bool:
     sources = log.sources()
-    return log.state.start is not None and "data" not in sources and sources.get(_KEY) != []
+    return log.state.start is not None and "data" not in sources and sources.get(CALLERS_ROWS) != []
 
 
 def _as_they_read(data: Dataset, logs: Sequence[RunLog]) -> Dataset:
@@ -86,7 +87,7 @@ def _as_read(source: Dataset, name: str | None, log: RunLog) -> Dataset:
         return source
     if log.sources().get("data", {}).get(document_starts.KEY):  # This release began it.
         return source
-    recorded = log.sources().get(_KEY)
+    recorded = log.sources().get(CALLERS_ROWS)
     every = {each for stage in stages_of(log) for each in stage.fingerprints}
     known = every if recorded is None else set(recorded)
     memo = memo_for(memo_of(log, read_only=True), name)
@@ -131,9 +132,6 @@ def _compare(dataset: Dataset, parent: socket.socket) -> None:
 
 
 def with_the_runs_documents(data: Dataset, sources: Table) -> Dataset:
-    """Token files, cut into documents as by a run that has these `sources` and reads documents."""
-    if table := sources.get("data"):
-        is_earlier = document_starts.cuts_at_a_token(table) and not table.get(document_starts.KEY)
-    else:
-        is_earlier = sources.get(_KEY) != []
-    return data.as_the_callers() if is_earlier and data.paths else data
+    """Token files, cut into documents as by a run that has these `sources`."""
+    is_earlier = data.paths and document_starts.has_the_earlier_rule(sources)
+    return data.as_the_callers() if is_earlier else data

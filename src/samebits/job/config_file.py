@@ -129,7 +129,7 @@ def load(
     data_table = datasets.resolve(file.data, base, table.get("pretrained"))
     pinned = "pretrained" in table or "tokenizer" in data_table or table.get("kind") == "stored"
     earlier = recorded() if pinned or "weights" in table or cuts_at_a_token(data_table) else {}
-    data_table = with_start_tokens(data_table, earlier.get("data", {}))
+    data_table = with_start_tokens(data_table, earlier)
     earlier = _with_own_paths(earlier, table, file.model)
     settings = Settings(file.checkpoint, file.layout, file.cluster, file.eval, file.trace)
     if stored and _holds_the_model(earlier, table):
