@@ -5,10 +5,13 @@ import shutil
 import pytest
 
 import samebits
+from samebits.cluster.events import Notice
 from samebits.store import Rewound, RunLog, Saved
+from samebits.store.faults import Fault
 from samebits.store.older_log import catch_up
 from tests.store.test_restores import (  # noqa: F401
     SAVING,
+    backup_at,
     job,
     kept,
     prepare,
@@ -67,3 +70,49 @@ def test_a_revived_checkpoint_that_the_log_never_named_stays(prepare, train, run
     shutil.rmtree(run / state_of(run).latest.folder)
     train(run)
     assert kept(run) == [5, 10, 12]
+
+
+@pytest.mark.parametrize(("until", "saved"), [(7, 7), (3, 6)])
+def test_an_earlier_until_calls_no_missing_checkpoint_saved(prepare, train, run, until, saved):
+    prepare(run, 8)
+    shutil.rmtree(run / state_of(run).latest.folder)
+    assert train(run, until).saved == saved
+
+
+def test_a_run_superseded_from_a_later_checkpoint_ends(job, prepare, train, run, tmp_path):
+    prepare(run, 1)
+    backup = backup_at(job, run, 4, tmp_path / "backup", until=10)
+    replace_folder(backup, run, "log")
+    folder = next(run.glob("checkpoints/step-000000010-*"))
+    with pytest.warns(UserWarning, match="can't vouch"):
+        samebits.fork(folder, job, tmp_path / "fork", supersede=True)
+    assert train(run).reason == "finished"
+
+
+@pytest.mark.parametrize(("by", "start"), [("a wrong result", 4), ("a user", 7)])
+def test_a_log_from_before_a_void_goes_back_too(prepare, job, run, tmp_path, by, start):
+    for until in 4, 7:
+        prepare(run, until)
+    backup, log = shutil.copytree(run, tmp_path / "backup"), RunLog.open(run)
+    later = tuple((c.step, c.generation) for c in log.state.checkpoints if c.step > 5)
+    fault = Fault(2, 6, (), "It was wrong.", 5, 7, later, 2, set_aside=later)
+    assert log.append(Rewound(5, fault=fault if by == "a wrong result" else None, settles=True))
+    replace_folder(backup, run, "log")
+    events = []
+    samebits.train_reference(job, run, until=9, on_event=events.append)
+    assert state_of(run).current.checkpoint.step == start
+    assert "older backup" in next(each.text for each in events if isinstance(each, Notice))
+    prepare(run)
+    assert state_of(run).current.checkpoint.step == 9 and samebits.verify(run).ok
+
+
+def test_a_checkpoint_that_a_wrong_result_voided_is_no_spare(prepare, train, run, tmp_path):
+    prepare(run, 5)
+    log = RunLog.open(run)
+    slot = next(r.index for r in log.history() if r.entry == Saved(log.state.latest))
+    fault = Fault(1, 5, (), "It was wrong.", 4, 5, ((5, 1),), 1, set_aside=((5, 1),))
+    assert log.append(Rewound(4, fault=fault, settles=True))
+    cut_log(log.store, slot)
+    shutil.rmtree(run / state_of(run).latest.folder)
+    with pytest.raises(samebits.Damaged, match="No whole checkpoint"):
+        train(run)

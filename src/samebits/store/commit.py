@@ -170,7 +170,8 @@ def collect_garbage(store: Store, state: RunState, retired: Collection[str] | No
 def _mend_void_marks(store: Store, state: RunState, shared: Collection[str]) -> None:
     """A rewind's writer may have been killed, or found the disk full, before it made them."""
     voided = (Folder(each.step, each.generation) for each in state.voided)
-    mark_voided(store, [folder for folder in voided if folder.name not in shared])
+    own = [folder for folder in voided if folder.name not in shared]
+    mark_voided(store, own, state.checks.faults)
     revived = state.current.checkpoint if state.current and state.current.revived else None
     if revived and revived in state.checkpoints:
         store.delete(f"{revived.folder}/{VOIDED}")

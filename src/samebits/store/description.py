@@ -114,6 +114,7 @@ def read_by_hash(store: Store, folder: str, hash: str, later: bool = False) -> b
         return rebuilt
     raise Damaged(
         f"{store.path(name)} is {'missing' if data is None else 'damaged'}. Copy that file from a "
-        "backup. With none, start a new run of the same config and inputs, give it the same "
-        f"amendments in the same order, and copy all that its {folder} folder holds."
+        "backup. With none, start a new run of the same config and inputs, or for a fork, make "
+        "the same fork again. Then give it the same amendments, at the same steps, and copy all "
+        f"that its {folder} folder holds."
     )

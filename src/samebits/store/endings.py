@@ -18,21 +18,31 @@ _ATTEMPTS = 100
 
 
 def damage_at_the_end(store: Store, spec: Spec, until: int | None) -> dict[Checkpoint, str]:
-    """What is wrong with the checkpoint that a job would end at, which no rank would load."""
+    """What is wrong with the checkpoints that a job would end at, which no rank would load."""
     try:
         state = RunLog(store).state
     except Damaged:  # The job's start reports that.
         return {}
-    if not state.latest or not (state.is_finished(spec.train.steps) or state.saved == until):
-        return {}
+    length = state.length(spec.train.steps)
+    damage = {}
+    for checkpoint in reversed(state.checkpoints):
+        if checkpoint.step < min(until or length, length):
+            break
+        if not (problem := _damage_of(store, spec, checkpoint)):
+            break
+        damage[checkpoint] = problem
+    return damage
+
+
+def _damage_of(store: Store, spec: Spec, checkpoint: Checkpoint) -> str:
     with suppress(Damaged):  # It is read twice before it is called damaged.
-        CheckpointReader(store, spec, state.latest).check()
-        return {}
+        CheckpointReader(store, spec, checkpoint).check()
+        return ""
     try:
-        CheckpointReader(store, spec, state.latest).check()
+        CheckpointReader(store, spec, checkpoint).check()
     except Damaged as error:
-        return {state.latest: " ".join(str(error).splitlines())}
-    return {}
+        return " ".join(str(error).splitlines())
+    return ""
 
 
 def sweep_finished(store: Store) -> None:

@@ -119,10 +119,10 @@ class RunLog:
         match entry:
             case Saved(checkpoint=saved) | Start(origin=Checkpoint() as saved):
                 self._unmark(f"{saved.folder}/{PENDING}")
-        if voided:
-            self._mark_voided(voided)
         self._accept(record)
         self._written = record.hash
+        if voided:
+            self._mark_voided(voided)
         return True
 
     def _mark_voided(self, folders: Sequence[Folder]) -> None:
@@ -130,7 +130,8 @@ class RunLog:
         with suppress(Refused, Unavailable):
             if not is_unclaimed(self.store):
                 shared = claim_checkpoints(self.store)
-                mark_voided(self.store, [each for each in folders if each.name not in shared])
+                own = [folder for folder in folders if folder.name not in shared]
+                mark_voided(self.store, own, self.state.checks.faults)
 
     def _unmark(self, name: str) -> None:
         """A store that can't delete can still train, and only one save waits to find that out."""

@@ -19,6 +19,7 @@ from samebits.store.entries import Amended, Checkpoint, Retired, Rewound, RunSta
 from samebits.store.files import Store
 from samebits.store.folders import checkpoint_in, has_all_files, is_pending, is_voided, list_folders
 from samebits.store.log import RunLog
+from samebits.store.lost_voids import heed_marks
 from samebits.store.retention import retention_of
 from samebits.store.splices import require_one_history
 
@@ -36,12 +37,24 @@ def catch_up(store: Store, spec: Spec, proven: Checkpoint | None = None) -> str 
     """
     try:
         log = RunLog(store)
-        later = list(_past_the_end(log, spec))
     except Damaged:  # The job's start reports that.
         return None
-    state = log.state
-    require_one_history(store, state)
-    restore_enclosed(store, state)
+    require_one_history(store, log.state)
+    restore_enclosed(store, log.state)
+    if not (log.state.start and log.state.start.spec == spec.hash):
+        return None
+    news = heed_marks(log), _take_up(log, spec, proven)
+    return " ".join(filter(None, news)) or None
+
+
+def _take_up(log: RunLog, spec: Spec, proven: Checkpoint | None) -> str | None:
+    store, state = log.store, log.state
+    if any(each.steps <= (each.after or 0) for each in state.all_amendments[-1:]):  # superseded
+        return None
+    try:
+        later = list(_past_the_end(log, spec))
+    except Damaged:
+        return None
     if not later:
         return None
     if RunLog(store).head != log.head:
@@ -76,7 +89,8 @@ def catch_up(store: Store, spec: Spec, proven: Checkpoint | None = None) -> str 
 
 def _again(store: Store, spec: Spec, proven: Checkpoint | None) -> str | None:
     """After another writer's entry. A live job saves past any log just read, and needs no help."""
-    return catch_up(store, spec, proven) if _is_catching_up(RunLog(store)) else None
+    log = RunLog(store)
+    return _take_up(log, spec, proven) if _is_catching_up(log) else None
 
 
 def _is_catching_up(log: RunLog) -> bool:

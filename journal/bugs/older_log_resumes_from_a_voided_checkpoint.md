@@ -1,0 +1,15 @@
+# A log from before a void resumed from the voided checkpoint
+
+**Found by:** the model tester of the operator's tools, as a lead with no script.
+
+**How it showed:** A wrong result voided a pinned checkpoint, and an older log that still kept it was restored. `train` went on from its
+wrong bits, in silence.
+
+**Cause:** Only checkpoints past the log's end were looked at for the mark `voided`, and the mark didn't say why.
+
+**Fix:** A wrong result's mark holds the fault. A start that finds one on a kept checkpoint rewinds as the void did, and no such checkpoint
+is a spare. After a user's rewind it goes on and says so, since the restore may be meant to undo that.
+
+**Test:** `tests/store/test_catching_up.py`: `test_a_log_from_before_a_void_goes_back_too`.
+
+**Cost:** A small read for each kept checkpoint at each start. The host at fault is named, but the older log doesn't bar it.

@@ -1,0 +1,26 @@
+"""A log from before a void still keeps the checkpoints that were voided. Their marks show it."""
+
+from samebits.store.entries import Rewound
+from samebits.store.folders import fault_marked, is_voided
+from samebits.store.log import RunLog
+
+
+def heed_marks(log: RunLog) -> str | None:
+    """Voids again what a wrong result voided. Returns what to tell the user.
+
+    A user's rewind may be the very thing that the restore was to undo.
+    """
+    store, state = log.store, log.state
+    older = f"The log in {store.url} is from an older backup"
+    marked = store.each(lambda each: fault_marked(store, each.folder), state.checkpoints)
+    if faults := [fault for fault in marked if fault and fault.kept < state.step]:
+        fault = min(faults, key=lambda each: each.kept)
+        reason = f"{older}, and lacks a void of the steps after {fault.kept}: {fault.text}"
+        if log.append(Rewound(fault.kept, reason, settles=True)):
+            return reason
+        log.refresh()  # Another host has done so.
+        return heed_marks(log)
+    revived = state.current and state.current.revived  # Its mark goes with the first sweep.
+    if state.latest and not revived and is_voided(store, state.latest.folder):
+        return f"{older}, and lacks a rewind that gave up step {state.saved}. The run keeps it."
+    return None
