@@ -10,6 +10,9 @@
 steps again from step 0, and takes the checkpoint up if it has their digest. That `specs/` holds one spec is no proof, as it may be from the
 older backup too.
 
+An equal digest doesn't rule out an amendment that has changed no bit yet (`r-store/proof_drops_an_amendment_of_0_3_0_in_silence`). So a spec that the log
+lacks still gives code 3. With none, the notice says that such an amendment is lost, as is any that an older log lacks and that had not begun.
+
 **Open** if that would take over ten minutes on one host, or if the log has an amendment. No file records the fact: a run of 0.3.0 was
 copied at step 2, one copy's rate was amended, and both were trained to step 10. Their manifests differ only in digests and checksums. So
 the proof takes as long as the training that the checkpoint is to save. To guess would silently drop the amendment, and in time retire the

@@ -436,6 +436,12 @@ def test_but_not_if_that_had_an_amendment(backup_by_an_earlier_release, train):
         train(backup_by_an_earlier_release({"optimizer.lr": 0.5}))
 
 
+def test_nor_if_specs_shows_one_that_changed_no_bit_yet(backup_by_an_earlier_release, train, run):
+    replace_folder(run, backup := backup_by_an_earlier_release({"train.skip": [11]}), "specs")
+    with pytest.raises(Damaged, match="lacks an amendment"):
+        train(backup)
+
+
 @pytest.mark.xfail(strict=True, raises=Damaged, reason="Only its steps show a lost amendment.")
 def test_and_also_if_its_steps_take_long(backup_by_an_earlier_release, prepare, monkeypatch):
     monkeypatch.setattr("samebits.audit.old_checkpoints.LONGEST_SECONDS", 0)

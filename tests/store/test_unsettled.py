@@ -93,10 +93,10 @@ def test_verify_takes_the_head_that_its_writer_was_given(power):
     assert samebits.verify(power.store.url, RunLog(power.store).head).ok
 
 
-def test_an_auditor_who_may_not_read_the_marks_ends_before_it_too(power, monkeypatch):
+def test_an_auditor_who_may_not_read_the_marks_sees_what_was_reported_done(power, monkeypatch):
     def denied(*_):
         raise Rejected("It denied access")
 
+    samebits.rewind(power.store.url, 0)
     monkeypatch.setattr(type(power.store.backend), "is_settled", denied)
-    found = samebits.verify(power.store.url)
-    assert found.ok and found.checkpoints == (1, 2)
+    assert samebits.verify(power.store.url).step == 0

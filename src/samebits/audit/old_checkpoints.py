@@ -36,7 +36,8 @@ def prove_and_catch_up(store: Store, job: Job, tell: Callable[[Notice], object])
     if digest != found.digest:
         tell(Notice(f"Step {step} comes out otherwise, so the log seems to lack an amendment."))
     elif caught_up := catch_up(store, job.spec, proven=found):
-        tell(Notice(caught_up))
+        lost = "If the run had an amendment that had changed no step by then, give that again."
+        tell(Notice(f"{caught_up} {lost}"))
 
 
 def _digest_after(job: Job, last: int) -> str:

@@ -60,11 +60,11 @@ def _take_up(log: RunLog, spec: Spec, proven: Checkpoint | None) -> str | None:
     if RunLog(store).head != log.head:
         return _again(store, spec, proven)
     needed = _is_catching_up(log) or not (state.latest and has_all_files(store, state.latest))
-    lost = None if later[0][0] == proven else _lost_amendment(log, *later[0])
+    lost = _lost_amendment(log, *later[0])
     if not needed:
         return lost and f"{lost} The run goes on from step {state.saved} without that amendment."
     usable = next((each for each in later if has_all_files(store, each[0])), None)
-    if usable and usable[0] != proven and (problem := _lost_amendment(log, *usable)):
+    if usable and (problem := _lost_amendment(log, *usable)):
         error = LostAmendment(f"{problem} {_ways_on(store, state, usable[0])}")
         error.way_past_a_rewind = f"Restore a newer log, or {_by_a_fork(store, usable[0])}"
         raise error
@@ -109,7 +109,7 @@ def _on_the_way(log: RunLog, newest_first: list[Checkpoint], best: Checkpoint) -
 
 
 def unproven_checkpoint(store: Store, spec: Spec) -> Checkpoint | None:
-    """The newest whole one, if the run has no other way on, and no amendment that the log knows."""
+    """The newest whole one, if the run has no other way on, and no sign of an amendment."""
     with suppress(Damaged):  # The job's start reports that.
         log = RunLog(store)
         state, later = log.state, list(_past_the_end(log, spec))
@@ -119,7 +119,7 @@ def unproven_checkpoint(store: Store, spec: Spec) -> Checkpoint | None:
             return None
         found, manifest = next((x for x in later if _is_whole(store, spec, x[0])), (None, None))
         if manifest and manifest.amendments is None and manifest.generation > state.generation:
-            return found
+            return None if _has_unlogged_spec(log) else found
     return None
 
 

@@ -70,9 +70,9 @@ def _is_settled(store: Store, index: int) -> bool:
     name = entry_name(index)
 
     def is_marked() -> bool:
-        with suppress(Rejected):  # An auditor's keys may not reach `cluster/`, which has the marks.
+        with suppress(Rejected):
             return store.backend.is_settled(name)
-        return False
+        return True  # Keys that don't reach `cluster/` have no marks to go by, as in a copy.
 
     if store.retry("read", name, is_marked):
         return True
