@@ -6,9 +6,11 @@
 
 **Cause:** The module was compared with its config only by its parameters' names and shapes.
 
-**Fix:** It is also unlike its config if a layer without parameters has another class, its rotary frequencies differ, or an
-operation of the user's comes before its last layer. So a hook that only logs, and a loss of the user's, change nothing. A
-hook after the last layer can't be told from a loss.
+**Fix:** It is also unlike its config if a layer has another class or another float, such as a scale, its rotary frequencies
+differ, or an operation of the user's comes before its last layer or inside any. So a hook that only logs, and a loss of the
+user's, change nothing. The first fix missed norms, scales and a hook on the output layer
+(`r-models/export_config_hides_changed_logits_norms_and_scales`). Integers aren't compared, since scripts often set
+`pad_token_id` on a built model's config.
 
 **Test:** The last of `tests/exporting/test_wrapped.py`.
 

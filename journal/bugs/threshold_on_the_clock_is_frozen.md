@@ -10,8 +10,12 @@
 it then records or computes something else. Refusing every look at a clock would refuse rate-limited logging. Plain shifted readings
 would stay in the user's state, so a reading holds the true time, and only computes and compares as the later one. A clock that can't
 be put forward, as one that is kept in an attribute, is refused. The pass doesn't see one that another package reads, nor a branch
-that is taken only for a while.
+that is taken only for a while. Nor does it shift a date's parts, such as its hour.
 
-**Test:** `test_so_is_a_threshold_on_the_clock` and the next in `tests/nn/test_state.py`, and the last of `tests/models/pytorch/test_check.py`.
+The model tester of these fixes found that logging `timeit.default_timer()`, `date.today()` or a locally imported `datetime` was refused
+(`r-models/a_timer_that_only_logs_is_refused`). Those are shifted too.
 
-**Cost:** Two more passes for such a model, in one of which its rate-limited logging fires.
+**Test:** `test_so_is_a_threshold_on_the_clock` and the next two in `tests/nn/test_state.py`, and the last of `tests/models/pytorch/test_check.py`.
+
+**Cost:** Two more passes for such a model, in one of which its rate-limited logging fires. A clock that is kept in an attribute or a
+default argument is refused even if it only logs.

@@ -108,8 +108,14 @@ CHANGES = {
     "own activation": lambda m: setattr(m.model.layers[0].mlp.act_fn, "forward", lambda x: x * x),
     "rotary": lambda m: m.model.rotary_emb.inv_freq.div_(4),
     "hook": lambda m: m.model.layers[0].register_forward_hook(lambda _, x, y: y + 1),
+    "logits": lambda m: m.lm_head.register_forward_hook(lambda _, x, y: y / 3),
+    "norm": lambda m: setattr(m.model, "norm", torch.nn.LayerNorm(32, bias=False)),
+    "scale": lambda m: setattr(m.model.layers[0].self_attn, "scaling", 1 / 8),
 }
 HARMLESS = {
+    "dropout": lambda m: setattr(m.model.layers[0].self_attn, "attention_dropout", 0.1),
+    "padding": lambda m: setattr(m.config, "pad_token_id", 2),
+    "more tokens": lambda m: m.resize_token_embeddings(VOCAB + 4, mean_resizing=False),
     "hook that logs": lambda m: m.model.norm.register_forward_hook(lambda _, x, y: [y.sum(), y][1]),
     "loss": lambda m: setattr(m, "loss_function", lambda logits, **_: logits.square().mean()),
     "16 bits": lambda m: m.bfloat16(),

@@ -10,6 +10,7 @@ import random
 import sys
 import threading
 import time
+import timeit
 import types
 import warnings
 from collections import ChainMap, OrderedDict, UserDict, UserList
@@ -186,6 +187,23 @@ def test_so_is_a_threshold_on_the_clock(clock, number):
     with pytest.raises(Refused, match="reads a clock"):
         harness.trace(Model(lambda model: number(start)), BATCH)
     assert clocks == (time.time, perf_counter, datetime)
+
+
+def by_a_local_import():
+    from datetime import datetime
+
+    return datetime.now()
+
+
+@pytest.mark.parametrize(
+    "read", [lambda: timeit.default_timer(), lambda: datetime.date.today(), by_a_local_import]
+)
+def test_other_clocks_may_be_logged_but_not_branched_on(read):
+    harness.trace(Model(lambda model: 0 * len(f"{read()}")), BATCH)
+    start = read()
+    month = 3e6 if isinstance(start, float) else datetime.timedelta(30)
+    with pytest.raises(Refused, match="once enough time has passed"):
+        harness.trace(Model(lambda model: 2000 * (read() > start + month)), BATCH)
 
 
 def test_logging_at_a_limited_rate_is_accepted_and_keeps_true_times():

@@ -4,11 +4,13 @@ A reading holds the true time, and only computes and compares as the later one. 
 the code keeps, as a limit on the rate of its logging does, is right again afterwards.
 """
 
+import builtins
 import datetime
 import operator
 import sys
 import threading
 import time
+import timeit
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from functools import partial
@@ -28,7 +30,7 @@ _SECONDS = ("time", "monotonic", "perf_counter", "process_time", "thread_time", 
 _NAMES = [name for each in _SECONDS for name in (each, f"{each}_ns") if hasattr(time, name)]
 _DATES = ("now", "utcnow", "today")
 _OPERATORS = ("lt", "le", "gt", "ge", "sub", "mul", "truediv", "floordiv", "mod")
-_DateTime = datetime.datetime
+_Date, _DateTime = datetime.date, datetime.datetime
 Code = Mapping[CodeType, dict[str, Any]]  # with its globals
 
 
@@ -36,7 +38,7 @@ def reads_a_clock(function: Any) -> bool:
     """For a built-in function."""
     if function.__self__ is time:
         return function.__name__ in _NAMES
-    is_date = function.__self__ is _DateTime or function.__self__ is datetime.date
+    is_date = function.__self__ is _DateTime or function.__self__ is _Date
     return is_date and function.__name__ in _DATES
 
 
@@ -46,7 +48,7 @@ def _globals(code: Code) -> Iterator[tuple[dict[str, Any], str]]:
 
 
 def _is_a_clock(value: object) -> bool:
-    clocks = (datetime, _DateTime, *(getattr(time, name) for name in _NAMES))
+    clocks = (datetime, _Date, _DateTime, *(getattr(time, name) for name in _NAMES))
     return any(value is each for each in clocks)
 
 
@@ -55,19 +57,21 @@ def a_year_later(code: Code) -> Iterator[None]:
     """Only for `code`, and only in this thread."""
     shift = _Shift(code)
     places = list(_globals(code))
-    places += [(vars(time), name) for name in _NAMES]
+    places += [(vars(time), name) for name in _NAMES] + [(vars(timeit), "default_timer")]
     clocks = [(held, name, held[name]) for held, name in places if _is_a_clock(held[name])]
     with ExitStack() as undo:
         undo.callback(shift.end)
+        undo.callback(setattr, builtins, "__import__", builtins.__import__)
+        builtins.__import__ = shift.importing(builtins.__import__)
         for held, name, clock in clocks:
             undo.callback(held.__setitem__, name, clock)
             held[name] = shift.stand_in(clock)
         yield
 
 
-class _AnyDateTime(type):
+class _StandIn(type):
     def __instancecheck__(cls, value: object) -> bool:
-        return isinstance(value, _DateTime)
+        return isinstance(value, cls.__mro__[1])
 
 
 class _Shift:
@@ -77,22 +81,38 @@ class _Shift:
         self._readings = {
             float: self._reading_class(float, _AHEAD, _as_number),
             int: self._reading_class(int, _AHEAD * 10**9, _as_number),
-            _DateTime: self._reading_class(_DateTime, datetime.timedelta(0, _AHEAD), _as_date),
+            _DateTime: self._reading_class(_DateTime, datetime.timedelta(0, _AHEAD), _as_datetime),
+            _Date: self._reading_class(_Date, datetime.timedelta(0, _AHEAD), _as_date),
         }
 
     def end(self) -> None:
         self._thread = None
 
+    def _applies(self) -> bool:
+        """To the caller of the function that asks."""
+        return threading.get_ident() == self._thread and sys._getframe(2).f_code in self._code
+
+    def importing(self, plain: Any) -> Any:
+        """Other code keeps the module `datetime` as it is, since it may ask for a date's class."""
+
+        def imported(*args: Any, **kwargs: Any) -> Any:
+            module = plain(*args, **kwargs)
+            return self.stand_in(module) if module is datetime and self._applies() else module
+
+        return imported
+
     def stand_in(self, clock: Any) -> Any:
         if clock is datetime:
-            return SimpleNamespace(**vars(datetime) | {"datetime": self.stand_in(_DateTime)})
-        if clock is _DateTime:
-            methods = {name: staticmethod(self.stand_in(getattr(clock, name))) for name in _DATES}
-            return _AnyDateTime("datetime", (_DateTime,), methods)
+            classes = {kind.__name__: self.stand_in(kind) for kind in (_Date, _DateTime)}
+            return SimpleNamespace(**vars(datetime) | classes)
+        if isinstance(clock, type):
+            names = (name for name in _DATES if hasattr(clock, name))
+            methods = {name: staticmethod(self.stand_in(getattr(clock, name))) for name in names}
+            return _StandIn(clock.__name__, (clock,), methods)
 
         def read(*args: Any, **kwargs: Any) -> Any:
             now = clock(*args, **kwargs)
-            if threading.get_ident() != self._thread or sys._getframe(1).f_code not in self._code:
+            if not self._applies():
                 return now
             return self._readings[type(now)](now)
 
@@ -133,4 +153,8 @@ def _as_number(kind: Any, x: Any) -> Any:
 
 
 def _as_date(kind: Any, x: Any) -> Any:
+    return kind.fromordinal(x.toordinal())
+
+
+def _as_datetime(kind: Any, x: Any) -> Any:
     return kind.combine(x.date(), x.timetz())

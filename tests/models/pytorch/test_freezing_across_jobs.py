@@ -1,5 +1,7 @@
 """What is frozen depends on the flags as they were last set, whatever job or release came first."""
 
+import copy
+
 import numpy as np
 import pytest
 
@@ -106,14 +108,25 @@ def test_a_teachers_added_tokens_stay_frozen_with_lora(tmp_path):
     assert whole == {"student.embed.weight", "student.head.weight"}
 
 
+class Smoothed(torch.nn.Module):
+    def __init__(self, inner):
+        super().__init__()
+        self.inner = inner
+
+    def forward(self, input_ids, labels):
+        logits = self.inner(input_ids).logits
+        return torch.nn.functional.cross_entropy(logits, labels, label_smoothing=0.1)
+
+
+@pytest.mark.parametrize("wrap", [lambda module: module, Smoothed, copy.deepcopy])
 @pytest.mark.parametrize("saved", ["MaskedLM", "SequenceClassification"])
-def test_lora_trains_the_head_that_transformers_drew_for_a_module(tmp_path, saved):
+def test_lora_trains_the_head_that_transformers_drew_for_a_module(tmp_path, saved, wrap):
     small("bert", saved).save_pretrained(tmp_path)
     kind = needs.module("transformers").AutoModelForSequenceClassification
-    model, weights = samebits.from_torch(kind.from_pretrained(tmp_path))
+    model, weights = samebits.from_torch(wrap(kind.from_pretrained(tmp_path)))
     data = {"input_ids": IDS, "labels": IDS[:, 0] % 2}
     names = trainable(Job(model, data, Train(2, 4), weights=weights, lora=LoRA()).graph)
-    whole = {name.rpartition(".")[0] for name in names if "lora" not in name}
+    whole = {name.removeprefix("inner.").rpartition(".")[0] for name in names if "lora" not in name}
     assert whole == ({"classifier", "bert.pooler.dense"} if saved == "MaskedLM" else set())
 
 

@@ -1,6 +1,7 @@
-"""Whether transformers would build a module again from its config, and PEFT adapt it alike."""
+"""How a module differs from what transformers would build or load, and PEFT adapt."""
 
 import copy
+import math
 import sys
 from collections.abc import Sequence, Set
 from typing import Any
@@ -11,6 +12,8 @@ from samebits.models.pytorch.calls import Call, in_order
 from samebits.models.pytorch.capture import is_installed
 
 _LINEAR = ("dense", "parameter", "constant", "reshape", "permute", "cast")
+_LOADED = "_is_hf_initialized"  # on each parameter that transformers has read from a file
+_TASKS = ("Classification", "QuestionAnswering", "MultipleChoice")
 _LIBRARIES = ("torch.", "transformers.")
 _ROUNDING = 1e-2  # relative, for a table that was cast to 16 bits
 
@@ -27,14 +30,35 @@ def layers_that_do_more(calls: Sequence[Call]) -> list[str]:
     return sorted({x.layer for x in calls if x.layer in owners and does_more(x)})
 
 
-def has_users_operations(calls: Sequence[Call]) -> bool:
-    """Whether a hook or a patch of the user's comes before the last layer. A loss comes after."""
+def drawn_heads(module: Any) -> set[str]:
+    """The parameters of tasks' heads that transformers' `from_pretrained` found in no file."""
+    kind = getattr(sys.modules.get("transformers.modeling_utils"), "PreTrainedModel", ())
+    tasks = [x for x in module.modules() if isinstance(x, kind) and not x.can_generate()]
+    drawn = {id(p) for task in tasks for p in _drawn_head(task)}
+    return {name for name, p in module.named_parameters() if id(p) in drawn}
+
+
+def _drawn_head(task: Any) -> list[Any]:
+    parameters, body = dict(task.named_parameters()), f"{task.base_model_prefix}."
+    head = [p for name, p in parameters.items() if not name.startswith(body) or ".pooler." in name]
+    if len(head) == len(parameters):
+        return []
+    if any(hasattr(p, _LOADED) for p in parameters.values()):
+        return [p for p in head if not hasattr(p, _LOADED)]
+    # A deep copy has lost the marks, but its config says which class was saved.
+    name, saved = type(task).__name__, task.config.architectures
+    return head if name.endswith(_TASKS) and saved and name not in saved else []
+
+
+def _has_users_operations(calls: Sequence[Call], plain: Any) -> bool:
+    """From a hook or a patch. Those of a loss come after the last layer, and outside any."""
     layers = [call for call in calls if call.op == "dense"]
-    before = in_order(layers[-1]) if layers else []
-    return any(call.line and not is_installed(call.line.partition(" (`")[0]) for call in before)
+    parts = {name for name, _ in plain.named_modules() if name}
+    found = [*(in_order(layers[-1]) if layers else ()), *(x for x in calls if x.layer in parts)]
+    return any(call.line and not is_installed(call.line.partition(" (`")[0]) for call in found)
 
 
-def unlike_config(module: Any, read: Set[str], patched: bool) -> bool:
+def unlike_config(module: Any, read: Set[str], calls: Sequence[Call]) -> bool:
     """`read` has the parameters that its loss reads. A user's subclass is taken to load itself."""
     transformers = sys.modules.get("transformers")
     if not transformers or not isinstance(module, transformers.PreTrainedModel):
@@ -46,7 +70,7 @@ def unlike_config(module: Any, read: Set[str], patched: bool) -> bool:
             plain = type(module)(copy.deepcopy(module.config))
     except Exception:  # Its class takes more than a config, or refuses this one.
         return True
-    if patched or _has_other_layers(module, plain):
+    if _has_users_operations(calls, plain) or _has_other_layers(module, plain):
         return True
     if any(map(_has_other_frequencies, module.modules())):
         return True
@@ -59,13 +83,19 @@ def unlike_config(module: Any, read: Set[str], patched: bool) -> bool:
 
 
 def _has_other_layers(module: Any, plain: Any) -> bool:
-    """Of those with no parameters, such as activations. The user's own show by their operations."""
+    """By their classes and such numbers as a scale. The user's own show by their operations."""
     own = dict(module.named_modules(remove_duplicate=False))
     for name, part in plain.named_modules():
-        bare = next(part.parameters(), None) is None and not isinstance(part, torch.nn.Dropout)
-        kind = type(own.get(name, part))
-        if bare and kind is not type(part) and kind.__module__.startswith(_LIBRARIES):
+        if name not in own or isinstance(part, torch.nn.Dropout):
+            continue
+        kind = type(own[name])
+        if kind is not type(part) and kind.__module__.startswith(_LIBRARIES):
             return True
+        numbers = {k: x for k, x in vars(part).items() if type(x) is float and "drop" not in k}
+        for key, number in numbers.items():
+            found = getattr(own[name], key, number)
+            if isinstance(found, int | float) and not math.isclose(found, number, rel_tol=1e-6):
+                return True
     return False
 
 

@@ -65,6 +65,8 @@ def from_torch(
     torch = sys.modules.get("torch")
     if torch is None or not isinstance(module, torch.nn.Module):
         raise Refused(f"from_torch takes a torch.nn.Module, not a {type(module).__name__}.")
+    from samebits.models.pytorch.described import drawn_heads
+
     lazy = any(map(torch.nn.parameter.is_lazy, module.parameters()))
     require(not lazy, "The module has lazy layers, with no weights yet. Call it once on a batch.")
     require(
@@ -73,7 +75,7 @@ def from_torch(
     )
     model = Imported(module, splits or {}, arguments or {})
     weights = FromArrays(state := module.state_dict(), model.aliases)
-    model.copied, weights.new_tensors = weights.arrays(), _drawn_head(module)
+    model.copied, weights.new_tensors = weights.arrays(), drawn_heads(module)
     for name, parameter in module.named_parameters():
         if name in state and not _same_values(state[name], parameter):
             weights.absent[name] = (
@@ -81,18 +83,6 @@ def from_torch(
                 "Remove the hook that changes them while you import it."
             )
     return model, weights
-
-
-def _drawn_head(module: Any) -> set[str]:
-    """The parameters of a task's head that transformers' `from_pretrained` found in no file."""
-    if not hasattr(module, "can_generate") or module.can_generate():
-        return set()
-    loaded = {name: hasattr(p, "_is_hf_initialized") for name, p in module.named_parameters()}
-    body = f"{getattr(module, 'base_model_prefix', '')}."
-    if not any(loaded[name] for name in loaded if name.startswith(body)):
-        return set()
-    head = (name for name in loaded if not name.startswith(body) or ".pooler." in name)
-    return {name for name in head if not loaded[name]}
 
 
 def _same_values(saved: Any, parameter: Any) -> bool:
@@ -218,7 +208,7 @@ class Imported(Placed):
 
     def _described(self) -> Table:
         from samebits.models.pytorch.capture import is_users
-        from samebits.models.pytorch.described import has_users_operations, unlike_config
+        from samebits.models.pytorch.described import unlike_config
 
         libraries = [name for name in ("samebits", "torch", "transformers") if name in sys.modules]
         versions = {name: str(sys.modules[name].__version__) for name in libraries}
@@ -230,8 +220,7 @@ class Imported(Placed):
         }
         own = {"own_code": True} if any(map(is_users, self._module.modules())) else {}
         read = {place.tensor for place in self.places.values()}
-        changed = unlike_config(self._module, read, has_users_operations(self._calls))
-        unlike = {"unlike_config": True} if changed else {}
+        unlike = {"unlike_config": True} if unlike_config(self._module, read, self._calls) else {}
         return {"captured_with": versions, "transformers": keys} | own | unlike
 
     @contextmanager
