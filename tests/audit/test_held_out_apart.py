@@ -306,3 +306,10 @@ def test_a_file_of_only_the_licence_bars_no_other(bare, held_out):
     files = "[ab].txt" if "txt" in held_out else "[abcd].txt"
     path = config(f'kind = "text", files = "{files}", held_out = {held_out}')
     samebits.train_reference(path, "run", until=1)
+
+
+def test_the_last_rows_of_token_files_are_known_if_they_were_the_trained_part():
+    samebits.train_reference(job(samebits.hold_out(tokens("a.npy"), 12)[1]), "run", until=2)
+    kept = samebits.hold_out(tokens("a.npy"), 6)[1]
+    with pytest.raises(Refused, match="has trained on"):
+        samebits.fork("run", job(tokens("c.npy"), held_out=kept), "fork")

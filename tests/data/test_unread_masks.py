@@ -60,3 +60,27 @@ def test_a_stored_run_goes_on_and_forks_with_its_graph(tmp_path, monkeypatch):
         samebits.train_reference(job(DATA), run := tmp_path / "run", until=2)
     samebits.fork(run, samebits.stored_job(run, DATA), tmp_path / "fork")
     assert samebits.train_reference(job(DATA), run).step == 4
+
+
+LAST = np.arange(6) >= 4
+NEED_NONE = {
+    "a slice": lambda logits, ids: nn.cross_entropy(logits[:, 4:], ids[:, 4:]),
+    "a fixed mask": lambda logits, ids: nn.cross_entropy(logits, ids, LAST),
+    "a row's sum": lambda *given: nn.cross_entropy(*given, ignore_index=0).values.sum(1).mean(),
+}
+
+
+@pytest.mark.parametrize("name", NEED_NONE)
+def test_a_loss_may_follow_the_mask_in_its_own_way(tmp_path, name):
+    class Tied(Bigrams):
+        def forward(self, batch):
+            logits = self.embed(batch["inputs"]) @ self.head.weight.T
+            return NEED_NONE[name](logits, batch["targets"])
+
+    data = DATA | {"targets": DATA["targets"] * LAST, "mask": WHOLE["mask"] & LAST}
+    samebits.train_reference(job(data | {"documents": MASK.astype(int)}, Tied()), tmp_path)
+
+
+def test_a_large_mask_that_hides_nothing_needs_no_reading(tmp_path, monkeypatch):
+    monkeypatch.setattr(masks, "_MOST_VALUES", 1)
+    samebits.train_reference(job(WHOLE), tmp_path)

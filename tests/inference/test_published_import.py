@@ -18,3 +18,6 @@ def test_it_takes_any_length_and_precision(tmp_path):
     )
     assert plain == pytest.approx(wanted, rel=1e-5)
     assert plain != rounded == pytest.approx(wanted, rel=1e-2)
+    rows = {"inputs": ids[None, :-1], "targets": ids[None, 1:]}
+    assert samebits.evaluate(tmp_path, rows, ranks=1).loss == plain
+    assert samebits.predict(tmp_path, rows, ranks=1).shape == (1, 7, VOCAB)

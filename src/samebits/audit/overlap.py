@@ -20,6 +20,7 @@ from samebits.data.apart import (
     require_other_tokens,
     require_split_off,
     trained_held_out_rows,
+    trained_part,
 )
 from samebits.data.corpus import (
     Corpus,
@@ -186,22 +187,22 @@ def _trained(spec: Spec, sources: Table, step: int) -> list[Corpus]:
 
 
 def _trained_files(
-    corpora: Sequence[Corpus], job: Job, sets: Sequence[Dataset], named: Iterable[str] = ()
+    corpora: Sequence[Corpus], job: Job, sets: Sequence[Dataset], named: Sequence[str] = ()
 ) -> set[str]:
     """The files of `corpora` that have rows of these held-out `sets`, or are `named` as such.
 
     The job's own training files, whose last rows may be held out, are compared elsewhere.
     """
     own = set(files_read(job.data))
-    parts: list[tuple[list[str], Corpus | None]] = [(list(named), None)]
+    named_marks = marks_of(samples_of(named, retyped=True))
+    seen = {file for corpus in corpora for file in _shared(corpus, named, named_marks)}
     for whole, rows in (part for each in sets for part in ranges_of(each)):
-        parts.append((sorted({*files_read(whole)} - own), last_rows(whole, len(whole) - rows.lo)))
-    seen: set[str] = set()
-    for files, tail in parts:
+        files, tail = sorted({*files_read(whole)} - own), last_rows(whole, len(whole) - rows.lo)
         by_file = samples_of(files, retyped=True)
         marks = marks_of(by_file)
         for corpus in corpora:
-            if tail is None or tail.held_out > _most_held_out(tail, corpus, by_file):
+            was_held_out = tail and tail.held_out <= _most_held_out(tail, corpus, by_file)
+            if not was_held_out or trained_part(whole, corpus).lo:
                 seen.update(_shared(corpus, files, marks))
     return seen
 

@@ -68,11 +68,16 @@ def require_other_rows(
         if whole.paths or (files := (whole.seal(),)) in own:
             continue
         for corpus in (each for each in trained if each.files == files):
-            part = Span(corpus.held_out, len(whole))  # the second that `hold_out` returns
-            if Rows(whole, part).seal() != corpus.data:
-                part = Span(0, len(whole) - corpus.held_out)
+            part = trained_part(whole, corpus)
             if max(rows.lo, part.lo) < min(rows.hi, part.hi):
                 raise Refused("The run has trained on the new held-out rows. Hold out other data.")
+
+
+def trained_part(whole: Dataset, corpus: Corpus) -> Span:
+    """Which of the two that `hold_out` returns a corpus is, if it was cut from `whole`."""
+    second = Span(corpus.held_out, len(whole))
+    is_second = Rows(whole, second).seal() == corpus.data
+    return second if is_second else Span(0, len(whole) - corpus.held_out)
 
 
 def ranges_of(dataset: Dataset) -> Iterator[tuple[Dataset, Span]]:

@@ -1,13 +1,18 @@
 """The model that a user names: a run, or a Hugging Face name or folder."""
 
 import dataclasses
+import math
 import os
+from collections.abc import Mapping
+
+import numpy as np
 
 from samebits import job as jobs
 from samebits import models, nn
 from samebits.config import Train
-from samebits.data import Zipf, hub, token_fields
+from samebits.data import hub, token_fields
 from samebits.errors import Refused
+from samebits.graph.nodes import Field
 from samebits.models.hf.folder import ADAPTER_CONFIG, CONFIG
 from samebits.models.hf.load import PublishedWeights
 from samebits.models.pytorch.model import Imported
@@ -59,7 +64,7 @@ def _published(source: str | os.PathLike[str]) -> Trained:
     model, weights = models.pretrained(source)
     if isinstance(model, Imported):
         seq = min(_PUBLISHED_SEQ, model.positions or _PUBLISHED_SEQ)
-        job = _captured(model, weights, seq, _PUBLISHED_TRAIN)
+        job = _captured(model, weights, token_fields(seq), _PUBLISHED_TRAIN)
         start = Trained.at_start(source, job.draft, job.sources, job.weights)
         return dataclasses.replace(
             start,
@@ -80,8 +85,12 @@ def _published(source: str | os.PathLike[str]) -> Trained:
     )
 
 
-def _captured(model: Imported, weights: models.Weights, seq: int, train: Train) -> jobs.Job:
+def _captured(
+    model: Imported, weights: models.Weights, fields: Mapping[str, Field], train: Train
+) -> jobs.Job:
+    seq = math.prod(fields["inputs"].shape)
     if model.positions and seq > model.positions:
         raise Refused(f"The model takes {model.positions:,} tokens a row at most, not {seq:,}.")
-    rows = Zipf(seq=seq, vocab=model.vocab)  # Only their shape matters.
-    return jobs.Job(model, rows, train, weights=weights)
+    read = {name: fields[name] for name in token_fields(seq) if name in fields}
+    rows = {name: np.ones((1, *each.shape), each.dtype) for name, each in read.items()}
+    return jobs.Job(model, rows, train, weights=weights)  # Only their shape matters.

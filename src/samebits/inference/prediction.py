@@ -56,7 +56,8 @@ def predict(
 def _as_in_training(trained: Trained, fields: Mapping[str, Field]) -> Mapping[str, Field]:
     """The fields that the data would have with its targets."""
     documents = {name: fields[name] for name in fields.keys() & {"documents"}}
-    if trained.table and (inputs := fields.get("inputs")) and len(inputs.shape) == 1:
+    can_change = trained.table or trained.captured_for
+    if can_change and (inputs := fields.get("inputs")) and len(inputs.shape) == 1:
         return {**datasets.token_fields(inputs.shape[0]), **documents}
     return documents | trained.graph.fields
 

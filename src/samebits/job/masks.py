@@ -25,7 +25,12 @@ _UNREAD = (
 
 
 def require_documents_read(job: Job) -> None:
-    attends = any(node.op in ("attention", "matmul") for node in job.graph.nodes)
+    graph = job.graph
+    attends = any(
+        node.op == "attention"
+        or (node.op == "matmul" and all(graph.types[i].batch for i in node.inputs))
+        for node in graph.nodes
+    )
     if _is_unread(job, "documents") and (attends or job.unchecked.model):
         raise Refused(_UNREAD.format("documents"))
 
@@ -33,10 +38,8 @@ def require_documents_read(job: Job) -> None:
 def require_mask_read(job: Job, datasets: Iterable[Dataset]) -> None:
     if not _is_unread(job, "mask"):
         return
-    fields = job.data.fields
-    if job.unchecked.model is None and fields["mask"].shape != fields["targets"].shape:
-        return
-    if any(_hides_counted_targets(job.graph, data) for data in datasets):
+    strict = job.unchecked.model is not None
+    if any(_hides_counted_targets(job.graph, data, strict) for data in datasets):
         raise Refused(_UNREAD.format("mask"))
 
 
@@ -44,24 +47,29 @@ def _is_unread(job: Job, name: str) -> bool:
     return {"inputs", "targets", name} <= job.data.fields.keys() and name not in job.graph.fields
 
 
-def _hides_counted_targets(graph: Graph, data: Dataset) -> bool:
-    """If a mask is too large to read, some rows must show that the loss hides the same."""
+def _hides_counted_targets(graph: Graph, data: Dataset, strict: bool) -> bool:
+    """It is `strict` for an import, whose loss may have lost the mask by its argument's name.
+
+    Then a mask is also taken to hide some if the graph, or some rows of a large one, don't show it.
+    """
     if isinstance(data, Rows):
-        return _hides_counted_targets(graph, data.whole)
+        return _hides_counted_targets(graph, data.whole, strict)
     if isinstance(data, Joined):
-        return any(_hides_counted_targets(graph, source) for source in data.sources.values())
+        return any(_hides_counted_targets(graph, each, strict) for each in data.sources.values())
     if isinstance(data, Tokens | InMemoryTokens | Zipf) and not data.masks:
+        return False
+    size = _AT_ONCE // graph.leaf_rows * graph.leaf_rows or graph.leaf_rows
+    is_alike = data.fields["mask"].shape == data.fields["targets"].shape
+    counted_in = counted_targets(graph, size) if is_alike else None
+    if counted_in is None and not strict:
         return False
     is_large = len(data) * math.prod(data.fields["mask"].shape) > _MOST_VALUES
     rows = np.arange(0, len(data), len(data) // _SEARCHED + 1 if is_large else 1)
-    size = _AT_ONCE // graph.leaf_rows * graph.leaf_rows or graph.leaf_rows
-    counted_in, hides_some = counted_targets(graph, size), False
+    hides_some = False
     for at in range(0, len(rows), size):
         batch = data.read(np.resize(rows[at : at + size], size))
-        if not (hidden := batch["mask"].ravel() == 0).any():
-            continue
-        counted = counted_in(batch).ravel() if counted_in else None
-        if counted is None or counted.size != hidden.size or counted[hidden].any():
-            return True
-        hides_some = True
-    return is_large and not hides_some
+        if (hidden := batch["mask"].ravel() == 0).any():
+            if counted_in is None or counted_in(batch)[hidden].any():
+                return True
+            hides_some = True
+    return strict and is_large and not hides_some

@@ -1,5 +1,6 @@
 """Looking for targets in rows of data, without running the model."""
 
+import math
 from collections.abc import Callable, Mapping
 
 import numpy as np
@@ -7,25 +8,49 @@ import numpy as np
 from samebits.arithmetic.floats import Array
 from samebits.calls.group import Alone
 from samebits.graph.graph import Graph, needed_nodes
+from samebits.runtime.likelihood import likelihood
 from samebits.runtime.program import Forward
 
 
 def any_target(graph: Graph, read: Callable[[Array], Mapping[str, Array]], rows: Array) -> bool:
     """Whether the loss's mask holds anywhere in `rows`. True if the data alone doesn't say."""
-    if (counted_in := counted_targets(graph, graph.leaf_rows)) is None:
+    mask = _before_broadcast(graph, graph.mask)
+    if not _is_of_the_data(graph, mask):
         return True
+    masks = Forward(graph, [mask], graph.leaf_rows, Alone(), {})
     leaves = np.resize(rows, (-(-len(rows) // graph.leaf_rows), graph.leaf_rows))
-    return any(counted_in(read(leaf)).any() for leaf in leaves)
+    return any(masks.run(read(leaf))[0].any() for leaf in leaves)
 
 
 def counted_targets(graph: Graph, rows: int) -> Callable[[Mapping[str, Array]], Array] | None:
-    """What gives the loss's mask for a batch of so many `rows`, if the data alone decides it."""
-    mask = _before_broadcast(graph, graph.mask)
-    ops = {graph.nodes[i].op for i in needed_nodes(graph.nodes, [mask])}
-    if not graph.types[mask].batch or ops & {"parameter", "dropout"}:
+    """What says, for a batch of so many `rows`, which of its `targets` the likelihood counts.
+
+    None if the model has no cross-entropy of them all, or if the data alone doesn't say.
+    """
+    size = math.prod(graph.fields["targets"].shape) if "targets" in graph.fields else 0
+    found = likelihood(graph)
+    if found is None or graph.types[found.node].size != size * graph.batch:
         return None
-    masks = Forward(graph, [mask], rows, Alone(), {})
-    return lambda batch: masks.run(batch)[0]
+    masks = [each._replace(node=_before_broadcast(graph, each.node)) for each in found.masks]
+    masks = [each for each in masks if graph.types[each.node].size > 1]
+    for each in masks:
+        is_whole = graph.types[each.node].size == size * graph.batch
+        if not (is_whole and _is_of_the_data(graph, each.node)):
+            return None
+    forward = Forward(graph, [x.node for x in masks], rows, Alone(), {}) if masks else None
+
+    def counted(batch: Mapping[str, Array]) -> Array:
+        result = np.ones(rows * size, bool)
+        for each, values in zip(masks, forward.run(batch) if forward else (), strict=True):
+            result &= (values.ravel() == 0) == each.keeps_zeros
+        return result
+
+    return counted
+
+
+def _is_of_the_data(graph: Graph, index: int) -> bool:
+    ops = {graph.nodes[i].op for i in needed_nodes(graph.nodes, [index])}
+    return bool(graph.types[index].batch) and not ops & {"parameter", "dropout"}
 
 
 def _before_broadcast(graph: Graph, index: int) -> int:

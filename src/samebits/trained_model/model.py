@@ -62,8 +62,8 @@ class Trained:
     lost: str | None = None  # the damage that its copy of `starting` has
     forked: bool = False  # Its frozen weights are then its parent's, not its starting weights.
     measured_on: Callable[[], HeldOut] | None = None  # A restart may have brought other data.
-    # Gives the graph of a published PyTorch model for rows of another length, or a precision.
-    captured_for: Callable[[int, Train], Graph] | None = None
+    # Gives the graph of a published PyTorch model for other rows of tokens, or another precision.
+    captured_for: Callable[[Mapping[str, Field], Train], Graph] | None = None
 
     @staticmethod
     def from_run(run: str | os.PathLike[str], step: int | None = None) -> "Trained":
@@ -153,10 +153,9 @@ class Trained:
                 f"The data holds packed documents, which the model of {self.name} was not traced "
                 "to keep apart. Give it data without documents, or prepare it without --pack."
             )
-        if self.captured_for and (inputs := fields.get("inputs")) and len(inputs.shape) == 1:
-            graph = self.captured_for(inputs.shape[0], train)
-            reads_them = all(fields.get(name) == each for name, each in graph.fields.items())
-            if reads_them and not unread and _stored(graph) == _stored(self.graph):
+        if self.captured_for and {"inputs", "targets"} <= fields.keys() and not unread:
+            graph = self.captured_for(fields, train)
+            if _stored(graph) == _stored(self.graph):
                 return graph
         if (model := self.model()) is None:
             how = f"on {needs}, not on {dict(fields)}"
