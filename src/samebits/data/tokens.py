@@ -3,7 +3,7 @@
 import copy
 import math
 from bisect import bisect_right
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import accumulate
 from typing import Any
 
@@ -78,6 +78,7 @@ class Tokens(Dataset):
         _check_not_masks(arrays, masked=mask is not None)
         self._tokens = _Stream(arrays, vocab, "token")
         self._files = [Targets(array.extent.path, 0, math.prod(array.shape)) for array in arrays]
+        self._offsets = _offsets(self._files)
         self._mask = None
         if mask is not None:
             masks = find_masks(mask, self.paths)
@@ -137,7 +138,7 @@ class Tokens(Dataset):
 
     def stretches(self, places: Sequence[Place], width: int) -> NDArray[np.int32]:
         """`width` tokens from each of these places on."""
-        return self._tokens.rows(_offsets(self._files, places), width)
+        return self._tokens.rows(_located(self._offsets, places), width)
 
     def seal(self, memo: Memo | None = None) -> str:
         streams = [self._tokens.seal(memo)]
@@ -169,7 +170,7 @@ class InMemoryTokens(Dataset):
         firsts: NDArray[np.bool_] | None = None,
         files: Sequence[Targets] = (),
     ) -> None:
-        self._files = files
+        self._files, self._offsets = files, _offsets(files)
         self.fields = token_fields(seq, firsts is not None)
         self._name, self._seq, self._firsts = name, seq, firsts
         self._rows = _count_rows(len(tokens), seq, seq, name)
@@ -191,7 +192,7 @@ class InMemoryTokens(Dataset):
         return _within(self._files, start * self._seq + 1, stop * self._seq + 1)
 
     def stretches(self, places: Sequence[Place], width: int) -> NDArray[np.int32]:
-        starts = _offsets(self._files, places)
+        starts = _located(self._offsets, places)
         return np.asarray(self._tokens[starts[:, None] + np.arange(width)], np.int32)
 
     def seal(self, memo: Memo | None = None) -> str:
@@ -290,11 +291,14 @@ def _head(array: ArrayFile) -> NDArray[Any]:
     return np.frombuffer(data, array.dtype)
 
 
-def _offsets(files: Sequence[Targets], places: Sequence[Place]) -> Indices:
-    """Where these places are in the tokens of whole `files`, end to end."""
+def _offsets(files: Sequence[Targets]) -> dict[File, int]:
+    """Where each of these whole files begins in their tokens, end to end."""
     starts = accumulate((each.stop for each in files), initial=0)
-    by_file = dict(zip((each.file for each in files), starts, strict=False))
-    return np.array([by_file[file] + start for file, start in places], np.int64)
+    return dict(zip((each.file for each in files), starts, strict=False))
+
+
+def _located(offsets: Mapping[File, int], places: Sequence[Place]) -> Indices:
+    return np.array([offsets[file] + start for file, start in places], np.int64)
 
 
 def _within(files: Sequence[Targets], start: int, stop: int) -> list[Targets]:
