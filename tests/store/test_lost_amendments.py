@@ -58,8 +58,11 @@ def test_with_no_sign_of_one_the_later_checkpoint_is_named(with_older_log, job, 
     assert any("step-000000010" in each.text for each in events if isinstance(each, Notice))
 
 
-def test_a_fork_of_its_checkpoint_guesses_no_rows(with_older_log, job, run, tmp_path):
+@pytest.mark.parametrize("skipped", [0, 5])
+def test_a_fork_of_its_checkpoint_guesses_no_rows(with_older_log, job, run, tmp_path, skipped):
     with_older_log({"train.batch": 4})
+    log = RunLog.open(run)  # A start has been tried since. Release 0.3.0 skips no numbers.
+    assert log.append(Generation(3 + skipped, "a", (), log.state.latest, skipped=skipped))
     folder = next(run.glob("checkpoints/step-000000010-*"))
     with pytest.warns(UserWarning, match="can't vouch"), pytest.raises(Refused, match="reshuffle"):
         samebits.fork(folder, job, tmp_path / "fork")
@@ -99,3 +102,25 @@ def test_one_that_followed_a_rewind_is_not_told_to_give_up_the_later_steps(
     folder = re.search(r"samebits fork (\S+) CONFIG", str(refusal.value))[1]
     with pytest.warns(UserWarning, match="can't vouch"):
         assert samebits.fork(folder, job, tmp_path / "fork")[0].step == 11
+
+
+def test_a_failed_start_of_that_release_vouches_for_no_checkpoint(with_older_log, prepare, run):
+    with_older_log({"optimizer.lr": 0.5})
+    (log := RunLog.open(run)).append(Generation(3, "a", (), log.state.latest))
+    with pytest.raises(Damaged, match="lacks an amendment"):
+        prepare(run)
+
+
+def test_those_that_it_made_can_be_given_again(job, prepare, run, tmp_path, monkeypatch):
+    backup = backup_at(job, run, 2, tmp_path / "backup", until=3)
+    changes = {4: {"train.batch": 4}, 6: {"optimizer.lr": 0.01}, 8: {"optimizer.lr": 0.02}}
+    with monkeypatch.context() as patch:
+        patch.setattr("samebits.store.description.unplaced", lambda spec: spec)
+        for step, change in changes.items():
+            samebits.amend(run, change, step=step)
+    prepare(run, 10)
+    replace_folder(run, backup, "checkpoints")
+    for step, change in changes.items():
+        samebits.amend(backup, change, step=step)
+    prepare(backup, 11)
+    assert state_of(backup).current.checkpoint.step == 10

@@ -9,15 +9,35 @@ import shlex
 from collections.abc import Iterator
 from contextlib import suppress
 
+from blake3 import blake3
+from msgspec.structs import replace
+
 from samebits.errors import Damaged, Refused
 from samebits.spec import Spec
 from samebits.store.checkpoints import Manifest, amendments_hash, read_manifest
 from samebits.store.contents import CheckpointReader
-from samebits.store.description import read_by_hash, unplaced
+from samebits.store.description import read_by_hash, read_spec, unplaced
 from samebits.store.enclosures import restore_enclosed
-from samebits.store.entries import Amended, Checkpoint, Retired, Rewound, RunState, Start, Steps
+from samebits.store.entries import (
+    Amended,
+    Checkpoint,
+    Retired,
+    Rewound,
+    RunState,
+    Saved,
+    Start,
+    Steps,
+)
 from samebits.store.files import Store
-from samebits.store.folders import checkpoint_in, has_all_files, is_pending, is_voided, list_folders
+from samebits.store.folders import (
+    Folder,
+    checkpoint_in,
+    entry_that_saved,
+    has_all_files,
+    is_pending,
+    is_voided,
+    list_folders,
+)
 from samebits.store.log import RunLog
 from samebits.store.lost_voids import heed_marks
 from samebits.store.retention import retention_of
@@ -125,19 +145,45 @@ def unproven_checkpoint(store: Store, spec: Spec) -> Checkpoint | None:
 
 def _lost_amendment(log: RunLog, checkpoint: Checkpoint, manifest: Manifest) -> str | None:
     if manifest.amendments is None:
-        if manifest.generation <= log.state.generation or not _has_unlogged_spec(log):
+        if _has_steps_of(log.state, manifest.generation) or not _has_unlogged_spec(log):
             return None
         return (
             f"The log in {log.store.url} ends at step {log.state.step}, and lacks an amendment "
             f"that specs/ holds, so it is from an older backup. The checkpoint of step "
             f"{checkpoint.step} may have been trained with that."
         )
-    if manifest.amendments == amendments_hash(log.state, checkpoint.step):
+    if _names(manifest, log.state):
         return None
     return (
         f"The log in {log.store.url} ends at step {log.state.step}, and lacks an amendment that "
         f"the checkpoint of step {checkpoint.step} was trained with, so it is from an older backup."
     )
+
+
+def _has_steps_of(state: RunState, generation: int) -> bool:
+    """Of its last one. A failed start of release 0.3.0 may have the number of a lost generation."""
+    start = state.current.checkpoint if state.current else None
+    return generation == state.generation and state.position > (start.step if start else 0)
+
+
+def as_first_given(log: RunLog, kept: tuple[Amended, ...], again: Amended) -> Amended:
+    """A lost amendment that is given `again`, with the form of its spec that checkpoints name.
+
+    Release 0.3.0 stored it with a place in the data.
+    """
+    recorded = [manifest for _, manifest in _past_the_end(log, log.spec_after(()))]
+    given = unplaced(Spec.decode(read_spec(log.store, again)))
+    for spec in _readable(log.store, _hashes_of_specs(log.store)):
+        form = replace(again, spec=blake3(spec.encode()).hexdigest())
+        state = replace(log.state, amendments=(*kept, form))
+        later = (each for each in recorded if each.step > (again.after or 0))
+        if unplaced(spec) == given and any(_names(each, state) for each in later):
+            return form
+    return again
+
+
+def _names(manifest: Manifest, state: RunState) -> bool:
+    return manifest.amendments == amendments_hash(state, manifest.step)
 
 
 def _has_unlogged_spec(log: RunLog) -> bool:
@@ -178,8 +224,10 @@ def require_rows_known(log: RunLog, state: RunState, origin: Checkpoint, new: Sp
     recorded = read_manifest(store, origin).amendments
     if recorded == amendments_hash(state, origin.step):
         return
-    if recorded is None and origin.generation <= state.generation:
-        return
+    if recorded is None:
+        saved = entry_that_saved(store, log.state, Folder(origin.step, origin.generation))
+        if origin in state.checkpoints or (saved and saved.entry == Saved(origin)):
+            return
     had = tuple(each for each in had if each in state.amendments)  # An open one has no step yet.
     known = {each.spec for each in (state.start, *had) if each}
     specs = [new, *_readable(store, _hashes_of_specs(store) - known)]
@@ -215,7 +263,7 @@ def _by_a_fork(store: Store, newest: Checkpoint) -> str:
 def _has_the_logs_amendments(state: RunState, manifest: Manifest) -> bool:
     """Earlier releases' manifests don't say. But an amendment begins only with a generation."""
     if manifest.amendments is not None:
-        return manifest.amendments == amendments_hash(state, manifest.step)
+        return _names(manifest, state)
     followed = len(state.amendments_before(manifest.step)) <= state.followed
     return manifest.generation == state.generation and followed
 
