@@ -313,3 +313,13 @@ def test_the_last_rows_of_token_files_are_known_if_they_were_the_trained_part():
     kept = samebits.hold_out(tokens("a.npy"), 6)[1]
     with pytest.raises(Refused, match="has trained on"):
         samebits.fork("run", job(tokens("c.npy"), held_out=kept), "fork")
+
+
+def test_a_restart_may_unset_a_mixtures_held_out_mask():
+    masked_config()
+    np.save("plain.npy", np.arange(300) % 256)
+    source = 'sources.a = {files = "a.npy", mask = "a.mask.npy", weight = 1}'
+    path = config(f'held_out = "b.npy", held_out_mask = "b.mask.npy", {source}')
+    samebits.train_reference(path, "run", until=2)
+    keys = ["data.held_out=plain.npy", "data.held_out_mask=[]"]
+    assert samebits.train_reference(None, "run", overrides=keys).step == 8

@@ -1,6 +1,7 @@
 """A run keeps its rule for a token that both starts and ends a text. If it fails, fix the code."""
 
 import shutil
+import tomllib
 
 import numpy as np
 import pytest
@@ -29,3 +30,22 @@ def test_token_files_are_scored_by_its_rule(tmp_path, name):
     assert [samebits.evaluate(run, each, ranks=1).loss for each in (file, data)] == [wanted] * 2
     for use in (samebits.score, samebits.predict):
         assert np.array_equal(use(run, data, ranks=1), use(run, rows, ranks=1))
+
+
+def test_a_fork_that_trains_by_the_new_rule_scores_by_it(tmp_path):
+    config, parent = write_inputs(tmp_path), STORED / "earlier"
+    keys = {"data.tokenizer_starts": True}
+    samebits.fork(parent, config, tmp_path / "a", overrides=keys, reshuffle=True)
+    assert samebits.train_reference(None, tmp_path / "a").step == 4
+    for name, token in {"new": 5, "kept": 6}.items():
+        np.save(tmp_path / f"{name}.npy", np.tile([0, token, 7, 0], 30))
+    new, kept = (
+        samebits.Tokens(tmp_path / name, seq=7, vocab=8, documents=0)
+        for name in ("new.npy", "kept.npy")
+    )
+    model = samebits.models.from_table(tomllib.loads(config.read_text())["model"], tmp_path)[0]
+    job = samebits.Job(model, new, samebits.Train(4, 4, max_tp=1), held_out=kept)
+    samebits.fork(parent, job, fork := tmp_path / "b")
+    samebits.train_reference(job, fork)
+    wanted = samebits.evaluate(fork, kept.read(np.arange(len(kept))), ranks=1).loss
+    assert samebits.committed_steps(fork)[-1].eval_loss == wanted

@@ -142,6 +142,8 @@ def with_held_out_files(table: Table, keys: Table, base: Path) -> Table:
     table["held_out"] = list(map(str, files))
     if masks := table.get("held_out_mask"):
         table["held_out_mask"] = list(map(str, find_masks(masks, files, base)))
+    elif masks is not None:
+        table["held_out_mask"] = None
     return table
 
 

@@ -33,10 +33,15 @@ def callers_rows(job: Job) -> Table:
 
 def with_the_runs_rows(job: Job, logs: Sequence[RunLog]) -> Job:
     """`job`, with its data as these runs have read it, and with its row samples."""
+    if job.sources.get("data", {}).get(document_starts.KEY):  # Its table says how it is read.
+        return job
     data, held_out = _as_they_read(job.data, logs), job.held_out
+    # A fork's new token files have this release's documents, and so must its held-out ones.
+    is_new = any(x.paths and x.as_the_callers() is not x for x in sources_of(data).values())
+    scored_as = () if is_new else logs
     if held_out is not None:
-        held_out = as_the_runs_scored(held_out, logs)
-    sets = {name: as_the_runs_scored(each, logs) for name, each in job.held_out_sets.items()}
+        held_out = as_the_runs_scored(held_out, scored_as)
+    sets = {name: as_the_runs_scored(each, scored_as) for name, each in job.held_out_sets.items()}
     if (data, held_out, sets) != (job.data, job.held_out, job.held_out_sets):
         job = copy.copy(job)
         job.data, job.held_out, job.held_out_sets, job._sealed = data, held_out, sets, False
