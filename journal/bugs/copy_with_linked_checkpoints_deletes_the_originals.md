@@ -17,4 +17,5 @@ The first fix knew a run by its path. So a renamed run stopped sweeping
 **Test:** `tests/store/test_restores.py`: `test_a_copy_with_a_linked_folder_harms_no_original`, which runs the advised
 command.
 
-**Cost:** A copy of a linked run keeps the checkpoints that it came with, until they are deleted by hand.
+**Cost:** A linked run keeps the checkpoints that it had at the upgrade or a copy, until they are deleted by
+hand.

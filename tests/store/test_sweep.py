@@ -4,7 +4,6 @@ import errno
 import itertools
 import os
 import shutil
-import time
 
 import numpy as np
 import pytest
@@ -217,23 +216,13 @@ def test_a_linked_folder_knows_its_run_from_a_copy_at_its_name(tmp_path, copied_
     assert steps_in(Writer(open_store(place)).save(3, 4).store) == steps
 
 
-def copy_of_an_old_linked_run(tmp_path, copy_function):
-    """It is made once the file system's clock has moved on from the log's last entry."""
+def test_prune_deletes_nothing_that_may_be_another_runs(tmp_path):
     Writer(open_store(run := tmp_path / "run")).save(1, 2)
     shutil.rmtree(run / UNLINKED)  # as in a run of an earlier release
     (run / "checkpoints").symlink_to((run / "checkpoints").rename(tmp_path / "large"))
-    later = time.time() + 0.01
-    while run.stat().st_ctime < later:
-        run.touch()
-    return shutil.copytree(run, tmp_path / "copy", symlinks=True, copy_function=copy_function)
-
-
-@pytest.mark.parametrize("copy_function", [shutil.copy, shutil.copy2, os.link])
-def test_prune_deletes_nothing_that_may_be_another_runs(tmp_path, copy_function):
-    copy = copy_of_an_old_linked_run(tmp_path, copy_function)
     with pytest.warns(UserWarning, match="another run's"):
-        samebits.prune(copy, [1])
-    assert steps_in(Writer(open_store(copy)).save(3, 4).store) == [1, 2, 3, 4]
+        samebits.prune(run, [1])
+    assert steps_in(open_store(run)) == [1, 2]
 
 
 def test_a_rewind_leaves_a_linked_folder_alone_that_no_run_has_claimed(tmp_path):
@@ -314,7 +303,10 @@ def test_a_piece_of_starting_weights_that_is_there_already_is_compared(local):
     keep_weights(local, weights).check()
 
 
-@pytest.mark.parametrize("earlier_release", [False, True])
+UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="They may be another run's.")
+
+
+@pytest.mark.parametrize("earlier_release", [False, pytest.param(True, marks=UNKNOWN)])
 def test_checkpoints_from_before_a_link_go_when_they_are_retired(tmp_path, earlier_release):
     Writer(open_store(run := tmp_path / "run")).save(1, 2)
     if earlier_release:

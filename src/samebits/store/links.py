@@ -7,15 +7,13 @@ from contextlib import suppress
 import msgspec
 from msgspec import Struct
 
-from samebits.errors import Full, Refused, SamebitsError
+from samebits.errors import Full, Refused
 from samebits.store.files import Store
-from samebits.store.folders import Folder, entry_that_saved, list_folders
-from samebits.store.records import entry_name, last_index, read_record
+from samebits.store.folders import list_folders
+from samebits.store.records import entry_name
 
 OWNER = "checkpoints/.owner"
 UNLINKED = "cluster/unlinked"
-_ENTRIES_COMPARED = 64
-_ROUNDING = 0.001  # of an entry's time
 
 
 class _Owner(Struct, frozen=True):
@@ -61,40 +59,13 @@ def claim_checkpoints(store: Store) -> frozenset[str]:
     found, inode = owner.found, _inode(store)
     if owner.inode != inode:
         folders = list_folders(store)
-        if not owner.inode:
-            folders = _not_saved_here(store, folders)
+        if not owner.inode and (first := _first_own(store)) is not None:
+            folders = [folder for folder in folders if folder.generation < first]
         found = tuple(folder.name for folder in folders)
     if (mine := _Owner(run, found, inode)) != owner:
         with suppress(Full):  # A prune must still make room. The next save writes it.
             store.with_patience(min(store.patience, 3)).replace(OWNER, msgspec.json.encode(mine))
     return frozenset(found)
-
-
-def _not_saved_here(store: Store, folders: list[Folder]) -> list[Folder]:
-    """Those that the run may have come with, as a copy of another."""
-    first = _first_own(store)
-    return [
-        folder
-        for folder in folders
-        if (first is None or folder.generation < first) and not _was_logged_here(store, folder)
-    ]
-
-
-def _was_logged_here(store: Store, folder: Folder) -> bool:
-    """Whether each entry up to its save had its file before the next was made, unlike in a copy.
-
-    This is for earlier releases, which left no note. No tool can set an inode's change time back.
-    """
-    with suppress(SamebitsError, OSError):
-        records = (read_record(store, index) for index in range(last_index(store), -1, -1))
-        state = next((each.state for each in records if each.state), None)
-        if saved := state and entry_that_saved(store, state, folder):
-            return all(
-                os.stat(store.path(entry_name(index))).st_ctime
-                <= read_record(store, index + 1).time + _ROUNDING
-                for index in range(max(0, saved.index - _ENTRIES_COMPARED), saved.index)
-            )
-    return False
 
 
 def _first_own(store: Store) -> int | None:
