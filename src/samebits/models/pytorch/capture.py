@@ -4,7 +4,6 @@ import contextlib
 import inspect
 import linecache
 import math
-import sys
 import traceback
 import warnings
 from collections.abc import Container, Iterable, Mapping
@@ -25,6 +24,7 @@ from samebits.models.pytorch import gradients
 from samebits.models.pytorch.calls import ONE_MODE, ROWS, Call
 from samebits.models.pytorch.folding import steady
 from samebits.models.pytorch.guards import HOOK, require_capturable, require_own_memory
+from samebits.models.pytorch.origins import is_installed, is_users
 from samebits.models.pytorch.reading import HIDDEN, Reader, by_name
 from samebits.models.pytorch.rewriting import as_called
 from samebits.nn.mending import mended
@@ -33,7 +33,6 @@ from samebits.nn.state import without_collections
 _NOT_THE_USERS = (*torch.__path__, str(Path(__file__).parent), contextlib.__file__, "<")
 # Whose functions have the backward that their forward implies.
 _TRUE_GRADIENTS = ("torch.", "transformers.models.")
-_INSTALLED = str(Path(torch.__file__).parents[1])
 _IGNORED = -100
 # Plain rows need neither of the last two, which job/padding.py checks.
 _NOT_PASSED = {"inputs", "targets", "mask", "labels", "attention_mask", "position_ids"}
@@ -177,18 +176,13 @@ def _own_line(frames: Iterable[tuple[FrameType, int]]) -> str:
     return ""
 
 
-def is_installed(path: str) -> bool:
-    checkout = getattr(sys.modules.get("transformers"), "__path__", ())
-    return path.startswith((_INSTALLED, *checkout)) or "-packages" in path
-
-
 def _require_one_path(frames: Iterable[tuple[FrameType, int]]) -> None:
     """The libraries' own branches for tracing only skip shortcuts, and the check covers them."""
     for frame, _ in frames:
         if frame.f_code is WithLoss.results.__code__:
             return
         asks = _ASKS_IF_TRACED.intersection(frame.f_code.co_names)
-        if asks and not frame.f_code.co_filename.startswith(_INSTALLED):
+        if asks and not is_installed(frame.f_code.co_filename):
             raise Refused(
                 f"{frame.f_code.co_qualname} in {frame.f_code.co_filename} asks {min(asks)}(), so "
                 "it may be captured as something else than PyTorch runs. Keep only one branch."
@@ -327,22 +321,6 @@ def _steps(program: Any) -> list[tuple[str, str]]:
     return steps[::-1]
 
 
-def is_users(part: Any) -> bool:
-    return is_users_function(type(part).forward)
-
-
-def is_users_function(function: Any) -> bool:
-    """Or whether the user's decorator wraps it."""
-
-    def has_users_code(each: Any) -> bool:
-        code = getattr(each, "__code__", None)
-        return code is not None and not code.co_filename.startswith(
-            (_INSTALLED, contextlib.__file__)
-        )
-
-    return has_users_code(inspect.unwrap(function, stop=has_users_code))
-
-
 class Capture:
     """A module's exported graphs, which can be read for a batch of any size."""
 
@@ -379,10 +357,12 @@ class Capture:
         `training` has the parts that were in that mode. It leaves the user's ones out of it.
         """
         parts = list(self._wrapped.module.modules())
-        if not any(part in training and is_users(part) for part in parts):
+        # Libraries' layers choose kernels and drop layers by the mode. Real rows check those.
+        own = {part for part in parts if is_users(type(part).forward, is_installed)}
+        if not any(part in training for part in own):
             return
         for part in parts:
-            part.training = part in training and not is_users(part)
+            part.training = part in training and part not in own
         programs = self._programs[0], _export(self._wrapped, self._fields, ROWS)
         for (step, line), (other, place) in zip_longest(*map(_steps, programs), fillvalue=("", "")):
             if step != other:

@@ -9,7 +9,7 @@ from typing import Any
 import torch
 
 from samebits.models.pytorch.calls import Call, in_order
-from samebits.models.pytorch.capture import is_installed
+from samebits.models.pytorch.origins import is_known
 
 _LINEAR = ("dense", "parameter", "constant", "reshape", "permute", "cast")
 _LOADED = "_is_hf_initialized"  # on each parameter that transformers has read from a file
@@ -55,7 +55,7 @@ def _has_users_operations(calls: Sequence[Call], plain: Any) -> bool:
     layers = [call for call in calls if call.op == "dense"]
     parts = {name for name, _ in plain.named_modules() if name}
     found = [*(in_order(layers[-1]) if layers else ()), *(x for x in calls if x.layer in parts)]
-    return any(call.line and not is_installed(call.line.partition(" (`")[0]) for call in found)
+    return any(call.line and not is_known(call.line.partition(" (`")[0]) for call in found)
 
 
 def unlike_config(module: Any, read: Set[str], calls: Sequence[Call]) -> bool:

@@ -37,6 +37,7 @@ from samebits.models.pytorch.freezing import Freezable, Freezing
 from samebits.models.pytorch.layers import LAYERS
 from samebits.models.pytorch.losses import BatchTotal
 from samebits.models.pytorch.moves import MOVES
+from samebits.models.pytorch.origins import is_users
 from samebits.models.pytorch.scope import Scope
 from samebits.models.pytorch.values import Value
 from samebits.nn import tape
@@ -207,7 +208,6 @@ class Imported(Placed):
             ).hexdigest()
 
     def _described(self) -> Table:
-        from samebits.models.pytorch.capture import is_users
         from samebits.models.pytorch.described import unlike_config
 
         libraries = [name for name in ("samebits", "torch", "transformers") if name in sys.modules]
@@ -218,7 +218,8 @@ class Imported(Placed):
         keys = json.loads(config.to_json_string()) | {
             "architectures": [type(self._module).__name__]
         }
-        own = {"own_code": True} if any(map(is_users, self._module.modules())) else {}
+        forwards = (type(part).forward for part in self._module.modules())
+        own = {"own_code": True} if any(map(is_users, forwards)) else {}
         read = {place.tensor for place in self.places.values()}
         unlike = {"unlike_config": True} if unlike_config(self._module, read, self._calls) else {}
         return {"captured_with": versions, "transformers": keys} | own | unlike

@@ -13,8 +13,9 @@ import torch
 from torch.autograd.graph import saved_tensors_hooks
 
 from samebits.errors import Refused
-from samebits.models.pytorch.capture import is_users, is_users_function, loss_in
+from samebits.models.pytorch.capture import loss_in
 from samebits.models.pytorch.gradients import steps_back
+from samebits.models.pytorch.origins import is_users
 from samebits.nn.state import Watch
 
 _ROUNDING = 1e-5  # of the largest logit
@@ -54,7 +55,7 @@ def may_have_own_loss(part: Any) -> bool:
         return False
     replaced = bool(part._forward_hooks) or not {"forward", "_loss_function"}.isdisjoint(vars(part))
     function = getattr(type(part), "loss_function", None)
-    return is_users(part) or replaced or is_users_function(getattr(function, "fget", function))
+    return replaced or is_users(type(part).forward) or is_users(getattr(function, "fget", function))
 
 
 def require_plain_loss(module: Any, run: Callable[..., Any], batch: Mapping[str, Any]) -> None:
@@ -67,7 +68,7 @@ def require_plain_loss(module: Any, run: Callable[..., Any], batch: Mapping[str,
     except Refused:  # It makes no loss.
         return
     except Exception as error:
-        if not (loss.is_declared and is_users(module)):
+        if not (loss.is_declared and is_users(type(module).forward)):
             return
         raise Refused(
             f"{name} may have a loss of its own, but fails with labels: {error!r}. {_ADVICE}"
