@@ -5,6 +5,7 @@ from functools import partial
 import pytest
 
 import samebits
+from samebits.api import training
 from tests import jobs
 
 
@@ -22,3 +23,17 @@ def test_after_a_rewind_to_before_it(train, withdraw, tmp_path):
     steps = samebits.committed_steps(run)
     measured = [each.step for each in steps if any("grad_norm/" in key for key in each.metrics)]
     assert measured == ([4] if withdraw else [4, 5, 6])
+
+
+def test_join_counts_its_ranks_by_the_amended_layout(tmp_path, monkeypatch):
+    def default_ranks(*layout):
+        asked.append(layout)
+        return 1
+
+    run, asked = tmp_path / "run", []
+    own = {**jobs.SMALLER, "layout.threads": 2}
+    samebits.train_reference(jobs.TINY, run, until=1, overrides=own)
+    samebits.amend(run, {"layout.threads": 1})
+    monkeypatch.setattr(training, "default_ranks", default_ranks)
+    samebits.join(None, run, address="127.0.0.1", until=2)
+    assert asked == [(None, 1)]

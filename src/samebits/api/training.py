@@ -17,6 +17,7 @@ from samebits.audit.old_checkpoints import prove_and_catch_up
 from samebits.audit.overlap import require_untrained, with_samples
 from samebits.cluster.events import Event, Notice
 from samebits.cluster.host.launch import Outcome, require_counts, run_hosts, spread
+from samebits.cluster.protocol.terms import with_given
 from samebits.config import Overrides, Settings
 from samebits.data.memo import afresh, confirmed
 from samebits.errors import Damaged, Refused
@@ -122,11 +123,12 @@ def join(
     job, settings = _prepare(job, run, overrides, on_event, joining=True, tp=tp, threads=threads)
     if min_hosts is not None:
         settings = replace(settings, cluster=replace(settings.cluster, min_hosts=min_hosts))
+    layout = with_given(settings, RunLog.open(run).state.settings if inherits else {}).layout
     return run_hosts(
         job,
         settings,
         fspath(run),
-        [ranks or default_ranks(settings.layout.tp, settings.layout.threads)],
+        [ranks or default_ranks(layout.tp, layout.threads)],
         until=until,
         address=address,
         secret_file=None if secret_file is None else Path(secret_file),

@@ -64,6 +64,7 @@ class Round(msgspec.Struct, frozen=True):
     So a core that gets every call of some kernel wrong began that after `cleared`.
     `turns` has those steps for each kind, by its name, for a later generation to go on from.
     Some rank's work up to step `lapsed` was never checked, and its turns count without that.
+    A generation's first step reports no checks, only the `turns` of the kinds that it computes.
     Of several differences in a round, one is settled and reported.
     """
 

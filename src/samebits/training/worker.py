@@ -135,6 +135,7 @@ class Worker:
         self._checks.enter("reduction")
         with self._span("reduce-scatter"):
             ours = compute.reduce(step, ours)
+        ours = replace(ours, checks=self._checks.with_first_kinds(step, ours.checks))
         with self._span("check"):
             self._check_weights(step)
 

@@ -73,3 +73,14 @@ def test_the_last_sums_between_ranks_are_not_cleared_by_a_lone_rank(tmp_path):
     run.train(1, 3 * SAVED)
     ((first, last),) = run.checks.unchecked(0, 2 * SAVED + 1)
     assert gap[0] <= first <= last == SAVED
+
+
+@pytest.mark.parametrize("steps", [1, 3, 5])
+def test_nor_are_those_that_never_had_a_turn(steps, tmp_path):
+    run = Run(tmp_path, steps=100)
+    run.train(1, SAVED)
+    run.train(2, SAVED + steps)
+    run.train(1, 2 * SAVED)
+    run.train(1, 3 * SAVED)
+    ((first, last),) = run.checks.unchecked(0, 2 * SAVED + 1)
+    assert first <= SAVED + 1 and last == SAVED + steps

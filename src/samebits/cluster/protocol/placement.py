@@ -114,7 +114,8 @@ def next_generation(
 def _turns_in_use(checks: Checks, step: int) -> Turns:
     """Without the kinds that the sweeps have left behind, as only an earlier layout had them."""
     turns = checks.turns_at(step).items()
-    return {kind: steps for kind, steps in turns if checks.turns[kind][-1] >= checks.cleared}
+    behind = {kind for kind, (_, _, last) in checks.turns.items() if 0 < last < checks.cleared}
+    return {kind: steps for kind, steps in turns if kind not in behind}
 
 
 def _cores(hosts: Sequence[m.Peer]) -> dict[str, tuple[str, ...]]:

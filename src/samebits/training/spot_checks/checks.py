@@ -106,6 +106,12 @@ class SpotChecks:
         cost = self._cost + time.thread_time() - began + moving
         return replace(tally, cost=cost, agreed=agreed, turns=turns, difference=difference)
 
+    def with_first_kinds(self, step: int, tally: Tally) -> Tally:
+        """The log must know what a layout computes, even if that ends before its first round."""
+        if self._steps:
+            return tally
+        return replace(tally, first_kinds=frozenset(self._sampler.kinds_so_far(step)))
+
     def conclude(
         self, step: int, total: Tally, all_reduce: Callable[[Tally], Tally]
     ) -> Round | None:
@@ -116,14 +122,17 @@ class SpotChecks:
                 difference = all_reduce(Tally(difference=self._ask(third, difference))).difference
         self._given = None
         if not (kinds := self._schedule.account(step - 1, total)):
-            return None
+            first_turns = self._coverage.turns(sorted(total.first_kinds))
+            return Round(step - 1, (), 0, turns=first_turns) if first_turns else None
         turns = {} if difference else total.turns
         clearing = self._clearing
         # If every step so far was skipped, the sweeps lack the kinds of earlier steps' updates.
         if turns and any(kind.phase == "update" for kind in self._schedule.taken):
             clearing.add(turns)
-        cleared = clearing.cleared
-        lapsed = max(total.lapsed, self._loaded_step if clearing.has_lapsed else 0)
+        cleared, loaded = clearing.cleared, self._loaded_step
+        lapsed = max(total.lapsed, loaded if clearing.lapsed else 0)
+        # Nothing before this generation awaits their turns any longer.
+        turns = dict.fromkeys(clearing.lapsed, (loaded, loaded, loaded)) | turns
         return Round(step - 1, tuple(kinds), total.agreed, cleared, difference, turns, lapsed)
 
     def end(self, step: int, updated: bool, with_rows: Container[int]) -> None:

@@ -94,6 +94,11 @@ class Sampler:
         """Those of the last step that was watched."""
         return [Kind(*key) for key in self._counts[-1]] if self._counts else []
 
+    def kinds_so_far(self, step: int) -> list[Kind]:
+        """Those of a step that is still open, if it is watched."""
+        sample = self._samples.get(step)
+        return [Kind(*key) for key in sample.as_it_is().counts] if sample else []
+
     def _run(self, described: NativeCall, call: Call) -> None:
         if not self._samples:
             return call()

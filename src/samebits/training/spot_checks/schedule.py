@@ -87,10 +87,11 @@ class Clearing:
 
     def __init__(self, earlier: Turns | None = None) -> None:
         self._earlier = earlier or {}
-        self.cleared, self.has_lapsed = 0, False
+        self.cleared = 0
+        self.lapsed: list[str] = []
 
     def add(self, turns: Turns) -> None:
         absent = {kind: steps for kind, steps in self._earlier.items() if kind not in turns}
         if absent and cleared_by(turns) > max(steps[-1] for steps in absent.values()):
-            absent, self.has_lapsed = {}, True
+            self.lapsed, absent = list(absent), {}
         self.cleared = max(self.cleared, cleared_by(absent | turns))

@@ -17,6 +17,7 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     new_kinds: frozenset[Kind] = frozenset()  # that a rank computes, and the schedule lacks
     difference: Difference | None = None
     lapsed: int = 0  # as in `Debts`
+    first_kinds: frozenset[Kind] = frozenset()  # of this very step, if it is a generation's first
 
 
 def merge(parts: Sequence[Tally]) -> Tally:
@@ -29,6 +30,7 @@ def merge(parts: Sequence[Tally]) -> Tally:
         frozenset[Kind]().union(*(part.new_kinds for part in parts)),
         next((part.difference for part in parts if part.difference), None),
         max(part.lapsed for part in parts),
+        frozenset[Kind]().union(*(part.first_kinds for part in parts)),
     )
 
 
