@@ -3,6 +3,7 @@
 import pytest
 
 from samebits.config import Checkpoints
+from tests.cluster.protocol.test_after_a_void import kill_all
 from tests.cluster.protocol.test_voiding import run_to
 from tests.cluster.protocol.test_wrong_hosts import caught, checked
 from tests.cluster.simulation.amendments import amend
@@ -52,6 +53,23 @@ def test_they_send_no_sound_run_back(meanwhile):
     meanwhile(world)
     world.run(10 * TIMEOUT)
     assert world.promises.faults == [fault] and goes_on_undisturbed(world, TIMEOUT)
+
+
+@pytest.mark.parametrize("short_of_the_void", [0, 5])
+def test_a_save_during_the_redo_compares_no_later_step(short_of_the_void):
+    world = checked(4, seconds=2, checkpoint=Checkpoints(every=20, keep=50))
+    bad = members(world)[0]
+    assert world.run(20 * TIMEOUT, lambda: bad.ranks.step == 100)
+    world.wrong[bad.address] = 9  # It spoils steps 101 to 109, after the last save.
+    assert world.run(TIMEOUT, lambda: world.promises.faults)
+    (fault,) = world.promises.faults
+    kill_all(world)
+    world.launch(3, until=fault.kept - short_of_the_void)
+    world.finish(10 * TIMEOUT)
+    world.launch(3)
+    world.run(10 * TIMEOUT)
+    assert world.promises.faults == [fault] and goes_on_undisturbed(world, TIMEOUT)
+    assert not any("voided try" in each.cause for each in world.promises.generations)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="One generation has one spec.")

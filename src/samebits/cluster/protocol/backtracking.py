@@ -177,9 +177,7 @@ def first_try_after(
     One with the present spec is preferred. The oldest is the likeliest to be from before a fault.
     """
     records = list(_voided_since(checkpoint, state.checks.faults[-1], newest_first))
-    steps = (r for each in records if isinstance(each.entry, Steps) for r in each.entry.records)
-    applied = (r.step for r in steps if r.step > checkpoint.step and not r.skipped)
-    step = min(applied, default=checkpoint.step + 1)
+    step = _first_applied(checkpoint.step, records) or checkpoint.step + 1
     if step <= state.step:
         return None
     spec = _spec_hash(state, state.amendments_through(checkpoint.step))
@@ -196,6 +194,17 @@ def first_try_after(
                 tries += [VoidedTry(step, digest, amendments, is_outdated) for digest in digests]
             digests = []
     return min(reversed(tries), key=lambda each: each.is_outdated, default=None)
+
+
+def _first_applied(start: int, records: Sequence[Record]) -> int | None:
+    """The first step after `start` that some try applied, if `records` have all those between."""
+    steps = [r for each in records if isinstance(each.entry, Steps) for r in each.entry.records]
+    applied = {r.step for r in steps if not r.skipped}
+    only_skipped = {r.step for r in steps} - applied
+    step = start + 1
+    while step in only_skipped:
+        step += 1
+    return step if step in applied else None
 
 
 def _voided_since(
