@@ -10,6 +10,7 @@
 | A storm's `forget` round | Read from the code: it could delete a shard that the leader had checked already, or one of an abandoned save. | It deletes only a shard that came after the agents had stopped. | 24 rounds passed. The old round wasn't seen to fail. |
 | A storm's closing `verify --head` | It could draw the empty head that `status` gives before a run starts. | It draws among the others. | Seen once. |
 | Two tests of `tests/audit/test_trace.py` | They expected passes on both hosts in steps 3 and 4, when a starved host may rightly get no rows. | They expect passes where the log has rows. | Seen once, at a load of about 90 on 32 cores. |
+| A storm's aimed faults: "no host was struck at its moment" | A trap held its rank for only 0.5 s. If the storm was starved for longer, the rank had gone on, and had ended with its generation. | The trap holds the rank until the storm has struck. | Seen once, at a load of about 120 on 32 cores. With the storm delayed by 2 s the old trap gave the same failure, and the new one passed. |
 | The tests that send SIGHUP | Under `nohup` their children ignored it. | The tests restore it. | Seen in every such run. |
 | `test_an_overflow_ends_a_job_on_several_ranks_with_its_numbers` | **Unknown.** It failed once before release 0.3.0, and its output is gone. | None. | It passed 100 more runs on crowded cores. |
 

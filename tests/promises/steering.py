@@ -173,7 +173,6 @@ class Steering(Storm):
         (self._traps / moment).touch()
         (thread := threading.Thread(target=meanwhile)).start()
         (file,) = self._until(lambda: [*self._traps.glob(f"{moment}.*")], moment, pause=0.002)
-        file.unlink()
         rank, number = int(file.suffix[1:]), self._choice([SIGKILL, SIGKILL, SIGKILL, SIGSTOP])
         part = self._choice(["", "", "sb-rank"])
         for client in self.running("host"):
@@ -182,6 +181,7 @@ class Steering(Storm):
                 self.note("sprung", moment=moment)
                 if number == SIGSTOP:
                     self._later(1.5 * self.timeout, lambda client=client: client.send(SIGCONT))
+        file.unlink()
         thread.join()
 
     def _snipe(self):

@@ -5,11 +5,12 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-HOLD = 0.5  # seconds
-
 
 def lay(folder):
-    """A file named after a moment arms its trap. The rank that springs it appends its own id."""
+    """A file named after a moment arms its trap.
+
+    The rank that springs it appends its own id, and waits until the storm has removed the file.
+    """
     from samebits.store.snapshot import Snapshot
     from samebits.training.compute.claimed import ClaimedCompute
     from samebits.training.compute.replica import Replica
@@ -20,8 +21,9 @@ def lay(folder):
 
         def trapped(*arguments, **named):
             with suppress(FileNotFoundError):
-                file.rename(f"{file}.{os.getpid()}")
-                time.sleep(HOLD)
+                sprung = file.rename(f"{file}.{os.getpid()}")
+                while sprung.exists():
+                    time.sleep(0.01)
             return original(*arguments, **named)
 
         setattr(kind, method, trapped)
