@@ -118,6 +118,8 @@ def test_those_that_it_made_can_be_given_again(job, prepare, run, tmp_path, monk
         patch.setattr("samebits.store.description.unplaced", lambda spec: spec)
         for step, change in changes.items():
             samebits.amend(run, change, step=step)
+        patch.setattr("samebits.store.commit.amendments_hash", lambda *_: None)
+        prepare(run, 8)
     prepare(run, 10)
     replace_folder(run, backup, "checkpoints")
     for step, change in changes.items():

@@ -24,7 +24,7 @@ from samebits.optim.quanta import too_many_terms
 from samebits.spec import Spec, differences
 from samebits.store import Amended, RunLog, RunState, open_store
 from samebits.store.description import describe
-from samebits.store.older_log import LostAmendment, as_first_given, catch_up
+from samebits.store.older_log import LostAmendment, catch_up
 from samebits.text import printable
 
 _RECIPE: dict[str, type[config.Section]] = {
@@ -69,8 +69,6 @@ def amend(
             stage = stage_after(log, kept)
             drafts[basis] = _draft(stage, after, copy.deepcopy(tables), reshuffle)
         draft = replace(drafts[basis], kept=len(kept), reason=printable(reason))
-        if is_repair:
-            draft = as_first_given(log, kept, replace(draft, after=after))
         if is_repair and all(map(_is_try, state.amendments[len(kept) :])):
             draft = replace(draft, reason=f"{_TRY}: {draft.reason}" if reason else _TRY)
         if draft.by is not None and draft.by < after:  # The job went on while this was checked.

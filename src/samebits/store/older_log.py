@@ -8,6 +8,7 @@ run's spec and amendments, which fix its bits.
 import shlex
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import islice, product
 
 from blake3 import blake3
 from msgspec.structs import replace
@@ -16,7 +17,7 @@ from samebits.errors import Damaged, Refused
 from samebits.spec import Spec
 from samebits.store.checkpoints import Manifest, amendments_hash, read_manifest
 from samebits.store.contents import CheckpointReader
-from samebits.store.description import read_by_hash, read_spec, unplaced
+from samebits.store.description import read_by_hash, unplaced
 from samebits.store.enclosures import restore_enclosed
 from samebits.store.entries import (
     Amended,
@@ -42,6 +43,8 @@ from samebits.store.log import RunLog
 from samebits.store.lost_voids import heed_marks
 from samebits.store.retention import retention_of
 from samebits.store.splices import require_one_history
+
+_MOST_FORMS = 4096
 
 
 class LostAmendment(Damaged):
@@ -88,7 +91,7 @@ def _take_up(log: RunLog, spec: Spec, proven: Checkpoint | None) -> str | None:
         error = LostAmendment(f"{problem} {_ways_on(store, state, usable[0])}")
         error.way_past_a_rewind = f"Restore a newer log, or {_by_a_fork(store, usable[0])}"
         raise error
-    same = [c for c, manifest in later if c == proven or _has_the_logs_amendments(state, manifest)]
+    same = [c for c, manifest in later if c == proven or _has_the_logs_amendments(log, manifest)]
     best = next((found for found in same if _is_whole(store, spec, found)), None)
     passed_over = _passed_over(log, usable[0]) if usable and usable[0] not in same else None
     if best is None:
@@ -152,7 +155,7 @@ def _lost_amendment(log: RunLog, checkpoint: Checkpoint, manifest: Manifest) -> 
             f"that specs/ holds, so it is from an older backup. The checkpoint of step "
             f"{checkpoint.step} may have been trained with that."
         )
-    if _names(manifest, log.state):
+    if _names(log.store, log.state, manifest):
         return None
     return (
         f"The log in {log.store.url} ends at step {log.state.step}, and lacks an amendment that "
@@ -166,24 +169,22 @@ def _has_steps_of(state: RunState, generation: int) -> bool:
     return generation == state.generation and state.position > (start.step if start else 0)
 
 
-def as_first_given(log: RunLog, kept: tuple[Amended, ...], again: Amended) -> Amended:
-    """A lost amendment that is given `again`, with the form of its spec that checkpoints name.
+def _names(store: Store, state: RunState, manifest: Manifest) -> bool:
+    """Whether it has the amendments of `state`, each with its spec in any form that is stored.
 
-    Release 0.3.0 stored it with a place in the data.
+    Release 0.3.0 stored a spec with a place in the data, which one that is given again lacks.
     """
-    recorded = [manifest for _, manifest in _past_the_end(log, log.spec_after(()))]
-    given = unplaced(Spec.decode(read_spec(log.store, again)))
-    for spec in _readable(log.store, _hashes_of_specs(log.store)):
-        form = replace(again, spec=blake3(spec.encode()).hexdigest())
-        state = replace(log.state, amendments=(*kept, form))
-        later = (each for each in recorded if each.step > (again.after or 0))
-        if unplaced(spec) == given and any(_names(each, state) for each in later):
-            return form
-    return again
-
-
-def _names(manifest: Manifest, state: RunState) -> bool:
-    return manifest.amendments == amendments_hash(state, manifest.step)
+    if manifest.amendments == amendments_hash(state, manifest.step):
+        return True
+    had = state.amendments_before(manifest.step)
+    stored = _readable(store, _hashes_of_specs(store)) if had else ()
+    plain = {blake3(spec.encode()).hexdigest(): unplaced(spec) for spec in stored}
+    forms = (
+        [replace(each, spec=hash) for hash in plain if plain[hash] == plain.get(each.spec)]
+        for each in had
+    )
+    states = (replace(state, amendments=some) for some in islice(product(*forms), _MOST_FORMS))
+    return any(manifest.amendments == amendments_hash(each, manifest.step) for each in states)
 
 
 def _has_unlogged_spec(log: RunLog) -> bool:
@@ -221,8 +222,9 @@ def require_rows_known(log: RunLog, state: RunState, origin: Checkpoint, new: Sp
     If that lacks an amendment, the fork's own spec or a file in `specs/` shows what it changed.
     """
     store, had = log.store, state.amendments_before(origin.step)
-    recorded = read_manifest(store, origin).amendments
-    if recorded == amendments_hash(state, origin.step):
+    manifest = read_manifest(store, origin)
+    recorded = manifest.amendments
+    if recorded is not None and _names(store, state, manifest):
         return
     if recorded is None:
         saved = entry_that_saved(store, log.state, Folder(origin.step, origin.generation))
@@ -260,10 +262,11 @@ def _by_a_fork(store: Store, newest: Checkpoint) -> str:
     return f"go on in a new run: `{line}`, with the amended config."
 
 
-def _has_the_logs_amendments(state: RunState, manifest: Manifest) -> bool:
+def _has_the_logs_amendments(log: RunLog, manifest: Manifest) -> bool:
     """Earlier releases' manifests don't say. But an amendment begins only with a generation."""
+    store, state = log.store, log.state
     if manifest.amendments is not None:
-        return _names(manifest, state)
+        return _names(store, state, manifest)
     followed = len(state.amendments_before(manifest.step)) <= state.followed
     return manifest.generation == state.generation and followed
 
