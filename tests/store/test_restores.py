@@ -431,6 +431,14 @@ def test_an_older_log_takes_up_a_later_generation_of_an_earlier_release(
     assert state_of(backup).current.checkpoint.step == 10 and is_finished(backup, digests)
 
 
+def test_an_amendment_waits_for_that(backup_by_an_earlier_release, prepare):
+    backup = backup_by_an_earlier_release()
+    with pytest.raises(Refused, match="--until 10"):
+        samebits.amend(backup, {"optimizer.lr": 0.01})
+    prepare(backup, 10)
+    assert samebits.amend(backup, {"optimizer.lr": 0.01}).after == 10
+
+
 def test_but_not_if_that_had_an_amendment(backup_by_an_earlier_release, train):
     with pytest.raises(Damaged, match="samebits fork"):
         train(backup_by_an_earlier_release({"optimizer.lr": 0.5}))

@@ -24,7 +24,7 @@ from samebits.optim.quanta import too_many_terms
 from samebits.spec import Spec, differences
 from samebits.store import Amended, RunLog, RunState, open_store
 from samebits.store.description import describe
-from samebits.store.older_log import LostAmendment, catch_up
+from samebits.store.older_log import LostAmendment, catch_up, unproven_checkpoint
 from samebits.text import printable
 
 _RECIPE: dict[str, type[config.Section]] = {
@@ -79,6 +79,7 @@ def amend(
         return replace(draft, after=after, by=None)
 
     log = RunLog.open(run)
+    _require_caught_up(log, step)
     is_repair = False
     try:
         if caught_up := catch_up(log.store, log.spec_after(())):
@@ -93,6 +94,16 @@ def amend(
             ) from None
         is_repair = True
     return interject(open_store(run), entry)[1]
+
+
+def _require_caught_up(log: RunLog, step: int | None) -> None:
+    """Only a job can prove such a checkpoint, and not after an amendment."""
+    found = unproven_checkpoint(log.store, log.spec_after(()))
+    if found and (step is None or step > found.step):
+        raise Refused(
+            f"The log in {log.store.url} is older than the checkpoint of step {found.step}. "
+            f"Train with --until {found.step} first, which brings it forward."
+        )
 
 
 def _last_step_before(state: RunState, step: int | None) -> int:
