@@ -8,6 +8,6 @@
 
 **Fix.** Your own model is refused only for a hidden target that its cross-entropy is seen to count, and for `documents` only if it multiplies two tensors of the batch.
 
-**Test.** `tests/data/test_unread_masks.py`: `test_a_loss_may_follow_the_mask_in_its_own_way` and the one after it.
+**Test.** `tests/data/test_unread_masks.py`: `test_a_loss_may_follow_the_mask_in_its_own_way` and the two after it.
 
 **Cost.** An unread mask passes if the model has no cross-entropy of all its targets.

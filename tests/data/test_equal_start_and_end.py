@@ -82,11 +82,13 @@ def test_a_run_keeps_the_rule_that_it_began_with(tmp_path, monkeypatch, begun_by
     samebits.fork(run, path, fork := tmp_path / "fork")
     samebits.train_reference(path, fork, until=3)
     samebits.train_reference(None, fork)
+    samebits.fork(run, script(), scripts := tmp_path / "scripts")
+    samebits.train_reference(script(), scripts)
     if begun_by == "config":
         samebits.train_reference(None, run, until=3)
         assert samebits.evaluate(run, ranks=1).rows == 2
     samebits.train_reference(script(), run)
     assert samebits.replay(run, job=job(), plain=True).ok
-    last, forks = (samebits.committed_steps(each)[-1] for each in (run, fork))
-    assert (last.digest, last.eval_loss) == (forks.digest, forks.eval_loss)
+    lasts = [samebits.committed_steps(each)[-1] for each in (run, fork, scripts)]
+    assert len({(last.digest, last.eval_loss) for last in lasts}) == 1
     assert (samebits.stored_job(run, script().data).spec.data == new) != earlier

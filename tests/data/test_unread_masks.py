@@ -84,3 +84,8 @@ def test_a_loss_may_follow_the_mask_in_its_own_way(tmp_path, name):
 def test_a_large_mask_that_hides_nothing_needs_no_reading(tmp_path, monkeypatch):
     monkeypatch.setattr(masks, "_MOST_VALUES", 1)
     samebits.train_reference(job(WHOLE), tmp_path)
+
+
+def test_a_fixed_mask_that_counts_hidden_targets_is_refused(tmp_path):
+    with pytest.raises(Refused, match="field named mask"):
+        samebits.train_reference(job(DATA, Unmasked(mask=np.arange(6) >= 1)), tmp_path)

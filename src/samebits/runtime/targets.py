@@ -15,7 +15,7 @@ from samebits.runtime.program import Forward
 def any_target(graph: Graph, read: Callable[[Array], Mapping[str, Array]], rows: Array) -> bool:
     """Whether the loss's mask holds anywhere in `rows`. True if the data alone doesn't say."""
     mask = _before_broadcast(graph, graph.mask)
-    if not _is_of_the_data(graph, mask):
+    if not graph.types[mask].batch or _is_learned(graph, mask):
         return True
     masks = Forward(graph, [mask], graph.leaf_rows, Alone(), {})
     leaves = np.resize(rows, (-(-len(rows) // graph.leaf_rows), graph.leaf_rows))
@@ -34,23 +34,24 @@ def counted_targets(graph: Graph, rows: int) -> Callable[[Mapping[str, Array]], 
     masks = [each._replace(node=_before_broadcast(graph, each.node)) for each in found.masks]
     masks = [each for each in masks if graph.types[each.node].size > 1]
     for each in masks:
-        is_whole = graph.types[each.node].size == size * graph.batch
-        if not (is_whole and _is_of_the_data(graph, each.node)):
+        kind = graph.types[each.node]  # A fixed mask has the values of one row.
+        if kind.size != size * (graph.batch if kind.batch else 1) or _is_learned(graph, each.node):
             return None
     forward = Forward(graph, [x.node for x in masks], rows, Alone(), {}) if masks else None
 
     def counted(batch: Mapping[str, Array]) -> Array:
         result = np.ones(rows * size, bool)
         for each, values in zip(masks, forward.run(batch) if forward else (), strict=True):
-            result &= (values.ravel() == 0) == each.keeps_zeros
+            result &= (np.resize(values, rows * size) == 0) == each.keeps_zeros
         return result
 
     return counted
 
 
-def _is_of_the_data(graph: Graph, index: int) -> bool:
+def _is_learned(graph: Graph, index: int) -> bool:
+    """Or drawn at random, so that the data alone doesn't say."""
     ops = {graph.nodes[i].op for i in needed_nodes(graph.nodes, [index])}
-    return bool(graph.types[index].batch) and not ops & {"parameter", "dropout"}
+    return bool(ops & {"parameter", "dropout"})
 
 
 def _before_broadcast(graph: Graph, index: int) -> int:
