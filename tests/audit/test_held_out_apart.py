@@ -323,3 +323,14 @@ def test_a_restart_may_unset_a_mixtures_held_out_mask():
     samebits.train_reference(path, "run", until=2)
     keys = ["data.held_out=plain.npy", "data.held_out_mask=[]"]
     assert samebits.train_reference(None, "run", overrides=keys).step == 8
+
+
+@pytest.mark.parametrize("when", ["start", "restart", "fork"])
+def test_the_whole_of_split_arrays_is_not_held_out(when):
+    training, _ = samebits.hold_out(whole := tokens("a.npy").read(np.arange(40)), 4)
+    if when != "start":
+        samebits.train_reference(job(training), "run", until=2)
+    with pytest.raises(Refused, match="would be trained on"):
+        if when == "fork":
+            samebits.fork("run", job(training, held_out=whole), "fork")
+        samebits.train_reference(job(training, held_out=whole), "run")

@@ -46,16 +46,22 @@ def files_read(dataset: Dataset) -> list[str]:
 
 
 def require_split_off(training: Dataset, held_out: Iterable[Dataset]) -> None:
-    """Refuses rows that `hold_out` took from a dataset, if the training data still has them."""
-    kept = [part for each in held_out for part in ranges_of(each) if part[1].size < len(part[0])]
+    """Refuses a part that `hold_out` took from a dataset beside its whole, or an overlapping part.
+
+    A script may score the very dataset that it trains on, since that is no slip.
+    """
+    kept = [part for each in held_out for part in ranges_of(each)]
     for (whole, rows), (trained, own) in product(kept, ranges_of(training)):
         if len(whole) != len(trained) or max(rows.lo, own.lo) >= min(rows.hi, own.hi):
+            continue
+        if rows.size == own.size == len(whole):
             continue
         has_files = whole.paths or trained.paths  # They are compared without reading them whole.
         if whole is trained or (not has_files and whole.seal() == trained.seal()):
             raise Refused(
-                "The held-out rows would be trained on, since the training data is the dataset "
-                "that they were taken from. Train on the first of the two that hold_out returns."
+                "The held-out rows would be trained on, since the training data has rows of the "
+                "same dataset. Train on the first of the two that hold_out returns, and hold out "
+                "the second."
             )
 
 
