@@ -13,6 +13,7 @@ none, the advised fork repeated rows after a lost amendment of the batch.
 
 At first both went by generation numbers, which a start that was tried meanwhile had passed (`r-store/advised_fork_after_a_resume_repeats_rows` and
 `r-store/log_that_0_3_0_tried_takes_an_amended_checkpoint`). They now ask for the checkpoint's own entry, or for steps of its generation.
+Nor does a number count that `--skip-damaged` only set aside (`r-store/skipped_entries_take_an_amended_checkpoint`).
 
 **Test:** `tests/store/test_lost_amendments.py`.
 

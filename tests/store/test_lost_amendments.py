@@ -126,3 +126,13 @@ def test_those_that_it_made_can_be_given_again(job, prepare, run, tmp_path, monk
         samebits.amend(backup, change, step=step)
     prepare(backup, 11)
     assert state_of(backup).current.checkpoint.step == 10
+
+
+def test_nor_does_a_skipped_entry_that_may_have_begun_its_generation(with_older_log, prepare, run):
+    with_older_log({"optimizer.lr": 0.5})
+    shutil.rmtree(next(run.glob("checkpoints/step-000000001-*")))
+    max(run.glob("log/*/*.json")).write_bytes(b"")
+    samebits.skip_damaged(run)
+    assert state_of(run).generation == 3
+    with pytest.raises(Damaged, match="lacks an amendment"):
+        prepare(run)

@@ -141,7 +141,7 @@ def unproven_checkpoint(store: Store, spec: Spec) -> Checkpoint | None:
         if any(has_all_files(store, each) for each in state.checkpoints):
             return None
         found, manifest = next((x for x in later if _is_whole(store, spec, x[0])), (None, None))
-        if manifest and manifest.amendments is None and manifest.generation > state.generation:
+        if manifest and manifest.amendments is None and manifest.generation > _last_logged(state):
             return None if _has_unlogged_spec(log) else found
     return None
 
@@ -163,10 +163,15 @@ def _lost_amendment(log: RunLog, checkpoint: Checkpoint, manifest: Manifest) -> 
     )
 
 
+def _last_logged(state: RunState) -> int:
+    """`state.generation` also counts those that skipped entries may have begun."""
+    return state.current.number if state.current else 0
+
+
 def _has_steps_of(state: RunState, generation: int) -> bool:
     """Of its last one. A failed start of release 0.3.0 may have the number of a lost generation."""
     start = state.current.checkpoint if state.current else None
-    return generation == state.generation and state.position > (start.step if start else 0)
+    return generation == _last_logged(state) and state.position > (start.step if start else 0)
 
 
 def _names(store: Store, state: RunState, manifest: Manifest) -> bool:
@@ -268,7 +273,7 @@ def _has_the_logs_amendments(log: RunLog, manifest: Manifest) -> bool:
     if manifest.amendments is not None:
         return _names(store, state, manifest)
     followed = len(state.amendments_before(manifest.step)) <= state.followed
-    return manifest.generation == state.generation and followed
+    return manifest.generation == _last_logged(state) and followed
 
 
 def _is_whole(store: Store, spec: Spec, checkpoint: Checkpoint) -> bool:
