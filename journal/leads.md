@@ -2,6 +2,14 @@
 
 Model testers saw each of these once, or only read it in the code, while they tried the fixes after release 0.3.0. None has a script.
 
+**Stores**
+
+- While `checkpoints/` holds one that the log never named, [each start reads every entry](bugs/log_pack_hides_a_splice.md). Nobody has timed that on a long log in a bucket.
+
+**Data**
+
+- If held-out files have moved while an amendment of them is still to begin, a host can name only one of the two sets, so it may need two restarts.
+
 **Models**
 
 - `torch.export` failed while another thread ran a transformers model: in one of four tries, in the package `kernels`, and that thread failed too. The job is refused, and can be made again.

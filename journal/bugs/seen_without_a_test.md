@@ -6,6 +6,7 @@
 |---|---|
 | Links between live hosts timed out five times on real machines, and the last fix is a guess | [late-or-cut](../late-or-cut.md) |
 | A `rewind` had not got the lease after a minute. Two other such stalls fit [a bug that is fixed](starting_host_waits_a_minute_for_one_request.md) | [retention-and-readers](../retention-and-readers.md) |
+| A tester once waited a minute in vain for a save on MinIO. In 38 later starts, each after a kill or a SIGTERM, one came within 4.3 s | here |
 | A leader's loop stood still for 56 s on a crowded machine | [starvation](../starvation.md) |
 | Kills by a cgroup were never tried, since we had no machine on which to make one. Tests send SIGKILL themselves | [schedulers-and-clouds](../schedulers-and-clouds.md) |
 | A save's durability on a MinIO with several drives is unproven | [formats](../../docs/reference/formats.md) |

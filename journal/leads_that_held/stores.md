@@ -7,6 +7,5 @@
   refuse instead, the replay would have to open a store that its user didn't ask for, and the verdict would depend on whether that is there.
 - A slow listing does miss entries. On ext4, a folder of 882 entries grew by 20 between two reads of one listing, which then lacked 9 in a row before a later one. Such a
   copy can't be told from a log that has lost entries, so it gives code 3. The advised `--skip-damaged` goes on to the same bits, as `test_both_repairs_of_a_missing_entry` shows.
-- A wait of a minute for a save on MinIO didn't show again. In 38 starts of two hosts, each after a kill or a SIGTERM, the next save came within 2.9 to 4.3 s.
 - Six backups of a live run failed `verify`, rightly: each lacked a checkpoint that its log kept. All six resumed to the run's own bits, and then passed.
 - A fork's lost `specs/` and `sources/` come back from the same fork, made again. The message and the guide had named only a new run, and now say so.

@@ -116,3 +116,19 @@ def test_a_checkpoint_that_a_wrong_result_voided_is_no_spare(prepare, train, run
     shutil.rmtree(run / state_of(run).latest.folder)
     with pytest.raises(samebits.Damaged, match="No whole checkpoint"):
         train(run)
+
+
+@pytest.mark.parametrize("computers", [{"plain": True}, {"ranks": 2, "hosts": 2}])
+def test_a_replay_passes_an_amendment_with_no_record_and_no_checkpoint(
+    job, prepare, run, tmp_path, computers
+):
+    prepare(run, 1)
+    samebits.amend(run, {"optimizer.lr": 0.01}, step=7)
+    backup = backup_at(job, run, 4, tmp_path / "backup", until=10)
+    shutil.rmtree(next(run.glob("checkpoints/step-000000006-*")))
+    replace_folder(run, backup, "checkpoints")
+    prepare(backup)
+    found = samebits.replay(backup, job=job, **computers)
+    assert found.ok and [(each.first, each.last) for each in found.steps] == [(1, 4), (11, 12)]
+    with pytest.raises(samebits.Refused, match="step 6 was lost"):
+        samebits.replay(backup, 1, 6, job=job, plain=True)

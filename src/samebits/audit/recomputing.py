@@ -15,6 +15,7 @@ from samebits.graph.blocks import Block
 from samebits.job import Job
 from samebits.job.finding import Stage, stage_after
 from samebits.optim.optimizer import Floats
+from samebits.results import digest
 from samebits.results.record import StepRecord
 from samebits.store import (
     Checkpoint,
@@ -63,6 +64,8 @@ class Recomputer:
         except Refused as error:
             lacking = f"{store.url} has no whole checkpoint before step {stretch.first}."
             raise Damaged(" ".join([*damage, lacking, str(error)])) from None
+        if before.log is not stretch.log:
+            before.require_digest(before.last)
         job = self._job(stretch, from_start=False)
         with tempfile.TemporaryDirectory(prefix="samebits-replay-") as folder:
             return self._from(self._carried(before, job, folder), job, stretch, on_block)
@@ -83,14 +86,16 @@ class Recomputer:
         """The state after the steps `before`, computed again, as a checkpoint for `job`."""
         store, step = open_store(folder), before.last
         shards: list[Shard] = []
+        parts: list[digest.Partial] = []
 
         # A shard for each block gives the same manifest on every host, whatever its layout.
         def write(block: Block, arrays: list[Floats]) -> None:
             shards.extend(write_shards(store, step, 0, block.id, [(block.id, arrays)]))
+            parts.append(digest.of_block(block, arrays))
 
-        digest = before.require_digest(step)
         self.recompute(before, write)
-        checkpoint = write_manifest(store, Manifest(job.spec.hash, step, 0, digest, tuple(shards)))
+        hash = before.digest_of(step) or digest.finish(digest.add(parts))  # Its record may be lost.
+        checkpoint = write_manifest(store, Manifest(job.spec.hash, step, 0, hash, tuple(shards)))
         return store.url, read_manifest(store, checkpoint)
 
     def _compare(self, stretch: Stretch, found: StepRecord) -> None:

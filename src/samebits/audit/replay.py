@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable, Sequence
 from functools import partial
+from itertools import zip_longest
 from os import PathLike
 from typing import Any
 
@@ -136,8 +137,11 @@ def replay(
                 "Leave it out, or narrow the steps with --from and --to."
             ) from None
         recomputer = Recomputer(inputs, computers.compute, matched, tell)
-        for stretch in stretches:
-            stretch.require_digest(stretch.last)
+        for stretch, following in zip_longest(stretches, stretches[1:]):
+            # With no digest there is no checkpoint either, so the next stretch covers its end.
+            goes_on = following and following.log is stretch.log
+            if not (goes_on and following.first == stretch.last + 1):
+                stretch.require_digest(stretch.last)
             recomputer.recompute(stretch)
     except Mismatch as found:
         difference = found.difference
