@@ -14,4 +14,5 @@ user's, change nothing. The first fix missed norms, scales and a hook on the out
 
 **Test:** The last of `tests/exporting/test_wrapped.py`.
 
-**Cost:** Such an export has no `config.json`, even if the user's patch computes the same. Stored runs recorded none of this.
+**Cost:** An activation of PyTorch's with the same values keeps the config.
+Otherwise such an export has no `config.json`, even if the user's patch computes the same. Stored runs recorded none of this.

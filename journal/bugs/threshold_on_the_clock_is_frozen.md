@@ -1,5 +1,7 @@
 # A threshold on the clock in `forward` is frozen
 
+**Open** for a branch on the time of day, or one that is taken only for a while.
+
 **Found by:** a model that tested the fixes to models, as a lead with no script.
 
 **How it showed:** A model that branches once enough time has passed trains its first branch for ever.
@@ -13,9 +15,11 @@ be put forward, as one that is kept in an attribute, is refused. The pass doesn'
 that is taken only for a while. Nor does it shift a date's parts, such as its hour.
 
 The model tester of these fixes found that logging `timeit.default_timer()`, `date.today()` or a locally imported `datetime` was refused
-(`r-models/a_timer_that_only_logs_is_refused`). Those are shifted too.
+(`r-models/a_timer_that_only_logs_is_refused`). Those are shifted too, and so are the other forms of
+`r-models/some_branches_on_the_clock_still_pass` but `time.localtime()`. No number of later times shows every branch, and refusing every
+comparison with a reading would refuse rate-limited logging.
 
-**Test:** `test_so_is_a_threshold_on_the_clock` and the next two in `tests/nn/test_state.py`, and the last of `tests/models/pytorch/test_check.py`.
+**Test:** `test_so_is_a_threshold_on_the_clock` and the next three, of which the first is expected to fail, in `tests/nn/test_state.py`, and the last of `tests/models/pytorch/test_check.py`.
 
 **Cost:** Two more passes for such a model, in one of which its rate-limited logging fires. A clock that is kept in an attribute or a
 default argument is refused even if it only logs.

@@ -113,6 +113,7 @@ CHANGES = {
     "scale": lambda m: setattr(m.model.layers[0].self_attn, "scaling", 1 / 8),
 }
 HARMLESS = {
+    "equal activation": lambda m: setattr(m.model.layers[0].mlp, "act_fn", torch.nn.SiLU()),
     "dropout": lambda m: setattr(m.model.layers[0].self_attn, "attention_dropout", 0.1),
     "padding": lambda m: setattr(m.config, "pad_token_id", 2),
     "more tokens": lambda m: m.resize_token_embeddings(VOCAB + 4, mean_resizing=False),

@@ -4,6 +4,7 @@ import copy
 import datetime
 import gc
 import itertools
+import math
 import os
 import pickle
 import random
@@ -178,6 +179,10 @@ def after_a_deadline(start):
         (time.time_ns, lambda start: (time.time_ns() - start) // 10**11),
         (time.time, lambda start: (int(time.time()) - start) / 100),
         (datetime.datetime.now, lambda start: (datetime.datetime.now() - start).days * 10),
+        (time.time, lambda start: (math.floor(time.time()) - start) / 100),
+        (time.time, lambda start: (float(time.time()) - start) / 100),
+        (datetime.datetime.now, lambda start: (datetime.datetime.now() - start).seconds / 40),
+        (datetime.date.today, lambda start: (datetime.datetime.now().date() - start).days * 10),
         (time.time, after_a_deadline),
         (time.time, lambda start, kept=time.time: (kept() - start) / 100),
     ],
@@ -187,6 +192,13 @@ def test_so_is_a_threshold_on_the_clock(clock, number):
     with pytest.raises(Refused, match="reads a clock"):
         harness.trace(Model(lambda model: number(start)), BATCH)
     assert clocks == (time.time, perf_counter, datetime)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="One later time is tried.")
+def test_so_is_a_branch_that_is_taken_only_for_a_while():
+    start = time.monotonic()
+    with pytest.raises(Refused):
+        harness.trace(Model(lambda model: 2000 * (1e5 < time.monotonic() - start < 2e5)), BATCH)
 
 
 def by_a_local_import():

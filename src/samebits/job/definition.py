@@ -264,15 +264,19 @@ class Job:
 
     def _tracings(self, sources: Mapping[str, Any]) -> Iterator["Job"]:
         """This job, and as the release of a run with these sources may have traced it."""
-        yield from self._with_either_adapters()
-        if _MENDED in sources or self._earlier is None:
+        yield self.with_spec(self._spec)
+        if _MENDED in sources:
+            return
+        yield from self._with_new_tensors_frozen()
+        if self._earlier is None:
             return
         if not self._earlier.may_have_begun(sources.get("model", {})) or not self._earlier.job:
             return
         refitted = not recapture.same_layout(self._earlier.job.graph, self.graph)
-        if refitted and self._earlier.job_in_its_layout:
-            yield from self._traced_as(self._earlier.job_in_its_layout)._with_either_adapters()
-        yield from self._traced_as(self._earlier.job)._with_either_adapters()
+        in_its_layout = self._earlier.job_in_its_layout if refitted else None
+        for earlier in filter(None, (in_its_layout, self._earlier.job)):
+            yield (job := self._traced_as(earlier))
+            yield from job._with_new_tensors_frozen()
 
     def _traced_as(self, earlier: "Job") -> "Job":
         traced = {"graph": earlier.graph, "model": earlier._spec.model}
@@ -286,9 +290,11 @@ class Job:
             job._spec = msgspec.structs.replace(job._spec, weights=earlier.weights.seal())
         return job
 
-    def _with_either_adapters(self) -> Iterator["Job"]:
-        for graph in filter(None, (self.graph, self._frozen_graph)):
-            yield self.with_spec(msgspec.structs.replace(self._spec, graph=graph))
+    def _with_new_tensors_frozen(self) -> Iterator["Job"]:
+        if self._frozen_graph:
+            job = self.with_spec(msgspec.structs.replace(self._spec, graph=self._frozen_graph))
+            job.sources = {key: each for key, each in self.sources.items() if key != _MENDED}
+            yield job
 
     def forking(self, parent: Spec, sources: Mapping[str, Any]) -> "Job":
         """This job, or as the parent's release traced it, so that equal steps have equal bits.

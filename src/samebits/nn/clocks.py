@@ -6,6 +6,7 @@ the code keeps, as a limit on the rate of its logging does, is right again after
 
 import builtins
 import datetime
+import math
 import operator
 import sys
 import threading
@@ -25,7 +26,7 @@ CANT_BE_SHIFTED = (
     "{} reads a clock in a way that hides whether it branches on the time, which a run would never "
     "see pass. Remove that, or call the clock by its module, as in time.time()."
 )
-_AHEAD = 366 * 24 * 3600 + 4567  # seconds, and no whole number of minutes
+_AHEAD = 366 * 24 * 3600 + 83_567  # seconds, with most of a day for `timedelta.seconds`
 _SECONDS = ("time", "monotonic", "perf_counter", "process_time", "thread_time", "clock_gettime")
 _NAMES = [name for each in _SECONDS for name in (each, f"{each}_ns") if hasattr(time, name)]
 _DATES = ("now", "utcnow", "today")
@@ -138,6 +139,10 @@ class _Shift:
             "__rsub__": shifted(lambda x, other: other - x),
             "__rmul__": shifted(operator.mul),
             "__int__": shifted(int),
+            "__float__": shifted(float),
+            "__floor__": shifted(math.floor),
+            "__ceil__": shifted(math.ceil),
+            "date": shifted(_DateTime.date),
             "__round__": shifted(round),
             "timestamp": shifted(_DateTime.timestamp),
             "__add__": add,

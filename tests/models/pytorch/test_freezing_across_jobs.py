@@ -137,8 +137,27 @@ def test_a_run_in_which_that_head_was_frozen_resumes(tmp_path):
     data = {"input_ids": IDS, "labels": IDS[:, 0] % 2}
     model, weights = samebits.from_torch(module)
     weights.new_tensors = set()  # as in release 0.3.0
-    begun = Job(model, data, Train(2, 4), weights=weights, lora=LoRA())
+    with unmended():
+        begun = Job(model, data, Train(2, 4), weights=weights, lora=LoRA())
     samebits.train_reference(begun, tmp_path / "run", until=1)
     model, weights = samebits.from_torch(module)
     job = Job(model, data, Train(2, 4), weights=weights, lora=LoRA())
     samebits.train_reference(job, tmp_path / "run")
+    with pytest.warns(UserWarning, match="as its parent's release did"):
+        samebits.fork(tmp_path / "run", job, tmp_path / "fork", step=1)
+    samebits.train_reference(job, tmp_path / "fork")
+
+
+def test_thawing_new_tokens_is_an_edit_to_a_run_that_froze_them(tmp_path):
+    small("llama").save_pretrained(tmp_path / "base")
+
+    def job(trains):
+        model, weights = samebits.pretrained(tmp_path / "base", vocab=VOCAB + 4)
+        model.embed.weight.requires_grad = model.head.weight.requires_grad = trains
+        return Job(model, DATA, Train(2, 4), weights=weights, lora=LoRA())
+
+    samebits.train_reference(job(False), tmp_path / "run", until=1)
+    with pytest.raises(samebits.Refused, match="another graph"):
+        samebits.train_reference(job(True), tmp_path / "run")
+    with pytest.raises(samebits.Refused, match="frozen in one model only"):
+        samebits.fork(tmp_path / "run", job(True), tmp_path / "fork")

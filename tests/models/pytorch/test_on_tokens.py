@@ -185,3 +185,18 @@ def test_a_model_that_peft_wraps_gets_its_other_fields():
     job = job_of(module, DATA | {"token_type_ids": IDS[:, 1:] % 2})
     require_as_in_pytorch(job)
     assert "token_type_ids" in job.graph.fields
+
+
+@pytest.mark.parametrize(
+    "loss",
+    [
+        lambda logits, labels, **_: built_in(50 * (logits / 50).tanh(), labels),
+        lambda logits, labels, **_: (built_in(logits, labels) - 1).abs() + 1,
+    ],
+)
+def test_a_loss_that_is_plain_only_at_the_start_is_refused(loss):
+    module = small("llama")
+    module.lm_head.weight.data /= 100
+    module.loss_function = loss
+    with pytest.raises(samebits.Refused, match="has a loss of its own"):
+        require_as_in_pytorch(job_of(module, DATA))

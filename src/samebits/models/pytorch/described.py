@@ -89,7 +89,11 @@ def _has_other_layers(module: Any, plain: Any) -> bool:
         if name not in own or isinstance(part, torch.nn.Dropout):
             continue
         kind = type(own[name])
-        if kind is not type(part) and kind.__module__.startswith(_LIBRARIES):
+        if (
+            kind is not type(part)
+            and kind.__module__.startswith(_LIBRARIES)
+            and not _is_same_activation(own[name], part)
+        ):
             return True
         numbers = {k: x for k, x in vars(part).items() if type(x) is float and "drop" not in k}
         for key, number in numbers.items():
@@ -97,6 +101,16 @@ def _has_other_layers(module: Any, plain: Any) -> bool:
             if isinstance(found, int | float) and not math.isclose(found, number, rel_tol=1e-6):
                 return True
     return False
+
+
+def _is_same_activation(own: Any, plain: Any) -> bool:
+    if own.state_dict() or plain.state_dict():
+        return False
+    try:
+        found, wanted = (part.forward(torch.linspace(-30, 30, 601)) for part in (own, plain))
+        return bool(torch.allclose(found, wanted, atol=1e-6))
+    except Exception:  # It is no function of one tensor.
+        return False
 
 
 def _has_other_frequencies(part: Any) -> bool:

@@ -20,6 +20,8 @@ from samebits.nn.state import Watch
 
 _ROUNDING = 1e-5  # of the largest logit
 _IGNORED = -100
+_LARGE_LOGIT = 15.0
+_NOT_LINEAR = ("Abs", "Clamp", "ExpB", "Log", "Max", "Min", "Pow", "Relu", "Sort", "Sqrt", "Topk")
 _ADVICE = (
     "On `inputs` and `targets` a language model trains on the cross-entropy of its logits. Give it "
     "the fields input_ids and labels, or call it from a module that takes inputs and targets."
@@ -74,10 +76,12 @@ def require_plain_loss(module: Any, run: Callable[..., Any], batch: Mapping[str,
             f"{name} may have a loss of its own, but fails with labels: {error!r}. {_ADVICE}"
         ) from error
     flaw = None
-    with suppress(Exception):  # as a loss does that takes no label of -100
+    with suppress(Exception):  # as for a model that names no output layer
         # A counter or a clock may turn a term on.
         flaw = watch.flaw(loss.has_other_value) or watch.clock_flaw(loss.has_other_value)
-        differs = differs or loss.has_other_term() or loss.has_other_value(ignoring=True)
+        differs = differs or loss.has_other_term() or loss.differs_on_large_logits()
+    with suppress(Exception):  # as a loss does that takes no label of -100
+        differs = differs or loss.has_other_value(ignoring=True)
     if differs:
         raise Refused(f"{name} has a loss of its own. {_ADVICE}")
     if flaw:
@@ -123,11 +127,22 @@ class _OwnLoss:
         with saved_tensors_hooks(_if_a_scalar, lambda x: x):
             steps = steps_back(self._of(self._labels), _ends_a_term)
         if any(map(_is_cross_entropy, steps)):
-            return "AccumulateGrad" in steps  # A gradient reaches a weight in another way.
+            # A gradient reaches a weight in another way, or the cross-entropy is bent.
+            return any(name.startswith(("AccumulateGrad", *_NOT_LINEAR)) for name in steps)
         # Its cross-entropy is written out, so only its value tells it from another term.
         draws = torch.Generator().manual_seed(0)
         for p in weights:
             p.data = torch.empty_like(p).normal_(0, _NOISE, generator=draws).add_(p.data)
+        return self.has_other_value()
+
+    def differs_on_large_logits(self) -> bool:
+        """As a soft cap does, which a new model's small logits don't reach."""
+        with torch.no_grad():
+            largest = self._forward().logits.nan_to_num(0, 0, 0).abs().max().item()
+        if not 0 < largest < _LARGE_LOGIT:
+            return False
+        weight = self._module.get_output_embeddings().weight
+        weight.data = weight.data * (_LARGE_LOGIT / largest)
         return self.has_other_value()
 
 
