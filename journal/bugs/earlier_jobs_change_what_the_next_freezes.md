@@ -1,5 +1,7 @@
 # Freezing an imported model outlives its `Job`
 
+**Open** for a layer that is frozen through the model and thawed on the module, whose flag was never off.
+
 **Found by:** a model that tested the fixes to models (`models/earlier_jobs_change_what_the_next_freezes`).
 
 **How it showed:** A new head that was frozen trained in a plain job, if a job with LoRA had been made of the model first.
@@ -12,6 +14,6 @@ deleted the new tensors from them for good, and what stayed overrode the module'
 works on a copy, and LoRA thaws new tensors in its own graph. Writing through to the module would be simpler, but it would change
 the user's module, and lose the flags that a run of 0.3.0 was traced with.
 
-**Test:** `tests/models/pytorch/test_freezing_across_jobs.py`.
+**Test:** `tests/models/pytorch/test_freezing_across_jobs.py`, whose last test is expected to fail.
 
 **Cost:** None.

@@ -12,6 +12,6 @@ own still needs `lora.train`. The first fix missed a classifier that is wrapped 
 (`r-models/lora_freezes_the_drawn_head_of_a_wrapped_classifier`). A deep copy loses the marks, so its head is new if its
 config names another class.
 
-**Test:** The last two of `tests/models/pytorch/test_freezing_across_jobs.py`.
+**Test:** The two on a drawn head in `tests/models/pytorch/test_freezing_across_jobs.py`.
 
 **Cost:** New runs of such scripts train the head. Stored runs and their forks don't.

@@ -9,6 +9,7 @@ frozen. A fork of an earlier release's run kept it frozen with no warning.
 
 **Fix:** It is offered only to runs whose sources lack `mended`. A fork that takes it lacks that key too, and so warns.
 
-**Test:** The last two of `tests/models/pytorch/test_freezing_across_jobs.py`.
+**Test:** `test_thawing_new_tokens_is_an_edit_to_a_run_that_froze_them` and the one before it, in
+`tests/models/pytorch/test_freezing_across_jobs.py`.
 
 **Cost:** None.

@@ -43,11 +43,14 @@ def test_its_script_forks_it_and_then_trains_the_fork(tmp_path, name):
 def test_a_fork_gets_every_fix_that_its_checkpoint_can_take_and_then_trains(tmp_path, name):
     parent, fork = shutil.copytree(STORED / name, tmp_path / "run"), tmp_path / "fork"
     with pytest.warns(UserWarning, match="as its parent's release did"):
-        samebits.fork(parent, JOBS[name](), fork)
+        (change,) = samebits.fork(parent, JOBS[name](), fork)[1]
+    assert "traced operations" in change
     nodes = Spec.decode(RunLog.open(fork).spec()).graph.nodes
     assert any(node.unrounded for node in nodes)
     assert sum(node.op == "dropout" for node in nodes) == 2
     samebits.train_reference(JOBS[name](), fork)
+    last = samebits.committed_steps(fork)[-1].digest
+    assert last == "1d7e8b4971ae4509a1aebcd532a73e03997cfe328c8238008977ddce4761ca29"
     replayed = samebits.replay(fork, job=JOBS[name](), ranks=2)
     assert (replayed.ok, replayed.equal) == (True, 2)
 

@@ -161,3 +161,12 @@ def test_thawing_new_tokens_is_an_edit_to_a_run_that_froze_them(tmp_path):
         samebits.train_reference(job(True), tmp_path / "run")
     with pytest.raises(samebits.Refused, match="frozen in one model only"):
         samebits.fork(tmp_path / "run", job(True), tmp_path / "fork")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The module's flag doesn't change.")
+def test_thawing_the_module_undoes_freezing_its_import():
+    model, weights = samebits.from_torch(module := Regression())
+    dict(model.named_parameters())["mlp.weight"].requires_grad = False
+    module.requires_grad_(True)
+    job = Job(model, {"x": np.ones((8, 4), np.float32)}, Train(2, 4), weights=weights)
+    assert "mlp.weight" in trainable(job.graph)
