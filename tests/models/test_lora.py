@@ -9,6 +9,7 @@ import samebits
 from samebits import LoRA, Refused, nn
 from samebits.inference.opening import open_model
 from samebits.models.hf.load import PublishedWeights
+from samebits.nn.mending import unmended
 from tests import needs
 from tests.inference.runs import Classifier, points, training_logits
 from tests.models.folders import loaded, saved
@@ -203,7 +204,7 @@ def test_new_tokens_train_and_a_run_that_froze_them_goes_on(tmp_path, monkeypatc
     weights = samebits.state_dict(tmp_path / "run")
     for name in "model.embed_tokens.weight", "lm_head.weight":
         assert len(np.unique(weights[name][409:], axis=0)) == 3
-    with monkeypatch.context() as earlier:
+    with monkeypatch.context() as earlier, unmended():
         earlier.setattr(PublishedWeights, "lacks", lambda self, name: name not in self)
         samebits.train_reference(path, tmp_path / "whole", overrides=more)
         samebits.train_reference(path, tmp_path / "old", overrides=more, until=2)

@@ -189,8 +189,9 @@ def after_a_deadline(start):
 )
 def test_so_is_a_threshold_on_the_clock(clock, number):
     start, clocks = clock(), (time.time, perf_counter, datetime)
-    with pytest.raises(Refused, match="reads a clock"):
+    with pytest.raises(Refused, match="reads a clock") as refusal:
         harness.trace(Model(lambda model: number(start)), BATCH)
+    assert ("ended with" in str(refusal.value)) == (number is after_a_deadline)
     assert clocks == (time.time, perf_counter, datetime)
 
 

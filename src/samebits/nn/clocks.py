@@ -162,4 +162,4 @@ def _as_date(kind: Any, x: Any) -> Any:
 
 
 def _as_datetime(kind: Any, x: Any) -> Any:
-    return kind.combine(x.date(), x.timetz())
+    return kind.combine(_DateTime.date(x), x.timetz())
