@@ -6,6 +6,11 @@ Model testers saw each of these once, or only read it in the code, while they tr
 
 - While `checkpoints/` holds one that the log never named, [each start reads every entry](bugs/log_pack_hides_a_splice.md). Nobody has timed that on a long log in a bucket.
 
+**Spot checks**
+
+- A generation's first step logs no kinds of the update. If one ends before its first round, and only its layout has some such kind, later sweeps may clear its steps.
+- Each void within a long stretch of skipped steps doubles a search's stride, so the search may then go further back than it must.
+
 **Data**
 
 - If held-out files have moved while an amendment of them is still to begin, a host can name only one of the two sets, so it may need two restarts.

@@ -7,6 +7,7 @@
 **Cause:** A skipped step has the same digest whatever was computed, so its redo always agreed.
 
 **Fix:** If no applied step is left to redo, the first voided one stands in. A generation takes the skipped steps up to it and commits nothing.
+Two of 800 further schedules showed that a redo may save among the skipped steps, so the tries before such a redo count too.
 Comparing losses was rejected: they show no fault of the update.
 
 **Open:** if an amendment begins among those skipped steps, nothing is compared. A generation has one spec, and the later one may not skip the earlier

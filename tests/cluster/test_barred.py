@@ -83,3 +83,8 @@ def test_machines_whose_names_end_in_a_slash_and_a_number_are_apart(tmp_path, mo
         samebits.train_reference(job, run)
     samebits.readmit(run, "rack/18")
     assert samebits.train_reference(job, run).reason == "finished"
+
+
+def test_the_reference_takes_a_time_out_that_is_longer_than_any_wait(tmp_path):
+    job, never = jobs.small_job(), {"cluster.timeout": 1e12, "cluster.watchdog": 1e13}
+    assert samebits.train_reference(job, tmp_path / "run", until=1, overrides=never).step == 1

@@ -26,6 +26,7 @@ class Heartbeat:
 
     def __init__(self, store: Store, timeout: float) -> None:
         self._store, self._timeout = store.with_patience(0), timeout
+        self._patience = min(timeout, threading.TIMEOUT_MAX)  # A longer wait overflows.
         self._generation = 0
         self._closed = threading.Event()
         self._thread = threading.Thread(target=self._keep_beating, daemon=True)
@@ -39,10 +40,10 @@ class Heartbeat:
     def close(self) -> None:
         self._closed.set()
         if self._thread.ident is not None:
-            self._thread.join(self._timeout)
+            self._thread.join(self._patience)
 
     def _keep_beating(self) -> None:
-        while not self._closed.wait(self._timeout / _BEATS):
+        while not self._closed.wait(self._patience / _BEATS):
             self._beat()
 
     def _beat(self) -> None:

@@ -6,6 +6,7 @@ from samebits.config import Checkpoints
 from tests.cluster.protocol.test_after_a_void import kill_all
 from tests.cluster.protocol.test_voiding import run_to
 from tests.cluster.protocol.test_wrong_hosts import caught, checked
+from tests.cluster.simulation import search
 from tests.cluster.simulation.amendments import amend
 from tests.cluster.simulation.scenes import TIMEOUT, goes_on_undisturbed, members
 from tests.cluster.simulation.world import Host
@@ -70,6 +71,11 @@ def test_a_save_during_the_redo_compares_no_later_step(short_of_the_void):
     world.run(10 * TIMEOUT)
     assert world.promises.faults == [fault] and goes_on_undisturbed(world, TIMEOUT)
     assert not any("voided try" in each.cause for each in world.promises.generations)
+
+
+@pytest.mark.parametrize("seed", [405, 727])
+def test_the_search_goes_on_from_a_checkpoint_that_a_redo_saved_among_them(seed):
+    search.run(search.make_world(seed))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="One generation has one spec.")

@@ -210,8 +210,11 @@ def _first_applied(start: int, records: Sequence[Record]) -> int | None:
 def _voided_since(
     checkpoint: Checkpoint, fault: Fault, newest_first: Iterable[Record]
 ) -> Iterator[Record]:
-    """The entries from `fault` back to the checkpoint, as far as they can cast doubt on it."""
-    is_later, is_disowned = True, False
+    """The entries from `fault` back to the checkpoint, as far as they can cast doubt on it.
+
+    One that a redo saved at a skipped step proves nothing, so the tries before that redo count too.
+    """
+    is_later, is_disowned, is_applied = True, False, False
     for record in newest_first:
         entry, then = record.entry, record.state
         if isinstance(entry, Rewound):
@@ -219,6 +222,8 @@ def _voided_since(
             if entry.fault is None and entry.step <= checkpoint.step - is_later:
                 return
             is_later = is_later and entry.fault != fault
+        if isinstance(entry, Steps):
+            is_applied |= any(r.step == checkpoint.step and not r.skipped for r in entry.records)
         if is_later:
             continue
         if then and isinstance(entry, Rewound):
@@ -227,7 +232,8 @@ def _voided_since(
             yield record
         if then and then.live:
             reached = then.generation, then.position
-            if reached <= (checkpoint.generation, checkpoint.step):
+            has_older_tries = then.step > checkpoint.step and not is_applied
+            if reached <= (checkpoint.generation, checkpoint.step) and not has_older_tries:
                 return
 
 
