@@ -6,7 +6,10 @@
 
 **Cause.** Only what was computed from the tokens was checked.
 
-**Fix.** So are documents that have a fixed table, and a sequence that crosses one of their edges is refused. A table in a `mask` of the data is still taken for a part of the padding, as in `positions < lengths`.
+**Fix.** So are documents that have a fixed table, and a sequence that crosses one of their edges is refused.
+
+**Open** is a fixed table in a `mask` that is made of the data. No code was tried for it. The check gives all other fields one value, so it would also refuse plain padding
+such as `(starts <= positions) & (positions < ends)`. Its test is expected to fail.
 
 **Test.** `tests/inference/test_scored_items.py`.
 

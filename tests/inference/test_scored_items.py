@@ -1,6 +1,6 @@
 """An item is scored only by a model that takes its fields as they are meant."""
 
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 
 import numpy as np
 import pytest
@@ -45,3 +45,17 @@ def test_generation_does_not_drop_the_models_own_part_of_the_documents(tmp_path,
     trained(Own(loss), DATA | {"documents": np.zeros((8, 6), int)}, tmp_path)
     with pytest.raises(Refused, match="edge of a document") if chunk < 6 else nullcontext():
         samebits.generate(tmp_path, [[1, 2, 3]], max_tokens=2, ranks=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be a part of the padding.")
+def test_nor_does_it_drop_its_own_part_of_the_mask(tmp_path):
+    def loss(model, batch):
+        h = model.policy.embed(batch["inputs"])
+        h = nn.attention(h, h, h, 2, mask=batch["mask"] & (np.arange(6) != 1))
+        return nn.cross_entropy(model.policy.head(h), batch["targets"])
+
+    trained(Own(loss), data := DATA | {"mask": np.ones((8, 6), bool)}, tmp_path)
+    with suppress(Refused):
+        prompt = data["inputs"][0, :3].tolist()
+        (found,) = samebits.generate(tmp_path, [prompt], max_tokens=1, logits=True, ranks=1)
+        assert np.array_equal(found.logits[0], samebits.predict(tmp_path, data, ranks=1)[0, 2])
