@@ -132,3 +132,23 @@ def test_a_cut_or_invalid_character_spoils_no_other(tmp_path, prompt, rest):
     assert text.whole() == rest.decode(errors="replace")
     stopped = Detokenizer(tokenizer, list(prompt.encode()), ["merci"])
     assert None in map(stopped.add, rest)
+
+
+@pytest.mark.parametrize("text", [[1, 2, 0], [0, 1, 2, 0]])
+def test_an_earlier_scripts_run_evaluates_its_own_packed_rows(tmp_path, monkeypatch, text):
+    class Bigrams(nn.Module):
+        def __init__(self):
+            self.embed, self.head = nn.Embedding(11, 8), nn.Linear(8, 11)
+
+        def forward(self, batch):
+            logits = self.head(self.embed(batch["inputs"]))
+            return nn.cross_entropy(logits, batch["targets"], batch["mask"])
+
+    np.save(file := tmp_path / "t.npy", np.tile(text, 20))
+    with monkeypatch.context() as patch:  # as release 0.3.0 began it
+        patch.setattr("samebits.job.definition.document_ends", lambda data: [])
+        patch.setattr("samebits.audit.overlap.callers_rows", lambda job: {})
+        data, kept = samebits.hold_out(rows(file, 0).as_the_callers(), 2)
+        samebits.train_reference(Job(Bigrams(), data, Train(1, 2), held_out=kept), tmp_path / "run")
+    found = samebits.evaluate(tmp_path / "run", samebits.hold_out(rows(file, 0), 2)[1], ranks=1)
+    assert found.loss == samebits.committed_steps(tmp_path / "run")[-1].eval_loss

@@ -124,8 +124,9 @@ def _score(
     as_trained = dataset.seal() == runner.trained.data or own
     unread = unread_fields(runner.trained)
     fields = dict(dataset.fields)
-    if own and "documents" not in runner.trained.graph.fields:
-        fields.pop("documents", None)  # The run's own data is read as the run read it.
+    unused = "documents" in fields and "documents" not in runner.trained.graph.fields
+    if unused and (own or _is_the_runs(dataset, runner.trained)):
+        del fields["documents"]
     graph = runner.graph_for(fields)
     rows = len(dataset) if rows is None else min(rows, len(dataset))
     parts = runner.over_rows(
@@ -140,6 +141,11 @@ def _score(
     reported = {key: metrics.if_finite(x) for key, x in metrics.means(graph, sums, "").items()}
     mean = held_out.mean_loss(graph, loss, sums)
     return Score(mean, perplexity, loss.targets, rows, runner.trained.step, name, reported)
+
+
+def _is_the_runs(dataset: datasets.Dataset, trained: Trained) -> bool:
+    held_out = trained.held_out
+    return dataset.seal() in (trained.data, held_out.fingerprint, *held_out.sets.values())
 
 
 def _totals(

@@ -92,7 +92,7 @@ class Runner:
     def as_read(self, data: Dataset) -> Dataset:
         """`data` as the model's run would have read it."""
         trained = self.trained
-        if trained.spec and "documents" in trained.graph.fields:
+        if trained.spec and ("documents" in trained.graph.fields or trained.table is None):
             return with_the_runs_documents(data, trained.sources)
         return data
 
