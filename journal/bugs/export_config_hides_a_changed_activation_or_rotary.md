@@ -12,7 +12,10 @@ user's, change nothing. The first fix missed norms, scales and a hook on the out
 (`r-models/export_config_hides_changed_logits_norms_and_scales`). Integers aren't compared, since scripts often set
 `pad_token_id` on a built model's config.
 
-**Test:** The last of `tests/exporting/test_wrapped.py`.
+Comparing classes then cost an untouched HuBERT its config, since `weight_norm` makes a class for each layer
+(`s-data/plain_wav2vec2_is_exported_without_its_config`). The classes from before that are compared.
+
+**Test:** The last two of `tests/exporting/test_wrapped.py`.
 
 **Cost:** An activation of PyTorch's with the same values keeps the config.
 Otherwise such an export has no `config.json`, even if the user's patch computes the same. Stored runs recorded none of this.

@@ -129,3 +129,11 @@ def test_a_config_that_describes_another_function_is_left_out(tmp_path, change):
     (CHANGES | HARMLESS)[change](module := llama())
     exported(module, tmp_path)
     assert (tmp_path / "out/config.json").exists() == (change in HARMLESS)
+
+
+def test_a_layer_whose_class_is_made_for_each_instance_is_no_change():
+    from samebits.models.pytorch.described import unlike_config
+
+    module = small("hubert", "CTC", conv_dim=[8] * 7, num_conv_pos_embedding_groups=1)
+    assert any(map(torch.nn.utils.parametrize.is_parametrized, module.modules()))
+    assert not unlike_config(module, set(), [])

@@ -7,6 +7,7 @@ from collections.abc import Sequence, Set
 from typing import Any
 
 import torch
+from torch.nn.utils.parametrize import type_before_parametrizations
 
 from samebits.models.pytorch.calls import Call, in_order
 from samebits.models.pytorch.origins import is_known
@@ -88,12 +89,10 @@ def _has_other_layers(module: Any, plain: Any) -> bool:
     for name, part in plain.named_modules():
         if name not in own or isinstance(part, torch.nn.Dropout):
             continue
-        kind = type(own[name])
-        if (
-            kind is not type(part)
-            and kind.__module__.startswith(_LIBRARIES)
-            and not _is_same_activation(own[name], part)
-        ):
+        # A parametrized layer, as with weight_norm, has a class for itself alone.
+        kind, plain_kind = map(type_before_parametrizations, (own[name], part))
+        replaced = kind is not plain_kind and kind.__module__.startswith(_LIBRARIES)
+        if replaced and not _is_same_activation(own[name], part):
             return True
         numbers = {k: x for k, x in vars(part).items() if type(x) is float and "drop" not in k}
         for key, number in numbers.items():
