@@ -10,6 +10,8 @@ wrong bits, in silence.
 **Fix:** A wrong result's mark holds the fault. A start that finds one on a kept checkpoint rewinds as the void did, and no such checkpoint
 is a spare. After a user's rewind it goes on and says so, since the restore may be meant to undo that.
 
+`verify`, `export` and `fork` still took it (`s-store/older_log_exports_and_forks_a_voided_checkpoint`), and now read the mark too.
+
 **Test:** `tests/store/test_catching_up.py`: `test_a_log_from_before_a_void_goes_back_too`.
 
 **Cost:** A small read for each kept checkpoint at each start. The host at fault is named, but the older log doesn't bar it.

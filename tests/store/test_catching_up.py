@@ -132,3 +132,20 @@ def test_a_replay_passes_an_amendment_with_no_record_and_no_checkpoint(
     assert found.ok and [(each.first, each.last) for each in found.steps] == [(1, 4), (11, 12)]
     with pytest.raises(samebits.Refused, match="step 6 was lost"):
         samebits.replay(backup, 1, 6, job=job, plain=True)
+
+
+def test_no_reader_takes_a_checkpoint_whose_void_the_log_lacks(prepare, job, run, tmp_path):
+    prepare(run, 5)
+    log = RunLog.open(run)
+    fault = Fault(1, 5, (), "It was wrong.", 4, 5, ((5, 1),), 1, set_aside=((5, 1),))
+    assert log.append(Rewound(4, fault=fault, settles=True))
+    cut_log(log.store, log.state.entries - 1)
+    assert "It was wrong." in samebits.verify(run).problems[0]
+    with pytest.raises(samebits.Damaged, match="It was wrong"):
+        samebits.export(run, tmp_path / "export")
+    with pytest.raises(samebits.Damaged, match="It was wrong"):
+        samebits.fork(run, job, tmp_path / "fork")
+    prepare(run, 4)
+    with pytest.raises(samebits.Refused, match="no checkpoint of step 5"):
+        samebits.fork(run, job, tmp_path / "fork", step=5)
+    assert samebits.verify(run).ok

@@ -50,7 +50,7 @@ from samebits.store.checkpoints import amendments_hash, manifest_name
 from samebits.store.contents import CheckpointReader
 from samebits.store.description import describe
 from samebits.store.entries import FOLDER_NAME
-from samebits.store.folders import is_whole, list_folders, was_retired_here
+from samebits.store.folders import fault_marked, is_whole, list_folders, was_retired_here
 from samebits.store.links import claim_checkpoints
 from samebits.store.older_log import require_rows_known
 from samebits.store.reading import open_named, read_whole, was_retired, when_kept
@@ -364,6 +364,7 @@ def _rewound(source: RunLog, step: int | None) -> Checkpoint | None:
     voided = [checkpoint for checkpoint in voided if not _is_abandoned(source, checkpoint)]
     # The user may delete a voided one.
     there = [each for each in voided if source.store.size(manifest_name(each)) is not None]
+    there = [each for each in there if not fault_marked(source.store, each.folder)]
     sound = [each for each in there if not fault_under(source, when_kept(source, each)[0], each)]
     return sound[-1] if sound else None
 

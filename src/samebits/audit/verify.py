@@ -29,6 +29,7 @@ from samebits.store.contents import CheckpointReader
 from samebits.store.description import read_sources, read_spec
 from samebits.store.held_out import held_out_in
 from samebits.store.log import NoCheckpoint, last_good_state
+from samebits.store.lost_voids import require_no_fault
 from samebits.store.reading import read_whole, was_retired
 from samebits.store.records import Flaw
 from samebits.store.settling import settled_survey
@@ -123,6 +124,7 @@ def _sound_steps(store: Store, spec: Spec, state: RunState, problems: list[str])
     """Checks each kept checkpoint. If a live run retires them all first, it checks a newer one."""
 
     def check(checkpoint: Checkpoint) -> int:
+        require_no_fault(store, checkpoint)
         CheckpointReader(store, spec, checkpoint).check()
         return checkpoint.step
 

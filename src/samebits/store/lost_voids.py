@@ -1,6 +1,8 @@
 """A log from before a void still keeps the checkpoints that were voided. Their marks show it."""
 
-from samebits.store.entries import Rewound
+from samebits.errors import Damaged
+from samebits.store.entries import Checkpoint, Rewound
+from samebits.store.files import Store
 from samebits.store.folders import fault_marked, is_voided
 from samebits.store.log import RunLog
 
@@ -24,3 +26,12 @@ def heed_marks(log: RunLog) -> str | None:
     if state.latest and not revived and is_voided(store, state.latest.folder):
         return f"{older}, and lacks a rewind that gave up step {state.saved}. The run keeps it."
     return None
+
+
+def require_no_fault(store: Store, kept: Checkpoint) -> None:
+    """For a reader, which can't void it again."""
+    if fault := fault_marked(store, kept.folder):
+        raise Damaged(
+            f"The checkpoint {store.path(kept.folder)} was voided by an entry that this log lacks: "
+            f"{fault.text} Restore a newer log, or train, which goes back to step {fault.kept}."
+        )

@@ -15,6 +15,7 @@ from samebits.store.entries import FOLDER_NAME, Checkpoint, RunState
 from samebits.store.files import Store, open_store
 from samebits.store.folders import checkpoint_in
 from samebits.store.log import RunLog
+from samebits.store.lost_voids import require_no_fault
 from samebits.store.settling import open_settled, settled_log
 
 Result = TypeVar("Result")
@@ -89,6 +90,7 @@ def read_whole(
     for _ in range(ATTEMPTS):
         checkpoint = log.checkpoint(step)
         try:
+            require_no_fault(log.store, checkpoint)
             return read(log, checkpoint)
         except Damaged:
             log = settled_log(log.store)
