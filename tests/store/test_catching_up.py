@@ -1,12 +1,13 @@
 """Which checkpoints a restored log keeps, once it has been brought forward or has revived one."""
 
+import errno
 import shutil
 
 import pytest
 
 import samebits
 from samebits.cluster.events import Notice
-from samebits.store import Rewound, RunLog, Saved
+from samebits.store import Rewound, RunLog, Saved, open_store
 from samebits.store.faults import Fault
 from samebits.store.older_log import catch_up
 from tests.store.test_restores import (  # noqa: F401
@@ -21,6 +22,7 @@ from tests.store.test_restores import (  # noqa: F401
     train,
 )
 from tests.store.test_sweep import cut_log
+from tests.store.writer import spied
 
 # ruff: noqa: F811
 
@@ -149,3 +151,14 @@ def test_no_reader_takes_a_checkpoint_whose_void_the_log_lacks(prepare, job, run
     with pytest.raises(samebits.Refused, match="no checkpoint of step 5"):
         samebits.fork(run, job, tmp_path / "fork", step=5)
     assert samebits.verify(run).ok
+
+
+@pytest.mark.parametrize(("step", "number"), [(2, errno.EACCES), (2, None), (4, errno.EIO)])
+def test_a_folder_that_cannot_be_read_stops_no_look_for_marks(prepare, job, run, step, number):
+    def around(method, name, call):
+        if method != "list" and name.startswith(f"checkpoints/step-{step:09d}-"):
+            raise OSError(number, "It can't be read")
+        return call()
+
+    prepare(run, 4)
+    assert catch_up(spied(open_store(run), around, patience=0), job.spec) is None

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from samebits.errors import Damaged, Refused, SamebitsError, Unavailable
+from samebits.errors import Damaged, SamebitsError
 from samebits.store.checkpoints import (
     MANIFEST,
     PENDING,
@@ -74,7 +74,7 @@ def mark_voided(store: Store, folders: Sequence[Folder], faults: Sequence[Fault]
             fault = next((each for each in faults if folder in each.checkpoints), None)
             store.create(f"{folder.name}/{VOIDED}", [msgspec.json.encode(fault) if fault else b""])
 
-    with suppress(Refused, Unavailable):
+    with suppress(SamebitsError):
         store.each(mark, folders)
 
 
