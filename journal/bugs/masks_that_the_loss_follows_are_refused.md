@@ -10,4 +10,4 @@
 
 **Test.** `tests/data/test_unread_masks.py`: `test_a_loss_may_follow_the_mask_in_its_own_way` and the two after it.
 
-**Cost.** An unread mask passes if the model has no cross-entropy of all its targets.
+**Cost.** An unread mask passes if the model has no cross-entropy of all its targets, and [its parts don't show the slip](chunked_loss_drops_the_mask_again.md).

@@ -89,3 +89,14 @@ def test_a_large_mask_that_hides_nothing_needs_no_reading(tmp_path, monkeypatch)
 def test_a_fixed_mask_that_counts_hidden_targets_is_refused(tmp_path):
     with pytest.raises(Refused, match="field named mask"):
         samebits.train_reference(job(DATA, Unmasked(mask=np.arange(6) >= 1)), tmp_path)
+
+
+@pytest.mark.parametrize("parts", [[slice(1, 6)], [slice(0, 3), slice(3, 6)]])
+def test_so_is_a_loss_in_parts_that_counts_more_targets_than_a_row_has(tmp_path, parts):
+    class InParts(Bigrams):
+        def forward(self, batch):
+            logits, ids = self.head(self.embed(batch["inputs"])), batch["targets"]
+            return sum(nn.cross_entropy(logits[:, part], ids[:, part]) for part in parts)
+
+    with pytest.raises(Refused, match="field named mask"):
+        samebits.train_reference(job(DATA, InParts()), tmp_path)

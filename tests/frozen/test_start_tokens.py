@@ -49,3 +49,10 @@ def test_a_fork_that_trains_by_the_new_rule_scores_by_it(tmp_path):
     samebits.train_reference(job, fork)
     wanted = samebits.evaluate(fork, kept.read(np.arange(len(kept))), ranks=1).loss
     assert samebits.committed_steps(fork)[-1].eval_loss == wanted
+    old = samebits.Tokens(tmp_path / "t.npy", seq=7, vocab=8, documents=0)
+    mixture = samebits.Mixture(old=(old, 1), new=(new, 1))
+    job = samebits.Job(model, mixture, samebits.Train(4, 4, max_tp=1), held_out=kept)
+    samebits.fork(parent, job, fork := tmp_path / "c")
+    samebits.train_reference(job, fork)
+    wanted = samebits.evaluate(fork, kept, ranks=1).loss
+    assert samebits.committed_steps(fork)[-1].eval_loss == wanted

@@ -21,3 +21,4 @@ def test_it_takes_any_length_and_precision(tmp_path):
     rows = {"inputs": ids[None, :-1], "targets": ids[None, 1:]}
     assert samebits.evaluate(tmp_path, rows, ranks=1).loss == plain
     assert samebits.predict(tmp_path, rows, ranks=1).shape == (1, 7, VOCAB)
+    assert samebits.predict(tmp_path, {"inputs": ids[:, None]}, ranks=1).shape == (8, 1, VOCAB)

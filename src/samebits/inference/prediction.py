@@ -50,7 +50,10 @@ def predict(
     shared.require_memory(3 * row_bytes * len(dataset), "Predicting so many rows at once")
     dataset.seal()
     work = partial(_outputs, graph, graph.output, dataset, unread_fields(trained))
-    return np.concatenate(runner.over_rows(graph, len(dataset), work))
+    outputs = np.concatenate(runner.over_rows(graph, len(dataset), work))
+    if trained.captured_for:  # A capture loses the axis of rows of one token.
+        return outputs.reshape(len(dataset), -1, outputs.shape[-1])
+    return outputs
 
 
 def _as_in_training(trained: Trained, fields: Mapping[str, Field]) -> Mapping[str, Field]:

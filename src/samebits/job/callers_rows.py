@@ -36,9 +36,10 @@ def with_the_runs_rows(job: Job, logs: Sequence[RunLog]) -> Job:
     if job.sources.get("data", {}).get(document_starts.KEY):  # Its table says how it is read.
         return job
     data, held_out = _as_they_read(job.data, logs), job.held_out
-    # A fork's new token files have this release's documents, and so must its held-out ones.
-    is_new = any(x.paths and x.as_the_callers() is not x for x in sources_of(data).values())
-    scored_as = () if is_new else logs
+    # If all of a fork's token files have this release's documents, so must its held-out ones.
+    own = sources_of(data).values()
+    is_new = any(each.paths and each.as_the_callers() is not each for each in own)
+    scored_as = () if is_new and not any(each.is_callers for each in own) else logs
     if held_out is not None:
         held_out = as_the_runs_scored(held_out, scored_as)
     sets = {name: as_the_runs_scored(each, scored_as) for name, each in job.held_out_sets.items()}

@@ -48,6 +48,23 @@ def counted_targets(graph: Graph, rows: int) -> Callable[[Mapping[str, Array]], 
     return counted
 
 
+def least_counted(graph: Graph) -> int:
+    """How many targets of each row the loss surely counts, if nothing can leave any out. Else 0."""
+    nodes, types = graph.nodes, graph.types
+    after: set[int] = set()  # the cross-entropies, and what is computed from them
+    for index in needed_nodes(nodes, [graph.loss]):
+        node = nodes[index]
+        if node.op == "cross_entropy":
+            after.add(index)
+        elif after.intersection(node.inputs):
+            others = [i for i in node.inputs if i not in after and types[i].size > 1]
+            if others or node.op in ("slice", "take", "top", "max"):
+                return 0
+            after.add(index)
+    sizes = [types[i].size for i in after if nodes[i].op == "cross_entropy"]
+    return max(sizes, default=0) // graph.batch
+
+
 def _is_learned(graph: Graph, index: int) -> bool:
     """Or drawn at random, so that the data alone doesn't say."""
     ops = {graph.nodes[i].op for i in needed_nodes(graph.nodes, [index])}
