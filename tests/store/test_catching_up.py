@@ -162,3 +162,32 @@ def test_a_folder_that_cannot_be_read_stops_no_look_for_marks(prepare, job, run,
 
     prepare(run, 4)
     assert catch_up(spied(open_store(run), around, patience=0), job.spec) is None
+
+
+def void_after_step_4(run):
+    log = RunLog.open(run)
+    later = tuple((c.step, c.generation) for c in log.state.checkpoints if c.step > 4)
+    number, last = log.state.generation, log.state.step
+    fault = Fault(number, 5, (), "It was wrong.", 4, last, later, number, set_aside=later)
+    assert log.append(Rewound(4, fault=fault, settles=True))
+    return log
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is logged as a plain rewind.")
+def test_a_void_that_an_older_log_heeds_can_start_a_search(prepare, job, run):
+    prepare(run, 5)
+    log = void_after_step_4(run)
+    cut_log(log.store, log.state.entries - 1)
+    catch_up(log.store, job.spec)
+    assert state_of(run).fault
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only kept ones' marks are read.")
+def test_a_mark_past_the_logs_end_is_heeded_too(prepare, job, run, tmp_path):
+    prepare(run, 4)
+    backup = backup_at(job, run, 6, tmp_path / "backup", until=12)
+    void_after_step_4(run)
+    shutil.rmtree(run / "log")
+    shutil.copytree(backup, run, dirs_exist_ok=True)
+    catch_up(open_store(run), job.spec)
+    assert state_of(run).saved == 4

@@ -93,10 +93,22 @@ def test_verify_takes_the_head_that_its_writer_was_given(power):
     assert samebits.verify(power.store.url, RunLog(power.store).head).ok
 
 
-def test_an_auditor_who_may_not_read_the_marks_sees_what_was_reported_done(power, monkeypatch):
+def deny_the_marks(power, monkeypatch):
     def denied(*_):
         raise Rejected("It denied access")
 
-    samebits.rewind(power.store.url, 0)
     monkeypatch.setattr(type(power.store.backend), "is_settled", denied)
-    assert samebits.verify(power.store.url).step == 0
+
+
+def test_an_auditor_who_may_not_read_the_marks_sees_what_was_reported_done(power, monkeypatch):
+    samebits.rewind(power.store.url, 0)
+    deny_the_marks(power, monkeypatch)
+    found = samebits.verify(power.store.url)
+    assert found.ok and found.step == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a mark tells the two apart.")
+def test_and_nothing_that_may_be_forgotten(power, monkeypatch):
+    deny_the_marks(power, monkeypatch)
+    found = samebits.verify(power.store.url)
+    assert found.ok and found.checkpoints == (1, 2)
