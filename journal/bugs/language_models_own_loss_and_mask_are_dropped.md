@@ -1,5 +1,7 @@
 # A language model on tokens lost its own loss and its mask
 
+**Open** for a loss that ignores or weights only tokens that the checked rows lack.
+
 **Found by:** a model that tested the connectors (`connectors/language_models_own_loss_and_mask_are_dropped`).
 
 **How it showed:** On `inputs` and `targets`, a subclass's z-loss, a `loss_function`, an `attention_mask` field and
@@ -28,6 +30,9 @@ The same tester saw that a model that PEFT wraps didn't get its `token_type_ids`
 A soft cap or a flooded loss equals the plain one in a new model (`r-models/own_loss_that_is_plain_at_the_start_is_dropped`). The check
 now refuses a step that isn't linear after the cross-entropy, and compares once more with the output layer scaled up.
 
-**Test:** `tests/models/pytorch/test_on_tokens.py`.
+The same tester saw that an `ignore_index` or class weights pass if the checked rows lack those tokens. Nothing was tried, for lack of
+time. Autograd's node for the cross-entropy holds both, so `has_other_term` could read them there.
+
+**Test:** `tests/models/pytorch/test_on_tokens.py`, whose last test is expected to fail.
 
 **Cost:** The check of such a module takes six to twelve more forward passes for each number of rows.

@@ -200,3 +200,17 @@ def test_a_loss_that_is_plain_only_at_the_start_is_refused(loss):
     module.loss_function = loss
     with pytest.raises(samebits.Refused, match="has a loss of its own"):
         require_as_in_pytorch(job_of(module, DATA))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="No checked row has token 0.")
+@pytest.mark.parametrize("options", [{"ignore_index": 0}, {"weight": torch.arange(VOCAB).sign()}])
+def test_a_loss_that_treats_a_rare_token_otherwise_is_refused(options):
+    def loss(logits, labels, **_):
+        given = {k: x.float() if torch.is_tensor(x) else x for k, x in options.items()}
+        return F.cross_entropy(logits[:, :-1].mT, labels[:, 1:], **given)
+
+    ids = np.tile(IDS, (500, 1))
+    ids[-1, 3:] = 0
+    (module := small("llama")).loss_function = loss
+    with pytest.raises(samebits.Refused, match="has a loss of its own"):
+        require_as_in_pytorch(job_of(module, {"inputs": ids[:, :-1], "targets": ids[:, 1:]}))
