@@ -11,7 +11,8 @@ wrong bits, in silence.
 is a spare. After a user's rewind it goes on and says so, since the restore may be meant to undo that.
 
 `verify`, `export` and `fork` still took it (`s-store/older_log_exports_and_forks_a_voided_checkpoint`), and now read the mark too. At first an old
-folder that couldn't be read ended the start (`s-store/unreadable_old_checkpoint_stops_a_resume`). It now gets a second, and is passed over.
+folder that couldn't be read ended the start (`s-store/unreadable_old_checkpoint_stops_a_resume`). It now gets a second, and is passed over. Its rewind also marked the sound
+checkpoints that came after the void (`s-store/heeded_void_gives_up_the_good_checkpoints_after_it`). It now marks none, and the newest is taken up.
 
 **Test:** `tests/store/test_catching_up.py`: `test_a_log_from_before_a_void_goes_back_too`.
 

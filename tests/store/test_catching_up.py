@@ -173,6 +173,22 @@ def void_after_step_4(run):
     return log
 
 
+@pytest.mark.parametrize("earlier_one_is_left", [True, False])
+def test_what_was_saved_after_a_heeded_void_is_taken_up(
+    prepare, train, run, tmp_path, earlier_one_is_left
+):
+    for until in 4, 5:
+        prepare(run, until)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    void_after_step_4(run)
+    prepare(run, 10)
+    if not earlier_one_is_left:
+        samebits.prune(run, [4])
+    replace_folder(backup, run, "log")
+    train(run)
+    assert state_of(run).current.checkpoint.step == 10
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is logged as a plain rewind.")
 def test_a_void_that_an_older_log_heeds_can_start_a_search(prepare, job, run):
     prepare(run, 5)

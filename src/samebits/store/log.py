@@ -95,10 +95,11 @@ class RunLog:
                 new.append(record.entry)
         return new
 
-    def append(self, entry: Entry) -> bool:
+    def append(self, entry: Entry, marks: bool = True) -> bool:
         """Puts `entry` in the next slot. False means that the log has changed: `refresh`.
 
         If this raises `Unavailable`, the entry may be stored. Appending it again is safe.
+        A rewind `marks` every later checkpoint as voided, unless it repeats one that has done so.
         """
         if not _stands(self.store, self.state, self.head, durable=self.head == self._written):
             self._read_tail()
@@ -111,7 +112,8 @@ class RunLog:
         if due or isinstance(entry, Generation | Saved):
             self._require_whole()
         voided = []
-        if isinstance(entry, Rewound) and not entry.found:  # Listed before the run can save anew.
+        if marks and isinstance(entry, Rewound) and not entry.found:
+            # Listed before the run can save anew.
             voided = [folder for folder in list_folders(self.store) if folder.step > entry.step]
         record = _claim(self.store, self.state, self.head, self._writer, entry)
         if record is None:

@@ -24,7 +24,7 @@ def heed_marks(log: RunLog) -> str | None:
     if faults := [fault for fault in marked if fault and fault.kept < state.step]:
         fault = min(faults, key=lambda each: each.kept)
         reason = f"{older}, and lacks a void of the steps after {fault.kept}: {fault.text}"
-        if log.append(Rewound(fault.kept, reason, settles=True)):
+        if log.append(Rewound(fault.kept, reason, settles=True), marks=False):
             return reason
         log.refresh()  # Another host has done so.
         return heed_marks(log)

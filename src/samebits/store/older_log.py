@@ -66,11 +66,15 @@ def catch_up(store: Store, spec: Spec, proven: Checkpoint | None = None) -> str 
     restore_enclosed(store, log.state)
     if not (log.state.start and log.state.start.spec == spec.hash):
         return None
-    news = heed_marks(log), _take_up(log, spec, proven)
+    head = log.head
+    heeded = heed_marks(log)
+    news = heeded, _take_up(log, spec, proven, went_back=log.head != head)
     return " ".join(filter(None, news)) or None
 
 
-def _take_up(log: RunLog, spec: Spec, proven: Checkpoint | None) -> str | None:
+def _take_up(
+    log: RunLog, spec: Spec, proven: Checkpoint | None, went_back: bool = False
+) -> str | None:
     store, state = log.store, log.state
     if any(each.steps <= (each.after or 0) for each in state.all_amendments[-1:]):  # superseded
         return None
@@ -82,7 +86,8 @@ def _take_up(log: RunLog, spec: Spec, proven: Checkpoint | None) -> str | None:
         return None
     if RunLog(store).head != log.head:
         return _again(store, spec, proven)
-    needed = _is_catching_up(log) or not (state.latest and has_all_files(store, state.latest))
+    has_latest = state.latest and has_all_files(store, state.latest)
+    needed = went_back or _is_catching_up(log) or not has_latest
     lost = _lost_amendment(log, *later[0])
     if not needed:
         return lost and f"{lost} The run goes on from step {state.saved} without that amendment."
