@@ -11,3 +11,6 @@
 **Test.** `tests/data/test_unread_masks.py`: `test_so_is_a_loss_in_parts_that_counts_more_targets_than_a_row_has`.
 
 **Cost.** None.
+
+**Open** is a loss whose chunks have too many targets only together (`s-data/chunked_loss_drops_a_short_prompts_mask`). No code was tried, for lack of time: it must tell disjoint
+chunks from two predictions of the same targets. Its test in the same file is expected to fail.

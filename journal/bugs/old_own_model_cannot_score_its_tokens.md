@@ -6,7 +6,7 @@
 
 **Cause.** Such a model takes packed rows if its run recorded that it trained on some, which 0.3.0 didn't for a script.
 
-**Fix.** The run's own datasets are known by their fingerprints. Other packed rows are still refused, with advice that works.
+**Fix.** The run's own datasets are known by their fingerprints. If the model has no attention, `evaluate`, `score` and `predict` take any packed rows of such a run (`s-data/old_own_model_still_cannot_score_or_predict`).
 
 **Test.** `tests/inference/test_as_trained.py`: `test_an_earlier_scripts_run_evaluates_its_own_packed_rows`.
 

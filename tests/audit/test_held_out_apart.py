@@ -334,3 +334,8 @@ def test_the_whole_of_split_arrays_is_not_held_out(when):
         if when == "fork":
             samebits.fork("run", job(training, held_out=whole), "fork")
         samebits.train_reference(job(training, held_out=whole), "run")
+
+
+def test_a_script_may_score_the_very_part_that_it_trains_on():
+    training, _ = samebits.hold_out(tokens("a.npy").read(np.arange(40)), 4)
+    samebits.train_reference(job(training, held_out_sets={"seen": training}), "run", until=1)

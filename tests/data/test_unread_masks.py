@@ -100,3 +100,15 @@ def test_so_is_a_loss_in_parts_that_counts_more_targets_than_a_row_has(tmp_path,
 
     with pytest.raises(Refused, match="field named mask"):
         samebits.train_reference(job(DATA, InParts()), tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Parts may share targets.")
+def test_and_one_whose_parts_do_so_only_together(tmp_path):
+    class InChunks(Bigrams):
+        def forward(self, batch):
+            logits, ids = self.head(self.embed(batch["inputs"])), batch["targets"]
+            return sum(nn.cross_entropy(logits[:, x : x + 3], ids[:, x : x + 3]) for x in (0, 3))
+
+    data = DATA | {"mask": WHOLE["mask"] & (np.arange(6) >= 2)}
+    with pytest.raises(Refused, match="field named mask"):
+        samebits.train_reference(job(data, InChunks()), tmp_path)

@@ -152,3 +152,5 @@ def test_an_earlier_scripts_run_evaluates_its_own_packed_rows(tmp_path, monkeypa
         samebits.train_reference(Job(Bigrams(), data, Train(1, 2), held_out=kept), tmp_path / "run")
     found = samebits.evaluate(tmp_path / "run", samebits.hold_out(rows(file, 0), 2)[1], ranks=1)
     assert found.loss == samebits.committed_steps(tmp_path / "run")[-1].eval_loss
+    for use in (samebits.score, samebits.predict):
+        assert len(use(tmp_path / "run", rows(file, 0), ranks=1)) == len(rows(file, 0))

@@ -54,7 +54,7 @@ def require_split_off(training: Dataset, held_out: Iterable[Dataset]) -> None:
     for (whole, rows), (trained, own) in product(kept, ranges_of(training)):
         if len(whole) != len(trained) or max(rows.lo, own.lo) >= min(rows.hi, own.hi):
             continue
-        if rows.size == own.size == len(whole):
+        if rows == own:
             continue
         has_files = whole.paths or trained.paths  # They are compared without reading them whole.
         if whole is trained or (not has_files and whole.seal() == trained.seal()):

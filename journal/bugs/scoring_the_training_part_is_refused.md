@@ -1,0 +1,13 @@
+# A script couldn't score the part of a split that it trains on
+
+**Found by** a second model tester of the fixes to data: `s-data/scoring_the_training_part_is_refused`.
+
+**How it showed.** `held_out_sets={"seen": train}` was refused if `train` came from `hold_out`. 0.3.0 took it.
+
+**Cause.** Only a whole dataset could be given as both.
+
+**Fix.** Any equal rows can.
+
+**Test.** `tests/audit/test_held_out_apart.py`: `test_a_script_may_score_the_very_part_that_it_trains_on`.
+
+**Cost.** None.
