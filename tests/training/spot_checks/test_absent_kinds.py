@@ -84,3 +84,10 @@ def test_nor_are_those_that_never_had_a_turn(steps, tmp_path):
     run.train(1, 3 * SAVED)
     ((first, last),) = run.checks.unchecked(0, 2 * SAVED + 1)
     assert first <= SAVED + 1 and last == SAVED + steps
+
+
+def test_a_kind_that_only_a_skipped_step_computes_leaves_no_gap_at_a_restart(tmp_path):
+    run = Run(tmp_path, steps=100, precision="bf16", skip=(SAVED // 2,))
+    run.train(1, SAVED)
+    run.train(1, 2 * SAVED)
+    assert not run.checks.unchecked(0, SAVED)

@@ -55,6 +55,7 @@ class SpotChecks:
         self._last_pass = 0  # the last step in which this rank had rows
         # The last step of earlier generations, until this host has rows and so can be checked.
         self._earlier_work = 0
+        self._saw_update = False  # in the last step that was watched
         self._debts = Debts()
         self._held: dict[Kind, Piece | None] = {}  # drawn, and to be given in the next round
 
@@ -82,7 +83,9 @@ class SpotChecks:
 
     def redo(self, step: int) -> Tally:
         """Redo the pieces of the step before, and return this rank's part of the tally."""
-        new = frozenset(self._sampler.kinds).difference(self._schedule.taken)
+        # A skipped step's "update" only copies the weights, with kernels that others may not use.
+        seen = (kind for kind in self._sampler.kinds if self._saw_update or kind.phase != "update")
+        new = frozenset(seen).difference(self._schedule.taken)
         tally = Tally(self._seconds, new_kinds=new, lapsed=self._debts.lapsed)
         if self._given is None:
             return tally
@@ -141,6 +144,7 @@ class SpotChecks:
             self._earlier_work = 0
         kinds = self._kinds.pop(step)
         if sample := self._sampler.stop(step):
+            self._saw_update = updated
             self._hold(sample, updated)
         if sample and kinds:
             for kind in self._held:
