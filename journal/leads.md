@@ -5,6 +5,14 @@ Model testers saw each of these once, or only read it in the code, while they tr
 **Stores**
 
 - While `checkpoints/` holds one that the log never named, [each start reads every entry](bugs/log_pack_hides_a_splice.md). Nobody has timed that on a long log in a bucket.
+- `verify` can keep giving code 3 after a restore, for a missing old checkpoint that the log still keeps.
+- For a checkpoint of 0.3.0 from a lost generation, the advice to give the amendment again still ends in code 3, with advice to fork.
+- Ten unreadable old folders slowed a resume from about 3 s to 11 s.
+
+**Audits**
+
+- `replay --sample` is refused if it draws only a stretch inside a gap of the log.
+- `verify --export` calls a real export "not an export" once its step is rewound.
 
 **Spot checks**
 
@@ -21,3 +29,5 @@ Model testers saw each of these once, or only read it in the code, while they tr
 - On `inputs` and `targets`, a counter that runs only with labels is refused, and so is a term that `torch.add(..., alpha=0)` turns off.
 - A hook that was typed on standard input isn't seen to change a module, so its export keeps `config.json`.
 - `torch.export` failed while another thread ran a transformers model: in one of four tries, in the package `kernels`, and that thread failed too. The job is refused, and can be made again.
+- A `forward` that only logs the time is refused if it keeps the clock in an attribute or a default, or writes `date.today()` to SQLite or YAML. 0.3.0 accepted it.
+- An integer or float `mask` on a published import is refused with a message of `torch.export`'s own.

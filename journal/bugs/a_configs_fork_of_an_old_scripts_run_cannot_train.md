@@ -1,6 +1,6 @@
 # An earlier run lost its rule of documents between a script and a config
 
-**Found by** the model tester of these fixes to data: `r-data/a_configs_fork_of_an_old_scripts_run_cannot_train` and `r-data/an_old_runs_held_out_tokens_get_the_new_rule`.
+**Found by** the model tester of these fixes to data: `a_configs_fork_of_an_old_scripts_run_cannot_train` and `an_old_runs_held_out_tokens_get_the_new_rule`.
 
 **How it showed.** A config's fork of a script's run was made, and then refused to train. A script that resumed a config's run logged other held-out losses.
 

@@ -1,6 +1,6 @@
 # A file of only a licence barred every held-out file under it
 
-**Found by** the model tester of these fixes to data: `r-data/a_file_of_only_a_licence_bars_held_out_files`.
+**Found by** the model tester of these fixes to data: `a_file_of_only_a_licence_bars_held_out_files`.
 
 **How it showed.** A new run on source files was refused.
 

@@ -1,6 +1,6 @@
 # A script's fork trained by one rule of documents, and scored by the other
 
-**Found by** the model tester of these fixes to data: `r-data/a_scripts_fork_trains_by_one_rule_and_scores_by_the_other`.
+**Found by** the model tester of these fixes to data: `a_scripts_fork_trains_by_one_rule_and_scores_by_the_other`.
 
 **How it showed.** On new token files with start tokens, its held-out loss was 2.09 for 1.82.
 

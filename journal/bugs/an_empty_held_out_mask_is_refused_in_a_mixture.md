@@ -1,6 +1,6 @@
 # `data.held_out_mask=[]` was refused at a mixture's restart
 
-**Found by** the model tester of these fixes to data: `r-data/an_empty_held_out_mask_is_refused_in_a_mixture`.
+**Found by** the model tester of these fixes to data: `an_empty_held_out_mask_is_refused_in_a_mixture`.
 
 **How it showed.** The message said that no files were named.
 

@@ -10,9 +10,9 @@
 steps again from step 0, and takes the checkpoint up if it has their digest. That `specs/` holds one spec is no proof, as it may be from the
 older backup too.
 
-An equal digest doesn't rule out an amendment that has changed no bit yet (`r-store/proof_drops_an_amendment_of_0_3_0_in_silence`). So a spec that the log
+An equal digest doesn't rule out an amendment that has changed no bit yet (`proof_drops_an_amendment_of_0_3_0_in_silence`). So a spec that the log
 lacks still gives code 3. With none, the notice says that such an amendment is lost, as is any that an older log lacks and that had not begun. An `amend` before that start ruled
-the proof out (`r-store/amend_before_train_strands_a_provable_checkpoint`), and is now told to wait for it.
+the proof out (`amend_before_train_strands_a_provable_checkpoint`), and is now told to wait for it.
 
 **Open** if that would take over ten minutes on one host, or if the log has an amendment. No file records the fact: a run of 0.3.0 was
 copied at step 2, one copy's rate was amended, and both were trained to step 10. Their manifests differ only in digests and checksums. So

@@ -1,7 +1,7 @@
 # What was checked of a module depended on where its code was installed
 
-**Found by:** the model tester of the fixes to models (`r-models/gpt2_is_refused_if_transformers_is_installed_apart_from_torch`,
-`r-models/own_loss_is_dropped_if_the_users_package_is_installed`).
+**Found by:** the model tester of the fixes to models (`gpt2_is_refused_if_transformers_is_installed_apart_from_torch`,
+`own_loss_is_dropped_if_the_users_package_is_installed`).
 
 **How it showed:** With transformers in another `site-packages` than PyTorch, a plain GPT-2 was refused. With the user's package
 beside PyTorch, its subclass's own loss was dropped in silence.

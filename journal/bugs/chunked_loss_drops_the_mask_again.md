@@ -1,6 +1,6 @@
 # A loss in chunks or on a slice could ignore the data's mask
 
-**Found by** a second model tester of the fixes to data: `s-data/chunked_loss_drops_the_mask_again`.
+**Found by** a second model tester of the fixes to data: `chunked_loss_drops_the_mask_again`.
 
 **How it showed.** Your own model trained on prompts and padding with no message.
 
@@ -12,5 +12,5 @@
 
 **Cost.** None.
 
-**Open** is a loss whose chunks have too many targets only together (`s-data/chunked_loss_drops_a_short_prompts_mask`). No code was tried, for lack of time: it must tell disjoint
+**Open** is a loss whose chunks have too many targets only together (`chunked_loss_drops_a_short_prompts_mask`). No code was tried, for lack of time: it must tell disjoint
 chunks from two predictions of the same targets. Its test in the same file is expected to fail.

@@ -1,6 +1,6 @@
 # `eval` of files cut an earlier run's documents by the new rule
 
-**Found by** the model tester of these fixes to data: `r-data/eval_of_files_cuts_an_old_runs_documents_otherwise`.
+**Found by** the model tester of these fixes to data: `eval_of_files_cuts_an_old_runs_documents_otherwise`.
 
 **How it showed.** Its loss was 2.76, where the log had 2.09.
 

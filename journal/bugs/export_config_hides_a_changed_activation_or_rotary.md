@@ -9,11 +9,11 @@
 **Fix:** It is also unlike its config if a layer has another class or another float, such as a scale, its rotary frequencies
 differ, or an operation of the user's comes before its last layer or inside any. So a hook that only logs, and a loss of the
 user's, change nothing. The first fix missed norms, scales and a hook on the output layer
-(`r-models/export_config_hides_changed_logits_norms_and_scales`). Integers aren't compared, since scripts often set
+(`export_config_hides_changed_logits_norms_and_scales`). Integers aren't compared, since scripts often set
 `pad_token_id` on a built model's config.
 
 Comparing classes then cost an untouched HuBERT its config, since `weight_norm` makes a class for each layer
-(`s-data/plain_wav2vec2_is_exported_without_its_config`). The classes from before that are compared.
+(`plain_wav2vec2_is_exported_without_its_config`). The classes from before that are compared.
 
 **Test:** The last two of `tests/exporting/test_wrapped.py`.
 

@@ -1,6 +1,6 @@
 # A fork could hold out a token file's last rows, which its parent had trained on
 
-**Found by** the model tester of these fixes to data: `r-data/fork_holds_out_the_last_rows_that_were_trained_on`.
+**Found by** the model tester of these fixes to data: `fork_holds_out_the_last_rows_that_were_trained_on`.
 
 **How it showed.** The parent had trained on the second of the two datasets that `hold_out` returns.
 

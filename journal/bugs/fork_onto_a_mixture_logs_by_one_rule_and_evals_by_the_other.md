@@ -1,6 +1,6 @@
 # A fork onto old and new tokens logged by one rule of documents, and evaluated by the other
 
-**Found by** a second model tester of the fixes to data: `s-data/fork_onto_a_mixture_logs_by_one_rule_and_evals_by_the_other`.
+**Found by** a second model tester of the fixes to data: `fork_onto_a_mixture_logs_by_one_rule_and_evals_by_the_other`.
 
 **How it showed.** Its held-out loss was 2.75 in the log, and 2.61 from `evaluate`.
 

@@ -1,6 +1,6 @@
 # `generate` dropped the model's own part of attention's `documents`
 
-**Found by** the model tester of models: `models-t/generate_drops_a_fixed_part_of_the_attention_mask`.
+**Found by** the model tester of models: `generate_drops_a_fixed_part_of_the_attention_mask`.
 
 **How it showed.** With fixed chunks added to the data's documents, its logits were not those of `predict`.
 

@@ -1,6 +1,6 @@
 # A void that an older log heeds starts no search
 
-**Found by:** the second model tester of the stores (`s-store/heeded_void_drops_the_search_for_older_wrong_steps`).
+**Found by:** the second model tester of the stores (`heeded_void_drops_the_search_for_older_wrong_steps`).
 
 **How it showed:** `log/` was restored after a host was named, and before the search for its older wrong steps had ended. `train` gave 0,
 and those steps stayed wrong and were listed as cleared.

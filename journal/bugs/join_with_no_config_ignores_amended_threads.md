@@ -1,6 +1,6 @@
 # `join` with no config counted its ranks without the amendments
 
-**Found by:** a model that tried the fix of withdrawn settings, with `r-cluster/join_with_no_config_ignores_amended_threads`.
+**Found by:** a model that tried the fix of withdrawn settings, with `join_with_no_config_ignores_amended_threads`.
 
 **How it showed:** Hosts began with 4 threads a rank, and that was amended to 1. Each restart with no config had one rank of one thread on 4 cores.
 

@@ -1,6 +1,6 @@
 # A resize cleared the steps of a kind that had had no turn
 
-**Found by:** a model that tried the fixes of the spot checks, with `r-cluster/kind_that_never_had_a_turn_is_cleared`.
+**Found by:** a model that tried the fixes of the spot checks, with `kind_that_never_had_a_turn_is_cleared`.
 
 **How it showed:** A core spoiled a kernel that only TP 2 calls. That layout lasted 3 steps, or 30 after steps with no checks. Sweeps under TP 1 then cleared the wrong steps.
 

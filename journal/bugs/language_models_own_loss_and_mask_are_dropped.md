@@ -27,7 +27,7 @@ A decorator of the user's now counts as the user's `forward`, and the losses are
 `forward` that takes it gets. One of the user's that names its labels and then fails with them is refused: that error was swallowed.
 The same tester saw that a model that PEFT wraps didn't get its `token_type_ids`. The wrapped model's arguments count now.
 
-A soft cap or a flooded loss equals the plain one in a new model (`r-models/own_loss_that_is_plain_at_the_start_is_dropped`). The check
+A soft cap or a flooded loss equals the plain one in a new model (`own_loss_that_is_plain_at_the_start_is_dropped`). The check
 now refuses a step that isn't linear after the cross-entropy, and compares once more with the output layer scaled up.
 
 The same tester saw that an `ignore_index` or class weights pass if the checked rows lack those tokens. Nothing was tried, for lack of

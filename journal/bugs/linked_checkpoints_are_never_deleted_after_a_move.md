@@ -18,7 +18,7 @@ and would lose its only checkpoints if they were deleted. They stay, and the gui
 
 A second attempt let the original delete them, and knew it by its log: each entry's file was older than the next entry. That compares a file
 server's clock with a host's. With the host two minutes ahead, a prompt `cp -a` passed for the original and deleted all of that one's checkpoints
-(`r-store/copy_deletes_the_originals_checkpoints_if_a_clock_is_ahead`). File times alone won't do either, since a plain `cp -r` writes entries in
+(`copy_deletes_the_originals_checkpoints_if_a_clock_is_ahead`). File times alone won't do either, since a plain `cp -r` writes entries in
 order too. It was undone, as the space is worth less.
 
 **Test:** `tests/store/test_sweep.py`: `test_checkpoints_from_before_a_link_go_when_they_are_retired`, whose case of an earlier

@@ -9,7 +9,7 @@
 **Fix:** transformers marks each parameter that it loads. In a model that doesn't generate, those of the head and the pooler
 without that mark count as new. Other unmarked ones may have been loaded in another way, so a head in a module of the user's
 own still needs `lora.train`. The first fix missed a classifier that is wrapped or copied
-(`r-models/lora_freezes_the_drawn_head_of_a_wrapped_classifier`). A deep copy loses the marks, so its head is new if its
+(`lora_freezes_the_drawn_head_of_a_wrapped_classifier`). A deep copy loses the marks, so its head is new if its
 config names another class.
 
 **Test:** The two on a drawn head in `tests/models/pytorch/test_freezing_across_jobs.py`.

@@ -10,8 +10,8 @@ uses it, but it changed the hash.
 **Fix:** An amendment's spec is stored with no place. The form that 0.3.0 stored is written beside it, since a new run is how a run of that
 release gets a lost file back.
 
-That alone kept 0.3.0's later amendments from being given again (`r-store/second_amendment_of_0_3_0_cannot_be_given_again`). A manifest is now compared with every
-stored form. To choose one in `amend` failed where no checkpoint lay between two (`r-store/two_lost_amendments_of_0_3_0_cannot_be_given_again`).
+That alone kept 0.3.0's later amendments from being given again (`second_amendment_of_0_3_0_cannot_be_given_again`). A manifest is now compared with every
+stored form. To choose one in `amend` failed where no checkpoint lay between two (`two_lost_amendments_of_0_3_0_cannot_be_given_again`).
 
 **Test:** `tests/store/test_lost_amendments.py`: `test_two_that_a_live_job_got_in_a_row_can_be_given_again`.
 

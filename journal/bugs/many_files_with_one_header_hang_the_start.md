@@ -1,6 +1,6 @@
 # Many files under one licence delayed a start for minutes
 
-**Found by** the model tester of these fixes to data: `r-data/many_files_with_one_header_hang_the_start`.
+**Found by** the model tester of these fixes to data: `many_files_with_one_header_hang_the_start`.
 
 **How it showed.** With 3,000 training files and 300 held-out ones, a new run had not started after a minute.
 

@@ -1,6 +1,6 @@
 # Models of your own were refused for fields that they didn't need
 
-**Found by** the model tester of these fixes to data: `r-data/masks_that_the_loss_follows_are_refused`.
+**Found by** the model tester of these fixes to data: `masks_that_the_loss_follows_are_refused`.
 
 **How it showed.** A loss on a slice or under a fixed mask, a large mask of ones, and a tied head without attention.
 

@@ -1,12 +1,12 @@
 # An earlier script's run couldn't evaluate its own packed rows
 
-**Found by** a second model tester of the fixes to data: `s-data/old_own_model_cannot_score_its_tokens`.
+**Found by** a second model tester of the fixes to data: `old_own_model_cannot_score_its_tokens`.
 
 **How it showed.** `evaluate` refused the held-out `Tokens` of a 0.3.0 run whose model reads no `documents`.
 
 **Cause.** Such a model takes packed rows if its run recorded that it trained on some, which 0.3.0 didn't for a script.
 
-**Fix.** The run's own datasets are known by their fingerprints. If the model has no attention, `evaluate`, `score` and `predict` take any packed rows of such a run (`s-data/old_own_model_still_cannot_score_or_predict`).
+**Fix.** The run's own datasets are known by their fingerprints. If the model has no attention, `evaluate`, `score` and `predict` take any packed rows of such a run (`old_own_model_still_cannot_score_or_predict`).
 
 **Test.** `tests/inference/test_as_trained.py`: `test_an_earlier_scripts_run_evaluates_its_own_packed_rows`.
 

@@ -11,9 +11,9 @@ none, the advised fork repeated rows after a lost amendment of the batch.
 **Fix:** For such a checkpoint, a spec in `specs/` that no entry names counts as a lost amendment, and gives code 3. With no such spec,
 `train` names the checkpoint that it passes over, and the fork that keeps it. That fork checks its rows as any other does.
 
-At first both went by generation numbers, which a start that was tried meanwhile had passed (`r-store/advised_fork_after_a_resume_repeats_rows` and
-`r-store/log_that_0_3_0_tried_takes_an_amended_checkpoint`). They now ask for the checkpoint's own entry, or for steps of its generation.
-Nor does a number count that `--skip-damaged` only set aside (`r-store/skipped_entries_take_an_amended_checkpoint`).
+At first both went by generation numbers, which a start that was tried meanwhile had passed (`advised_fork_after_a_resume_repeats_rows` and
+`log_that_0_3_0_tried_takes_an_amended_checkpoint`). They now ask for the checkpoint's own entry, or for steps of its generation.
+Nor does a number count that `--skip-damaged` only set aside (`skipped_entries_take_an_amended_checkpoint`).
 
 **Test:** `tests/store/test_lost_amendments.py`.
 

@@ -1,6 +1,6 @@
 # An older log misses a void that only a later checkpoint shows
 
-**Found by:** the second model tester of the stores (`s-store/older_log_misses_a_void_that_a_later_checkpoint_shows`).
+**Found by:** the second model tester of the stores (`older_log_misses_a_void_that_a_later_checkpoint_shows`).
 
 **How it showed:** A backup from during a bad host's stay was copied over the run. It resumed from wrong bits, and a redone step then ended
 the job with code 4.

@@ -10,9 +10,9 @@ wrong bits, in silence.
 **Fix:** A wrong result's mark holds the fault. A start that finds one on a kept checkpoint rewinds as the void did, and no such checkpoint
 is a spare. After a user's rewind it goes on and says so, since the restore may be meant to undo that.
 
-`verify`, `export` and `fork` still took it (`s-store/older_log_exports_and_forks_a_voided_checkpoint`), and now read the mark too. At first an old
-folder that couldn't be read ended the start (`s-store/unreadable_old_checkpoint_stops_a_resume`). It now gets a second, and is passed over. Its rewind also marked the sound
-checkpoints that came after the void (`s-store/heeded_void_gives_up_the_good_checkpoints_after_it`). It now marks none, and the newest is taken up.
+`verify`, `export` and `fork` still took it (`older_log_exports_and_forks_a_voided_checkpoint`), and now read the mark too. At first an old
+folder that couldn't be read ended the start (`unreadable_old_checkpoint_stops_a_resume`). It now gets a second, and is passed over. Its rewind also marked the sound
+checkpoints that came after the void (`heeded_void_gives_up_the_good_checkpoints_after_it`). It now marks none, and the newest is taken up.
 
 **Test:** `tests/store/test_catching_up.py`: `test_a_log_from_before_a_void_goes_back_too`.
 

@@ -1,6 +1,6 @@
 # Inference ignored the `attention_mask` of a wrapped or edited model
 
-**Found by** the model tester of models: `models-t/peft_model_ignores_attention_mask_in_inference`.
+**Found by** the model tester of models: `peft_model_ignores_attention_mask_in_inference`.
 
 **How it showed.** `predict`, `evaluate` and `score` attended to left padding if PEFT wrapped the model.
 

@@ -1,6 +1,6 @@
 # `predict` dropped the axis of rows of one token
 
-**Found by** a second model tester of the fixes to data: `s-data/predict_drops_the_axis_of_rows_of_one_token`.
+**Found by** a second model tester of the fixes to data: `predict_drops_the_axis_of_rows_of_one_token`.
 
 **How it showed.** A published model that transformers loads gave `[rows, vocab]`.
 

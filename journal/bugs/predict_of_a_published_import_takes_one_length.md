@@ -1,6 +1,6 @@
 # A published model that transformers loads still refused some rows
 
-**Found by** the model tester of these fixes to data: `r-data/predict_of_a_published_import_takes_one_length`.
+**Found by** the model tester of these fixes to data: `predict_of_a_published_import_takes_one_length`.
 
 **How it showed.** `predict` took one length, and `evaluate` and `score` needed a `mask`.
 

@@ -1,6 +1,6 @@
 # A classifier's folder was refused with the wrong advice
 
-**Found by** the model tester of models: `models-t/predict_refuses_an_exported_classifier`.
+**Found by** the model tester of models: `predict_refuses_an_exported_classifier`.
 
 **How it showed.** `predict` asked for `input_ids`, which it had, or missed `lm_head.weight`.
 

@@ -1,6 +1,6 @@
 # A published model that transformers loads refused `--seq` and `--precision`
 
-**Found by** the model tester of models: `models-t/published_import_refuses_seq_and_precision`.
+**Found by** the model tester of models: `published_import_refuses_seq_and_precision`.
 
 **How it showed.** It was said to run "only as it was trained", also for any text under 1,025 tokens.
 

@@ -1,6 +1,6 @@
 # A restart after a skipped step left sound steps listed as not cleared
 
-**Found by:** a model that tried the fixes of the spot checks, with `s-cluster/restart_after_a_skipped_step_leaves_steps_uncleared`.
+**Found by:** a model that tried the fixes of the spot checks, with `restart_after_a_skipped_step_leaves_steps_uncleared`.
 
 **How it showed:** In bfloat16, a plain restart some time after a skipped step listed about 10 steps as not cleared for good.
 

@@ -1,6 +1,6 @@
 # A save during a void's redo started a false search
 
-**Found by:** a model that tried the fix of searches past skipped steps, with `r-cluster/save_during_a_voids_redo_starts_a_false_search`.
+**Found by:** a model that tried the fix of searches past skipped steps, with `save_during_a_voids_redo_starts_a_false_search`.
 
 **How it showed:** The job saved and restarted while it redid the steps before a void. It then compared a late voided step, which the bad host had spoiled, and voided sound steps or ended with code 4.
 

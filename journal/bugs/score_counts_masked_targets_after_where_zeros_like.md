@@ -1,6 +1,6 @@
 # A score counted masked targets after `where(mask, losses, zeros_like(losses))`
 
-**Found by** the model tester of models: `models-t/score_counts_masked_targets_after_where_zeros_like`.
+**Found by** the model tester of models: `score_counts_masked_targets_after_where_zeros_like`.
 
 **How it showed.** `score` and the perplexity counted every target. So they did with a mask inside a quotient or a `where` of weights, and with one that two terms each applied.
 

@@ -1,6 +1,6 @@
 # `score` hid the prompt from a model whose attention reads `mask`
 
-**Found by** the model tester of models: `models-t/score_hides_the_prompt_from_attention`.
+**Found by** the model tester of models: `score_hides_the_prompt_from_attention`.
 
 **How it showed.** Every prompt of one length and last token gave an answer the same likelihood.
 

@@ -1,6 +1,6 @@
 # `score` was off by one token for a model that makes its own targets
 
-**Found by** the model tester of models: `models-t/score_is_off_by_one_if_the_model_shifts_its_own_targets`.
+**Found by** the model tester of models: `score_is_off_by_one_if_the_model_shifts_its_own_targets`.
 
 **How it showed.** It scored a prompt's last token, and not the answer's last.
 

@@ -1,6 +1,6 @@
 # A script couldn't score the part of a split that it trains on
 
-**Found by** a second model tester of the fixes to data: `s-data/scoring_the_training_part_is_refused`.
+**Found by** a second model tester of the fixes to data: `scoring_the_training_part_is_refused`.
 
 **How it showed.** `held_out_sets={"seen": train}` was refused if `train` came from `hold_out`. 0.3.0 took it.
 

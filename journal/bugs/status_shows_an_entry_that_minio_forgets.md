@@ -13,7 +13,7 @@ that finds the run finished tries the `PUT` itself. `log` and `committed_steps` 
 back what is new until its last entry is durable. `verify`, `report`, `replay`, `diff`, `inspect`, `rows`, `fork` and
 whatever loads a run's model end before it too. They had given out its hash as the head, which later accused a sound run. Keys that may not read
 `cluster/` see no mark, and take the entry as it is. At first they went by its age, and so exported a step that a finished rewind had given up
-(`r-store/auditors_keys_export_a_rewound_step`). The loss of power is imitated, and several drives remain untested.
+(`auditors_keys_export_a_rewound_step`). The loss of power is imitated, and several drives remain untested.
 
 **Test:** `tests/store/test_unsettled.py`.
 

@@ -15,8 +15,8 @@ be put forward, as one that is kept in an attribute, is refused. The pass doesn'
 that is taken only for a while. Nor does it shift a date's parts, such as its hour.
 
 The model tester of these fixes found that logging `timeit.default_timer()`, `date.today()` or a locally imported `datetime` was refused
-(`r-models/a_timer_that_only_logs_is_refused`). Those are shifted too, and so are the other forms of
-`r-models/some_branches_on_the_clock_still_pass` but `time.localtime()`. No number of later times shows every branch, and refusing every
+(`a_timer_that_only_logs_is_refused`). Those are shifted too, and so are the other forms of
+`some_branches_on_the_clock_still_pass` but `time.localtime()`. No number of later times shows every branch, and refusing every
 comparison with a reading would refuse rate-limited logging.
 
 **Test:** `test_so_is_a_threshold_on_the_clock` and the next three, of which the first is expected to fail, in `tests/nn/test_state.py`, and the last of `tests/models/pytorch/test_check.py`.

@@ -1,6 +1,6 @@
 # Thawing a new head of a run with LoRA passed for an upgrade
 
-**Found by:** the model tester of the fixes to models (`r-models/unfreezing_a_drawn_head_is_ignored_on_resume_and_fork`).
+**Found by:** the model tester of the fixes to models (`unfreezing_a_drawn_head_is_ignored_on_resume_and_fork`).
 
 **How it showed:** A run that had frozen its new head on purpose resumed and forked with a script that thawed it, and the head stayed
 frozen. A fork of an earlier release's run kept it frozen with no warning.
