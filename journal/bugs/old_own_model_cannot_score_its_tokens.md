@@ -6,7 +6,11 @@
 
 **Cause.** Such a model takes packed rows if its run recorded that it trained on some, which 0.3.0 didn't for a script.
 
-**Fix.** The run's own datasets are known by their fingerprints. If the model has no attention, `evaluate`, `score` and `predict` take any packed rows of such a run (`old_own_model_still_cannot_score_or_predict`).
+**Fix.** The run's own datasets are known by their fingerprints.
+
+**Open** are `score` and `predict`, and `evaluate` of other files (`old_own_model_still_cannot_score_or_predict`). They refuse, with advice that works. We let a model with no attention
+take any packed rows, and undid that: one that mixes positions with `Linear` then let one document change another's logits (`old_mixer_takes_packed_rows`).
+`test_and_scores_them` is expected to fail, and `test_but_takes_none_if_it_trained_on_other_rows` guards the undoing.
 
 **Test.** `tests/inference/test_as_trained.py`: `test_an_earlier_scripts_run_evaluates_its_own_packed_rows`.
 

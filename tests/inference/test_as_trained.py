@@ -134,23 +134,48 @@ def test_a_cut_or_invalid_character_spoils_no_other(tmp_path, prompt, rest):
     assert None in map(stopped.add, rest)
 
 
-@pytest.mark.parametrize("text", [[1, 2, 0], [0, 1, 2, 0]])
-def test_an_earlier_scripts_run_evaluates_its_own_packed_rows(tmp_path, monkeypatch, text):
-    class Bigrams(nn.Module):
-        def __init__(self):
-            self.embed, self.head = nn.Embedding(11, 8), nn.Linear(8, 11)
+@pytest.fixture(params=[[1, 2, 0], [0, 1, 2, 0]])
+def text(request):
+    return request.param
 
-        def forward(self, batch):
-            logits = self.head(self.embed(batch["inputs"]))
-            return nn.cross_entropy(logits, batch["targets"], batch["mask"])
 
-    np.save(file := tmp_path / "t.npy", np.tile(text, 20))
-    with monkeypatch.context() as patch:  # as release 0.3.0 began it
+class Bigrams(nn.Module):
+    def __init__(self):
+        self.embed, self.head = nn.Embedding(11, 8), nn.Linear(8, 11)
+
+    def forward(self, batch):
+        logits = self.head(self.embed(batch["inputs"]))
+        return nn.cross_entropy(logits, batch["targets"], batch["mask"])
+
+
+def earlier_scripts_run(folder, data, **keys):
+    """As release 0.3.0 began it, with no record of whether its rows were packed."""
+    with pytest.MonkeyPatch.context() as patch:
         patch.setattr("samebits.job.definition.document_ends", lambda data: [])
         patch.setattr("samebits.audit.overlap.callers_rows", lambda job: {})
-        data, kept = samebits.hold_out(rows(file, 0).as_the_callers(), 2)
-        samebits.train_reference(Job(Bigrams(), data, Train(1, 2), held_out=kept), tmp_path / "run")
-    found = samebits.evaluate(tmp_path / "run", samebits.hold_out(rows(file, 0), 2)[1], ranks=1)
-    assert found.loss == samebits.committed_steps(tmp_path / "run")[-1].eval_loss
+        samebits.train_reference(Job(Bigrams(), data, Train(1, 2), **keys), folder / "run")
+    return folder / "run"
+
+
+def test_an_earlier_scripts_run_evaluates_its_own_packed_rows(tmp_path, text):
+    np.save(file := tmp_path / "t.npy", np.tile(text, 20))
+    data, kept = samebits.hold_out(rows(file, 0).as_the_callers(), 2)
+    run = earlier_scripts_run(tmp_path, data, held_out=kept)
+    found = samebits.evaluate(run, samebits.hold_out(rows(file, 0), 2)[1], ranks=1)
+    assert found.loss == samebits.committed_steps(run)[-1].eval_loss
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="It may not have trained on packed rows.")
+def test_and_scores_them(tmp_path, text):
+    np.save(file := tmp_path / "t.npy", np.tile(text, 20))
+    run = earlier_scripts_run(tmp_path, rows(file, 0).as_the_callers())
     for use in (samebits.score, samebits.predict):
-        assert len(use(tmp_path / "run", rows(file, 0), ranks=1)) == len(rows(file, 0))
+        assert len(use(run, rows(file, 0), ranks=1)) == len(rows(file, 0))
+
+
+def test_but_takes_none_if_it_trained_on_other_rows(tmp_path, text):
+    np.save(file := tmp_path / "t.npy", np.tile(text, 20))
+    plain = rows(file, 0).read(np.arange(2))
+    del plain["documents"]
+    with pytest.raises(Refused, match="documents"):
+        samebits.predict(earlier_scripts_run(tmp_path, plain), rows(file, 0), ranks=1)

@@ -14,7 +14,6 @@ import msgspec
 from samebits import models, nn
 from samebits.config import PrecisionName, Table, Train, convert
 from samebits.data import Memo
-from samebits.data.dataset import CALLERS_ROWS
 from samebits.data.document_ends import recorded_ends
 from samebits.data.tokenizer import Tokenizer, TokenizerName, load_tokenizer
 from samebits.data.unchanged import unchanged_tokenizer
@@ -147,7 +146,7 @@ class Trained:
             fits = False
         unread = "documents" in fields and "documents" not in needs and "inputs" in needs
         # A model that trained on packed rows without reading their documents has no use for them.
-        if fits and (not unread or (self.table is None and self._may_be_packed)):
+        if fits and (not unread or (self.table is None and recorded_ends(self.sources))):
             return self.graph
         if fits and self.table is None:
             raise Refused(
@@ -167,14 +166,6 @@ class Trained:
                 f"was trained: {how}."
             )
         return _adapted_like(self.graph, self.lora, nn.trace(model, fields, train))
-
-    @property
-    def _may_be_packed(self) -> bool:
-        """Release 0.3.0 didn't record it for a script. Without attention, it matters least."""
-        if recorded_ends(self.sources):
-            return True
-        is_unknown = bool(self.spec) and not self.sources.keys() & {"data", CALLERS_ROWS}
-        return is_unknown and not any(x.op in ("attention", "matmul") for x in self.graph.nodes)
 
     def architecture(self) -> tuple[str, models.LanguageModel] | None:
         """The Llama or GPT-2 whose logits it computes, and the prefix of that one's parameters."""
