@@ -4,6 +4,7 @@ Model testers saw each of these once, or only read it in the code, while they tr
 
 **Stores**
 
+- A `cluster.timeout` of 1e12 seconds overflows a wait in `store/held.py`, with a traceback.
 - While `checkpoints/` holds one that the log never named, [each start reads every entry](bugs/log_pack_hides_a_splice.md). Nobody has timed that on a long log in a bucket.
 - `verify` can keep giving code 3 after a restore, for a missing old checkpoint that the log still keeps.
 - For a checkpoint of 0.3.0 from a lost generation, the advice to give the amendment again still ends in code 3, with advice to fork.
@@ -16,6 +17,7 @@ Model testers saw each of these once, or only read it in the code, while they tr
 
 **Spot checks**
 
+- A fork from a step that its parent had not cleared says nothing of that, in `fork`, `status` or `verify`.
 - A generation's first step logs no kinds of the update. If one ends before its first round, and only its layout has some such kind, later sweeps may clear its steps.
 - Each void within a long stretch of skipped steps doubles a search's stride, so the search may then go further back than it must.
 

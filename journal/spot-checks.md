@@ -91,7 +91,7 @@ All 8,329 pieces agreed, over all 18 kernels that can be pieces. Four minutes of
 ## Leads that were no bugs
 
 - **A stalled link may make checks rare.** A byte's price is the time that the window held frames back, divided by all bytes sent so far. So a stall raises it, and
-  it falls again as the job sends more. Only the schedule reads the price: a step still needs three turns of every kind, so it is cleared later and never wrongly. This is from reading, and was not measured.
+  it falls again as the job sends more. The price sets how often checks come and how large their pieces are. A step still needs three turns of every kind, so it is cleared later and never wrongly. This is from reading, and was not measured.
 - **Lapsed checks.** In 60 runs of three hosts, one had rows at random, a core that went wrong at a random step, and debts that lapsed after 12 steps. None of its wrong steps was cleared.
 - **Altered frames.** Two jobs of three hosts, with float and with integer sums, had 90 random bits flipped in what they sent. Both finished, with all 400 steps equal to the reference and no void.
 - **A fork doesn't list its parent's last steps as not cleared.** Its `status` and report cover only its own steps, as the audit guide says, and call none of the parent's cleared. The parent's still list them.

@@ -6,7 +6,7 @@
 
 **Cause.** Only a whole dataset could be given as both.
 
-**Fix.** Any equal rows can.
+**Fix.** So can a part, if it is all that the run trains on. The first fix took any equal rows, and [let a leak through](held_out_part_in_a_mixture_is_trained_on.md).
 
 **Test.** `tests/audit/test_held_out_apart.py`: `test_a_script_may_score_the_very_part_that_it_trains_on`.
 

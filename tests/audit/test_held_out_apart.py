@@ -339,3 +339,18 @@ def test_the_whole_of_split_arrays_is_not_held_out(when):
 def test_a_script_may_score_the_very_part_that_it_trains_on():
     training, _ = samebits.hold_out(tokens("a.npy").read(np.arange(40)), 4)
     samebits.train_reference(job(training, held_out_sets={"seen": training}), "run", until=1)
+
+
+def test_but_not_a_part_that_is_one_source_of_its_mixture():
+    training, kept = samebits.hold_out(tokens("a.npy").read(np.arange(40)), 4)
+    data = samebits.Mixture(a=(training, 1), b=(kept, 1))
+    with pytest.raises(Refused, match="would be trained on"):
+        samebits.train_reference(job(data, held_out=kept), "run", until=1)
+
+
+def test_nor_whole_arrays_that_are_one():
+    training, kept = (tokens(file).read(np.arange(40)) for file in ("a.npy", "b.npy"))
+    data = samebits.Mixture(a=(training, 1), b=(kept, 1))
+    with pytest.raises(Refused, match="would be trained on"):
+        samebits.train_reference(job(data, held_out=kept), "run", until=1)
+    samebits.train_reference(job(data, held_out=data, held_out_sets={"b": kept}), "run", until=1)

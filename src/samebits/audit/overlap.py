@@ -65,7 +65,7 @@ def with_samples(job: Job, inherited: Container[str] = ()) -> Table:
     for path in job.data.paths:
         if str(path) in new and not samples.get(str(path)):  # It is padding or nothing.
             require_bytes(path)
-    require_split_off(job.data, _held_out_sets(job))
+    _require_split_off(job, _held_out_sets(job))
     require_no_copies(job.data, samples, _held_out_sets(job), _named_sets_files(job.sources))
     require_other_tokens(job.data, _held_out_sets(job))
     return job.sources | batches | callers_rows(job) | {"samples": samples}
@@ -131,10 +131,15 @@ def require_untrained(job: Job, stages: Sequence[Stage]) -> None:
     flaw = unread_boundaries(job.data, new) or mispaired_masks(new)
     if flaw := flaw or trained_held_out_rows(job.data, new):
         raise Refused(flaw)
-    require_split_off(job.data, new)
+    _require_split_off(job, new)
     require_other_tokens(job.data, new)
     require_mask_read(job, new)
     require_no_padding(job, new)
+
+
+def _require_split_off(job: Job, sets: Iterable[Dataset]) -> None:
+    for each in sets:
+        require_split_off(job.data, each, is_named=each is not job.held_out)
 
 
 def _new_held_out_sets(job: Job, stages: Sequence[Stage]) -> list[Dataset]:

@@ -45,24 +45,30 @@ def files_read(dataset: Dataset) -> list[str]:
     return sorted({*map(str, dataset.paths), *(str(each.file) for each in targets)})
 
 
-def require_split_off(training: Dataset, held_out: Iterable[Dataset]) -> None:
+def require_split_off(training: Dataset, held_out: Dataset, is_named: bool) -> None:
     """Refuses a part that `hold_out` took from a dataset beside its whole, or an overlapping part.
 
-    A script may score the very dataset that it trains on, since that is no slip.
+    A script may score the very dataset that it trains on, since that is no slip. A named set may
+    also be a whole source of its mixture.
     """
-    kept = [part for each in held_out for part in ranges_of(each)]
-    for (whole, rows), (trained, own) in product(kept, ranges_of(training)):
-        if len(whole) != len(trained) or max(rows.lo, own.lo) >= min(rows.hi, own.hi):
-            continue
-        if rows == own:
-            continue
-        has_files = whole.paths or trained.paths  # They are compared without reading them whole.
-        if whole is trained or (not has_files and whole.seal() == trained.seal()):
+    kept, sources = list(ranges_of(held_out)), list(ranges_of(training))
+    is_all = all(any(_share_rows(part, source) for part in kept) for source in sources)
+    for (whole, rows), (trained, own) in product(kept, sources):
+        is_meant = rows == own and (is_all or (is_named and rows.size == len(whole)))
+        if not is_meant and _share_rows((whole, rows), (trained, own)):
             raise Refused(
                 "The held-out rows would be trained on, since the training data has rows of the "
                 "same dataset. Train on the first of the two that hold_out returns, and hold out "
-                "the second."
+                "the second. To score a whole source of a mixture, name it in held_out_sets."
             )
+
+
+def _share_rows(first: tuple[Dataset, Span], second: tuple[Dataset, Span]) -> bool:
+    (whole, rows), (other, own) = first, second
+    if len(whole) != len(other) or max(rows.lo, own.lo) >= min(rows.hi, own.hi):
+        return False
+    has_files = whole.paths or other.paths  # They are compared without reading them whole.
+    return whole is other or (not has_files and whole.seal() == other.seal())
 
 
 def require_other_rows(
