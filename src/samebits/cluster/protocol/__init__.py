@@ -9,4 +9,5 @@ A generation goes like this, and a recovery is just the next one:
     Leader._commit     logs those steps, and commits those checkpoints by `store.commit`
     monitor            orders saves, and after a fault has the heartbeats tell all to end the ranks
     Leader._review     once all have answered, asks `failure_policy` whom to leave out, and gathers
+    ending             dismisses the hosts that are done, and logs the end of the job
 """

@@ -4,7 +4,6 @@ Messages only update what the leader knows. `advance` looks at that and takes th
 is announced until it is in the log.
 """
 
-from collections.abc import Mapping
 from functools import partial
 
 from msgspec.structs import replace
@@ -15,6 +14,7 @@ from samebits.cluster.protocol.admission import Admission
 from samebits.cluster.protocol.backtracking import VoidedTry
 from samebits.cluster.protocol.commit_tracker import CommitTracker, SaveCost
 from samebits.cluster.protocol.context import Context, Setup
+from samebits.cluster.protocol.ending import Ending
 from samebits.cluster.protocol.failure_policy import FailurePolicy
 from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
@@ -42,12 +42,14 @@ class Leader:
         self.membership = Membership(context)
         self._admission = Admission(context, self.membership)
         self.resignation: m.Resign | None = None
-        self.result: m.Result | None = None
         self.holding_off = False  # while a command waits for its turn at the log
         self._cause = cause
         self._yielded = yielded
         fenced = f"the leader {context.name} found that another wrote the log"
         self._log = LogWriter(context, partial(self.resign, fenced), self._on_store_failure)
+        self._ending = Ending(
+            context, self.membership, self._log, lambda: self.resign(self._cause), self._gather
+        )
         self._policy = FailurePolicy(context, self.membership)
         self._monitor: GenerationMonitor | None = None
         self._save_costs: list[SaveCost] = []
@@ -55,8 +57,7 @@ class Leader:
         self._compared: log.Checkpoint | None = None  # with a voided try, in a trial
         self._steps_down = False
         self._fruitless = 0
-        self._start_at = self._log_at = self._look_at = self._leave_at = 0.0
-        self._dismissed: set[str] = set()
+        self._start_at = self._log_at = self._look_at = 0.0
         self._waiting_for = ""
         self._has_begun = self._has_loaded = False
         self._last_generation = 0  # that any folder had when this leader began
@@ -65,6 +66,10 @@ class Leader:
     @property
     def _setup(self) -> Setup:
         return self._context.setup
+
+    @property
+    def result(self) -> m.Result | None:
+        return self._ending.result
 
     @property
     def activity(self) -> tuple[str, str] | None:
@@ -138,7 +143,7 @@ class Leader:
         if monitor and (self._commit(monitor) or monitor.running):
             return
         if self.result:
-            self._linger()
+            self._ending.linger()
         elif all(membership.answered(name) or self._excused(name) for name in membership.members):
             if monitor:
                 self._review(monitor)
@@ -156,7 +161,7 @@ class Leader:
         state, other_spec = answer
         self._log.state = state
         if failure := self._context.failure_in(state, other_spec):
-            self.result = failure
+            self._ending.result = failure
             self.resign(self._cause)
             return
         if self._is_barred(self._setup.me):
@@ -203,14 +208,14 @@ class Leader:
             self._on_compared(tracker.plan, verdict.end)
             return
         if stop := difference_behind(verdict, tracker, state):
-            self._end(stop.failure, stop.step)
+            self._ending.fail(stop.failure, stop.step)
             return
         if verdict.end:
-            self._end(verdict.end)
+            self._ending.fail(verdict.end)
             return
         self._cause, self._steps_down = verdict.cause, self._context.name in monitor.flapping
         if self._context.name in verdict.dismissed:
-            self._leave(verdict.dismissed)
+            self._ending.leave(verdict.dismissed)
             return
         for name, failure in verdict.dismissed.items():
             self.membership.dismiss(name, failure)
@@ -220,10 +225,10 @@ class Leader:
         """Start a generation, unless there is a reason to leave, to wait or to give way."""
         context, membership = self._context, self.membership
         if refusal := self._admission.own_refusal:
-            self._leave({context.name: refusal})
+            self._ending.leave({context.name: refusal})
             return
         if (
-            self._release_hosts()
+            self._ending.release_hosts()
             or context.name not in membership.members
             or self._admission.in_doubt
             or self._lacks_checkpoint()
@@ -240,7 +245,7 @@ class Leader:
         if doubt := wrong_hosts.doubt_among([pong.host for pong in pongs], self._log.state):
             needed, short = max(needed, wrong_hosts.JUDGES), f" {doubt.text} {doubt.advice}"
             if not self._setup.joining and self._setup.expected < wrong_hosts.JUDGES:
-                self._end(m.Failure.of(Diverged(short.strip())))
+                self._ending.fail(m.Failure.of(Diverged(short.strip())))
                 return
         barred = sum(host.confirmed for host in self._log.state.checks.suspects)
         if len(pongs) < needed or (not resizing and len(pongs) + barred < self._setup.expected):
@@ -256,7 +261,7 @@ class Leader:
             return
         if any(pong.spec for pong in pongs):
             if self._log.state.start is None:  # Otherwise each is refused alone, at its next pong.
-                self._end(self._admission.spec_mismatch(pongs))
+                self._ending.fail(self._admission.spec_mismatch(pongs))
         elif failure := self._admission.disagreement(self._log.state.amended_keys):
             self._on_disagreement(failure, needed)
         elif len(pongs) < needed or (outnumbered and not self._yielded):
@@ -299,7 +304,9 @@ class Leader:
             untils = (member.pong.until for member in self.membership.members.values())
             self._log.ask(requests.FindSpares(min(self._setup.steps_in(state), *untils)), found)
         elif state.checkpoints and not policy.checkpoint(state):
-            self._end(m.Failure.of(none_whole(policy.damaged.values(), state, policy.spares)))
+            self._ending.fail(
+                m.Failure.of(none_whole(policy.damaged.values(), state, policy.spares))
+            )
         else:
             return False
         return True
@@ -309,12 +316,12 @@ class Leader:
         members, state = self.membership.members, self._log.state
         outvoted = self._admission.outvoted(state.amended_keys)
         if state.start is None or not self._setup.joining:
-            self._end(failure)
+            self._ending.fail(failure)
         elif not outvoted or len(members) - len(outvoted) < needed:
             self._wait_for(failure.text)
             self._give_way(len(members))
         elif self._context.name in outvoted:
-            self._leave(dict.fromkeys(outvoted, failure))
+            self._ending.leave(dict.fromkeys(outvoted, failure))
         else:
             for name in outvoted:
                 self.membership.dismiss(name, failure)
@@ -343,7 +350,7 @@ class Leader:
                 if context.now - self.membership.last_arrival >= context.timeout:
                     self._give_way(len(pongs))
             else:
-                self._end(placed)
+                self._ending.fail(placed)
             return
         if state.start is None:
             self._log.start_run(partial(self._start, pongs, resizing, tried, placed))
@@ -422,7 +429,7 @@ class Leader:
             case Repeat(cause):
                 self._cause = cause
             case Stop(failure, step):
-                self._end(failure, step)
+                self._ending.fail(failure, step)
 
     def _void(self, entry_for: VoidFor) -> None:
         """One entry voids the steps and bars the host, so a crash can't come between the two."""
@@ -442,7 +449,7 @@ class Leader:
         self._context.actions.append(m.Show(notice))  # This host may be about to stand aside.
         membership.tell_all(notice)
         if ending := state.ending:
-            self._end(m.Failure(ending.cause, ending.exit_code))
+            self._ending.fail(m.Failure(ending.cause, ending.exit_code))
         elif self._is_barred(self._setup.me):
             self.resign(self._cause)
         else:
@@ -450,69 +457,6 @@ class Leader:
                 if self._is_barred(member.pong.host):
                     membership.tell(name, m.Barred())
                     membership.remove(name, "computes wrongly")
-
-    # Ending.
-
-    def _release_hosts(self) -> bool:
-        """Dismiss the hosts that are done or want to leave. Returns whether this one is."""
-        going = {}
-        for name, member in self.membership.members.items():
-            pong = member.pong
-            if outcome := self._setup.release(self._log.state, pong.until, pong.leaving):
-                going[name] = outcome
-        mine = going.get(self._context.name)
-        if mine and mine.reason != "stopped" and self._waits_for_collection():
-            return True
-        if mine is None:
-            for name, outcome in going.items():
-                self.membership.dismiss(name, outcome)
-        elif len(going) < len(self.membership.members):
-            self._leave(going)
-        elif mine.reason == "finished":
-            self._close(log.Ended(self._log.state.generation, "finished"), going)
-        else:
-            self._close(log.Ended(self._log.state.generation, "stopped"), going)
-        return mine is not None
-
-    def _waits_for_collection(self) -> bool:
-        """Nobody may come after this leader to delete what it leaves. A signal ends the wait."""
-        context = self._context
-        in_time = context.now < self._log.collection_began + self._setup.settings.cluster.watchdog
-        leaving = any(member.pong.leaving for member in self.membership.members.values())
-        return context.asking("garbage") and in_time and not leaving
-
-    def _end(self, failure: m.Failure, differed: int = 0) -> None:
-        going = dict.fromkeys([*self.membership.members, self._context.name], failure)
-        state = self._log.state
-        differed = backtracking.step_in_doubt(state, differed)
-        entry = log.Ended(state.generation, "failed", failure.text, failure.exit_code, differed)
-        self._close(entry, going)
-
-    def _close(self, entry: log.Ended, going: Mapping[str, m.Result]) -> None:
-        """End the job on every host. The log goes first, so a replaced leader ends nothing."""
-        state = self._log.state
-        ours = state.current is not None and state.current.leader == self._context.name
-        if state.live and entry.outcome == "finished":  # An amendment may yet lengthen the run.
-            self._log.propose(entry, lambda: self._leave(going), afresh=self._gather)
-        elif state.live and ours:
-            self._log.append(entry, lambda: self._leave(going))
-        else:
-            self._leave(going)
-
-    def _leave(self, going: Mapping[str, m.Result]) -> None:
-        self.result = going[self._context.name]
-        self._dismissed = going.keys() & self.membership.members.keys() - {self._context.name}
-        self._leave_at = self._context.now + self._context.timeout
-        for name in sorted(self._dismissed):
-            self.membership.tell(name, m.Dismiss.of(going[name]))
-        self._linger()
-
-    def _linger(self) -> None:
-        """Stay until the dismissed have gone, or they might take our exit for a crash."""
-        collecting = self._log.collection_due or self._context.asking("garbage")
-        waiting = collecting or self._dismissed & self.membership.members.keys()
-        if not waiting or self._context.now > self._leave_at:
-            self.resign(self._cause)
 
     # The log.
 
@@ -580,4 +524,4 @@ class Leader:
         else:
             # It may be this host's alone. If not, the next leader meets it too.
             self._cause = f"the leader {self._context.name} failed: {failure.text}"
-            self._leave({self._context.name: failure})
+            self._ending.leave({self._context.name: failure})
