@@ -1,6 +1,6 @@
 # A threshold on the clock in `forward` is frozen
 
-**Open** for a branch on the time of day, or one that is taken only for a while.
+**Open** for a branch on the time as text, on a clock that another package reads, or one that none of the tried times takes.
 
 **Found by:** a model that tested the fixes to models, as a lead with no script.
 
@@ -9,17 +9,17 @@
 **Cause:** Every pass of the trace comes before the threshold, and a clock is no state that a pass changes.
 
 **Fix:** If the code that ran read a clock of `time` or `datetime`, it runs once more as if a year had passed, and is refused if
-it then records or computes something else. Refusing every look at a clock would refuse rate-limited logging. Plain shifted readings
-would stay in the user's state, so a reading holds the true time, and only computes and compares as the later one. A clock that can't
-be put forward, as one that is kept in an attribute, is refused. The pass doesn't see one that another package reads, nor a branch
-that is taken only for a while. Nor does it shift a date's parts, such as its hour.
+it then records or computes something else. If it compared something that depends on the time, 45 more times follow: each power of two
+from 8 s to half a year, and every hour, weekday and month. Plain shifted readings would stay in the user's state and logs, so a reading
+holds the true time, and only computes and compares as the later one.
 
-The model tester of these fixes found that logging `timeit.default_timer()`, `date.today()` or a locally imported `datetime` was refused
-(`a_timer_that_only_logs_is_refused`). Those are shifted too, and so are the other forms of
-`some_branches_on_the_clock_still_pass` but `time.localtime()`. No number of later times shows every branch, and refusing every
-comparison with a reading would refuse rate-limited logging.
+The model tester of these fixes found more forms (`some_branches_on_the_clock_still_pass`), and
+[refusals of mere logging](logging_the_time_is_refused.md).
 
-**Test:** `test_so_is_a_threshold_on_the_clock` and the next three, of which the first is expected to fail, in `tests/nn/test_state.py`, and the last of `tests/models/pytorch/test_check.py`.
+**What is left:** No number of later times shows every branch, and refusing every comparison with a reading would refuse rate-limited
+logging. `int()` and `float()` give plain numbers, whose comparisons can't be seen, so those get only the first time. Shifting text, or
+other packages' clocks, would put false dates into every log.
 
-**Cost:** Two more passes for such a model, in one of which its rate-limited logging fires. A clock that is kept in an attribute or a
-default argument is refused even if it only logs.
+**Test:** `tests/nn/test_clocks.py`, of which one is expected to fail, and the last of `tests/models/pytorch/test_check.py`.
+
+**Cost:** Two more passes for a model that reads a clock, and up to 47 if it compares the time. Its rate-limited logging fires in them.

@@ -1,22 +1,17 @@
 """A model whose forward pass counts or draws is refused, and nothing else changes a trace."""
 
 import copy
-import datetime
 import gc
 import itertools
-import math
 import os
-import pickle
 import random
 import sys
 import threading
 import time
-import timeit
 import types
 import warnings
 from collections import ChainMap, OrderedDict, UserDict, UserList
 from contextvars import ContextVar
-from time import perf_counter
 
 import numpy as np
 import pytest
@@ -163,75 +158,6 @@ def test_so_is_one_that_is_kept_by_the_thread_or_the_process(place, monkeypatch)
 
     with pytest.raises(Refused, match="changes each time"):
         harness.trace(Model(number), BATCH)
-
-
-def after_a_deadline(start):
-    if time.time() > start + 100_000:
-        raise SystemExit("Out of time.")
-    return 0
-
-
-@pytest.mark.parametrize(
-    ("clock", "number"),
-    [
-        (time.monotonic, lambda start: (time.monotonic() - start) / 100),
-        (perf_counter, lambda start: 2000 * (start + 100_000 < perf_counter())),
-        (time.time_ns, lambda start: (time.time_ns() - start) // 10**11),
-        (time.time, lambda start: (int(time.time()) - start) / 100),
-        (datetime.datetime.now, lambda start: (datetime.datetime.now() - start).days * 10),
-        (time.time, lambda start: (math.floor(time.time()) - start) / 100),
-        (time.time, lambda start: (float(time.time()) - start) / 100),
-        (datetime.datetime.now, lambda start: (datetime.datetime.now() - start).seconds / 40),
-        (datetime.date.today, lambda start: (datetime.datetime.now().date() - start).days * 10),
-        (time.time, after_a_deadline),
-        (time.time, lambda start, kept=time.time: (kept() - start) / 100),
-    ],
-)
-def test_so_is_a_threshold_on_the_clock(clock, number):
-    start, clocks = clock(), (time.time, perf_counter, datetime)
-    with pytest.raises(Refused, match="reads a clock") as refusal:
-        harness.trace(Model(lambda model: number(start)), BATCH)
-    assert ("ended with" in str(refusal.value)) == (number is after_a_deadline)
-    assert clocks == (time.time, perf_counter, datetime)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="One later time is tried.")
-def test_so_is_a_branch_that_is_taken_only_for_a_while():
-    start = time.monotonic()
-    with pytest.raises(Refused):
-        harness.trace(Model(lambda model: 2000 * (1e5 < time.monotonic() - start < 2e5)), BATCH)
-
-
-def by_a_local_import():
-    from datetime import datetime
-
-    return datetime.now()
-
-
-@pytest.mark.parametrize(
-    "read", [lambda: timeit.default_timer(), lambda: datetime.date.today(), by_a_local_import]
-)
-def test_other_clocks_may_be_logged_but_not_branched_on(read):
-    harness.trace(Model(lambda model: 0 * len(f"{read()}")), BATCH)
-    start = read()
-    month = 3e6 if isinstance(start, float) else datetime.timedelta(30)
-    with pytest.raises(Refused, match="once enough time has passed"):
-        harness.trace(Model(lambda model: 2000 * (read() > start + month)), BATCH)
-
-
-def test_logging_at_a_limited_rate_is_accepted_and_keeps_true_times():
-    log = {"last": time.time(), "next": 0, "date": None}
-
-    def number(model):
-        if (now := time.time()) - log["last"] > 100_000:
-            log.update(last=now, next=now + 60, date=datetime.datetime.now())
-            assert isinstance(log["date"], datetime.datetime)
-        return 0
-
-    harness.trace(Model(number), BATCH)
-    for kept in (log, pickle.loads(pickle.dumps(log))):
-        assert abs(kept["last"] - time.time()) < 100_000 > abs(kept["next"] - time.time())
-        assert abs(datetime.datetime.now() - kept["date"]).days == 0
 
 
 def test_a_copy_of_a_generator_draws_the_same_in_every_pass():

@@ -1,165 +1,148 @@
-"""Runs a model's code as if a year had passed, to find a branch on the time.
-
-A reading holds the true time, and only computes and compares as the later one. So a reading that
-the code keeps, as a limit on the rate of its logging does, is right again afterwards.
-"""
+"""Runs a model's code with its clocks put forward, to find a branch on the time."""
 
 import builtins
 import datetime
-import math
-import operator
-import sys
-import threading
+import dis
 import time
 import timeit
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
-from types import CodeType, SimpleNamespace
+from types import BuiltinFunctionType, CodeType, FunctionType, SimpleNamespace
 from typing import Any
 
-BRANCHES_ON_TIME = (
-    "forward reads a clock, and does something else once enough time has passed. But forward is "
-    "recorded once, so every step would do what it does now. Put what changes in the dataset."
+from samebits.nn.readings import Shift, StandIn, converted, is_reading
+
+_BRANCHES_ON_TIME = (
+    "forward reads a clock, and does something else at another time. But forward is recorded "
+    "once, so every step would do what it does now. Put what changes in the dataset."
 )
-CANT_BE_SHIFTED = (
-    "{} reads a clock in a way that hides whether it branches on the time, which a run would never "
-    "see pass. Remove that, or call the clock by its module, as in time.time()."
+_HOUR, _DAY = 3600, 24 * 3600
+_SHIFTS = (
+    366 * _DAY + 83_567,  # with most of a day for `timedelta.seconds`
+    *(2**power for power in range(3, 25)),
+    *(turn * (15 * _DAY + _HOUR) for turn in range(1, 24)),  # every hour, weekday and month
 )
-_AHEAD = 366 * 24 * 3600 + 83_567  # seconds, with most of a day for `timedelta.seconds`
 _SECONDS = ("time", "monotonic", "perf_counter", "process_time", "thread_time", "clock_gettime")
-_NAMES = [name for each in _SECONDS for name in (each, f"{each}_ns") if hasattr(time, name)]
-_DATES = ("now", "utcnow", "today")
-_OPERATORS = ("lt", "le", "gt", "ge", "sub", "mul", "truediv", "floordiv", "mod")
+_CALENDARS = ("localtime", "gmtime", "fromtimestamp")  # which may be given a time
+_NAMES = {*_SECONDS, *(f"{name}_ns" for name in _SECONDS), *_CALENDARS, "now", "utcnow", "today"}
 _Date, _DateTime = datetime.date, datetime.datetime
 Code = Mapping[CodeType, dict[str, Any]]  # with its globals
 
 
 def reads_a_clock(function: Any) -> bool:
     """For a built-in function."""
-    if function.__self__ is time:
-        return function.__name__ in _NAMES
-    is_date = function.__self__ is _DateTime or function.__self__ is _Date
-    return is_date and function.__name__ in _DATES
+    owners = (time, _Date, _DateTime)
+    return any(function.__self__ is each for each in owners) and function.__name__ in _NAMES
 
 
-def _globals(code: Code) -> Iterator[tuple[dict[str, Any], str]]:
-    for each, variables in code.items():
-        yield from ((variables, name) for name in each.co_names if name in variables)
+def flaw(code: Code, holders: Iterable[object], is_as_now: Callable[[], bool]) -> str | None:
+    """`is_as_now` runs the code, which may keep clocks in the `holders`."""
+    failed = False
+    with _with_stand_ins(code, holders) as shift:
+        for seconds in _SHIFTS:
+            shift.seconds = seconds
+            shift.compared = False
+            try:
+                if not is_as_now():
+                    return _BRANCHES_ON_TIME
+            except (Exception, SystemExit) as error:
+                if _is_deliberate(error, code):
+                    return f"{_BRANCHES_ON_TIME} At a later time, it ended with {error!r}."
+                failed = True  # as a library does that takes no subclass of float
+            if not shift.compared:
+                break
+    # One whole pass finishes what the failed one left half written.
+    return _BRANCHES_ON_TIME if failed and not is_as_now() else None
 
 
-def _is_a_clock(value: object) -> bool:
-    clocks = (datetime, _Date, _DateTime, *(getattr(time, name) for name in _NAMES))
-    return any(value is each for each in clocks)
+def _is_deliberate(error: BaseException, code: Code) -> bool:
+    """Whether the code exits or raises it itself, as at a deadline."""
+    last: Any = error.__traceback__
+    while last.tb_next:
+        last = last.tb_next
+    raiser = last.tb_frame.f_code
+    raises = raiser in code and dis.opname[raiser.co_code[last.tb_lasti]] == "RAISE_VARARGS"
+    return raises or isinstance(error, SystemExit)
 
 
 @contextmanager
-def a_year_later(code: Code) -> Iterator[None]:
-    """Only for `code`, and only in this thread."""
-    shift = _Shift(code)
-    places = list(_globals(code))
-    places += [(vars(time), name) for name in _NAMES] + [(vars(timeit), "default_timer")]
-    clocks = [(held, name, held[name]) for held, name in places if _is_a_clock(held[name])]
+def _with_stand_ins(code: Code, holders: Iterable[object]) -> Iterator[Shift]:
+    shift = Shift(code)
+    names = {name for each in code for name in each.co_names}
     with ExitStack() as undo:
-        undo.callback(shift.end)
+        undo.callback(setattr, shift, "seconds", 0)
         undo.callback(setattr, builtins, "__import__", builtins.__import__)
-        builtins.__import__ = shift.importing(builtins.__import__)
-        for held, name, clock in clocks:
-            undo.callback(held.__setitem__, name, clock)
-            held[name] = shift.stand_in(clock)
-        yield
+        builtins.__import__ = _importing(shift, builtins.__import__)
+        places = [x for holder in (time, timeit, *holders) for x in _places(holder, names)]
+        places += [x for each, held in code.items() for x in _entries(held, each.co_names)]
+        for put, value in places:
+            if any(map(_is_a_clock, value if type(value) is tuple else [value])):
+                undo.callback(put, value)
+                put(_stand_in(shift, value))
+        yield shift
 
 
-class _StandIn(type):
-    def __instancecheck__(cls, value: object) -> bool:
-        return isinstance(value, cls.__mro__[1])
+_Place = tuple[Callable[[Any], None], Any]  # what sets it, and its value
 
 
-class _Shift:
-    def __init__(self, code: Code) -> None:
-        self._code = code
-        self._thread: int | None = threading.get_ident()
-        self._readings = {
-            float: self._reading_class(float, _AHEAD, _as_number),
-            int: self._reading_class(int, _AHEAD * 10**9, _as_number),
-            _DateTime: self._reading_class(_DateTime, datetime.timedelta(0, _AHEAD), _as_datetime),
-            _Date: self._reading_class(_Date, datetime.timedelta(0, _AHEAD), _as_date),
-        }
+def _entries(held: dict[Any, Any], keys: Iterable[Any]) -> list[_Place]:
+    return [(partial(held.__setitem__, key), held[key]) for key in keys if key in held]
 
-    def end(self) -> None:
-        self._thread = None
 
-    def _applies(self) -> bool:
-        """To the caller of the function that asks."""
-        return threading.get_ident() == self._thread and sys._getframe(2).f_code in self._code
+def _places(holder: Any, names: set[str]) -> Iterator[_Place]:
+    """Other code keeps the module `datetime` as it is, since it may ask for a date's class."""
+    if type(holder) is FunctionType:
+        yield partial(setattr, holder, "__defaults__"), holder.__defaults__
+        for cell in holder.__closure__ or ():
+            with suppress(ValueError):  # The variable has no value yet.
+                yield partial(setattr, cell, "cell_contents"), cell.cell_contents
+    elif type(holder) is dict:
+        yield from _entries(holder, [k for k, x in list(holder.items()) if _is_a_clock(x)])
+    elif issubclass(type(holder), type):
+        for name in names.intersection(vars(holder)):
+            yield partial(type.__setattr__, holder, name), vars(holder)[name]
+        for base in holder.__bases__:
+            yield from _places(base, names)
+    elif holder is not datetime:
+        with suppress(AttributeError):
+            yield from _entries(object.__getattribute__(holder, "__dict__"), names)
+        yield from _places(type(holder), names)
 
-    def importing(self, plain: Any) -> Any:
-        """Other code keeps the module `datetime` as it is, since it may ask for a date's class."""
 
-        def imported(*args: Any, **kwargs: Any) -> Any:
-            module = plain(*args, **kwargs)
-            return self.stand_in(module) if module is datetime and self._applies() else module
+def _is_a_clock(value: Any) -> bool:
+    if type(value) is staticmethod:
+        return _is_a_clock(value.__func__)
+    if type(value) is BuiltinFunctionType:
+        return reads_a_clock(value)
+    return value is datetime or value is _Date or value is _DateTime
 
-        return imported
 
-    def stand_in(self, clock: Any) -> Any:
+def _importing(shift: Shift, plain: Any) -> Any:
+    def imported(*args: Any, **kwargs: Any) -> Any:
+        module = plain(*args, **kwargs)
+        return _stand_in(shift, module) if module is datetime and shift.applies() else module
+
+    return imported
+
+
+def _stand_in(shift: Shift, clock: Any) -> Any:
+    if type(clock) is tuple:
+        return tuple(_stand_in(shift, x) if _is_a_clock(x) else x for x in clock)
+    if clock is datetime or isinstance(clock, type):
+        members = {name: getattr(clock, name) for name in dir(clock)}
+        own = {name: _stand_in(shift, x) for name, x in members.items() if _is_a_clock(x)}
         if clock is datetime:
-            classes = {kind.__name__: self.stand_in(kind) for kind in (_Date, _DateTime)}
-            return SimpleNamespace(**vars(datetime) | classes)
-        if isinstance(clock, type):
-            names = (name for name in _DATES if hasattr(clock, name))
-            methods = {name: staticmethod(self.stand_in(getattr(clock, name))) for name in names}
-            return _StandIn(clock.__name__, (clock,), methods)
+            return SimpleNamespace(**members | own)
+        return StandIn(clock.__name__, (clock,), own)
 
-        def read(*args: Any, **kwargs: Any) -> Any:
-            now = clock(*args, **kwargs)
-            if not self._applies():
-                return now
-            return self._readings[type(now)](now)
+    def read(*args: Any, **kwargs: Any) -> Any:
+        if not shift.applies():
+            return clock(*args, **kwargs)
+        if clock.__name__ not in _CALENDARS or not (args or kwargs):
+            return shift.reading(clock(*args, **kwargs))
+        if args and is_reading(args[0]):
+            return converted(clock, *args, **kwargs)
+        return clock(*args, **kwargs)
 
-        return read
-
-    def _reading_class(self, kind: Any, ahead: Any, convert: Any) -> Callable[[Any], Any]:
-        """Gives what makes a reading of a true time."""
-
-        def later(x: Any) -> Any:
-            if type(x) is not reading:
-                return x
-            return convert(kind, x) + ahead if self._thread else convert(kind, x)
-
-        def shifted(function: Any) -> Any:
-            return lambda *operands: function(*map(later, operands))
-
-        def add(x: Any, other: Any) -> Any:  # as for a deadline, which the code may keep
-            total = convert(kind, x) + other
-            return convert(reading, total) if type(total) is kind else total
-
-        methods = {f"__{name}__": shifted(getattr(operator, name)) for name in _OPERATORS}
-        methods |= {
-            "__rsub__": shifted(lambda x, other: other - x),
-            "__rmul__": shifted(operator.mul),
-            "__int__": shifted(int),
-            "__float__": shifted(float),
-            "__floor__": shifted(math.floor),
-            "__ceil__": shifted(math.ceil),
-            "date": shifted(_DateTime.date),
-            "__round__": shifted(round),
-            "timestamp": shifted(_DateTime.timestamp),
-            "__add__": add,
-            "__radd__": add,
-            "__reduce_ex__": lambda x, _: (convert, (kind, convert(kind, x))),
-        }
-        reading = type(kind.__name__, (kind,), methods)
-        return partial(convert, reading)
-
-
-def _as_number(kind: Any, x: Any) -> Any:
-    return kind(x.real)
-
-
-def _as_date(kind: Any, x: Any) -> Any:
-    return kind.fromordinal(x.toordinal())
-
-
-def _as_datetime(kind: Any, x: Any) -> Any:
-    return kind.combine(_DateTime.date(x), x.timetz())
+    return staticmethod(read)  # In a class it gets no `self`, like the built-in function.

@@ -67,6 +67,11 @@ class _Value(NamedTuple):
     draws: bool = False
 
 
+class _Walk(NamedTuple):
+    state: dict[str, _Value]  # by place
+    reached: list[object]  # whatever holds other values
+
+
 class Watch:
     """Watches the `parts` of a model, by their names in messages.
 
@@ -169,35 +174,27 @@ class Watch:
         unseen = sys.getprofile() is not None and bool(code)  # Then any of it may read one.
         if self._clock_readers.isdisjoint(code) and not unseen:
             return None
-        now, watch = outcome(), Watch(self._parts, any_growth=False)
-        try:
-            with clocks.a_year_later(code), watch.first_pass():
-                later = outcome()
-        except (Exception, SystemExit) as error:  # as at a deadline
-            return f"{clocks.BRANCHES_ON_TIME} With the clock put forward, it ended with {error!r}."
-        if not same(now, later):
-            return clocks.BRANCHES_ON_TIME
-        unshifted = sorted(each.co_qualname for each in watch._clock_readers & code.keys())
-        return clocks.CANT_BE_SHIFTED.format(unshifted[0]) if unshifted else None
+        now = outcome()
+        return clocks.flaw(code, self._walk().reached, lambda: same(now, outcome()))
 
     def _changed_by(self, action: Callable[[], object]) -> dict[str, _Value]:
-        before = self._state()
+        before = self._walk().state
         action()
-        after = self._state()
+        after = self._walk().state
         return {
             place: value
             for place, value in before.items()
             if after.get(place, value).summary != value.summary
         }
 
-    def _state(self) -> dict[str, _Value]:
+    def _walk(self) -> _Walk:
         names = {name for code in self._code for name in (code.co_name, *code.co_names)}
         walker = _Walker(names, self._any_growth or "len" in names, self._is_others)
         walker.seen.update((id(part), part) for _, part in self._parts)
         state: dict[str, _Value] = {}
         for place, name, value in self._roots(names):
             state.update(islice(walker.values(place, name, value, _DEEPEST), _MOST_VALUES))
-        return state
+        return _Walk(state, list(walker.seen.values()))
 
     def _roots(self, names: set[str]) -> Iterator[tuple[str, str, object]]:
         for number, (owner, part) in enumerate(self._parts):
