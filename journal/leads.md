@@ -28,8 +28,6 @@ Model testers saw each of these once, or only read it in the code, while they tr
 **Models**
 
 - A shallow copy of an imported model shares its freezing. Freezing the module after `load_state_dict(assign=True)` loses to an earlier flag on the model.
-- On `inputs` and `targets`, a counter that runs only with labels is refused, and so is a term that `torch.add(..., alpha=0)` turns off.
 - A hook that was typed on standard input isn't seen to change a module, so its export keeps `config.json`.
 - `torch.export` failed while another thread ran a transformers model: in one of four tries, in the package `kernels`, and that thread failed too. The job is refused, and can be made again.
-- A `forward` that only logs the time is refused if it keeps the clock in an attribute or a default, or writes `date.today()` to SQLite or YAML. 0.3.0 accepted it.
 - An integer or float `mask` on a published import is refused with a message of `torch.export`'s own.

@@ -1,7 +1,5 @@
 # A language model on tokens lost its own loss and its mask
 
-**Open** for a loss that ignores or weights only tokens that the checked rows lack.
-
 **Found by:** a model that tested the connectors (`connectors/language_models_own_loss_and_mask_are_dropped`).
 
 **How it showed:** On `inputs` and `targets`, a subclass's z-loss, a `loss_function`, an `attention_mask` field and
@@ -30,9 +28,14 @@ The same tester saw that a model that PEFT wraps didn't get its `token_type_ids`
 A soft cap or a flooded loss equals the plain one in a new model (`own_loss_that_is_plain_at_the_start_is_dropped`). The check
 now refuses a step that isn't linear after the cross-entropy, and compares once more with the output layer scaled up.
 
-The same tester saw that an `ignore_index` or class weights pass if the checked rows lack those tokens. Nothing was tried, for lack of
-time. Autograd's node for the cross-entropy holds both, so `has_other_term` could read them there.
+The same tester saw that an `ignore_index` or class weights pass if the checked rows lack those tokens. One pass now notes what the
+loss compares integers with, and the tables that it looks them up in, and the losses are compared on rows full of each such token.
+Autograd's node for the cross-entropy wouldn't show `labels == pad`. Ignoring a padding token that is never a target changes
+nothing, so the data is read before a refusal. A term that `torch.add(..., alpha=0)` turns off is no longer refused.
 
-**Test:** `tests/models/pytorch/test_on_tokens.py`, whose last test is expected to fail.
+A counter that runs only with labels stays refused, as every counter is: no pass shows whether it will turn a term on.
 
-**Cost:** The check of such a module takes six to twelve more forward passes for each number of rows.
+**Test:** `tests/models/pytorch/test_on_tokens.py`.
+
+**Cost:** The check of such a module takes ten to sixteen more forward passes for each number of rows, and two for each suspect token.
+Data of over 2^26 targets isn't read, so there such a loss is refused even if the token never comes.

@@ -202,15 +202,59 @@ def test_a_loss_that_is_plain_only_at_the_start_is_refused(loss):
         require_as_in_pytorch(job_of(module, DATA))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="No checked row has token 0.")
-@pytest.mark.parametrize("options", [{"ignore_index": 0}, {"weight": torch.arange(VOCAB).sign()}])
-def test_a_loss_that_treats_a_rare_token_otherwise_is_refused(options):
-    def loss(logits, labels, **_):
-        given = {k: x.float() if torch.is_tensor(x) else x for k, x in options.items()}
-        return F.cross_entropy(logits[:, :-1].mT, labels[:, 1:], **given)
+RARE = min(set(range(9, VOCAB)) - set(IDS.flat))
+WEIGHTS = 1 + 4.0 * (torch.arange(VOCAB) == RARE)
 
+
+def weighted(logits, labels, weights):
+    return (F.cross_entropy(logits, labels, reduction="none") * weights).sum() / weights.sum()
+
+
+def job_with_a_rare_token(loss, where):
     ids = np.tile(IDS, (500, 1))
-    ids[-1, 3:] = 0
-    (module := small("llama")).loss_function = loss
+    ids[-1, 3:] = 3 if where == "nowhere" else RARE
+    data = {"inputs": ids[:, :-1], "targets": ids[:, 1:]}
+    if where == "masked":
+        data["mask"] = data["targets"] != RARE
+    module = small("llama")
+    module.loss_function = lambda logits, labels, **_: loss(logits[:, :-1].mT, labels[:, 1:])
+    return job_of(module, data)
+
+
+@pytest.mark.parametrize(
+    "loss",
+    [
+        functools.partial(F.cross_entropy, ignore_index=RARE),
+        functools.partial(F.cross_entropy, weight=WEIGHTS),
+        lambda x, y: F.cross_entropy(x, y.masked_fill(y == RARE, -100)),
+        lambda x, y: weighted(x, y, (y < RARE) | (y > RARE)),
+        lambda x, y: weighted(x, y, WEIGHTS[y]),
+        lambda x, y: weighted(x, y, ~torch.isin(y, torch.tensor([0, RARE]))),
+    ],
+)
+def test_a_loss_that_treats_a_rare_token_otherwise_is_refused(loss):
+    with pytest.raises(samebits.Refused, match=f"has a loss of its own for the token {RARE}"):
+        require_as_in_pytorch(job_with_a_rare_token(loss, "counted"))
+
+
+@pytest.mark.parametrize("where", ["nowhere", "masked"])
+def test_unless_all_the_data_shows_that_it_is_no_target(where, monkeypatch):
+    loss = functools.partial(F.cross_entropy, ignore_index=RARE)
+    require_as_in_pytorch(job_with_a_rare_token(loss, where))
+    monkeypatch.setattr("samebits.reference.imports._MOST_TARGETS", 100)
     with pytest.raises(samebits.Refused, match="has a loss of its own"):
-        require_as_in_pytorch(job_of(module, {"inputs": ids[:, :-1], "targets": ids[:, 1:]}))
+        require_as_in_pytorch(job_with_a_rare_token(loss, where))
+
+
+@pytest.mark.parametrize("add", [torch.add, torch.sub])
+def test_a_term_may_be_turned_off_by_its_alpha(add):
+    def job(alpha):
+        def loss(logits, labels, **_):
+            return add(built_in(logits, labels), (logits - 99).relu().mean(), alpha=alpha)
+
+        (module := small("llama")).loss_function = loss
+        return job_of(module, DATA)
+
+    require_as_in_pytorch(job(0))
+    with pytest.raises(samebits.Refused, match="has a loss of its own"):
+        require_as_in_pytorch(job(1))

@@ -71,7 +71,11 @@ def call(function: Any, args: Any, kwargs: dict[str, Any], learning: Learning) -
     return tree_map_only(torch.Tensor, lambda x: originals.get(id(x), x), result)
 
 
-def steps_back(loss: Any, ends_at: Callable[[Any], bool] = lambda _: False) -> list[str]:
+def sources_of(node: Any) -> list[Any]:
+    return [source for source, _ in node.next_functions]
+
+
+def steps_back(loss: Any, followed: Callable[[Any], list[Any]] = sources_of) -> list[str]:
     """Autograd's names for the operations that the gradient of `loss` passes."""
     names, waiting, seen = [], [loss.grad_fn], {None}
     while waiting:
@@ -79,8 +83,7 @@ def steps_back(loss: Any, ends_at: Callable[[Any], bool] = lambda _: False) -> l
             continue
         seen.add(node)
         names.append(type(node).__name__)
-        if not ends_at(node):
-            waiting += [source for source, _ in node.next_functions]
+        waiting += followed(node)
     return names
 
 

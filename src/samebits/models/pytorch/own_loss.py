@@ -6,16 +6,19 @@ It gets no labels, so a loss of its own would be lost.
 import inspect
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from typing import Any
 
+import numpy as np
 import torch
 from torch.autograd.graph import saved_tensors_hooks
 
+from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
 from samebits.models.pytorch.capture import loss_in
-from samebits.models.pytorch.gradients import steps_back
+from samebits.models.pytorch.gradients import sources_of, steps_back
 from samebits.models.pytorch.origins import is_users
+from samebits.models.pytorch.rare_tokens import Suspects
 from samebits.nn.state import Watch
 
 _ROUNDING = 1e-5  # of the largest logit
@@ -60,8 +63,13 @@ def may_have_own_loss(part: Any) -> bool:
     return replaced or is_users(type(part).forward) or is_users(getattr(function, "fget", function))
 
 
-def require_plain_loss(module: Any, run: Callable[..., Any], batch: Mapping[str, Any]) -> None:
-    """`run` calls it with its other arguments. The caller undoes the changes to its parameters."""
+def require_plain_loss(
+    module: Any, run: Callable[..., Any], batch: Mapping[str, Any], targets: Callable[[int], Array]
+) -> None:
+    """`run` calls it with its other arguments. The caller undoes the changes to its parameters.
+
+    `targets` says for each of so many tokens whether the data may have it as a target.
+    """
     name, loss = type(module).__name__, _OwnLoss(module, run, batch)
     watch = Watch(list(module.named_modules(prefix=name)), any_growth=False)
     try:
@@ -86,6 +94,25 @@ def require_plain_loss(module: Any, run: Callable[..., Any], batch: Mapping[str,
         raise Refused(f"{name} has a loss of its own. {_ADVICE}")
     if flaw:
         raise Refused(flaw)
+    suspects, vocab = loss.suspects()
+    is_special = cache(partial(_is_special, module, run, batch))
+    if not any(map(is_special, suspects.among(np.ones(vocab, bool)))):
+        return  # without reading the data
+    for token in filter(is_special, suspects.among(targets(vocab))):
+        raise Refused(f"{name} has a loss of its own for the token {token}. {_ADVICE}")
+
+
+def _is_special(module: Any, run: Callable[..., Any], batch: Mapping[str, Any], token: int) -> bool:
+    """Whether the loss is another on rows in which every second target is this token."""
+    rows = {name: x.clone() for name, x in batch.items()}
+    rows["inputs"][:, 1::2] = token
+    rows["targets"][:, ::2] = token
+    if "mask" in rows:
+        rows["mask"][..., ::2] = 1
+    try:
+        return _OwnLoss(module, run, rows).has_other_value()
+    except Exception:  # as for the token that stands for an image
+        return False
 
 
 class _OwnLoss:
@@ -119,13 +146,20 @@ class _OwnLoss:
         plain = torch.nn.functional.cross_entropy(logits.flatten(0, 1), targets.flatten())
         return not torch.isclose(loss.float(), plain.float(), equal_nan=True)
 
+    def suspects(self) -> tuple[Suspects, int]:
+        """With the number of tokens."""
+        with torch.no_grad():
+            with Suspects() as suspects:
+                self._of(self._labels)
+            return suspects, self._forward().logits.shape[-1]
+
     def has_other_term(self) -> bool:
         every = self._module.parameters()
         weights = [p for p in every if p.is_floating_point() and not p.is_inference()]
         for p in weights:  # A frozen one may get an adapter.
             p.requires_grad = True
         with saved_tensors_hooks(_if_a_scalar, lambda x: x):
-            steps = steps_back(self._of(self._labels), _ends_a_term)
+            steps = steps_back(self._of(self._labels), _terms_of)
         if any(map(_is_cross_entropy, steps)):
             # A gradient reaches a weight in another way, or the cross-entropy is bent.
             return any(name.startswith(("AccumulateGrad", *_NOT_LINEAR)) for name in steps)
@@ -155,8 +189,14 @@ def _is_cross_entropy(name: str) -> bool:
     return name.startswith("NllLoss")
 
 
-def _ends_a_term(node: Any) -> bool:
-    return _is_cross_entropy(type(node).__name__) or _is_times_zero(node)
+def _terms_of(node: Any) -> list[Any]:
+    """Its sources, but for those of a cross-entropy and those that a setting turns off."""
+    name = type(node).__name__
+    if _is_cross_entropy(name) or _is_times_zero(node):
+        return []
+    if name in ("AddBackward0", "SubBackward0") and node._saved_alpha == 0:
+        return sources_of(node)[:1]
+    return sources_of(node)
 
 
 def _is_times_zero(node: Any) -> bool:
