@@ -132,9 +132,9 @@ def _stand_in(shift: Shift, clock: Any) -> Any:
     if clock is datetime or isinstance(clock, type):
         members = {name: getattr(clock, name) for name in dir(clock)}
         own = {name: _stand_in(shift, x) for name, x in members.items() if _is_a_clock(x)}
-        if clock is datetime:
-            return SimpleNamespace(**members | own)
-        return StandIn(clock.__name__, (clock,), own)
+        if isinstance(clock, type):
+            return StandIn(clock.__name__, (clock,), own)
+        return SimpleNamespace(**members | own)
 
     def read(*args: Any, **kwargs: Any) -> Any:
         if not shift.applies():
