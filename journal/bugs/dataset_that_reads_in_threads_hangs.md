@@ -1,4 +1,4 @@
-# A class that waits for a thread which reads another class hangs
+# A class that waits for a thread which reads another class hung
 
 **Found by** the model tester of connectors: `connectors/dataset_that_reads_in_threads_hangs`.
 
@@ -6,9 +6,12 @@
 
 **Cause.** The counts of threads in PyTorch and BLAS are partly the whole process's, so a read holds a lock while they are set to one.
 
-**Fix.** **Open.** No code was tried. Threads could share the lock, but each must restore its own OpenMP count, and PyTorch's setter also changes what new threads start with.
-That could change another read's bits, which is worse than the hang. A run of 0.3.0 would hang even so, as it reads the two classes with different counts.
+**Fix.** Only reads that samebits itself asks for take turns. One that a user's own thread asks for shares the limit: it restores its thread's own counts, and the last read
+restores the process's. Within a class that is read as 0.3.0 did, an inner class keeps the script's threads too, which it had lost even in the same thread.
+The test then showed a race in a rank: of two threads that read a class first, one refused it as changed. That is fixed too.
 
-**Test.** `tests/data/test_reading_in_threads.py`, an expected failure.
+Letting all reads share the limit was rejected. PyTorch's setter also changes what new threads start with, so two jobs in one script could change each other's rows.
 
-**Cost.** None.
+**Test.** `tests/data/test_reading_in_threads.py`.
+
+**Cost.** Each batch of a class walks its thread's stack once.

@@ -18,7 +18,7 @@ from samebits.data.chunks import CheckedFiles, Memo, fingerprint_of, memo_for
 from samebits.data.dataset import Batch, Dataset, Indices, split_off
 from samebits.data.formats import open_npy
 from samebits.data.own_items import Indexable, OwnItems
-from samebits.data.threads import READING, one_thread
+from samebits.data.threads import callers_threads, one_thread
 from samebits.errors import Refused
 from samebits.graph.nodes import DTYPES, Field
 from samebits.userfiles import expanded
@@ -169,7 +169,8 @@ class _MapStyle(Dataset):
         return self._rows
 
     def read(self, indices: Indices) -> Batch:
-        if self._when_pickled and self._sample() != self._when_pickled:
+        when_pickled = self._when_pickled  # Another thread may be reading, and clear it.
+        if when_pickled and self._sample() != when_pickled:
             raise Refused(
                 f"The dataset {self._name} has other rows or another fingerprint in a rank than in "
                 "your script. Ranks import its module afresh, without what the script set on a "
@@ -199,7 +200,7 @@ class _MapStyle(Dataset):
         return fingerprint_of("items", self._rows, _describe(self.fields), stated)
 
     def _threads(self) -> AbstractContextManager[object]:
-        return READING if self.is_callers else one_thread()
+        return callers_threads() if self.is_callers else one_thread()
 
     def _sample(self) -> str:
         """A fingerprint of the stated one, and of rows from the first to the last."""

@@ -71,9 +71,12 @@ class OwnItems:
             raise
 
     def _unpickled(self) -> Indexable:
-        if isinstance(self._given, _Pickled):
-            self._given, self._process = self._mode.call(self._given.load), os.getpid()
-        return self._given
+        given = self._given
+        if isinstance(given, _Pickled):
+            given = self._mode.call(given.load)
+            self._process = os.getpid()
+            self._given = given
+        return given
 
 
 class _Pickled:

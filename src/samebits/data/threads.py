@@ -3,28 +3,89 @@
 import sys
 import threading
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from functools import lru_cache
+from traceback import walk_stack
 
 from threadpoolctl import LibController, ThreadpoolController
 
-READING = threading.RLock()  # The counts are the whole process's, so its threads take turns.
+
+class _Reads:
+    """Those that are under way. Some counts are the whole process's, so the last restores them."""
+
+    def __init__(self) -> None:
+        self.turn = threading.RLock()
+        self.lock = threading.RLock()  # for the rest
+        self.limited = 0
+        self.unlimited = 0
+        self.counts: dict[LibController, int] = {}
+
+
+_READS = _Reads()
 
 
 @contextmanager
 def one_thread() -> Iterator[None]:
-    """In every pool of this process, as a rank starts with."""
-    with READING, ExitStack() as stack:
-        # PyTorch also has pools that no library exports, and sets OpenMP's at its first use.
-        torch = sys.modules.get("torch")
-        if torch and (count := torch.get_num_threads()) > 1:
-            stack.callback(torch.set_num_threads, count)
-            torch.set_num_threads(1)
-        for pool in _pools(len(sys.modules)):
-            if (count := pool.num_threads or 1) > 1:
-                stack.callback(_set_threads, pool, count)
-                _set_threads(pool, 1)
+    """In every pool of this process, as a rank starts with, unless within `callers_threads`."""
+    with _turn(), ExitStack() as stack:
+        with _READS.lock:
+            if not _READS.unlimited:
+                _limit(stack)
         yield
+
+
+@contextmanager
+def callers_threads() -> Iterator[None]:
+    """As release 0.3.0 read a class, and any other that this one reads."""
+    with _turn():
+        with _READS.lock:
+            _READS.unlimited += 1
+        try:
+            yield
+        finally:
+            with _READS.lock:
+                _READS.unlimited -= 1
+
+
+def _turn() -> AbstractContextManager[object]:
+    """Jobs in threads of one process take turns, since they may need different counts.
+
+    A read that the user's own thread asks for can't wait, as a job's read may be waiting for it.
+    """
+    modules = (frame.f_globals.get("__name__") or "" for frame, _ in walk_stack(sys._getframe()))
+    is_a_jobs = any(
+        x.startswith("samebits.") and not x.startswith("samebits.data") for x in modules
+    )
+    return _READS.turn if is_a_jobs else nullcontext()
+
+
+def _limit(undo: ExitStack) -> None:
+    _READS.limited += 1
+    undo.callback(_leave)
+    # PyTorch also has pools that no library exports, and sets OpenMP's at its first use.
+    torch = sys.modules.get("torch")
+    if torch and (count := torch.get_num_threads()) > 1:
+        undo.callback(torch.set_num_threads, count)
+        torch.set_num_threads(1)
+    for pool in _pools(len(sys.modules)):
+        if (count := pool.num_threads or 1) > 1:
+            if _is_per_thread(pool):
+                undo.callback(_set_threads, pool, count)
+            else:
+                _READS.counts.setdefault(pool, count)
+            _set_threads(pool, 1)
+
+
+def _leave() -> None:
+    with _READS.lock:
+        _READS.limited -= 1
+        while _READS.counts and not _READS.limited:
+            _set_threads(*_READS.counts.popitem())
+
+
+def _is_per_thread(pool: LibController) -> bool:
+    layer = getattr(pool, "threading_layer", None)
+    return pool.internal_api in ("openmp", "mkl") or layer == "openmp"
 
 
 def _set_threads(pool: LibController, count: int) -> None:
