@@ -8,9 +8,9 @@
 
 **Fix.** So are documents that have a fixed table, and a sequence that crosses one of their edges is refused.
 
-**Open** is a fixed table in a `mask` that is made of the data. No code was tried for it. The check gives all other fields one value, so it would also refuse plain padding
-such as `(starts <= positions) & (positions < ends)`. Its test is expected to fail.
+A fixed table in a `mask` that is made of the data was dropped too. Giving all fields one value would refuse plain padding such as `(starts <= positions) & (positions < ends)`.
+So each field takes 0, 1, the length, the mask's own constants, the positions and a row's two ends, in up to 4,096 combinations. A sequence that reaches a position which none shows is refused.
 
 **Test.** `tests/inference/test_scored_items.py`.
 
-**Cost.** None.
+**Cost.** Such a model generates only up to its first hidden position, as decoding has no mask.

@@ -1,6 +1,6 @@
 """An item is scored only by a model that takes its fields as they are meant."""
 
-from contextlib import nullcontext, suppress
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -47,15 +47,36 @@ def test_generation_does_not_drop_the_models_own_part_of_the_documents(tmp_path,
         samebits.generate(tmp_path, [[1, 2, 3]], max_tokens=2, ranks=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be a part of the padding.")
-def test_nor_does_it_drop_its_own_part_of_the_mask(tmp_path):
+PLACES = np.arange(6)
+UNPADDED = {
+    "mask": np.ones((8, 6), bool),
+    "padding": np.zeros((8, 6), bool),
+    "kinds": np.full((8, 6), 3),
+    "starts": np.zeros((8, 1), int),
+    "ends": np.full((8, 1), 6),
+    "spans": np.tile([0, 6], (8, 1)),
+}
+PADDINGS = {
+    "a field": lambda x: x["mask"],
+    "two fields": lambda x: x["mask"] & ~x["padding"],
+    "a kind": lambda x: (x["kinds"] == 3) | (PLACES == 0),
+    "a count": lambda x: x["mask"].float().sum(1, keepdim=True) > np.float32(PLACES),
+    "both ends": lambda x: (x["starts"] <= PLACES) & (x["ends"] > PLACES),
+    "a span": lambda x: (x["spans"][:, :1] <= PLACES) & (x["spans"][:, 1:] > PLACES),
+}
+
+
+@pytest.mark.parametrize("name", PADDINGS)
+def test_nor_does_it_drop_its_own_part_of_the_mask(tmp_path, name):
     def loss(model, batch):
         h = model.policy.embed(batch["inputs"])
-        h = nn.attention(h, h, h, 2, mask=batch["mask"] & (np.arange(6) != 1))
+        h = nn.attention(h, h, h, 2, mask=PADDINGS[name](batch) & (PLACES != 3))
         return nn.cross_entropy(model.policy.head(h), batch["targets"])
 
-    trained(Own(loss), data := DATA | {"mask": np.ones((8, 6), bool)}, tmp_path)
-    with suppress(Refused):
-        prompt = data["inputs"][0, :3].tolist()
-        (found,) = samebits.generate(tmp_path, [prompt], max_tokens=1, logits=True, ranks=1)
-        assert np.array_equal(found.logits[0], samebits.predict(tmp_path, data, ranks=1)[0, 2])
+    trained(Own(loss), data := DATA | UNPADDED, tmp_path)
+    prompt = data["inputs"][0, :3].tolist()
+    (found,) = samebits.generate(tmp_path, [prompt], max_tokens=1, logits=True, ranks=1)
+    assert np.array_equal(found.logits[0], samebits.predict(tmp_path, data, ranks=1)[0, 2])
+    for prompts, tokens in ([[*prompt, 1]], 1), ([prompt], 2):
+        with pytest.raises(Refused, match="hides position 3"):
+            samebits.generate(tmp_path, prompts, max_tokens=tokens, ranks=1)

@@ -2,9 +2,12 @@
 
 A mask or documents that come from other fields of the data describe a training row, and not the
 model. Those that a model makes from its tokens, as in `ids != PAD`, are part of its function.
+So is a position that a fixed table hides whatever the data says.
 """
 
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from itertools import islice, product
 
 import numpy as np
 
@@ -14,6 +17,8 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph, needed_nodes
 from samebits.runtime.decoding import tokens_field
 from samebits.runtime.program import Forward
+
+_MOST_ROWS = 4096  # that are made up, to find one that shows each position
 
 
 class HiddenKeys:
@@ -29,12 +34,13 @@ class HiddenKeys:
             for index in sorted(dropped)
             if self._reads_tokens(index) or self._has_fixed_edges(index)
         ]
+        tables = (index for index in dropped.difference(self._masks) if _has_table(graph, index))
+        hidden = [at for index in tables for at in _never_shown(graph, index)]
+        self._first_hidden = min(hidden, default=None)
 
     def _has_fixed_edges(self, index: int) -> bool:
         """Whether it numbers documents, with a table that the model adds to the data's."""
-        graph = self._graph
-        fixed = (i for i in needed_nodes(graph.nodes, [index]) if not graph.types[i].batch)
-        return graph.types[index].dtype == "int32" and any(graph.types[i].size > 1 for i in fixed)
+        return self._graph.types[index].dtype == "int32" and _has_table(self._graph, index)
 
     def _reads_tokens(self, index: int) -> bool:
         sources = [self._graph.nodes[i] for i in needed_nodes(self._graph.nodes, [index])]
@@ -47,6 +53,13 @@ class HiddenKeys:
 
     def require_none(self, sequences: Sequence[Sequence[int]], what: str) -> None:
         """`what` names a sequence by its number, as in "Prompt {}"."""
+        for number, tokens in enumerate(sequences, 1):
+            if self._first_hidden is not None and len(tokens) > self._first_hidden:
+                raise Refused(
+                    f"{what.format(number)} is too long: the model hides position "
+                    f"{self._first_hidden} of every row from its attention, and generation can't "
+                    "do that. Use predict, which takes whole rows."
+                )
         if not self._masks:
             return
         graph = self._graph
@@ -71,6 +84,37 @@ class HiddenKeys:
         batch[self._field][:] = piece[-1]
         batch[self._field][:, : len(piece)] = piece
         return batch
+
+
+def _has_table(graph: Graph, index: int) -> bool:
+    kinds = (graph.types[i] for i in needed_nodes(graph.nodes, [index]))
+    return any(not kind.batch and kind.size > 1 for kind in kinds)
+
+
+def _never_shown(graph: Graph, mask: int) -> list[int]:
+    """The positions that a mask hides with every value of its fields that may mean "no padding"."""
+    sources = [graph.nodes[i] for i in needed_nodes(graph.nodes, [mask])]
+    length = graph.types[mask].shape[1]
+    constants = (graph.constants[node.ints[0]].array() for node in sources if node.op == "constant")
+    numbers = [1, 0, length, *(each.item() for each in constants if each.size == 1)]
+    choices = {}
+    for name in sorted({node.name for node in sources if node.op == "input"}):
+        field = graph.fields[name]
+        width = field.shape[-1] if field.shape else 1
+        # The last two are a row's positions and its two ends.
+        rows = [*dict.fromkeys(numbers), np.arange(width), np.linspace(0, length, width)]
+        shape = (graph.leaf_rows, *field.shape)
+        with np.errstate(invalid="ignore"):
+            choices[name] = [np.full(shape, row).astype(field.dtype) for row in rows]
+    forward = Forward(graph, [mask], graph.leaf_rows, Alone(), {})
+    shown = np.zeros(length, bool)
+    for values in islice(product(*choices.values()), _MOST_ROWS):
+        with suppress(Refused):  # as for an index that is out of range
+            shown |= forward.run(dict(zip(choices, values, strict=True)))[0][0]
+        if shown.all():
+            break
+    # If nothing was shown, the right values are others.
+    return [at for at in range(length) if not shown[at]] if shown.any() else []
 
 
 def _is_plain(values: Array) -> bool:
