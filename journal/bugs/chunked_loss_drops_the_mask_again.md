@@ -6,11 +6,10 @@
 
 **Cause.** The [check](masks_that_the_loss_follows_are_refused.md) followed only one cross-entropy of whole rows.
 
-**Fix.** Any other is refused if nothing masks it, and it has more targets than some row's mask. A smaller one may be on just the targets that count, so it passes.
+**Fix.** The first fix refused a part with more targets than some row's mask, which missed chunks that have too many only together (`chunked_loss_drops_a_short_prompts_mask`).
+Now `runtime/hidden_targets.py` follows each hidden target from the data through slices, cross-entropies, masks and sums, and the job is refused if one reaches the loss.
+The count remains for a model that makes its own targets. A target isn't followed through a factor or a condition that depends on parameters.
 
-**Test.** `tests/data/test_unread_masks.py`: `test_so_is_a_loss_in_parts_that_counts_more_targets_than_a_row_has`.
+**Test.** The last three of `tests/data/test_unread_masks.py`.
 
-**Cost.** None.
-
-**Open** is a loss whose chunks have too many targets only together (`chunked_loss_drops_a_short_prompts_mask`). No code was tried, for lack of time: it must tell disjoint
-chunks from two predictions of the same targets. Its test in the same file is expected to fail.
+**Cost.** Such a job's mask is read once more when its run begins.

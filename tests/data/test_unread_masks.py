@@ -102,13 +102,54 @@ def test_so_is_a_loss_in_parts_that_counts_more_targets_than_a_row_has(tmp_path,
         samebits.train_reference(job(DATA, InParts()), tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Parts may share targets.")
-def test_and_one_whose_parts_do_so_only_together(tmp_path):
+def halves(logits, ids, **options):
+    return [nn.cross_entropy(logits[:, x : x + 3], ids[:, x : x + 3], **options) for x in (0, 3)]
+
+
+def joined(logits, ids):
+    return nn.cat([each.values for each in halves(logits, ids)], 1)
+
+
+IN_CHUNKS = {
+    "plain": lambda *given: sum(halves(*given)),
+    "smoothed": lambda *given: sum(halves(*given, label_smoothing=0.1)) / 2,
+    "flat": lambda logits, ids: sum(
+        nn.cross_entropy(logits[:, x::2].flatten(0, 1), ids[:, x::2].flatten()) for x in (0, 1)
+    ),
+}
+WITHOUT_ZEROS = {
+    "ignored": lambda logits, ids: nn.Loss(
+        nn.cat([each.values for each in halves(logits, ids, ignore_index=0)], 1), ids != 0
+    ),
+    "masked later": lambda logits, ids: nn.Loss(joined(logits, ids), ids != 0),
+    "multiplied": lambda logits, ids: (joined(logits, ids) * (ids != 0).float()).mean(),
+    "a fixed factor": lambda *given: (joined(*given) * np.float32([0, 0, 1, 1, 1, 1])).mean(),
+    "sliced later": lambda *given: joined(*given)[:, 2:].mean(),
+    "twice": lambda logits, ids: sum(
+        nn.cross_entropy(logits[:, x : x + 4], ids[:, 2:]) for x in (1, 2)
+    ),
+}
+
+
+def chunked_job(loss, hidden):
     class InChunks(Bigrams):
         def forward(self, batch):
-            logits, ids = self.head(self.embed(batch["inputs"])), batch["targets"]
-            return sum(nn.cross_entropy(logits[:, x : x + 3], ids[:, x : x + 3]) for x in (0, 3))
+            return loss(self.head(self.embed(batch["inputs"])), batch["targets"])
 
-    data = DATA | {"mask": WHOLE["mask"] & (np.arange(6) >= 2)}
+    mask = np.ones_like(MASK)
+    mask[hidden] = False
+    targets = np.maximum(DATA["targets"], 1) * (np.arange(6) >= 2)
+    return job(DATA | {"targets": targets, "mask": mask}, InChunks())
+
+
+@pytest.mark.parametrize("name", IN_CHUNKS | WITHOUT_ZEROS)
+@pytest.mark.parametrize("place", [2, 5])
+def test_and_one_in_chunks_that_counts_a_single_hidden_target(tmp_path, name, place):
+    made = chunked_job((IN_CHUNKS | WITHOUT_ZEROS)[name], np.s_[-1, place])
     with pytest.raises(Refused, match="field named mask"):
-        samebits.train_reference(job(data, InChunks()), tmp_path)
+        samebits.train_reference(made, tmp_path)
+
+
+@pytest.mark.parametrize("name", WITHOUT_ZEROS)
+def test_chunks_may_leave_out_the_hidden_targets_in_their_own_way(tmp_path, name):
+    samebits.train_reference(chunked_job(WITHOUT_ZEROS[name], np.s_[:, :2]), tmp_path)

@@ -14,6 +14,7 @@ from samebits.data.tokens import InMemoryTokens, Tokens, Zipf
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.job.definition import Job
+from samebits.runtime.hidden_targets import TargetPaths
 from samebits.runtime.targets import counted_targets, least_counted
 
 _MOST_VALUES = 1 << 24  # of a mask that is read whole
@@ -61,16 +62,19 @@ def _hides_counted_targets(graph: Graph, data: Dataset, strict: bool) -> bool:
     size = _AT_ONCE // graph.leaf_rows * graph.leaf_rows or graph.leaf_rows
     is_alike = data.fields["mask"].shape == data.fields["targets"].shape
     counted_in = counted_targets(graph, size) if is_alike else None
-    least = least_counted(graph) if is_alike else 0
-    if counted_in is None and not strict and not least:
+    least = least_counted(graph)
+    paths = TargetPaths(graph, size) if counted_in is None and not strict else None
+    if paths and not (is_alike and (least or paths.reach_the_loss)):
         return False
     is_large = len(data) * math.prod(data.fields["mask"].shape) > _MOST_VALUES
     rows = np.arange(0, len(data), len(data) // _SEARCHED + 1 if is_large else 1)
     hides_some = False
     for at in range(0, len(rows), size):
         batch = data.read(np.resize(rows[at : at + size], size))
-        if counted_in is None and not strict:
-            if np.count_nonzero(batch["mask"].reshape(size, -1), axis=1).min() < least:
+        if paths:
+            # Targets that the model makes itself have no path, but there may be too many of them.
+            fewest = np.count_nonzero(batch["mask"].reshape(size, -1), axis=1).min()
+            if fewest < least or paths.counts_any(batch, batch["mask"] == 0):
                 return True
         elif (hidden := batch["mask"].ravel() == 0).any():
             if counted_in is None or counted_in(batch)[hidden].any():

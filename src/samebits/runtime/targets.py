@@ -14,8 +14,8 @@ from samebits.runtime.program import Forward
 
 def any_target(graph: Graph, read: Callable[[Array], Mapping[str, Array]], rows: Array) -> bool:
     """Whether the loss's mask holds anywhere in `rows`. True if the data alone doesn't say."""
-    mask = _before_broadcast(graph, graph.mask)
-    if not graph.types[mask].batch or _is_learned(graph, mask):
+    mask = before_broadcast(graph, graph.mask)
+    if not graph.types[mask].batch or is_learned(graph, mask):
         return True
     masks = Forward(graph, [mask], graph.leaf_rows, Alone(), {})
     leaves = np.resize(rows, (-(-len(rows) // graph.leaf_rows), graph.leaf_rows))
@@ -31,11 +31,11 @@ def counted_targets(graph: Graph, rows: int) -> Callable[[Mapping[str, Array]], 
     found = likelihood(graph)
     if found is None or graph.types[found.node].size != size * graph.batch:
         return None
-    masks = [each._replace(node=_before_broadcast(graph, each.node)) for each in found.masks]
+    masks = [each._replace(node=before_broadcast(graph, each.node)) for each in found.masks]
     masks = [each for each in masks if graph.types[each.node].size > 1]
     for each in masks:
         kind = graph.types[each.node]  # A fixed mask has the values of one row.
-        if kind.size != size * (graph.batch if kind.batch else 1) or _is_learned(graph, each.node):
+        if kind.size != size * (graph.batch if kind.batch else 1) or is_learned(graph, each.node):
             return None
     forward = Forward(graph, [x.node for x in masks], rows, Alone(), {}) if masks else None
 
@@ -65,13 +65,13 @@ def least_counted(graph: Graph) -> int:
     return max(sizes, default=0) // graph.batch
 
 
-def _is_learned(graph: Graph, index: int) -> bool:
+def is_learned(graph: Graph, index: int) -> bool:
     """Or drawn at random, so that the data alone doesn't say."""
     ops = {graph.nodes[i].op for i in needed_nodes(graph.nodes, [index])}
     return bool(ops & {"parameter", "dropout"})
 
 
-def _before_broadcast(graph: Graph, index: int) -> int:
+def before_broadcast(graph: Graph, index: int) -> int:
     """Sees through `expand_as`, which reads the losses only for their shape."""
     node = graph.nodes[index]
     if node.op == "where" and (shape := graph.nodes[node.inputs[0]]).op == "where":
