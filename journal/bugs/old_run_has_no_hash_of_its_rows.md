@@ -1,4 +1,4 @@
-# A run of 0.3.0 or earlier doesn't notice other rows under a stated fingerprint
+# A run of 0.3.0 or earlier didn't notice other rows under a stated fingerprint
 
 **Found by** the model that fixed [the same for new runs](row_0_is_read_with_the_scripts_threads.md).
 
@@ -6,9 +6,11 @@
 
 **Cause.** The run recorded nothing of its rows but the stated fingerprint and the results of its steps.
 
-**Fix.** **Open.** No code was tried. A hash that this release records at its first start can't show a change before it, and if those rows were the wrong ones, it would refuse the right ones for good.
-Only redoing a committed step can tell, which is what `replay` does.
+**Fix.** Before such a run goes on, one host computes again the latest committed step that follows a checkpoint, and the job is refused if that differs. A pass is noted under `cluster/rows/`, by
+the hash of 16 rows, so it is repeated only when those change. Only recording that hash was rejected: if the first rows that this release saw were the wrong ones, it would refuse the right ones for good.
 
-**Test.** `tests/data/test_stated_rows.py`: `test_so_they_are_in_a_run_of_an_earlier_release`, an expected failure.
+A change that spares the rows of that step isn't seen. If the step can't be computed on one machine, the host says so and goes on.
 
-**Cost.** None.
+**Test.** `tests/data/test_stated_rows.py`: `test_so_they_are_in_a_run_of_an_earlier_release`.
+
+**Cost.** One step on one machine, at the first start after the upgrade. If that step was computed wrongly, the run needs a rewind or a fork.

@@ -1,6 +1,6 @@
 """A class that states its fingerprint has the rows that its run began with, or is refused."""
 
-from functools import cached_property
+from functools import cached_property, partial
 
 import pytest
 from threadpoolctl import ThreadpoolController, threadpool_limits
@@ -10,7 +10,7 @@ from samebits.api.training import job_for
 from samebits.cluster.host.facts import terms_of
 from samebits.config import Settings
 from samebits.job import callers_rows
-from samebits.store import open_store
+from samebits.store import RunLog, open_store
 from tests.frozen.callers_rows import Line, digests
 
 
@@ -62,13 +62,25 @@ def test_other_rows_are_refused_by_a_restart_a_fork_and_a_replay(tmp_path, form)
     assert digests(run) == digests(tmp_path / "whole")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It recorded no rows.")
-def test_so_they_are_in_a_run_of_an_earlier_release(tmp_path, monkeypatch):
+@pytest.mark.parametrize("stops", [[2], [1, 2]])
+@pytest.mark.parametrize("train", [samebits.train_reference, partial(samebits.train, ranks=1)])
+def test_so_they_are_in_a_run_of_an_earlier_release(tmp_path, monkeypatch, train, stops):
+    run = tmp_path / "run"
     with monkeypatch.context() as patch:
         patch.setattr(callers_rows, "checked_row_samples", lambda *_: {})
-        samebits.train_reference(job(1), tmp_path, until=2)
-    with pytest.raises(samebits.Refused, match="other rows"):
-        samebits.train_reference(job(2), tmp_path)
+        for until in stops:
+            samebits.train_reference(job(1), run, until=until)
+    head = RunLog.open(run).head
+    for other in job(2), samebits.stored_job(run, job(2).data):
+        with pytest.raises(samebits.Refused, match=rf"step {len(stops)} .*other rows.*OMP_NUM"):
+            train(other, run)
+    assert RunLog.open(run).head == head
+    events = []
+    for until in 3, 4:
+        train(job(1), run, until=until, on_event=events.append)
+    assert sum("Redoing step" in str(each) for each in events) == 1
+    samebits.train_reference(job(1), tmp_path / "whole")
+    assert digests(run) == digests(tmp_path / "whole")
 
 
 def test_a_fork_with_another_fingerprint_keeps_its_own_rows(tmp_path):

@@ -64,7 +64,7 @@ def train_reference(
     job, settings = resolve_for(run, job, overrides)
     place, deliver = store.open_store(run), listener(on_step, on_event)
     require_idle(place, settings.cluster.timeout)
-    job = job_for(place, job, settings, on_event)
+    job = job_for(place, job, settings, on_event, alone=True)
     kernels.configure(settings.layout.isa, threads or settings.layout.threads or 1)
     selftest.check()
     if caught_up := catch_up(place, job.spec):

@@ -14,6 +14,7 @@ from samebits import config
 from samebits.api.stored import from_the_run, records_settings
 from samebits.api.tracking import CALL
 from samebits.audit.old_checkpoints import prove_and_catch_up
+from samebits.audit.old_rows import require_the_runs_rows
 from samebits.audit.overlap import require_untrained, with_samples
 from samebits.cluster.events import Event, Notice
 from samebits.cluster.host.launch import Outcome, require_counts, run_hosts, spread
@@ -217,10 +218,12 @@ def _prepare(
     return job_for(store, job, settings, on_event), replace(settings, layout=layout)
 
 
-def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None) -> Job:
+def job_for(
+    store: Store, job: Job, settings: Settings, on_event: OnEvent | None, alone: bool = False
+) -> Job:
     """The job that the run in `store` began with, if `job` is one that it has had.
 
-    The caller refuses any difference that is left.
+    The caller refuses any difference that is left. It is `alone` if it starts no ranks.
     """
     log = RunLog(store)
     job = with_the_runs_rows(job, [log])
@@ -254,6 +257,7 @@ def job_for(store: Store, job: Job, settings: Settings, on_event: OnEvent | None
         on_event(Notice(_NO_SETTINGS))
     require_untrained(resumed, stages)
     host_job = _with_kept_weights(store, for_the_run(resumed, stages))
+    require_the_runs_rows(log, resumed, settings.cluster.timeout, alone, listener(None, on_event))
     prove_and_catch_up(store, host_job, on_event or (lambda _: None))
     return host_job
 

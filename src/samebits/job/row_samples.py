@@ -12,6 +12,12 @@ from samebits.errors import Refused
 from samebits.store import RunLog
 
 ROW_SAMPLES = "row_samples"  # in a script's sources, by each dataset's fingerprint
+OTHER_ROWS_ADVICE = (
+    "A value that it computes once with PyTorch or NumPy, such as a mean, depends on the count of "
+    "threads: set OMP_NUM_THREADS and OPENBLAS_NUM_THREADS to the count that the script had then, "
+    "which by default was its machine's cores. To train on the new rows, give it another "
+    "fingerprint, and fork the run."
+)
 
 
 def checked_row_samples(data: Dataset, logs: Sequence[RunLog]) -> dict[str, str]:
@@ -26,10 +32,6 @@ def checked_row_samples(data: Dataset, logs: Sequence[RunLog]) -> dict[str, str]
             if log.sources().get(ROW_SAMPLES, {}).get(fingerprint, sample) != sample:
                 raise Refused(
                     f"The {f'source {name}' if name else 'dataset'} states the same fingerprint as "
-                    f"when {log.store.url} began, but has other rows. A value that it computes "
-                    "once with PyTorch or NumPy, such as a mean, depends on the count of threads: "
-                    "set OMP_NUM_THREADS and OPENBLAS_NUM_THREADS to the count that the script had "
-                    "then, which by default was its machine's cores. To train on the new rows, "
-                    "give it another fingerprint, and fork the run."
+                    f"when {log.store.url} began, but has other rows. {OTHER_ROWS_ADVICE}"
                 )
     return samples
