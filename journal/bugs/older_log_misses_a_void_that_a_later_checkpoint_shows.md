@@ -7,9 +7,15 @@ the job with code 4.
 
 **Cause:** Only the marks of the log's own checkpoints are read, and the backup's have none.
 
-**Fix:** **Open.** None was tried, for lack of time. A mark past the log's end stays after it is heeded, so the log would have to record
-which ones it has heeded.
+**Fix:** Each void leaves a note in `checkpoints/.voids/`, which replaces the fault in a folder's mark. A start repeats those whose fault the
+log lacks, and readers refuse the checkpoints that they void. A note has the hashes of the generations that led to it, so a copy that was
+trained apart, or a new run in that folder, ignores it.
 
-**Test:** `tests/store/test_catching_up.py`: `test_a_mark_past_the_logs_end_is_heeded_too`, an expected failure.
+To read the marks of all folders was tried first. But a void deletes its checkpoints unless they were kept for good, and so mostly leaves no mark.
 
-**Cost:** None.
+A backup that is restored into an empty folder has no trace of a later void, so nothing can be done for it.
+
+**Test:** `tests/store/test_catching_up.py`: `test_a_backup_that_is_copied_over_the_run_heeds_it_once`, and the two after it.
+
+**Cost:** A small file for each void, and a listing at each start and each read of a checkpoint. A start no longer reads a mark in every kept
+folder, which cost it up to a second for each unreadable one.

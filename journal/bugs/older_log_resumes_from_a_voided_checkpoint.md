@@ -16,4 +16,4 @@ checkpoints that came after the void (`heeded_void_gives_up_the_good_checkpoints
 
 **Test:** `tests/store/test_catching_up.py`: `test_a_log_from_before_a_void_goes_back_too`.
 
-**Cost:** A small read for each kept checkpoint at each start. The host at fault is named, but the older log doesn't bar it.
+**Cost:** None now: [a note of each void](older_log_misses_a_void_that_a_later_checkpoint_shows.md) has replaced the fault in the mark.

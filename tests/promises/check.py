@@ -374,7 +374,7 @@ def training_goes_on(history):
 def the_store_holds_what_the_log_says(history):
     """formats.md: no save lacks a shard, and at the end just the unretired ones have files.
 
-    One that was retired as damaged keeps its files too.
+    One that was retired as damaged keeps its files too, and each void has one note.
     """
     saved = {folder(entry["checkpoint"]) for entry in history.logged("saved")}
     dropped = [entry for entry in history.logged("retired") if not entry.get("damage")]
@@ -395,7 +395,14 @@ def the_store_holds_what_the_log_says(history):
     planted = {fault["file"].partition("/")[2] for fault in history.damaged.values()}
     for left in history.of["left"]:
         kept = saved - retired
-        if extra := [file for file in left["files"] if file.partition("/")[0] not in kept]:
+        extra = [file for file in left["files"] if file.partition("/")[0] not in kept]
+        for _, fault in voids.faults(history):
+            start = f".voids/{fault['generation']:06}-{fault['step']:09}-"
+            if note := next((file for file in extra if file.startswith(start)), None):
+                extra.remove(note)
+            else:
+                yield f"the void at step {fault['step']} has no note"
+        if extra:
             yield f"{extra} outlasted the job"
         for name in sorted(kept):
             shards, manifest = left["shards"].get(name), f"{name}/manifest.json"

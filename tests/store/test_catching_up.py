@@ -7,8 +7,9 @@ import pytest
 
 import samebits
 from samebits.cluster.events import Notice
-from samebits.store import Rewound, RunLog, Saved, open_store
-from samebits.store.faults import Fault
+from samebits.cluster.protocol import backtracking
+from samebits.store import Rewound, RunLog, Saved, collect_garbage, open_store
+from samebits.store.faults import Fault, Suspect
 from samebits.store.older_log import catch_up
 from tests.store.test_restores import (  # noqa: F401
     SAVING,
@@ -25,6 +26,8 @@ from tests.store.test_sweep import cut_log
 from tests.store.writer import spied
 
 # ruff: noqa: F811
+
+BAD_HOSTS = (Suspect("bad-1", "bad", confirmed=True),)
 
 
 @pytest.fixture
@@ -164,12 +167,14 @@ def test_a_folder_that_cannot_be_read_stops_no_look_for_marks(prepare, job, run,
     assert catch_up(spied(open_store(run), around, patience=0), job.spec) is None
 
 
-def void_after_step_4(run):
+def void_after_step_4(run, hosts=(), sets_aside=True):
     log = RunLog.open(run)
     later = tuple((c.step, c.generation) for c in log.state.checkpoints if c.step > 4)
     number, last = log.state.generation, log.state.step
-    fault = Fault(number, 5, (), "It was wrong.", 4, last, later, number, set_aside=later)
+    aside = later if sets_aside else ()
+    fault = Fault(number, 5, hosts, "It was wrong.", 4, last, later, number, set_aside=aside)
     assert log.append(Rewound(4, fault=fault, settles=True))
+    collect_garbage(log.store, log.state)
     return log
 
 
@@ -189,21 +194,59 @@ def test_what_was_saved_after_a_heeded_void_is_taken_up(
     assert state_of(run).current.checkpoint.step == 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is logged as a plain rewind.")
 def test_a_void_that_an_older_log_heeds_can_start_a_search(prepare, job, run):
     prepare(run, 5)
-    log = void_after_step_4(run)
+    log = void_after_step_4(run, BAD_HOSTS)
     cut_log(log.store, log.state.entries - 1)
     catch_up(log.store, job.spec)
-    assert state_of(run).fault
+    assert backtracking.depth(state_of(run)) and state_of(run).checks.suspects == BAD_HOSTS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only kept ones' marks are read.")
-def test_a_mark_past_the_logs_end_is_heeded_too(prepare, job, run, tmp_path):
+@pytest.mark.parametrize("sets_aside", [True, False])
+def test_a_backup_that_is_copied_over_the_run_heeds_it_once(
+    prepare, job, run, tmp_path, sets_aside
+):
     prepare(run, 4)
     backup = backup_at(job, run, 6, tmp_path / "backup", until=12)
-    void_after_step_4(run)
+    void_after_step_4(run, sets_aside=sets_aside)
     shutil.rmtree(run / "log")
     shutil.copytree(backup, run, dirs_exist_ok=True)
-    catch_up(open_store(run), job.spec)
-    assert state_of(run).saved == 4
+    with pytest.raises(samebits.Damaged, match="It was wrong"):
+        samebits.export(run, tmp_path / "export")
+    for until, start in (7, 4), (8, 7):
+        prepare(run, until)
+        assert state_of(run).current.checkpoint.step == start
+    assert samebits.verify(run).ok and list(run.glob("checkpoints/step-000000006-gen-000002/*"))
+
+
+def test_a_copy_that_was_trained_apart_heeds_none(prepare, run, tmp_path):
+    prepare(run, 4)
+    copy = shutil.copytree(run, tmp_path / "copy")
+    for each in run, copy:
+        prepare(each, 7)
+    void_after_step_4(run, sets_aside=False)
+    shutil.rmtree(run / "log")
+    shutil.copytree(copy, run, dirs_exist_ok=True)
+    assert samebits.verify(run).ok
+    prepare(run)
+    assert state_of(run).current.checkpoint.step == 7
+
+
+@pytest.mark.parametrize(("until", "start"), [(4, 4), (9, 9)])
+def test_a_log_from_long_before_a_void_goes_forward_round_it(
+    prepare, train, run, tmp_path, until, start
+):
+    prepare(run, 1)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    for step in 4, 10:
+        prepare(run, step)
+    samebits.prune(run, [1])
+    wrong = shutil.copytree(run / "checkpoints", tmp_path / "wrong")
+    void_after_step_4(run, BAD_HOSTS, sets_aside=False)
+    prepare(run, until)
+    replace_folder(backup, run, "log")
+    shutil.copytree(wrong, run / "checkpoints", dirs_exist_ok=True)
+    train(run)
+    state = state_of(run)
+    assert state.current.checkpoint.step == start and state.checks.suspects == BAD_HOSTS
+    assert samebits.verify(run).ok

@@ -50,13 +50,14 @@ from samebits.store.checkpoints import amendments_hash, manifest_name
 from samebits.store.contents import CheckpointReader
 from samebits.store.description import describe
 from samebits.store.entries import FOLDER_NAME
-from samebits.store.folders import fault_marked, is_whole, list_folders, was_retired_here
+from samebits.store.folders import is_whole, list_folders, was_retired_here
 from samebits.store.links import claim_checkpoints
 from samebits.store.older_log import require_rows_known
 from samebits.store.reading import open_named, read_whole, was_retired, when_kept
 from samebits.store.retention import is_garbage
 from samebits.store.starting import keep_weights
 from samebits.store.steps import committed
+from samebits.store.void_notes import lost_faults
 from samebits.text import printable
 
 _RATE_JUMP = 0.1  # a fork that changes the learning rate by more than this part says so
@@ -364,7 +365,8 @@ def _rewound(source: RunLog, step: int | None) -> Checkpoint | None:
     voided = [checkpoint for checkpoint in voided if not _is_abandoned(source, checkpoint)]
     # The user may delete a voided one.
     there = [each for each in voided if source.store.size(manifest_name(each)) is not None]
-    there = [each for each in there if not fault_marked(source.store, each.folder)]
+    lost = lost_faults(source.store, source.state)
+    there = [each for each in there if all(each.step <= fault.kept for fault in lost)]
     sound = [each for each in there if not fault_under(source, when_kept(source, each)[0], each)]
     return sound[-1] if sound else None
 

@@ -124,7 +124,7 @@ def _sound_steps(store: Store, spec: Spec, state: RunState, problems: list[str])
     """Checks each kept checkpoint. If a live run retires them all first, it checks a newer one."""
 
     def check(checkpoint: Checkpoint) -> int:
-        require_no_fault(store, checkpoint)
+        require_no_fault(store, state, checkpoint)
         CheckpointReader(store, spec, checkpoint).check()
         return checkpoint.step
 

@@ -171,7 +171,7 @@ def _mend_void_marks(store: Store, state: RunState, shared: Collection[str]) -> 
     """A rewind's writer may have been killed, or found the disk full, before it made them."""
     voided = (Folder(each.step, each.generation) for each in state.voided)
     own = [folder for folder in voided if folder.name not in shared]
-    mark_voided(store, own, state.checks.faults)
+    mark_voided(store, own, state)
     revived = state.current.checkpoint if state.current and state.current.revived else None
     if revived and revived in state.checkpoints:
         store.delete(f"{revived.folder}/{VOIDED}")

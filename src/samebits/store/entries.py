@@ -189,6 +189,7 @@ class Rewound(Struct, frozen=True, tag="rewound"):
     as every release after 0.3.0 does, amendments that are still open go back with the run.
 
     A log that is older than its checkpoints then goes forward, to the one that it has `found`.
+    It also `repeats` each void that it lacks, whose fault may have ended a later generation.
     """
 
     step: Number
@@ -197,6 +198,7 @@ class Rewound(Struct, frozen=True, tag="rewound"):
     fault: Fault | None = None
     settles: bool = False
     found: Checkpoint | None = None
+    repeats: bool = False
 
 
 class Amended(Struct, frozen=True, tag="amended"):
@@ -379,6 +381,8 @@ def fold(state: RunState, entry: Entry) -> RunState:
                 state = replace(state, checks=checks)
             return replace(_settled(state), live=False, ended=entry)
         case Rewound():
+            if entry.repeats and entry.fault:
+                state = _before_lost_void(state, entry.fault)
             checks = state.checks.after_rewind(entry.step, entry.fault)
             state = _settled(_rewind(_settled(state) if entry.settles else state, entry))
             state = replace(state, lost=state.lost + entry.lost, checks=checks)
@@ -493,6 +497,12 @@ def _rewind(state: RunState, entry: Rewound) -> RunState:
     return replace(
         state, live=False, ended=None, step=step, position=step, checkpoints=kept, voided=voided
     )
+
+
+def _before_lost_void(state: RunState, fault: Fault) -> RunState:
+    """The lost entries may have shown that the sweeps miss this fault, so no step stays cleared."""
+    generation = max(state.generation, fault.ended)
+    return replace(state, generation=generation, checks=state.checks.with_none_cleared())
 
 
 def _go_forward(state: RunState, found: Checkpoint) -> RunState:

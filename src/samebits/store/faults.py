@@ -181,8 +181,9 @@ class Checks(Struct, frozen=True, omit_defaults=True):
     def after_difference(self, step: int) -> "Checks":
         """A step has had two results. If it was checked, the sweeps miss this fault, and so they
         say nothing of any step."""
-        if not self.is_checked(step):
-            return self
+        return self.with_none_cleared() if self.is_checked(step) else self
+
+    def with_none_cleared(self) -> "Checks":
         return replace(self, gaps=_joined((*self.gaps, Gap(1, self.cleared))))
 
     def after_thinning(self, hostnames: Collection[str], last: int) -> "Checks":

@@ -9,8 +9,6 @@ from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
-import msgspec
-
 from samebits.errors import Damaged, SamebitsError
 from samebits.store.checkpoints import (
     MANIFEST,
@@ -20,11 +18,11 @@ from samebits.store.checkpoints import (
     read_manifest,
 )
 from samebits.store.entries import FOLDER_NAME, Checkpoint, RunState, Saved, checkpoint_folder
-from samebits.store.faults import Fault
 from samebits.store.files import Store
 from samebits.store.hashed import decode_hashed
 from samebits.store.records import STATE_EVERY, Record, read_ahead, read_record, scan
 from samebits.store.shards import Shard, check_header, read_shard
+from samebits.store.void_notes import note_voids
 
 _MARK_PATIENCE = 3.0
 
@@ -57,23 +55,17 @@ def is_voided(store: Store, folder: str) -> bool:
     return store.size(f"{folder}/{VOIDED}") is not None
 
 
-def fault_marked(store: Store, folder: str) -> Fault | None:
-    """The wrong result that voided it, which an older log doesn't know."""
-    with suppress(Damaged, msgspec.DecodeError, UnicodeDecodeError):
-        return msgspec.json.decode(store.read(f"{folder}/{VOIDED}") or b"", type=Fault)
-    return None
-
-
-def mark_voided(store: Store, folders: Sequence[Folder], faults: Sequence[Fault]) -> None:
-    """The rewind counts without that, so a full disk is no failure."""
+def mark_voided(store: Store, folders: Sequence[Folder], state: RunState) -> None:
+    """It notes the voids too. A rewind counts without either, so a full disk is no failure."""
     store = store.with_patience(min(store.patience, _MARK_PATIENCE))
 
     def mark(folder: Folder) -> None:
         has_manifest = store.size(f"{folder.name}/{MANIFEST}") is not None
         if has_manifest and not is_voided(store, folder.name):
-            fault = next((each for each in faults if folder in each.checkpoints), None)
-            store.create(f"{folder.name}/{VOIDED}", [msgspec.json.encode(fault) if fault else b""])
+            store.create(f"{folder.name}/{VOIDED}", [b""])
 
+    with suppress(SamebitsError):
+        note_voids(store, state)
     with suppress(SamebitsError):
         store.each(mark, folders)
 

@@ -95,11 +95,10 @@ class RunLog:
                 new.append(record.entry)
         return new
 
-    def append(self, entry: Entry, marks: bool = True) -> bool:
+    def append(self, entry: Entry) -> bool:
         """Puts `entry` in the next slot. False means that the log has changed: `refresh`.
 
         If this raises `Unavailable`, the entry may be stored. Appending it again is safe.
-        A rewind `marks` every later checkpoint as voided, unless it repeats one that has done so.
         """
         if not _stands(self.store, self.state, self.head, durable=self.head == self._written):
             self._read_tail()
@@ -112,7 +111,7 @@ class RunLog:
         if due or isinstance(entry, Generation | Saved):
             self._require_whole()
         voided = []
-        if marks and isinstance(entry, Rewound) and not entry.found:
+        if isinstance(entry, Rewound) and not (entry.found or entry.repeats):
             # Listed before the run can save anew.
             voided = [folder for folder in list_folders(self.store) if folder.step > entry.step]
         record = _claim(self.store, self.state, self.head, self._writer, entry)
@@ -123,7 +122,7 @@ class RunLog:
                 self._unmark(f"{saved.folder}/{PENDING}")
         self._accept(record)
         self._written = record.hash
-        if voided:
+        if voided or (isinstance(entry, Rewound) and entry.fault):
             self._mark_voided(voided)
         return True
 
@@ -133,7 +132,7 @@ class RunLog:
             if not is_unclaimed(self.store):
                 shared = claim_checkpoints(self.store)
                 own = [folder for folder in folders if folder.name not in shared]
-                mark_voided(self.store, own, self.state.checks.faults)
+                mark_voided(self.store, own, self.state)
 
     def _unmark(self, name: str) -> None:
         """A store that can't delete can still train, and only one save waits to find that out."""

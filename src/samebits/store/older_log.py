@@ -5,6 +5,7 @@ restored. No logged digest vouches for a later checkpoint, but its manifest show
 run's spec and amendments, which fix its bits.
 """
 
+import math
 import shlex
 from collections.abc import Iterator
 from contextlib import suppress
@@ -40,9 +41,10 @@ from samebits.store.folders import (
     list_folders,
 )
 from samebits.store.log import RunLog
-from samebits.store.lost_voids import heed_marks
+from samebits.store.lost_voids import lost_rewind, repeat_void
 from samebits.store.retention import retention_of
 from samebits.store.splices import require_one_history
+from samebits.store.void_notes import lost_faults
 
 _MOST_FORMS = 4096
 
@@ -66,30 +68,33 @@ def catch_up(store: Store, spec: Spec, proven: Checkpoint | None = None) -> str 
     restore_enclosed(store, log.state)
     if not (log.state.start and log.state.start.spec == spec.hash):
         return None
-    head = log.head
-    heeded = heed_marks(log)
-    news = heeded, _take_up(log, spec, proven, went_back=log.head != head)
+    news = []
+    while faults := lost_faults(store, log.state):
+        news.append(_take_up(log, spec, proven, last=min(fault.kept for fault in faults)))
+        news.append(repeat_void(log, faults[0]))
+    news.append(lost_rewind(log))
+    news.append(_take_up(log, spec, proven))
     return " ".join(filter(None, news)) or None
 
 
 def _take_up(
-    log: RunLog, spec: Spec, proven: Checkpoint | None, went_back: bool = False
+    log: RunLog, spec: Spec, proven: Checkpoint | None, last: float = math.inf
 ) -> str | None:
+    """It goes no further than step `last`, if a void is to follow."""
     store, state = log.store, log.state
     if any(each.steps <= (each.after or 0) for each in state.all_amendments[-1:]):  # superseded
         return None
     try:
-        later = list(_past_the_end(log, spec))
+        later = [each for each in _past_the_end(log, spec) if each[0].step <= last]
     except Damaged:
         return None
     if not later:
         return None
     if RunLog(store).head != log.head:
-        return _again(store, spec, proven)
+        return _again(store, spec, proven, last)
     has_latest = state.latest and has_all_files(store, state.latest)
-    needed = went_back or _is_catching_up(log) or not has_latest
     lost = _lost_amendment(log, *later[0])
-    if not needed:
+    if has_latest and (lost or not _is_catching_up(log)):
         return lost and f"{lost} The run goes on from step {state.saved} without that amendment."
     usable = next((each for each in later if has_all_files(store, each[0])), None)
     if usable and (problem := _lost_amendment(log, *usable)):
@@ -108,23 +113,23 @@ def _take_up(
     for found in (*_on_the_way(log, same, best), best):
         why = reason if found == best else f"An older log took up step {found.step}'s checkpoint."
         if not log.append(Rewound(log.state.step, why, settles=True, found=found)):
-            return _again(store, spec, proven)
+            return _again(store, spec, proven, last)
     _retire_missing(log)
     if lost:
         return f"{lost} The run goes on from step {best.step} without that amendment."
     return f"{reason} {passed_over}" if passed_over else reason
 
 
-def _again(store: Store, spec: Spec, proven: Checkpoint | None) -> str | None:
+def _again(store: Store, spec: Spec, proven: Checkpoint | None, last: float) -> str | None:
     """After another writer's entry. A live job saves past any log just read, and needs no help."""
     log = RunLog(store)
-    return _take_up(log, spec, proven) if _is_catching_up(log) else None
+    return _take_up(log, spec, proven, last) if _is_catching_up(log) else None
 
 
 def _is_catching_up(log: RunLog) -> bool:
     """That takes several entries, whose writer may have been killed."""
     last = next(log.newest_first()).entry
-    return isinstance(last, Rewound) and last.found is not None
+    return isinstance(last, Rewound) and (last.found is not None or last.repeats)
 
 
 def _on_the_way(log: RunLog, newest_first: list[Checkpoint], best: Checkpoint) -> list[Checkpoint]:

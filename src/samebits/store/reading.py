@@ -90,7 +90,7 @@ def read_whole(
     for _ in range(ATTEMPTS):
         checkpoint = log.checkpoint(step)
         try:
-            require_no_fault(log.store, checkpoint)
+            require_no_fault(log.store, log.state, checkpoint)
             return read(log, checkpoint)
         except Damaged:
             log = settled_log(log.store)

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from samebits.errors import Damaged
 from samebits.store.entries import Checkpoint, RunState
-from samebits.store.folders import fault_marked, has_all_files, is_voided, unkept_checkpoints
+from samebits.store.folders import has_all_files, is_voided, unkept_checkpoints
 from samebits.store.log import RunLog
 
 
@@ -25,8 +25,7 @@ class Spares(Struct, frozen=True):
 def find_spares(log: RunLog, before: int = 2**48) -> Spares:
     """Only one `before` a job's last step leaves it a step to take and to save."""
     state = log.state
-    unkept = unkept_checkpoints(log.store, state)
-    found = [c for c in unkept if not fault_marked(log.store, c.folder)]
+    found = list(unkept_checkpoints(log.store, state))
     if state.lost:  # Skipping entries set aside those that lacked a file, which may be back.
         found += (c for c in state.damaged if has_all_files(log.store, c))
     rewound = (c for c in state.voided if c in state.stored and c.step <= state.step)
