@@ -179,7 +179,8 @@ def _draft(stage: Stage, after: int, tables: Table, reshuffle: bool) -> Amended:
 
 
 def _data_of(spec: Spec, sources: Table) -> tuple[object, ...]:
-    return spec.data, spec.mixture, sources.get("held_out")
+    tokenizer = sources.get("data", {}).get("tokenizer")  # An export has it, even on token files.
+    return spec.data, spec.mixture, sources.get("held_out"), tokenizer
 
 
 def _is_news(key: str, settings: Table, was: Table) -> bool:
@@ -238,10 +239,11 @@ def _require_kernels(isa: str | None, threads: int | None) -> None:
 
 def _with_recipe(stage: Stage, recipe: Table, after: int) -> Spec:
     old = stage.spec
+    tables = {name: msgspec.to_builtins(getattr(old, name)) for name in _RECIPE}
+    if recipe.get("schedule", {}).get("kind", old.schedule.kind) != old.schedule.kind:
+        tables["schedule"] |= {"decay": None, "points": ()}  # Each belongs to one kind.
     sections = {
-        name: config.convert(
-            msgspec.to_builtins(getattr(old, name)) | recipe.get(name, {}), kind, name
-        )
+        name: config.convert(tables[name] | recipe.get(name, {}), kind, name)
         for name, kind in _RECIPE.items()
     }
     new = replace(old, **sections)

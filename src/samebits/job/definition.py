@@ -391,7 +391,8 @@ class Job:
                 if ends := document_ends(self.data):
                     self.sources = self.sources | {"documents": ends}
             if hashes := tokenizer_hashes(self.sources):
-                self.sources = {"tokenizer_hashes": hashes} | self.sources
+                hashes |= self.sources.get("tokenizer_hashes", {})
+                self.sources = self.sources | {"tokenizer_hashes": hashes}
             self._sealed = True
         return self._spec
 
