@@ -328,3 +328,46 @@ def test_an_amendment_takes_numpys_numbers_and_paths():
     added = {"data.sources.b.files": Path("old/b.npy"), "data.sources.b.weight": np.float32(1)}
     samebits.amend("run", added)
     assert train({}, config=None).step == 8
+
+
+@pytest.mark.parametrize("place", ["{0}/s{1}", "s{1}/{0}/part"])
+def test_many_shards_with_namesakes_in_another_stage_are_told_apart(place):
+    random, stages = np.random.default_rng(0), {}
+    for stage in "v1", "v2":
+        for shard in range(5):
+            name = Path("old", place.format(stage, shard))
+            name.parent.mkdir(parents=True, exist_ok=True)
+            np.save(name, random.integers(64, size=200, dtype=np.uint8))
+            np.save(f"{name}.mask", random.random(200) < 0.7)
+        pattern = f"old/{place.format(stage, '?')}"
+        stages[stage] = {"data.files": f"{pattern}.npy", "data.mask": f"{pattern}.mask.npy"}
+    wanted = amended(*stages.values())
+    Path("old").rename("new")
+    keys = {key: value.replace("v1", "v?") for key, value in moved(stages["v1"]).items()}
+    assert samebits.replay("run", plain=True, overrides=keys).ok
+    train(keys, config=None)
+    assert bits("run") == wanted
+
+
+@pytest.mark.parametrize("config", ["job.toml", None])
+@pytest.mark.parametrize("named", ["test", "c"])
+def test_held_out_files_of_a_later_step_are_found_beside_those_that_are_named(config, named):
+    shutil.copytree("old", "kept")
+    train(A | {"data.held_out": "kept/test.npy"}, 2)
+    samebits.amend("run", {"data.held_out": "kept/c.npy"}, step=5)
+    Path("kept").rename("new")
+    train((A if config else {}) | {"data.held_out": f"new/{named}.npy"}, config=config)
+    train(A | {"data.held_out": "old/test.npy"}, 4, run="first")
+    first = samebits.evaluate("first", ranks=1).loss
+    assert [logged(4), logged(8)] == pytest.approx([first, held_out_loss("old/c.npy", 8)], 1e-6)
+
+
+def test_another_tokenizer_is_an_amendment_like_any_other():
+    for name in "first", "second":
+        shutil.copytree(LATER.with_name("fourth_rules") / "tokenizer", name)
+    train(A | {"data.tokenizer": "./first", "model.vocab": 1024}, 2)
+    assert samebits.amend("run", {"data.tokenizer": "./second"}).changes == (
+        "data.tokenizer: ./second",
+    )
+    with pytest.raises(Refused, match="change nothing"):
+        samebits.amend("run", {"data.tokenizer": "./second"})

@@ -97,7 +97,9 @@ class RecordedSource(NamedTuple):
 
         picked = islice(product(*map(most_alike, recorded)), _MOST_GUESSES)
         whole = [tuple(named)] if len(named) == len(recorded) else []
-        guesses = [each for each in (*whole, *picked) if len(set(each)) == len(set(recorded))]
+        together = islice(_moved_together(recorded, most_alike(recorded[0]), named), _MOST_GUESSES)
+        every = (*whole, *together, *picked)
+        guesses = [each for each in every if len(set(each)) == len(set(recorded))]
         return [list(each) for each in dict.fromkeys([*guesses, tuple(named)])]
 
     def value_of(self, key: str) -> Any:
@@ -109,6 +111,33 @@ class RecordedSource(NamedTuple):
         if name is None:
             return self._replace(table=self.table | {setting: value})
         return self._replace(table=self.table | {"sources": {name: self.own | {setting: value}}})
+
+
+class Move(NamedTuple):
+    """Paths that began with `old` now begin with `new`."""
+
+    old: str
+    new: str
+
+    @staticmethod
+    def of(was: str, now: str) -> "Move":
+        while was and was[-1:] == now[-1:]:
+            was, now = was[:-1], now[:-1]
+        return Move(was, now)
+
+    def applied(self, path: str) -> str:
+        return self.new + path.removeprefix(self.old) if path.startswith(self.old) else path
+
+
+def _moved_together(
+    recorded: Sequence[str], firsts: list[str], named: list[str]
+) -> Iterator[tuple[str, ...]]:
+    """The `recorded` files among the `named`, if all moved as the first did to one of `firsts`."""
+    present = set(named)
+    moves = (Move.of(recorded[0], first) for first in firsts)
+    for move in sorted(moves, key=lambda each: len(each.old)):
+        if all(move.applied(file) in present for file in recorded):
+            yield tuple(map(move.applied, recorded))
 
 
 def sources_of(dataset: Dataset) -> dict[str | None, Dataset]:
