@@ -6,7 +6,9 @@ rows, are shuffled anew, and no order can then leave out just what was seen.
 """
 
 from collections.abc import Container, Iterable, Iterator, Sequence
+from contextlib import suppress
 from os.path import isfile
+from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
@@ -29,15 +31,18 @@ from samebits.data.corpus import (
     marks_in,
     marks_of,
     samples_of,
+    token_samples_of,
     with_those_of_its_text,
 )
 from samebits.data.dataset import Dataset
+from samebits.data.documents import is_text
 from samebits.data.formats import require_bytes
 from samebits.data.masks import mispaired_masks
+from samebits.data.recorded import RecordedSource
 from samebits.data.table import held_out_rows
 from samebits.data.tokens import unread_boundaries
 from samebits.errors import Refused
-from samebits.job import Job
+from samebits.job import Job, vocab_of
 from samebits.job.batches import BATCHES
 from samebits.job.callers_rows import callers_rows
 from samebits.job.finding import Stage
@@ -48,6 +53,7 @@ from samebits.store import RunLog
 from samebits.store.held_out import HeldOut, held_out_for
 
 _KEY = "trained_before"  # in a fork's sources
+_TOKENS_OF = "the tokens of "
 
 
 def with_samples(job: Job, inherited: Container[str] = ()) -> Table:
@@ -68,6 +74,7 @@ def with_samples(job: Job, inherited: Container[str] = ()) -> Table:
     _require_split_off(job, _held_out_sets(job))
     require_no_copies(job.data, samples, _held_out_sets(job), _named_sets_files(job.sources))
     require_other_tokens(job.data, _held_out_sets(job))
+    samples |= token_samples_of(job.data)
     return job.sources | batches | callers_rows(job) | {"samples": samples}
 
 
@@ -77,6 +84,9 @@ def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: b
     recorded = with_samples(job, {old.data, *(share.data for share in old.mixture), *used})
     in_use = [each for each in _sampled(old, sources) if each.data in used]
     trained = _trained(old, sources, step)
+    if job.spec.data != old.data:
+        tokens = _as_tokens(in_use, _token_samples(old, sources))
+        trained = list(dict.fromkeys([*trained, *tokens]))
     named = _named_held_out_files(job.sources)
     seen = _trained_files(trained, job, _held_out_sets(job), named)
     if (_held_out_fingerprints(job.sources) - _held_out_fingerprints(sources)) & used.keys():
@@ -85,27 +95,60 @@ def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: b
         raise Refused(f"The run has trained on {min(seen)}. Hold out other data.")
     new = _held_out_sets_but(job, _held_out_fingerprints(sources))
     require_other_rows(trained, _corpora(job.spec, job.sources), new)
+    of_texts = token_samples_of(job.data, retyped=True)
     for corpus in _sampled(job.spec, recorded):
         if any(corpus.data == each.data for each in in_use):  # It only goes on.
             continue
-        by_file = samples_of(corpus.files, retyped=True)
-        marks = marks_of(by_file)
-        for earlier in trained:
-            if not (shared := _shared(earlier, corpus.files, marks)):
-                continue
-            if corpus.held_out > (most := _most_held_out(corpus, earlier, by_file)):
-                raise Refused(
-                    f"Holding out {corpus.held_out} rows could take some of {min(shared)} that "
-                    f"the run has trained on. Hold out at most {most}, or other files."
-                )
-            if corpus.data not in used and not reshuffle:
-                raise Refused(
-                    f"The run has trained on {min(shared)}, and the new data shuffles it anew, so "
-                    "rows would repeat while others are unseen. To add files, keep the old data "
-                    "as one source of a mixture. To accept repeats, as another data.seq must, "
-                    "pass --reshuffle."
-                )
+        may_repeat = reshuffle or corpus.data in used
+        _require_unseen(corpus, samples_of(corpus.files, retyped=True), trained, may_repeat)
+        for each in _as_tokens([corpus], of_texts):
+            by_file = {each.files[0]: each.samples[0]}
+            _require_unseen(each, by_file, filter(_is_of_token_files, trained), may_repeat)
     return recorded | {_KEY: msgspec.to_builtins(trained)}
+
+
+def _require_unseen(
+    corpus: Corpus, by_file: dict[str, Samples], trained: Iterable[Corpus], may_repeat: bool
+) -> None:
+    marks = marks_of(by_file)
+    for earlier in trained:
+        if not (shared := _shared(earlier, corpus.files, marks)):
+            continue
+        if corpus.held_out > (most := _most_held_out(corpus, earlier, by_file)):
+            raise Refused(
+                f"Holding out {corpus.held_out} rows could take some of {min(shared)} that "
+                f"the run has trained on. Hold out at most {most}, or other files."
+            )
+        if not may_repeat:
+            raise Refused(
+                f"The run has trained on {min(shared)}, and the new data shuffles it anew, so "
+                "rows would repeat while others are unseen. To add files, keep the old data "
+                "as one source of a mixture. To accept repeats, as another data.seq must, "
+                "pass --reshuffle."
+            )
+
+
+def _as_tokens(corpora: Iterable[Corpus], samples: Table) -> Iterator[Corpus]:
+    """Those that are of text, as the one file that `prepare` would make of each."""
+    for corpus in corpora:
+        if found := samples.get(corpus.data):
+            yield replace(corpus, files=(_TOKENS_OF + corpus.files[0],), samples=(tuple(found),))
+
+
+def _is_of_token_files(corpus: Corpus) -> bool:
+    return not any(file.startswith(_TOKENS_OF) or is_text(Path(file)) for file in corpus.files)
+
+
+def _token_samples(spec: Spec, sources: Table) -> Table:
+    """An earlier release recorded none of a text's tokens, but the text may still be there."""
+    samples = dict(sources.get("samples", {}))
+    names = {share.data: share.name for share in spec.mixture}
+    for fingerprint in (names or [spec.data]) if "data" in sources else ():
+        source = RecordedSource(sources["data"], names.get(fingerprint), {})
+        if source.own.get("kind") == "text" and fingerprint not in samples:
+            with suppress(Refused):
+                samples |= token_samples_of(source.open(vocab_of(spec)))
+    return samples
 
 
 def require_untrained(job: Job, stages: Sequence[Stage]) -> None:

@@ -3,8 +3,10 @@
 import copy
 import math
 import os
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from contextlib import AbstractContextManager
+from functools import cached_property
+from itertools import islice, product
 from pathlib import Path
 from typing import Any
 
@@ -14,9 +16,10 @@ from numpy.typing import ArrayLike, NDArray
 from xxhash import xxh3_64_intdigest
 
 from samebits.arithmetic.float_mode import OwnMode, is_standard
-from samebits.data.chunks import CheckedFiles, Memo, fingerprint_of, memo_for
+from samebits.data.chunks import CheckedFiles, Memo, fingerprint_of, memo_for, sealed_as_a_file
 from samebits.data.dataset import Batch, Dataset, Indices, split_off
 from samebits.data.formats import open_npy
+from samebits.data.memo import confirmed
 from samebits.data.own_items import Indexable, OwnItems
 from samebits.data.threads import callers_threads, one_thread
 from samebits.errors import Refused
@@ -25,6 +28,8 @@ from samebits.userfiles import expanded
 
 Source = Dataset | Mapping[str, ArrayLike] | Indexable
 _SAMPLED = 16  # rows
+_VALUES_AT_ONCE = 1 << 22
+_MOST_FORMS = 1024  # choices of which arrays were mapped
 _MASKED = (
     "has masked values, which would be read as if they were not. Replace them with its filled "
     "method, and give the mask as a field of its own."
@@ -64,6 +69,8 @@ def hold_out(source: Source, rows: int) -> tuple[Dataset, Dataset]:
 class Arrays(Dataset):
     """Named arrays with one row for each sample. A path stands for a memory-mapped `.npy` file."""
 
+    _swapped: frozenset[str] = frozenset()  # Each is sealed as mapped if it isn't, or the reverse.
+
     def __init__(self, /, **arrays: ArrayLike | os.PathLike[str]) -> None:
         self._columns = {
             name: _Mapped(name, Path(array))
@@ -94,10 +101,27 @@ class Arrays(Dataset):
         return callers
 
     def seal(self, memo: Memo | None = None) -> str:
-        columns = self._columns.items()
-        return fingerprint_of(
-            "arrays", *(fingerprint_of(n, *c.shape, c.seal(memo_for(memo, n))) for n, c in columns)
-        )
+        seals = {name: each.seal(memo_for(memo, name)) for name, each in self._columns.items()}
+        return self._fingerprint(seals, self._swapped)
+
+    def known_as(self, known: Container[str], memo: Memo | None) -> Dataset:
+        # An audit hashes the files anew, so only a copy may take the memo's hashes.
+        other = copy.copy(self)
+        other._columns = {name: each.apart() for name, each in self._columns.items()}
+        if confirmed(other.seal, known, memo) in known:
+            return self
+        seals = {name: each.seal(None) for name, each in other._columns.items()}
+        choices = product(*([{name}, set()] for name in seals))
+        for choice in islice(choices, _MOST_FORMS):
+            other._swapped = frozenset().union(*choice)
+            if other._fingerprint(seals, other._swapped) in known:
+                return other
+        return self
+
+    def _fingerprint(self, seals: dict[str, str], swapped: frozenset[str]) -> str:
+        seals = seals | {name: self._columns[name].other_seal for name in swapped}
+        parts = (fingerprint_of(name, *x.shape, seals[name]) for name, x in self._columns.items())
+        return fingerprint_of("arrays", *parts)
 
 
 class _InMemory:
@@ -111,6 +135,8 @@ class _InMemory:
         if not self._array.ndim:
             raise Refused(f"The array {name} is one number. It needs a row for each sample.")
         self.shape, self.dtype = self._array.shape, DTYPES[self._array.dtype.kind]
+        saved = np.ascontiguousarray(array) if isinstance(array, np.ndarray) else self._array
+        self.other_seal = fingerprint_of(saved.dtype.str, sealed_as_a_file(_bytes_of(saved)))
         if self._is_masked or not is_standard():
             callers = copy.copy(self)
             callers._array, callers._is_masked = _as_field(array, self._where), False
@@ -123,9 +149,10 @@ class _InMemory:
     def seal(self, memo: Memo | None) -> str:
         if self._is_masked:
             raise Refused(f"{self._where} {_MASKED}")
-        return fingerprint_of(
-            self.dtype, blake3(self._array.reshape(-1).view(np.uint8).data).hexdigest()
-        )
+        return fingerprint_of(self.dtype, blake3(_bytes_of(self._array)).hexdigest())
+
+    def apart(self) -> "_InMemory":
+        return self
 
 
 class _Mapped:
@@ -137,13 +164,35 @@ class _Mapped:
         self.shape, self.dtype = self._file.shape, DTYPES[self._file.dtype.kind]
 
     def read(self, indices: Indices) -> NDArray[Any]:
-        size = math.prod(self.shape[1:]) * self._file.dtype.itemsize
-        data = b"".join(self._bytes.read(0, i * size, (i + 1) * size) for i in indices.tolist())
-        rows = np.frombuffer(data, self._file.dtype).reshape(len(indices), *self.shape[1:])
-        return OwnMode().call(_as_field, rows, str(self._file.extent.path))
+        data = b"".join(self._range(index, index + 1) for index in indices.tolist())
+        return self._decoded(data, len(indices))
 
     def seal(self, memo: Memo | None) -> str:
         return fingerprint_of(self._file.dtype.str, self._bytes.seal(memo))
+
+    def apart(self) -> "_Mapped":
+        """A copy that is sealed by itself."""
+        other = copy.copy(self)
+        other._bytes = CheckedFiles([self._file.extent])
+        return other
+
+    @cached_property
+    def other_seal(self) -> str:
+        """That of the same array in memory."""
+        hashed, rows = blake3(), self.shape[0]
+        at_once = _VALUES_AT_ONCE // (math.prod(self.shape[1:]) + 1) + 1
+        for start in range(0, rows, at_once):
+            stop = min(start + at_once, rows)
+            hashed.update(_bytes_of(self._decoded(self._range(start, stop), stop - start)))
+        return fingerprint_of(self.dtype, hashed.hexdigest())
+
+    def _range(self, start: int, stop: int) -> memoryview:
+        size = math.prod(self.shape[1:]) * self._file.dtype.itemsize
+        return self._bytes.read(0, start * size, stop * size)
+
+    def _decoded(self, data: bytes | memoryview, count: int) -> NDArray[Any]:
+        rows = np.frombuffer(data, self._file.dtype).reshape(count, *self.shape[1:])
+        return OwnMode().call(_as_field, rows, str(self._file.extent.path))
 
 
 class _MapStyle(Dataset):
@@ -237,6 +286,10 @@ class _MapStyle(Dataset):
                 "on its index alone: seed any random augmentation with the index."
             )
         return row
+
+
+def _bytes_of(array: NDArray[Any]) -> memoryview:
+    return array.reshape(-1).view(np.uint8).data
 
 
 def _as_fields(row: Mapping[str, Any], where: str) -> Batch:

@@ -206,6 +206,11 @@ def _hash(data: bytes | memoryview) -> bytes:
     return blake3(data).digest(HASH)
 
 
+def sealed_as_a_file(data: memoryview) -> str:
+    """What `CheckedFiles.seal` gives for one extent with these bytes."""
+    return fingerprint_of(len(data), blake3(b"".join(_hash_chunks(data))).hexdigest())
+
+
 def _hash_chunks(data: memoryview) -> Iterator[bytes]:
     return (_hash(data[start : start + CHUNK]) for start in range(0, len(data), CHUNK))
 

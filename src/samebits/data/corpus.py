@@ -4,29 +4,31 @@ from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
-from itertools import pairwise, product
+from itertools import pairwise
 from os import SEEK_END
 from os.path import isfile
 from pathlib import Path
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 import numpy as np
 from blake3 import blake3
 from msgspec import Struct
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from samebits.data.bucket import REQUESTS, SCHEME, File, opened, size_of
 from samebits.data.dataset import Dataset, Rows
 from samebits.data.documents import unpacked
 from samebits.data.formats import find_anywhere, open_tokens
 from samebits.data.mixture import Mixture
-from samebits.data.tokens import Tokens
+from samebits.data.tokens import InMemoryTokens, Tokens
 from samebits.errors import Refused
 
 Samples = tuple[str, ...]  # hashes of a file's start and end
 _SAMPLE = 1 << 18  # bytes: more than a prompt that two sets of chats may both begin with
 _SHORT = 1 << 17  # bytes: a longer file's samples are longer than a licence
 _WIDTHS = (1, 2, 4, 8)  # of a token, in bytes
+_TEXT_WIDTH = 4  # in which a text's tokens are sampled, so that they match no text's bytes
 
 
 class Corpus(Struct, frozen=True):
@@ -75,6 +77,18 @@ def samples_of(names: Sequence[str], retyped: bool = False) -> dict[str, Samples
     with ThreadPoolExecutor(REQUESTS) as pool:
         found = pool.map(partial(_samples, retyped=retyped), files)
         return dict(zip(map(str, files), found, strict=True))
+
+
+def token_samples_of(dataset: Dataset, retyped: bool = False) -> dict[str, Samples]:
+    """Those of the tokens of each source that was made of text, by the source's fingerprint."""
+    found = {}
+    for source in dataset.sources.values() if isinstance(dataset, Mixture) else [dataset]:
+        whole = source.whole if isinstance(source, Rows) else source
+        if isinstance(whole, InMemoryTokens) and whole.targets(0, len(whole)):
+            start, end = whole.tokens[:_SAMPLE], whole.tokens[-_SAMPLE:]
+            widths = _WIDTHS if retyped else (_TEXT_WIDTH,)
+            found[source.seal()] = _in_widths(np.stack([start, end]), len(whole.tokens), widths)
+    return found
 
 
 def marks_of(samples: Mapping[str, Samples]) -> set[str]:
@@ -131,13 +145,20 @@ def _samples(path: File, retyped: bool) -> Samples:
         size = size_of(file) - header
         start, end = _ends(file, header, size, _SAMPLE * (max(_WIDTHS) if retyped else 1))
     found = of_text + _hashes(start, end, size)
-    for old, new in product(widths if retyped else (), _WIDTHS):
-        if old == new or size % old:
-            continue
-        tokens = np.frombuffer(start + end, f"<u{old}").reshape(2, len(start) // old)
-        if int(tokens.max(initial=0)) < 256**new:
-            first, last = tokens.astype(f"<u{new}")
-            found += _hashes(first.tobytes(), last.tobytes(), size // old * new)
+    for old in widths if retyped else ():
+        if size % old == 0:
+            ends = np.frombuffer(start + end, f"<u{old}").reshape(2, len(start) // old)
+            found += _in_widths(ends, size // old, [new for new in _WIDTHS if new != old])
+    return found
+
+
+def _in_widths(ends: NDArray[Any], count: int, widths: Sequence[int]) -> Samples:
+    """Those of `count` tokens with these two `ends`, in each of the `widths` that can hold them."""
+    found: Samples = ()
+    for width in widths:
+        if int(ends.max(initial=0)) < 256**width:
+            first, last = ends.astype(f"<u{width}")
+            found += _hashes(first.tobytes(), last.tobytes(), count * width)
     return found
 
 

@@ -1,7 +1,7 @@
 """What a dataset is, and the order in which its rows are trained on."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from functools import lru_cache
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -65,6 +65,13 @@ class Dataset(ABC):
         """
         return self
 
+    def known_as(self, known: Container[str], memo: Memo | None) -> "Dataset":
+        """The same rows, of a whole dataset with a `known` fingerprint, if it can have one.
+
+        Arrays have one in memory, and another when they are mapped.
+        """
+        return self
+
     def sample_of_stated(self) -> str | None:
         """A hash of some rows, if its fingerprint is one that a user's class only states."""
         return None
@@ -107,6 +114,10 @@ class Rows(Dataset):
 
     def as_the_callers(self) -> Dataset:
         whole = self.whole.as_the_callers()
+        return self if whole is self.whole else Rows(whole, self.span)
+
+    def known_as(self, known: Container[str], memo: Memo | None) -> Dataset:
+        whole = self.whole.known_as(known, memo)
         return self if whole is self.whole else Rows(whole, self.span)
 
     def sample_of_stated(self) -> str | None:

@@ -175,7 +175,7 @@ class InMemoryTokens(Dataset):
         self._name, self._seq, self._firsts = name, seq, firsts
         self._rows = _count_rows(len(tokens), seq, seq, name)
         _check_range(tokens, vocab, "token", name, 0)
-        self._tokens = tokens.astype(np.min_scalar_type(int(tokens.max())))
+        self.tokens = tokens.astype(np.min_scalar_type(int(tokens.max())))
 
     def __len__(self) -> int:
         return self._rows
@@ -183,7 +183,7 @@ class InMemoryTokens(Dataset):
     def read(self, indices: Indices) -> Batch:
         places = indices[:, None] * self._seq + np.arange(self._seq + 1)
         firsts = None if self._firsts is None else self._firsts[places[:, 1:]]
-        return _shifted(self._tokens[places], firsts=firsts)
+        return _shifted(self.tokens[places], firsts=firsts)
 
     def position(self, row: int) -> tuple[str, int]:
         return self._name, row * self._seq
@@ -193,12 +193,12 @@ class InMemoryTokens(Dataset):
 
     def stretches(self, places: Sequence[Place], width: int) -> NDArray[np.int32]:
         starts = _located(self._offsets, places)
-        return np.asarray(self._tokens[starts[:, None] + np.arange(width)], np.int32)
+        return np.asarray(self.tokens[starts[:, None] + np.arange(width)], np.int32)
 
     def seal(self, memo: Memo | None = None) -> str:
-        arrays = [each for each in (self._tokens, self._firsts) if each is not None]
+        arrays = [each for each in (self.tokens, self._firsts) if each is not None]
         contents = (blake3(each.view(np.uint8).data).hexdigest() for each in arrays)
-        return fingerprint_of("text", self._seq, self._tokens.dtype.str, *contents)
+        return fingerprint_of("text", self._seq, self.tokens.dtype.str, *contents)
 
 
 class Zipf(Dataset):

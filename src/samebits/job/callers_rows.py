@@ -11,8 +11,9 @@ from functools import partial
 import numpy as np
 
 from samebits.config import Table
-from samebits.data import Dataset, Mixture, document_starts
-from samebits.data.dataset import CALLERS_ROWS
+from samebits.data import Arrays, Dataset, Mixture, document_starts
+from samebits.data.apart import ranges_of
+from samebits.data.dataset import CALLERS_ROWS, Rows
 from samebits.data.memo import confirmed, memo_for
 from samebits.data.recorded import sources_of
 from samebits.errors import Refused
@@ -40,9 +41,13 @@ def with_the_runs_rows(job: Job, logs: Sequence[RunLog]) -> Job:
     own = sources_of(data).values()
     is_new = any(each.paths and each.as_the_callers() is not each for each in own)
     scored_as = () if is_new and not any(each.is_callers for each in own) else logs
+
+    def scored(dataset: Dataset) -> Dataset:
+        return as_the_runs_scored(_split_from(dataset, job.data, data), scored_as)
+
     if held_out is not None:
-        held_out = as_the_runs_scored(held_out, scored_as)
-    sets = {name: as_the_runs_scored(each, scored_as) for name, each in job.held_out_sets.items()}
+        held_out = scored(held_out)
+    sets = {name: scored(each) for name, each in job.held_out_sets.items()}
     if (data, held_out, sets) != (job.data, job.held_out, job.held_out_sets):
         job = copy.copy(job)
         job.data, job.held_out, job.held_out_sets, job._sealed = data, held_out, sets, False
@@ -80,11 +85,33 @@ def _as_they_read(data: Dataset, logs: Sequence[RunLog]) -> Dataset:
     given = found = sources_of(data)
     for log in dict.fromkeys(logs):
         found = {name: _as_read(source, name, log) for name, source in found.items()}
+    for log in dict.fromkeys(logs):
+        found = {name: _as_known(source, name, log) for name, source in found.items()}
     if found == given:
         return data
     if not data.shares:
         return found[None]
     return Mixture(**{share.name: (found[share.name], share.weights) for share in data.shares})
+
+
+def _as_known(source: Dataset, name: str | None, log: RunLog) -> Dataset:
+    """Arrays keep the fingerprint that the run has for them, whether or not they are mapped."""
+    if not isinstance(next(ranges_of(source))[0], Arrays):
+        return source
+    known: set[str] = set()
+    for stage in stages_of(log):
+        sources = stage.sources
+        corpora = [*sources.get("corpora", ()), *sources.get("trained_before", ())]
+        known.update(stage.fingerprints, *(corpus["files"] for corpus in corpora))
+    return source.known_as(known, memo_for(memo_of(log, read_only=True), name)) if known else source
+
+
+def _split_from(held_out: Dataset, given: Dataset, known: Dataset) -> Dataset:
+    """Rows of the `given` training data's arrays take the fingerprint that those are `known` by."""
+    for (old, _), (new, _) in zip(ranges_of(given), ranges_of(known), strict=True):
+        if isinstance(held_out, Rows) and isinstance(new, Arrays) and held_out.whole is old:
+            return held_out if new is old else Rows(new, held_out.span)
+    return held_out
 
 
 def _as_read(source: Dataset, name: str | None, log: RunLog) -> Dataset:

@@ -1,0 +1,97 @@
+"""The same rows are known as text and as prepared tokens, in memory and in mapped files."""
+
+import json
+import random
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits import Refused
+from samebits.audit import overlap
+from tests.audit.test_amend import command
+from tests.frozen.callers_rows import Line, digests
+
+CONFIG = """
+model = {kind = "llama", vocab = 256, dim = 8, ffn = 8, layers = 1, heads = 2}
+train = {steps = 8, batch = 4}
+data.seq = 8
+data.held_out = 10
+"""
+TEXT, TOKENS = {"data.kind": "text", "data.files": "0.jsonl"}, {"data.files": "0.npy"}
+
+
+@pytest.fixture(autouse=True)
+def folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("job.toml").write_text(CONFIG)
+
+
+def prepared(seed):
+    draw = random.Random(seed)
+    lines = (json.dumps({"text": f"{draw.random()} {draw.random()}"}) for _ in range(20))
+    Path(f"{seed}.jsonl").write_text("\n".join(lines))
+    command(f"prepare {seed}.jsonl --out {seed}.npy")
+
+
+@pytest.mark.parametrize("case", ["deleted text", "earlier release", "onto text"])
+def test_a_fork_knows_a_text_by_its_tokens(case, monkeypatch):
+    prepared(0), prepared(1)
+    old, new = (TOKENS, TEXT) if case == "onto text" else (TEXT, TOKENS)
+    with monkeypatch.context() as patch:
+        if case == "earlier release":
+            patch.setattr(overlap, "token_samples_of", lambda _: {}, raising=False)
+        samebits.train_reference("job.toml", "run", until=2, overrides=old)
+    if case == "deleted text":
+        Path("0.jsonl").unlink()
+    with pytest.raises(Refused, match="shuffles it anew"):
+        samebits.fork("run", "job.toml", "fork", overrides=new)
+    more = new | {"data.held_out": 11}
+    with pytest.raises(Refused, match="Hold out at most 10"):
+        samebits.fork("run", "job.toml", "fork", overrides=more, reshuffle=True)
+    samebits.fork("run", "job.toml", "fork", overrides=new, reshuffle=True)
+    other = new | {"data.files": new["data.files"].replace("0", "1")}
+    samebits.fork("run", "job.toml", "other", overrides=other)
+
+
+def test_a_text_may_still_be_cut_into_other_rows():
+    prepared(0)
+    samebits.train_reference("job.toml", "run", until=2, overrides=TEXT)
+    keys = TEXT | {"data.held_out": 5, "data.seq": 4}
+    samebits.fork("run", "job.toml", "fork", overrides=keys, reshuffle=True)
+
+
+def job(x, y, held_out=4, mixed=False):
+    rows, kept = samebits.hold_out(samebits.Arrays(x=x("x.npy"), y=y("y.npy")), held_out)
+    data = samebits.Mixture(one=(rows, 1)) if mixed else rows
+    return samebits.Job(Line(), data, samebits.Train(4, 2), held_out=kept)
+
+
+@pytest.mark.parametrize("mixed", [False, True])
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        ((np.load, np.load), (str, str)),
+        ((str, str), (np.load, np.load)),
+        ((str, np.load), (str, str)),
+    ],
+)
+def test_arrays_are_the_same_in_memory_and_mapped(old, new, mixed):
+    x = np.random.default_rng(0).normal(size=(10_000, 2))
+    np.save("x", x), np.save("y", x[:, :1].astype("f4"))
+    samebits.train_reference(job(*old, mixed=mixed), "whole")
+    samebits.train_reference(job(*old, mixed=mixed), "run", until=2)
+    other = job(*new, mixed=mixed)
+    for keys in {"job": other}, {"data": other.data}:
+        assert samebits.replay("run", plain=True, **keys).ok
+    with pytest.raises(Refused, match="trained on"):
+        samebits.fork("run", job(*new, held_out=5, mixed=mixed), "fork", reshuffle=True)
+    samebits.fork("run", other, "fork")
+    samebits.train_reference(other, "fork")
+    samebits.train(other, "run", ranks=1)
+    assert digests("run") == digests("whole")
+    assert digests("whole").endswith(digests("fork"))
+    x[5000, 0] += 1
+    np.save("x", x)
+    assert not samebits.replay("run", plain=True, job=job(*new, mixed=mixed)).ok
