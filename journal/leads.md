@@ -21,10 +21,6 @@ Model testers saw each of these once, or only read it in the code, while they tr
 - A generation's first step logs no kinds of the update. If one ends before its first round, and only its layout has some such kind, later sweeps may clear its steps.
 - Each void within a long stretch of skipped steps doubles a search's stride, so the search may then go further back than it must.
 
-**Data**
-
-- If held-out files have moved while an amendment of them is still to begin, a host can name only one of the two sets, so it may need two restarts.
-
 **Models**
 
 - A shallow copy of an imported model shares its freezing. Freezing the module after `load_state_dict(assign=True)` loses to an earlier flag on the model.
