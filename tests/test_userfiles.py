@@ -6,6 +6,7 @@ import pytest
 
 import samebits
 from samebits import Refused
+from samebits.userfiles import written
 
 
 @pytest.mark.parametrize("kind", ["pipe", "link to a pipe", "link to an open file"])
@@ -95,3 +96,14 @@ def test_a_killed_commands_partial_file_goes_and_a_live_ones_stays(tmp_path, tex
         fcntl.flock(file, fcntl.LOCK_EX)
         samebits.prepare(texts[0], tmp_path / "t.npy")
     assert live.exists() and not killed.exists()
+
+
+def test_two_writers_with_one_process_id_share_no_partial_file(tmp_path):
+    path = tmp_path / "out"
+    with written(path) as first:
+        first.write(b"one ")
+        first.flush()
+        with pytest.raises(KeyboardInterrupt), written(path):
+            raise KeyboardInterrupt
+        first.write(b"whole file")
+    assert path.read_bytes() == b"one whole file"

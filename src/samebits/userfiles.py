@@ -4,6 +4,7 @@ import errno
 import fcntl
 import os
 import re
+import secrets
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -79,6 +80,7 @@ class Output:
 
     def __init__(self, stack: ExitStack) -> None:
         self._stack = stack
+        self._id = secrets.randbits(40)  # Two containers may have the same process id.
         self._files: dict[Path, BinaryIO] = {}
         self._outdated: list[Path] = []
 
@@ -86,7 +88,7 @@ class Output:
         _require_plain(path)
         path.parent.mkdir(parents=True, exist_ok=True)
         _remove_abandoned(path)
-        partial = _hidden(path, "partial")
+        partial = self._hidden(path, "partial")
         self._stack.callback(_discard, partial)
         file = self._stack.enter_context(partial.open("wb", buffering=1 << 20))
         with suppress(OSError):  # Some file systems have no locks.
@@ -104,21 +106,24 @@ class Output:
             os.fsync(file.fileno())
         others = [path for path in dict.fromkeys([*self._files, *self._outdated]) if path != main]
         if not others:
-            _hidden(main, "partial").replace(main)
+            self._hidden(main, "partial").replace(main)
             return
         # Old and new files are never side by side, and the main one is there only with all of its
         # own. So not even a kill between two renames leaves what a reader would take for whole.
         earlier = [path for path in (main, *others) if path.is_symlink() or path.is_file()]
-        moves = [(path, _hidden(path, "old")) for path in earlier]
-        moves += [(_hidden(path, "partial"), path) for path in others if path in self._files]
-        moves.append((_hidden(main, "partial"), main))
+        moves = [(path, self._hidden(path, "old")) for path in earlier]
+        moves += [(self._hidden(path, "partial"), path) for path in others if path in self._files]
+        moves.append((self._hidden(main, "partial"), main))
         with ExitStack() as undo:
             for source, target in moves:
                 source.replace(target)
                 undo.callback(target.replace, source)
             undo.pop_all()
         for path in earlier:
-            _discard(_hidden(path, "old"))
+            _discard(self._hidden(path, "old"))
+
+    def _hidden(self, path: Path, suffix: str) -> Path:
+        return path.with_name(f".{path.name}.{self._id}.{suffix}")
 
 
 @contextmanager
@@ -143,10 +148,6 @@ def written(path: Path) -> Iterator[BinaryIO]:
     path = destination(path)
     with whole_output(path) as output:
         yield output.open(path)
-
-
-def _hidden(path: Path, suffix: str) -> Path:
-    return path.with_name(f".{path.name}.{os.getpid()}.{suffix}")
 
 
 def _discard(path: Path) -> None:

@@ -250,3 +250,12 @@ def test_a_log_from_long_before_a_void_goes_forward_round_it(
     state = state_of(run)
     assert state.current.checkpoint.step == start and state.checks.suspects == BAD_HOSTS
     assert samebits.verify(run).ok
+
+
+def test_an_early_until_names_the_retired_checkpoint_that_is_whole(prepare, job, run, tmp_path):
+    backup = backup_at(job, run, 2, tmp_path / "backup", until=10)
+    replace_folder(backup, run, "checkpoints")
+    with pytest.raises(samebits.Damaged, match="--until 3 or later") as refusal:
+        samebits.train(job, run, ranks=1, until=2)
+    assert "rewind" not in str(refusal.value)
+    assert samebits.train(job, run, ranks=1, until=3).saved == 3

@@ -52,7 +52,7 @@ from samebits.store.description import describe
 from samebits.store.entries import FOLDER_NAME
 from samebits.store.folders import is_whole, list_folders, was_retired_here
 from samebits.store.links import claim_checkpoints
-from samebits.store.older_log import require_rows_known
+from samebits.store.older_log import has_unlogged_spec, require_rows_known
 from samebits.store.reading import open_named, read_whole, was_retired, when_kept
 from samebits.store.retention import is_garbage
 from samebits.store.starting import keep_weights
@@ -186,7 +186,16 @@ def readmit(run: Run, hosts: Iterable[str]) -> tuple[str, ...]:
 
 def skip_damaged(run: Run) -> list[str]:
     """Lets a run go on without its damaged log entries. Returns what was wrong with each."""
-    return [flaw.problem for flaw in log.skip_damage(open_store(run))]
+    store = open_store(run)
+    flaws = log.skip_damage(store)
+    if flaws and has_unlogged_spec(RunLog(store)):
+        warnings.warn(
+            "A skipped entry may have been an amendment, since specs/ holds a spec that the log "
+            "lacks. `samebits verify` lists the amendments that hold. Give any other again before "
+            "you train.",
+            stacklevel=2,
+        )
+    return [flaw.problem for flaw in flaws]
 
 
 def fork(

@@ -29,8 +29,10 @@ class Directory:
         self._root = root
         self._durable: set[Path] = set()
         self._pinned: dict[str, Path] = {}  # where deletions find a folder of the root
+        self._checkpoints = _inode_of(root / "checkpoints")
 
     def create(self, name: str, parts: Sequence[memoryview], private: bool) -> bool:
+        self._require_mounted(name)
         path = self._root / name
         with self._hidden(path, 0o600 if private else 0o666) as (hidden, file):
             large = sum(map(len, parts)) > MOST_CACHED_BYTES
@@ -44,6 +46,7 @@ class Directory:
             created = self._link(hidden, path)
         # The loser syncs too: the name may be from its own attempt that failed at this point.
         _sync(path.parent)
+        self._require_mounted(name)
         return created
 
     def settle(self, name: str) -> None:
@@ -53,6 +56,7 @@ class Directory:
         return True
 
     def replace(self, name: str, data: bytes) -> None:
+        self._require_mounted(name)
         path = self._root / name
         with self._hidden(path, 0o666) as (hidden, file):
             _transfer(os.pwritev, file, 0, [memoryview(data)])
@@ -75,6 +79,7 @@ class Directory:
             return None if file is None else os.fstat(file).st_size
 
     def list(self, folder: str, prefixes: bool) -> list[str]:
+        self._require_mounted(folder)
         try:
             return [name for name in os.listdir(self._root / folder) if not name.startswith(".")]
         except (FileNotFoundError, NotADirectoryError):
@@ -108,6 +113,19 @@ class Directory:
         top = self._root / name.partition("/")[0]
         if top.is_symlink() and not top.exists():
             raise OSError(f"{top} is a link to {os.readlink(top)}, which is not there")
+        self._require_mounted(name)
+
+    def _require_mounted(self, name: str) -> None:
+        """A disk that is away leaves another folder in its place, which has no checkpoint."""
+        if self._checkpoints is None or name.partition("/")[0] != "checkpoints":
+            return
+        folder = self._root / "checkpoints"
+        if (inode := _inode_of(folder)) in (None, self._checkpoints):
+            return
+        if not any(folder.glob("*/manifest.json")):
+            raise OSError(f"{folder} was unmounted or replaced, and now holds no checkpoint")
+        if _inode_of(folder) == inode:  # Or else the disk came back during that look.
+            self._checkpoints = inode
 
     def _link(self, hidden: Path, path: Path) -> bool:
         try:
@@ -171,6 +189,12 @@ def _held_open(folder: Path) -> Iterator[Path]:
         yield Path(f"/proc/self/fd/{file}")
     finally:
         os.close(file)
+
+
+def _inode_of(folder: Path) -> int | None:
+    with suppress(OSError):
+        return os.stat(f"{folder}/.").st_ino  # The dot makes an automounter mount it.
+    return None
 
 
 def _sync(folder: Path) -> None:

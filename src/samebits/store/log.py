@@ -72,6 +72,7 @@ class RunLog:
         self._writer = os.urandom(8).hex()
         self._written = ""  # the hash of the last entry that this writer made durable
         self._deletes = True
+        self._states_until = 0  # the slot before which every entry carries its state
         if entries is None:
             self._read_tail()
         else:
@@ -114,7 +115,7 @@ class RunLog:
         if isinstance(entry, Rewound) and not (entry.found or entry.repeats):
             # Listed before the run can save anew.
             voided = [folder for folder in list_folders(self.store) if folder.step > entry.step]
-        record = _claim(self.store, self.state, self.head, self._writer, entry)
+        record = _claim(self.store, self.state, self.head, self._writer, entry, self._states_until)
         if record is None:
             return False
         match entry:
@@ -301,6 +302,8 @@ class RunLog:
     def _accept(self, record: Record) -> None:
         self.state = follow(self.store, self.state, self.head, record)
         self.head = record.hash
+        if isinstance(record.entry, Amended):  # Lost steps are redone, but this must not be lost.
+            self._states_until = record.index + STATE_EVERY
 
 
 def _intact(store: Store, slots: Iterable[int]) -> Iterator[Record]:
@@ -379,11 +382,14 @@ def _stands(store: Store, state: RunState, head: str, durable: bool = False) -> 
         return data is not None and parse_or_read_again(store, index, data).hash == head
 
 
-def _claim(store: Store, state: RunState, head: str, writer: str, entry: Entry) -> Record | None:
+def _claim(
+    store: Store, state: RunState, head: str, writer: str, entry: Entry, states_until: int = 0
+) -> Record | None:
     """The record in the next slot, if it is this writer's `entry`."""
     index = state.entries
     after = fold(state, entry)
-    carried = None if isinstance(entry, Steps) and index % STATE_EVERY else after
+    is_bare = isinstance(entry, Steps) and index % STATE_EVERY and index >= states_until
+    carried = None if is_bare else after
     files = enclosures_for(store, state, entry)
     now = round(time.time(), 3)
     data, _ = encode_hashed(Record(index, head, now, writer, entry, carried, files=files))

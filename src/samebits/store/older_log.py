@@ -152,13 +152,13 @@ def unproven_checkpoint(store: Store, spec: Spec) -> Checkpoint | None:
             return None
         found, manifest = next((x for x in later if _is_whole(store, spec, x[0])), (None, None))
         if manifest and manifest.amendments is None and manifest.generation > _last_logged(state):
-            return None if _has_unlogged_spec(log) else found
+            return None if has_unlogged_spec(log) else found
     return None
 
 
 def _lost_amendment(log: RunLog, checkpoint: Checkpoint, manifest: Manifest) -> str | None:
     if manifest.amendments is None:
-        if _has_steps_of(log.state, manifest.generation) or not _has_unlogged_spec(log):
+        if _has_steps_of(log.state, manifest.generation) or not has_unlogged_spec(log):
             return None
         return (
             f"The log in {log.store.url} ends at step {log.state.step}, and lacks an amendment "
@@ -202,13 +202,14 @@ def _names(store: Store, state: RunState, manifest: Manifest) -> bool:
     return any(manifest.amendments == amendments_hash(each, manifest.step) for each in states)
 
 
-def _has_unlogged_spec(log: RunLog) -> bool:
+def has_unlogged_spec(log: RunLog) -> bool:
     """That it has none proves nothing, since `specs/` may be from the older backup too."""
     hashes = _hashes_of_specs(log.store)
     if len(hashes) < 2:
         return False
     entries = (record.entry for record in log.history())
     logged = {entry.spec for entry in entries if isinstance(entry, Start | Amended)}
+    logged |= {each.spec for each in (log.state.start, *log.state.amendments) if each}
     known = [unplaced(spec) for spec in _readable(log.store, logged)]
     return any(unplaced(spec) not in known for spec in _readable(log.store, hashes - logged))
 

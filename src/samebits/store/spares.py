@@ -15,11 +15,13 @@ class Spares(Struct, frozen=True):
     """Checkpoints that have their files, though the log has retired or voided them, or lacks them.
 
     The `proven` ones have the digest that the log has for their step. `later` is the path of the
-    newest one past the log's last step, for which nothing vouches.
+    newest one past the log's last step, for which nothing vouches. `too_late` is the step of the
+    first proven one that would leave the job no step to take.
     """
 
     proven: tuple[Checkpoint, ...] = ()
     later: str = ""
+    too_late: int = 0
 
 
 def find_spares(log: RunLog, before: int = 2**48) -> Spares:
@@ -31,11 +33,15 @@ def find_spares(log: RunLog, before: int = 2**48) -> Spares:
     rewound = (c for c in state.voided if c in state.stored and c.step <= state.step)
     found += (c for c in rewound if has_all_files(log.store, c))
     found.sort(key=lambda checkpoint: checkpoint.step)
-    within = [c for c in found if state.first_step < c.step <= min(state.step, before - 1)]
+    within = [c for c in found if state.first_step < c.step <= state.step]
     logged = log.steps_after(within[0].step - 1) if within else {}
-    proven = (c for c in within if c.step in logged and logged[c.step].digest == c.digest)
+    proven = [c for c in within if c.step in logged and logged[c.step].digest == c.digest]
     later = [c for c in found if c.step > state.step and not is_voided(log.store, c.folder)]
-    return Spares(tuple(proven), log.store.path(later[-1].folder) if later else "")
+    return Spares(
+        tuple(c for c in proven if c.step < before),
+        log.store.path(later[-1].folder) if later else "",
+        next((c.step for c in proven if before <= c.step < state.step), 0),
+    )
 
 
 def has_lost_all(state: RunState) -> bool:
@@ -54,6 +60,11 @@ def best_first(state: RunState, spares: Spares) -> list[Checkpoint]:
 
 
 def none_whole(problems: Iterable[str], state: RunState, spares: Spares) -> Damaged:
+    if step := spares.too_late:
+        return Damaged(
+            f"No checkpoint that the log keeps is whole. {' '.join(problems)} The run can go on "
+            f"from an earlier one, of step {step}: train with --until {step + 1} or later."
+        )
     again = (
         "fork its parent again" if state.origin else "start over with `samebits rewind RUN --to 0`"
     )
