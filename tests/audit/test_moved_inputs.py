@@ -1,6 +1,7 @@
 """An input is known by its content, wherever it is, and whatever is named is used or refused."""
 
 import shutil
+from contextlib import nullcontext
 from pathlib import Path
 
 import numpy as np
@@ -371,3 +372,23 @@ def test_another_tokenizer_is_an_amendment_like_any_other():
     )
     with pytest.raises(Refused, match="change nothing"):
         samebits.amend("run", {"data.tokenizer": "./second"})
+
+
+def test_a_named_set_that_comes_back_is_checked_against_what_has_trained_since():
+    first = A | {"held_out.web.files": "old/test.npy"}
+    train(first, 1)
+    train(A | {"held_out.web.files": "old/c.npy"}, 2)
+    train(first, 3, run=shutil.copytree("run", "unamended"))
+    samebits.amend("run", {"data.files": shutil.copy("old/test.npy", "copy.npy")})
+    with pytest.raises(Refused, match="among the training files"):
+        train(first)
+
+
+@pytest.mark.parametrize("own", [{}, {"held_out.web.documents": 3}])
+def test_a_named_set_is_not_left_with_the_token_that_ended_the_runs_documents(own):
+    train(A | {"data.documents": 7, "held_out.web.files": "old/test.npy"} | own, 1)
+    with nullcontext() if own else pytest.raises(Refused, match=r"held_out\.web"):
+        samebits.amend("run", {"data.documents": 9}, reshuffle=True)
+    if not own:
+        train({"held_out.web.documents": 9}, 2, config=None)
+        samebits.amend("run", {"data.documents": 9}, reshuffle=True)

@@ -48,6 +48,7 @@ def with_data(
     table = _table(sources, measured, keys)
     data, held_out = datasets.from_table(table, Path.cwd(), vocab_of(new))
     _require_read(new, data)
+    _require_sets_cut_alike(measured, sources["data"].get("documents"), table.get("documents"))
     job = Job.stored(new, data, sealed=False)
     job.held_out = held_out
     job.sources = {key: sources[key] for key in sources if key != "held_out"} | {"data": table}
@@ -136,6 +137,18 @@ def _require_read(spec: Spec, data: datasets.Dataset) -> None:
         raise Refused("The run's graph doesn't keep documents apart. Fork the run.")
     if data.masks and "mask" not in read:
         raise Refused("The run's graph reads no mask, so it would train on every token.")
+
+
+def _require_sets_cut_alike(measured: HeldOut, old: object, new: object) -> None:
+    """Named sets are the hosts' own, so they would keep the token that ended a document."""
+    if old == new or not type(old) is type(new) is int:
+        return
+    for name, table in measured.tables.items():
+        if table.get("documents") == old:
+            raise Refused(
+                f"The documents of the held-out set {name} would still end at token {old}. First "
+                f"start all hosts again with held_out.{name}.documents = {new}, or fork the run."
+            )
 
 
 def _require_apart_from(measured: HeldOut, data: datasets.Dataset) -> None:

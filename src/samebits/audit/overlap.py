@@ -187,9 +187,10 @@ def _require_split_off(job: Job, sets: Iterable[Dataset]) -> None:
 
 def _new_held_out_sets(job: Job, stages: Sequence[Stage]) -> list[Dataset]:
     log = stages[0].log
-    had = [HeldOut.of(stage.sources) for stage in stages]
-    had.append(held_out_for(log.store, stages[0].sources, log.state.current))
-    known = {each for own in had for each in (own.fingerprint, *own.sets.values())}
+    # An amendment is checked only against the named sets that the hosts last had.
+    last = held_out_for(log.store, stages[0].sources, log.state.current)
+    known = {HeldOut.of(stage.sources).fingerprint for stage in stages}
+    known |= {last.fingerprint, *last.sets.values()}
     if job.held_out is not None and _may_be_the_first_releases(job, job.held_out, log.sources()):
         known.add(job.held_out_fingerprint)
     return _held_out_sets_but(job, known)
