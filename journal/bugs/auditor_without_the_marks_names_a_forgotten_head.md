@@ -1,4 +1,4 @@
-# An auditor who may not read `cluster/` can name a head that MinIO forgets
+# An auditor who may not read `cluster/` could name a head that MinIO forgets
 
 **Found by:** the second model tester of the stores, with no script.
 
@@ -7,9 +7,10 @@
 
 **Cause:** Only a mark under `cluster/settle/` shows that an entry is durable.
 
-**Fix:** **Open.** To leave such an entry out for a minute was tried and undone: it [hid a finished
-rewind](status_shows_an_entry_that_minio_forgets.md). Let the keys read `cluster/settle/`, which holds no secret.
+**Fix:** With such keys, `verify`, `report`, `replay` and `fork` wait until the last entry has a successor or is a minute old, and leave it
+out if it has gone by then. `status` must not wait, so it shows that entry's state, but the hash of the one before. To leave the entry out for
+that minute was tried first, and [hid a finished rewind](status_shows_an_entry_that_minio_forgets.md).
 
-**Test:** `tests/store/test_unsettled.py`: `test_and_nothing_that_may_be_forgotten`, an expected failure.
+**Test:** `tests/store/test_unsettled.py`: `test_and_gets_no_head_that_is_then_forgotten`.
 
-**Cost:** None.
+**Cost:** With such keys, those commands wait for up to a minute after a job's last entry.

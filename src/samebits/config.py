@@ -24,6 +24,8 @@ from samebits.userfiles import read_text
 Count = Annotated[int, Meta(ge=1, lt=2**31)]
 Whole = Annotated[int, Meta(ge=0, lt=2**31)]
 Seed = Annotated[int, Meta(ge=0, lt=2**63 - 1)]
+LONGEST_TIMEOUT = 86_400.0  # A few times this must fit every wait that the system has.
+
 Positive = Annotated[float, Meta(gt=0)]
 NonNegative = Annotated[float, Meta(ge=0)]
 Decay = Annotated[float, Meta(ge=0, lt=1)]
@@ -174,6 +176,9 @@ class Cluster(Section, frozen=True):
     watchdog: Positive = 600.0
     min_hosts: Count = 1
     spot_checks: Annotated[float, Meta(ge=0, le=1)] = 0.01  # the part of the time that they take
+
+    def __post_init__(self) -> None:
+        msgspec.structs.force_setattr(self, "timeout", min(self.timeout, LONGEST_TIMEOUT))
 
 
 class Evaluation(Section, frozen=True):

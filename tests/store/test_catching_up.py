@@ -259,3 +259,14 @@ def test_an_early_until_names_the_retired_checkpoint_that_is_whole(prepare, job,
         samebits.train(job, run, ranks=1, until=2)
     assert "rewind" not in str(refusal.value)
     assert samebits.train(job, run, ranks=1, until=3).saved == 3
+
+
+def test_a_sample_that_ends_in_a_gap_of_the_log_goes_on_to_a_digest(job, prepare, run, tmp_path):
+    prepare(run, 1)
+    samebits.amend(run, {"optimizer.lr": 0.01}, step=7)
+    backup = backup_at(job, run, 4, tmp_path / "backup", until=10)
+    shutil.rmtree(next(run.glob("checkpoints/step-000000006-*")))
+    replace_folder(run, backup, "checkpoints")
+    prepare(backup)
+    found = samebits.replay(backup, sample=1, seed="h", plain=True)  # It draws the end at step 6.
+    assert found.ok and found.sample == 2

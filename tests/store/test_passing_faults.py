@@ -11,6 +11,7 @@ import pytest
 
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.store import RunLog, open_store, read_manifest
+from tests import needs
 from tests.store.servers import use_azure
 from tests.store.test_rejections import UNANSWERED, Handler, server  # noqa: F401
 from tests.store.writer import Writer, load, spied
@@ -196,3 +197,14 @@ def test_a_gateways_page_is_no_object(server, monkeypatch):  # noqa: F811
     for call in store.read, store.size:
         with pytest.raises(Unavailable, match="web page"):
             call("a")
+
+
+def test_a_gateways_page_is_no_empty_folder(s3_url, monkeypatch):
+    """obstore takes any markup for a listing with nothing in it."""
+    obstore, store = needs.module("obstore"), open_store(s3_url)
+    store.create("data/a", [b"1"])
+    pages, real = [{"objects": [], "common_prefixes": []}], obstore.list_with_delimiter
+    monkeypatch.setattr(
+        obstore, "list_with_delimiter", lambda *given: pages.pop() if pages else real(*given)
+    )
+    assert store.list("data") == ["a"]

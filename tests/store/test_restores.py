@@ -446,8 +446,9 @@ def test_but_not_if_that_had_an_amendment(backup_by_an_earlier_release, train):
 
 def test_nor_if_specs_shows_one_that_changed_no_bit_yet(backup_by_an_earlier_release, train, run):
     replace_folder(run, backup := backup_by_an_earlier_release({"train.skip": [11]}), "specs")
-    with pytest.raises(Damaged, match="lacks an amendment"):
+    with pytest.raises(Damaged, match="lacks an amendment") as refusal:
         train(backup)
+    assert "samebits amend" not in str(refusal.value)  # No manifest could show that it is the one.
 
 
 @pytest.mark.xfail(strict=True, raises=Damaged, reason="Only its steps show a lost amendment.")

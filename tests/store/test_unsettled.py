@@ -103,12 +103,36 @@ def deny_the_marks(power, monkeypatch):
 def test_an_auditor_who_may_not_read_the_marks_sees_what_was_reported_done(power, monkeypatch):
     samebits.rewind(power.store.url, 0)
     deny_the_marks(power, monkeypatch)
-    found = samebits.verify(power.store.url)
+    during_the_wait(power, monkeypatch, lambda: None)
+    with pytest.warns(UserWarning, match="up to a minute"):
+        found = samebits.verify(power.store.url)
     assert found.ok and found.step == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a mark tells the two apart.")
-def test_and_nothing_that_may_be_forgotten(power, monkeypatch):
+def during_the_wait(power, monkeypatch, action):
+    """The entry is new until the reader sleeps, and a minute old after that."""
+    now = [next(RunLog(power.store).newest_first()).time]
+
+    def sleep(_):
+        action()
+        now[0] += 61
+
+    clock = SimpleNamespace(time=lambda: now[0], monotonic=lambda: now[0], sleep=sleep)
+    monkeypatch.setattr("samebits.store.settling.time", clock)
+
+
+@pytest.mark.filterwarnings("ignore:These keys")
+@pytest.mark.parametrize("audit", ["status", "verify", "replay", "fork"])
+def test_and_gets_no_head_that_is_then_forgotten(power, monkeypatch, tmp_path, audit):
+    url, job = power.store.url, small_job()
+    audits = {
+        "status": lambda: samebits.status(url),
+        "verify": lambda: samebits.verify(url),
+        "replay": lambda: samebits.replay(url, job=job, plain=True),
+        "fork": lambda: samebits.fork(url, job, tmp_path / "fork")[0],
+    }
     deny_the_marks(power, monkeypatch)
-    found = samebits.verify(power.store.url)
-    assert found.ok and found.checkpoints == (1, 2)
+    during_the_wait(power, monkeypatch, power.cut)
+    head = audits[audit]().head
+    power.cut()
+    assert head == RunLog.open(url).head

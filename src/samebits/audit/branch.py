@@ -55,6 +55,7 @@ from samebits.store.links import claim_checkpoints
 from samebits.store.older_log import has_unlogged_spec, require_rows_known
 from samebits.store.reading import open_named, read_whole, was_retired, when_kept
 from samebits.store.retention import is_garbage
+from samebits.store.settling import with_lasting_head
 from samebits.store.starting import keep_weights
 from samebits.store.steps import committed
 from samebits.store.void_notes import lost_faults
@@ -215,6 +216,7 @@ def fork(
     `supersede` ends the parent at that step, so that no host goes on training it.
     """
     source, voided = open_named(parent, step)
+    source = with_lasting_head(source)
     target = RunLog(open_store(run))
     if supersede and (forked := _forked_already(source, target, voided, step, job, overrides)):
         _supersede(source, target, forked[0].step)

@@ -2,6 +2,7 @@
 
 import runpy
 import sys
+import warnings
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from os import PathLike
@@ -184,5 +185,6 @@ def from_script(path: str | PathLike[str]) -> dict[str, Any]:
     if isinstance(names.get("job"), Job):
         return {"job": names["job"]}
     if "data" in names:
+        warnings.warn(f"{path} sets no `job`, so only its data is compared.", stacklevel=2)
         return {"data": names["data"]}
     raise Refused(f"{path} must set `job` or `data` at its top level, outside any __main__ test.")

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from samebits.audit.activity import said_by
 from samebits.cluster.protocol.terms import PROTOCOL, TIMEOUT
-from samebits.config import Cluster
+from samebits.config import LONGEST_TIMEOUT, Cluster
 from samebits.errors import Refused, Unavailable
 from samebits.store import Entry, Rewound, RunLog, RunState, Store
 from samebits.store.lease import Lease, read_lease, renewed_lease, write_lease
@@ -53,7 +53,8 @@ def interject(store: Store, entry_for: Callable[[RunLog], Written]) -> tuple[Run
 def take_jobs_timeout(store: Store) -> None:
     """It holds only if `store` is unused so far."""
     current = RunLog.open(store.url).state.current
-    store.timeout = (current.settings if current else {}).get(TIMEOUT, Cluster().timeout)
+    recorded = (current.settings if current else {}).get(TIMEOUT, Cluster().timeout)
+    store.timeout = min(recorded, LONGEST_TIMEOUT)
 
 
 def _require_no_other_release(store: Store) -> None:

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from itertools import zip_longest
 from os import PathLike
@@ -27,18 +28,23 @@ from samebits.audit.stretches import (
 )
 from samebits.cluster.events import Notice, Started
 from samebits.cluster.host.launch import require_counts
-from samebits.data.recorded import names_files
+from samebits.data.recorded import names_files, names_held_out_files
 from samebits.data.table import tokenizes
 from samebits.errors import Refused
 from samebits.job.amended import has_spec
 from samebits.job.callers_rows import as_the_runs_read, with_the_runs_rows
 from samebits.job.finding import Stage, stage_after, stages_of
+from samebits.models import Weights
+from samebits.models.arrays import kept_in_the_run
 from samebits.results.record import StepRecord
-from samebits.spec import differences
+from samebits.spec import Spec, differences
 from samebits.store import RunLog, open_store
-from samebits.store.settling import open_settled
+from samebits.store.settling import open_settled, with_lasting_head
+from samebits.store.starting import stored_weights
 from samebits.system import machine
 from samebits.text import printable
+
+Resolve = Callable[[config.Table], jobs.Job]
 
 _OTHER_OPERATIONS = " Those steps have other operations, so your code is not checked for them."
 
@@ -85,7 +91,7 @@ def replay(
         overrides, ranks, tp, threads, hosts, scratch, min_hosts, address, on_event, plain
     )
     shared, cluster = computers.scratch, computers.hosts
-    log = open_settled(open_store(run))
+    log = with_lasting_head(open_settled(open_store(run)))
     require_parents(log, parents)
     _require_a_use(log, job is None and "data.tokenizer" in computers.overrides)
     records = list(log.history())
@@ -221,7 +227,13 @@ def brought_inputs(
         return inputs
     if data is not None:
         raise Refused("A job brings its own data. Pass `job` or `data`, not both.")
-    given, inputs = _job_and_files(log, stages, job, overrides, memo)
+    keys = config.dotted(config.override({}, overrides))
+    if any(names_held_out_files(key.removeprefix("data."), keys[key]) for key in keys):
+        on_event(Notice("A replay doesn't compare held-out files, so it vouches for none."))
+    resolve = partial(_resolve, log, stages, job, on_event)
+    given, inputs = _job_and_files(stages, resolve, keys, memo)
+    if "data.tokenizer" in keys and not tokenizes(given.sources.get("data", {})):
+        raise Refused("Your config's data needs no tokenizer, so leave out data.tokenizer.")
     given = with_the_runs_rows(given, logs)
     others = [stage for stage in stages if not has_spec(given, stage)]
     if len(others) == len(stages):
@@ -236,18 +248,51 @@ def brought_inputs(
     return inputs
 
 
-def _job_and_files(
+def _resolve(
     log: RunLog,
     stages: Sequence[Stage],
     job: jobs.Job | str | PathLike[str],
-    overrides: config.Overrides,
+    on_event: Callable[[Notice], None],
+    keys: config.Table,
+) -> jobs.Job:
+    """As in training, the run's copy stands in for starting weights that are gone or changed."""
+
+    def own_copy() -> tuple[Spec, Weights | None]:
+        on_event(Notice("The run's own copy of the model and its starting weights is used."))
+        spec = log.spec_after(())
+        return spec, stored_weights(log.store, spec.weights, log.sources())
+
+    with suppress(Refused):
+        given = jobs.resolve(job, keys, log.sources)[0]
+        if given.weights is None or not kept_in_the_run(log.sources()):
+            return given
+        if given.weights.seal() in {stage.spec.weights for stage in stages}:
+            return given
+    return jobs.resolve(job, keys, log.sources, own_copy)[0]
+
+
+def _job_and_files(
+    stages: Sequence[Stage], resolve: Resolve, keys: config.Table, memo: datasets.Memo | None
+) -> tuple[jobs.Job, Inputs]:
+    paths = [key for key in keys if key.startswith("data.") and names_files(key[len("data.") :])]
+    if paths and len({each.spec.data for each in stages}) > 1:
+        return _with_its_own_files(stages, resolve, keys, paths, memo)
+    given = resolve(keys)
+    if paths and not any(has_spec(given, stage) for stage in stages):
+        with suppress(Refused, Mismatch):
+            return _with_its_own_files(stages, resolve, keys, paths, memo)
+    return given, Inputs(memo=memo)
+
+
+def _with_its_own_files(
+    stages: Sequence[Stage],
+    resolve: Resolve,
+    keys: config.Table,
+    paths: Sequence[str],
     memo: datasets.Memo | None,
 ) -> tuple[jobs.Job, Inputs]:
-    """The files that are named may be those of several stages. A config takes only its own."""
-    keys = config.dotted(config.override({}, overrides))
-    paths = [key for key in keys if key.startswith("data.") and names_files(key[len("data.") :])]
-    if not paths or isinstance(job, jobs.Job) or len({each.spec.data for each in stages}) == 1:
-        return jobs.resolve(job, keys, log.sources)[0], Inputs(memo=memo)
+    """The files that are named may be in another order, or be those of several stages."""
+    keys = dict(keys)
     files = {key: keys.pop(key) for key in paths}
     tokenizer = {key: keys[key] for key in keys if key == "data.tokenizer"}
     inputs = Inputs(overrides=files | tokenizer, memo=memo)
@@ -255,7 +300,7 @@ def _job_and_files(
     tried: list[jobs.Job | Refused] = []
     for stage in stages:
         try:
-            given = jobs.resolve(job, keys | inputs.keys_for(stage), log.sources)[0]
+            given = resolve(keys | inputs.keys_for(stage))
         except Refused as refusal:  # It may be the config of another stage.
             tried.append(refusal)
             continue

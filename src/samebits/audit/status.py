@@ -34,7 +34,7 @@ from samebits.store.lease import read_lease
 from samebits.store.loading import Loading
 from samebits.store.log import no_run
 from samebits.store.records import read_record
-from samebits.store.settling import settled_log
+from samebits.store.settling import lasting_head, settled_log
 from samebits.text import count
 
 Run = str | PathLike[str]
@@ -148,7 +148,7 @@ def status(run: Run) -> Status:
         speeds=_speeds(periods[-1].hosts if periods else (), present, first),
         saturated=tuple(dict.fromkeys(name for each in recent for name in each.saturated)),
         updated=last.time,
-        head=log.head,
+        head=lasting_head(log),
         parent=state.start.parent if state.start else None,
         amendments=state.amendments,
         generations=periods,

@@ -82,9 +82,16 @@ class Stretch(NamedTuple):
 
 
 def sample_of(stretches: Sequence[Stretch], count: int, seed: str) -> list[Stretch]:
-    """Those whose `SEED:LAST_STEP` has the lowest hash, so anyone can check the choice."""
+    """Those whose `SEED:LAST_STEP` has the lowest hash, so anyone can check the choice.
+
+    One whose last digest was lost goes on through the next.
+    """
     drawn = sorted(stretches, key=lambda s: blake3(f"{seed}:{s.last}".encode()).digest())
-    return sorted(drawn[:count], key=lambda stretch: stretch.last)
+    ends = {stretch.last for stretch in drawn[:count]}
+    for stretch, following in pairwise(stretches):
+        if stretch.last in ends and stretch.digest_of(stretch.last) is None:
+            ends.add(following.last)
+    return [stretch for stretch in stretches if stretch.last in ends]
 
 
 def go_back(log: RunLog, records: list[Record], head: str) -> list[Record]:

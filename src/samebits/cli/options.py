@@ -1,11 +1,27 @@
 """Arguments and options that several commands share."""
 
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import click
 
 COUNT = click.IntRange(min=1)
 FILE = click.Path(dir_okay=False, path_type=Path)
+
+
+def once(name: str, **details: Any) -> Callable[[Callable[..., None]], Callable[..., None]]:
+    """An option for something to be checked. Of several, click would keep only the last."""
+
+    def only_value(context: click.Context, option: click.Parameter, values: tuple[Any, ...]) -> Any:
+        if len(set(values)) > 1:
+            raise click.UsageError(
+                f"Give only one {name}, and run the command again for each other."
+            )
+        return values[0] if values else None
+
+    return click.option(name, multiple=True, callback=only_value, **details)
+
 
 config = click.argument("config", type=FILE)
 optional_config = click.argument("config", type=FILE, required=False)
@@ -43,6 +59,4 @@ tensorboard = click.option(
     help="Also write scalars for TensorBoard to this folder.",
 )
 as_json = click.option("--json", "as_json", is_flag=True, help="The same facts as one JSON object.")
-head = click.option(
-    "--head", metavar="HASH", help="A head hash kept earlier, which the log must hold."
-)
+head = once("--head", metavar="HASH", help="A head hash kept earlier, which the log must hold.")

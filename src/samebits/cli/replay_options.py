@@ -27,10 +27,10 @@ def inputs(command: Command) -> Command:
         metavar="PATH",
         help="Where the data files are now; a glob will do.",
     )
-    @click.option(
+    @options.once(
         "--config", type=options.FILE, help="Take the data from a config, and check its spec."
     )
-    @click.option(
+    @options.once(
         "--script",
         type=options.FILE,
         help="Run this Python file, and use the `job` or `data` it sets.",
@@ -46,6 +46,8 @@ def inputs(command: Command) -> Command:
                 "--script brings the job, so leave out --config and --data, "
                 "and --set only layout.*."
             )
+        if data and any(key.startswith("data.files=") for key in rest["overrides"]):
+            raise click.UsageError("Give only one of --data and --set data.files.")
         if data:
             paths = [
                 path if path.startswith(SCHEME) else str(Path(path).absolute()) for path in data

@@ -16,7 +16,7 @@ import obstore
 from obstore import exceptions
 
 from samebits.cloud import azure, s3
-from samebits.errors import Refused
+from samebits.errors import Refused, Rejected
 
 if TYPE_CHECKING:
     from obstore import GetResult, ObjectMeta
@@ -25,6 +25,7 @@ if TYPE_CHECKING:
     from samebits.cloud.versions import Versions
 
 _MARKS = "cluster/settle"
+_PING = "cluster/ping"  # never exists
 _SETTLE_NAMES = 16  # some services allow only one write a second to a name
 _EXISTS = "<Code>(PreconditionFailed|ConditionNotMet|BlobAlreadyExists)<"
 _SMALL_UPLOAD = 16 << 10  # bytes that take no time to send
@@ -117,7 +118,18 @@ class Bucket:
         return head["e_tag"] if (head := self._head(name)) else None
 
     def listing(self, folder: str) -> tuple[dict[str, int], Sequence[str]]:
-        """The sizes of a folder's files by their whole names, and its folders."""
+        """The sizes of a folder's files by their whole names, and its folders.
+
+        obstore takes a gateway's page for an empty listing. So that counts only if it comes again,
+        just after the store itself has answered.
+        """
+        if any(found := self._listed(folder)):
+            return found
+        with suppress(Rejected):
+            self.read(_PING, 1)
+        return self._listed(folder)
+
+    def _listed(self, folder: str) -> tuple[dict[str, int], Sequence[str]]:
         with self._translated():
             found = obstore.list_with_delimiter(self._client, folder or None)
         # A console's marker `folder/` is listed without its slash.
@@ -186,7 +198,7 @@ class Bucket:
                     if not (under_way := under_way - 1):
                         raise answer
                 return answer
-            self._head("cluster/ping")  # Not `name`, which MinIO locks during the upload.
+            self._head(_PING)  # Not `name`, which MinIO locks during the upload.
 
     def _put(self, client: "ObjectStore", name: str, data: bytes) -> bool:
         with self._translated():

@@ -98,7 +98,7 @@ def _take_up(
         return lost and f"{lost} The run goes on from step {state.saved} without that amendment."
     usable = next((each for each in later if has_all_files(store, each[0])), None)
     if usable and (problem := _lost_amendment(log, *usable)):
-        error = LostAmendment(f"{problem} {_ways_on(store, state, usable[0])}")
+        error = LostAmendment(f"{problem} {_ways_on(store, state, *usable)}")
         error.way_past_a_rewind = f"Restore a newer log, or {_by_a_fork(store, usable[0])}"
         raise error
     same = [c for c, manifest in later if c == proven or _has_the_logs_amendments(log, manifest)]
@@ -263,13 +263,15 @@ def _taking_of_rows(spec: Spec) -> tuple[object, ...]:
     return spec.data, spec.mixture, spec.train.batch, spec.train.ramp
 
 
-def _ways_on(store: Store, state: RunState, newest: Checkpoint) -> str:
+def _ways_on(store: Store, state: RunState, newest: Checkpoint, manifest: Manifest) -> str:
     run = shlex.quote(store.url)
+    give_up = f"Or give up the later steps: `samebits rewind {run} --to {state.step}`."
+    if manifest.amendments is None:  # It can't show that one which is given again is the same.
+        return f"Restore a newer log, or {_by_a_fork(store, newest)} {give_up}"
     return (
         "Restore a newer log, or give each lost amendment again, at the step that it began with: "
         f"`samebits amend {run} --step STEP --set KEY=VALUE`. Take a wrong try back first, with "
-        f"--withdraw in place of --set. Or {_by_a_fork(store, newest)} "
-        f"Or give up the later steps: `samebits rewind {run} --to {state.step}`."
+        f"--withdraw in place of --set. Or {_by_a_fork(store, newest)} {give_up}"
     )
 
 

@@ -5,6 +5,7 @@ it dies first. The server then does so by itself within a minute.
 """
 
 import time
+import warnings
 from contextlib import suppress
 
 from samebits.errors import Damaged, Rejected
@@ -31,7 +32,7 @@ def settled_survey(store: Store, head: str | None = None) -> list[Record | Flaw]
     *before, last = found = survey(store)
     if not before or isinstance(last, Flaw) or last.hash == (head or "").strip().lower():
         return found
-    return found if _settles(store, last.index) else before
+    return found if _settles(store, last.index) and _lasts(store, last.index, last.hash) else before
 
 
 def open_settled(store: Store) -> RunLog:
@@ -40,6 +41,20 @@ def open_settled(store: Store) -> RunLog:
     if not log.state.entries:
         raise no_run(store)
     return log
+
+
+def with_lasting_head(log: RunLog) -> RunLog:
+    """A settled `log`, for a caller that records its head. That may take a minute."""
+    last = log.state.entries - 1
+    return log if _lasts(log.store, last, log.head) else RunLog(log.store, last)
+
+
+def lasting_head(log: RunLog) -> str:
+    """The last hash of a settled `log` that is sure to last, for a caller that can't wait."""
+    last = log.state.entries - 1
+    if last and _is_unsure(log.store, last):
+        return read_record(log.store, last).previous or log.head
+    return log.head
 
 
 def refresh_settled(log: RunLog) -> list[Entry]:
@@ -65,16 +80,44 @@ def _settles(store: Store, index: int) -> bool:
 
 
 def _is_settled(store: Store, index: int) -> bool:
+    return _is_marked(store, index) is not False or _is_synced(store, index)
+
+
+def _is_unsure(store: Store, index: int) -> bool:
+    return _is_marked(store, index) is None and not _is_synced(store, index)
+
+
+def _lasts(store: Store, index: int, hash: str) -> bool:
+    """A reader that can't see the marks waits until the server has synced the entry, or lost it."""
+    if not _is_unsure(store, index):
+        return True
+    warnings.warn(
+        "These keys may not read cluster/settle/, so it takes up to a minute to be sure that the "
+        "log's last entry is durable.",
+        stacklevel=4,
+    )
+    deadline = time.monotonic() + _SYNCED_SECONDS  # The writer's clock may be ahead.
+    with suppress(Damaged):
+        while time.monotonic() < deadline and not _is_synced(store, index):
+            time.sleep(1)
+        return read_record(store, index).hash == hash
+    return False
+
+
+def _is_marked(store: Store, index: int) -> bool | None:
+    """None for keys that don't reach the marks."""
     if index < 0 or not store.backend.remote:
         return True
     name = entry_name(index)
 
-    def is_marked() -> bool:
+    def ask() -> bool | None:
         with suppress(Rejected):
             return store.backend.is_settled(name)
-        return True  # Keys that don't reach `cluster/` have no marks to go by, as in a copy.
+        return None
 
-    if store.retry("read", name, is_marked):
-        return True
+    return store.retry("read", name, ask)
+
+
+def _is_synced(store: Store, index: int) -> bool:
     is_old = read_record(store, index).time < time.time() - _SYNCED_SECONDS
     return is_old or store.appeared(entry_name(index + 1)) is not None

@@ -1,0 +1,75 @@
+"""A config, script or head that an auditor brings is compared, and accuses no sound run."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+import samebits
+from samebits import Refused
+from tests.audit.test_amend import command
+from tests.audit.test_moved_inputs import A, B, folder, train  # noqa: F401
+
+SCRIPT = """\
+import samebits
+from samebits.job import load
+data = load("job.toml", {"data.files": "old/a.npy"})[0].data
+"""
+
+
+def replay(overrides):
+    notices = []
+    found = samebits.replay(
+        "run", job="job.toml", overrides=overrides, plain=True, on_event=notices.append
+    )
+    return found.ok, " ".join(notice.text for notice in notices)
+
+
+@pytest.mark.parametrize("fate", ["overwritten", "deleted"])
+def test_a_config_needs_no_source_of_which_the_run_has_a_copy(fate):
+    train(B, 2, run="source")
+    samebits.export("source", "latest")
+    train(own := A | {"model.weights": "latest"}, 2)
+    assert replay(own) == (True, "")
+    shutil.rmtree("latest")
+    if fate == "overwritten":
+        train(B, 4, run="source")
+        samebits.export("source", "latest")
+        assert not replay(A | {"model.weights": "source"})[0]
+    ok, said = replay(own)
+    assert ok and "own copy" in said
+    assert not replay(own | {"optimizer.lr": 0.5})[0]
+
+
+def test_files_that_are_named_beside_a_config_may_come_in_any_order():
+    train({"data.files": ["old/b.npy", "old/a.npy"]}, 2)
+    assert replay({"data.files": "old/[ab].npy"})[0]
+    assert not replay({"data.files": "old/[ac].npy"})[0]
+
+
+def test_what_is_named_beside_a_config_and_not_compared_is_told():
+    train(A | {"data.held_out": "old/test.npy"}, 2)
+    assert "doesn't compare" in replay(A | {"data.held_out": "old/other.npy"})[1]
+    with pytest.raises(Refused, match="needs no tokenizer"):
+        replay(A | {"data.tokenizer": "/nonexistent"})
+
+
+def test_a_script_with_only_data_says_that_no_model_is_compared(monkeypatch):
+    monkeypatch.syspath_prepend(".")  # So that the script's folder leaves the path again.
+    train(A, 2)
+    Path("script.py").write_text(SCRIPT)
+    with pytest.warns(UserWarning, match="only its data"):
+        command("replay run --plain --script script.py")
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "replay run --plain --data old/a.npy --config wrong.toml --config job.toml",
+        "replay run --plain --set data.files=missing.npy --data old/a.npy",
+        f"verify run --head {'ab' * 32} --head HEAD",
+    ],
+)
+def test_no_later_option_takes_the_place_of_an_input(line):
+    train(A, 2)
+    assert "only one" in command(line.replace("HEAD", samebits.status("run").head), 2)
