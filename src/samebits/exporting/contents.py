@@ -13,6 +13,7 @@ from samebits.config import Table
 from samebits.errors import Damaged, Refused
 from samebits.exporting.adapter import for_peft, require_called
 from samebits.exporting.base import lacking
+from samebits.graph.graph import LINEAR
 from samebits.models import LanguageModel
 from samebits.models.hf import tensors
 from samebits.models.places import SourceRows, published_places
@@ -115,7 +116,8 @@ def _of_an_import(trained: Trained, notes: list[str]) -> ExportContents:
     # transformers draws what was tied by hand, unless it is there under each of its names.
     nodes = trained.graph.nodes
     tables = {nodes[node.inputs[1]].name for node in nodes if node.op == "embedding"}
-    by_config = tables if config.get("tie_word_embeddings", True) else ()
+    heads = {nodes[node.inputs[1]].name for node in nodes if node.op in LINEAR}
+    by_config = tables & heads if config.get("tie_word_embeddings", True) else ()
     aliases = trained.starting.index.aliases if trained.starting else {}
     copies = {name: first for name, first in aliases.items() if first not in by_config}
     return ExportContents(named | {k: named[x] for k, x in copies.items()}, config=config)
