@@ -11,8 +11,15 @@ And after one change through the imported model, freezing the PyTorch module for
 deleted the new tensors from them for good, and what stayed overrode the module's flags.
 
 **Fix:** The model's parameters show the module's flags. One that is set on the model counts until the module's changes. Each job
-works on a copy, and LoRA thaws new tensors in its own graph. Writing through to the module would be simpler, but it would change
-the user's module, and lose the flags that a run of 0.3.0 was traced with.
+works on a copy, and LoRA thaws new tensors in its own graph. The module's flags are looked up by name, since
+`load_state_dict(assign=True)` replaces its tensors. A shallow copy of the model shares its flags, as one of any module does.
+
+**What failed:** Setting a tensor's flag to the value that it has leaves no trace. Two prototypes made the thaw count:
+
+| Attempt | What broke |
+|---|---|
+| The model writes the module's flags | A second `from_torch` of the module, for a full fine-tune, left the first one's layers frozen in silence. |
+| The frozen tensors get a subclass of `Parameter` that sees each write | Code that saves the module's flags and puts them back thawed the model in silence. `torch.nn.Parameter(weight)` raised, and the tensors no longer had a type that optimizers' `foreach` takes. |
 
 **Test:** `tests/models/pytorch/test_freezing_across_jobs.py`, whose last test is expected to fail.
 

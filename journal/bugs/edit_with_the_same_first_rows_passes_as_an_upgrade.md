@@ -15,6 +15,10 @@ neither the libraries nor the files' paths, and shows which branches ran. An ear
 operations would refuse its unedited module, since other operations are just what an upgrade brings, and no number of rows shows
 every edit. It goes on with its own graph and bits, and `train` says so.
 
+**What failed:** Two prototypes refused the test's edit. One also compared the graphs on rows with noise, but the same edit passed once the
+field held integers, whose valid range isn't known. The other refused every other graph for a run without lines, which by its rule
+refuses an unedited module too, whose resume 0.3.0 promised. The run holds nothing that tells whose code made an operation.
+
 **Test:** The last of `tests/models/pytorch/test_resuming.py`, whose second case is expected to fail.
 
 **Cost:** If an upgrade changes the graph, reformatting one of those lines counts as an edit too. `stored_job` resumes the run.

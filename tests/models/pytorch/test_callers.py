@@ -8,7 +8,7 @@ import pytest
 import samebits
 from samebits.reference.imports import require_as_in_pytorch
 from tests.models.pytorch.modules import VOCAB, small, torch
-from tests.models.pytorch.test_check import F, job_of, points
+from tests.models.pytorch.test_check import F, Net, job_of, points
 
 IDS = np.random.default_rng(0).integers(3, VOCAB, (8, 6))
 
@@ -67,3 +67,16 @@ def test_so_may_published_models_be_loaded(tmp_path):
     alone = loaded(0)
     with ThreadPoolExecutor(4) as pool:
         assert list(pool.map(loaded, range(16))) == [alone] * 16
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PyTorch's flag is the process's.")
+def test_another_threads_model_does_not_take_itself_for_exported():
+    """The package `kernels` asks, and then keeps the state of all threads in one variable."""
+    seen = set()
+    with ThreadPoolExecutor(1) as pool:
+
+        def ask():
+            seen.add(pool.submit(torch.compiler.is_compiling).result())
+
+        job_of(Net(lambda _, h: ask() or h))
+    assert seen == {False}
