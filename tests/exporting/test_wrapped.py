@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 import samebits
+from samebits.graph.nodes import Field
 from tests import needs
 from tests.data.tokenizers import byte_level
 from tests.models.pytorch.modules import VOCAB, small, torch
@@ -103,6 +104,15 @@ def test_a_decoder_starts_from_the_token_that_it_trained_with(tmp_path):
     assert (loaded.decoder_start_token_id, loaded.forced_eos_token_id) == (7, 9)
 
 
+def typed(text):
+    return eval(compile(text, "<stdin>", "eval"), {"__name__": "__main__"})
+
+
+def without_its_first_layer(module):
+    del module.model.layers[0]
+    module.config.update({"num_hidden_layers": 1, "use_cache": False})
+
+
 CHANGES = {
     "activation": lambda m: setattr(m.model.layers[0].mlp, "act_fn", torch.nn.ReLU()),
     "own activation": lambda m: setattr(m.model.layers[0].mlp.act_fn, "forward", lambda x: x * x),
@@ -111,6 +121,8 @@ CHANGES = {
     "logits": lambda m: m.lm_head.register_forward_hook(lambda _, x, y: y / 3),
     "norm": lambda m: setattr(m.model, "norm", torch.nn.LayerNorm(32, bias=False)),
     "scale": lambda m: setattr(m.model.layers[0].self_attn, "scaling", 1 / 8),
+    "typed hook": lambda m: m.lm_head.register_forward_hook(typed("lambda _, x, y: y / 3")),
+    "function": lambda m: vars(m.model.layers[0].mlp).update(act_fn=torch.relu),
 }
 HARMLESS = {
     "equal activation": lambda m: setattr(m.model.layers[0].mlp, "act_fn", torch.nn.SiLU()),
@@ -119,6 +131,7 @@ HARMLESS = {
     "more tokens": lambda m: m.resize_token_embeddings(VOCAB + 4, mean_resizing=False),
     "hook that logs": lambda m: m.model.norm.register_forward_hook(lambda _, x, y: [y.sum(), y][1]),
     "loss": lambda m: setattr(m, "loss_function", lambda logits, **_: logits.square().mean()),
+    "fewer layers": without_its_first_layer,
     "16 bits": lambda m: m.bfloat16(),
     "checkpointing": lambda m: m.gradient_checkpointing_enable(),
 }
@@ -132,8 +145,37 @@ def test_a_config_that_describes_another_function_is_left_out(tmp_path, change):
 
 
 def test_a_layer_whose_class_is_made_for_each_instance_is_no_change():
+    from samebits.models.pytorch.capture import WithLoss
     from samebits.models.pytorch.described import unlike_config
 
     module = small("hubert", "CTC", conv_dim=[8] * 7, num_conv_pos_embedding_groups=1)
     assert any(map(torch.nn.utils.parametrize.is_parametrized, module.modules()))
-    assert not unlike_config(module, set(), [])
+    fields = {"input_values": Field("float32", (800,))}
+    assert not unlike_config(WithLoss(module, fields, {}, False), fields, set(), [])
+
+
+@pytest.mark.parametrize(
+    ("family", "change"),
+    [
+        ("gpt2", lambda m: m.transformer.h.extend(list(m.transformer.h))),
+        ("gpt_neox", lambda m: setattr(m.gpt_neox.layers[0], "use_parallel_residual", False)),
+        ("gpt_neox", lambda m: setattr(m.config, "use_parallel_residual", False)),
+        ("opt", lambda m: setattr(m.model.decoder, "final_layer_norm", None)),
+        ("bert", lambda m: m.bert.embeddings.position_ids.zero_()),
+    ],
+)
+def test_so_is_one_that_hides_a_loop_a_flag_or_a_missing_part(family, change):
+    module = small(family, use_cache=False)
+    assert "unlike_config" not in job_of(module, DATA).sources
+    change(module)
+    assert job_of(module, DATA).sources["unlike_config"]
+
+
+def test_positions_that_were_shared_by_hand_are_all_there(tmp_path):
+    module = small("bart", "Seq2SeqLM", decoder_layers=1, encoder_ffn_dim=8, decoder_ffn_dim=8)
+    module.model.decoder.embed_positions = module.model.encoder.embed_positions
+    exported(module, tmp_path)
+    _, report = type(module).from_pretrained(tmp_path / "out", output_loading_info=True)
+    assert not report["missing_keys"]
+    saved = needs.module("safetensors.numpy").load_file(tmp_path / "out/model.safetensors")
+    assert "lm_head.weight" not in saved

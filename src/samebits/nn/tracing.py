@@ -1,11 +1,11 @@
 """Runs a model's forward method on tensors without values, and keeps the tape."""
 
 import math
-from collections import Counter, OrderedDict, defaultdict
+from collections import Counter
 from collections.abc import Container, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from itertools import chain
-from typing import Any, NamedTuple, NoReturn
+from typing import NamedTuple, NoReturn
 
 from msgspec.structs import replace
 
@@ -22,6 +22,7 @@ from samebits.graph.graph import (
 from samebits.graph.nodes import Field, Node
 from samebits.graph.ops import OPS
 from samebits.graph.ops.base import require
+from samebits.nn.containers import Snapshot, contents
 from samebits.nn.functional import constant, gather
 from samebits.nn.loss import Loss, WeightedLoss
 from samebits.nn.mending import mended
@@ -33,7 +34,6 @@ from samebits.nn.tape import Tape
 from samebits.nn.tensor import Tensor, where
 
 _WEIGHTS = "loss_weight"  # the metric that a weighted loss is divided by
-_CONTAINERS = (dict, list, OrderedDict, defaultdict)  # A subclass may take no copy or change.
 _UNSTEADY = (
     "forward records other operations or constants each time that it runs, as when it reads a "
     "clock or a counter. Every step would get those of the first time. Put what changes in the "
@@ -114,24 +114,12 @@ def _watched(
 def _leaving_no_tensors(modules: list[Module]) -> Iterator[None]:
     """If forward has cached tensors, which no later trace can use, its changes are undone."""
     roots = [vars(module) for module in modules]
-    before = [(each, each.copy()) for each in _contents(roots) if type(each) in _CONTAINERS]
+    before = Snapshot(roots)
     try:
         yield
     finally:
-        if any(type(each) is Tensor for each in _contents(roots)):
-            for container, items in before:
-                container.clear()
-                (container.update if isinstance(container, dict) else container.extend)(items)
-
-
-def _contents(root: object) -> Iterator[Any]:
-    """`root`, and all that is in its nested dicts, lists and tuples."""
-    waiting, seen = [root], set()
-    while waiting:
-        yield (value := waiting.pop())
-        if isinstance(value, dict | list | tuple) and id(value) not in seen:
-            seen.add(id(value))
-            waiting.extend(value.values() if isinstance(value, dict) else value)
+        if any(type(each) is Tensor for each in contents(roots)):
+            before.restore()
 
 
 def _graph_of(tape: Tape, loss: int, mask: int, fields: Mapping[str, Field], train: Train) -> Graph:

@@ -163,6 +163,15 @@ def test_thawing_new_tokens_is_an_edit_to_a_run_that_froze_them(tmp_path):
         samebits.fork(tmp_path / "run", job(True), tmp_path / "fork")
 
 
+def test_freezing_the_module_counts_after_its_tensors_were_replaced():
+    model, weights = samebits.from_torch(module := Regression())
+    model.requires_grad_(True)
+    module.load_state_dict(module.state_dict(), assign=True)
+    module.mlp.requires_grad_(False)
+    job = Job(model, {"x": np.ones((8, 4), np.float32)}, Train(2, 4), weights=weights)
+    assert sorted(trainable(job.graph)) == ["head.bias", "head.weight"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The module's flag doesn't change.")
 def test_thawing_the_module_undoes_freezing_its_import():
     model, weights = samebits.from_torch(module := Regression())

@@ -258,3 +258,9 @@ def test_a_term_may_be_turned_off_by_its_alpha(add):
     require_as_in_pytorch(job(0))
     with pytest.raises(samebits.Refused, match="has a loss of its own"):
         require_as_in_pytorch(job(1))
+
+
+@pytest.mark.parametrize("dtype", ["int32", "float32"])
+def test_a_mask_of_numbers_is_refused_by_name(dtype):
+    with pytest.raises(samebits.Refused, match=f"mask must be bool, not {dtype}"):
+        job_of(small("llama"), DATA | {"mask": np.ones((8, 6), dtype)})

@@ -27,10 +27,11 @@ from samebits.models.pytorch.guards import HOOK, require_capturable, require_own
 from samebits.models.pytorch.origins import is_installed, is_users
 from samebits.models.pytorch.reading import HIDDEN, Reader, by_name
 from samebits.models.pytorch.rewriting import as_called
+from samebits.nn.containers import Snapshot
 from samebits.nn.mending import mended
 from samebits.nn.state import without_collections
 
-_NOT_THE_USERS = (*torch.__path__, str(Path(__file__).parent), contextlib.__file__, "<")
+_NOT_THE_USERS = (*torch.__path__, str(Path(__file__).parent), contextlib.__file__)
 # Whose functions have the backward that their forward implies.
 _TRUE_GRADIENTS = ("torch.", "transformers.models.")
 _IGNORED = -100
@@ -129,6 +130,8 @@ def _arguments(
                 "causal language model, and rows without documents. Give it fields with the "
                 "names of its arguments, such as input_ids, attention_mask and labels."
             )
+        if "mask" in fields and fields["mask"].dtype != "bool":
+            raise Refused(f"The data's mask must be bool, not {fields['mask'].dtype}.")
         return None
     takes_any = any(each.kind is each.VAR_KEYWORD for each in accepted.values())
     rest = [name for name in fields if name not in renamed.values()]
@@ -154,10 +157,17 @@ def _require_fields(
             )
 
 
+def _callers_path(frame: FrameType) -> str | None:
+    """None inside PyTorch. Code without a file was generated, unless the user typed it in."""
+    path = frame.f_code.co_filename
+    is_generated = path.startswith("<") and frame.f_globals.get("__name__") != "__main__"
+    return None if is_generated or path.startswith(_NOT_THE_USERS) else path
+
+
 def _users_line(frames: Iterable[tuple[FrameType, int]]) -> str:
     """The first of these frames that is outside PyTorch."""
     for frame, number in frames:
-        if not (path := frame.f_code.co_filename).startswith(_NOT_THE_USERS):
+        if path := _callers_path(frame):
             return f"{path}:{number} (`{linecache.getline(path, number).strip()}`)"
     return ""
 
@@ -171,7 +181,7 @@ def _own_line(frames: Iterable[tuple[FrameType, int]]) -> str:
     for frame, number in frames:
         if frame.f_code is WithLoss.results.__code__:
             break
-        if not (path := frame.f_code.co_filename).startswith(_NOT_THE_USERS):
+        if path := _callers_path(frame):
             return "" if is_installed(path) else linecache.getline(path, number).strip()
     return ""
 
@@ -248,8 +258,14 @@ def _simpler(node: Any) -> Any:
     return None if any(each.target is node.target for each in graph.graph.nodes) else graph
 
 
+def attributes_of(parts: Iterable[Any], others: object = None) -> Snapshot:
+    """They hold the parameters, the buffers and the hooks."""
+    return Snapshot([others, *map(vars, parts)])
+
+
 def _export(wrapped: Any, fields: Mapping[str, Field], rows: int) -> Any:
     batch = wrapped.tensors({k: np.zeros((rows, *f.shape), f.dtype) for k, f in fields.items()})
+    before = attributes_of(wrapped.module.modules())
     # Nothing reads PyTorch's own stack traces, which take a sixth of an export.
     traceless = torch.fx.config.do_not_emit_stack_traces
     torch.fx.config.do_not_emit_stack_traces = True
@@ -269,6 +285,8 @@ def _export(wrapped: Any, fields: Mapping[str, Field], rows: int) -> Any:
         ) from error
     finally:
         torch.fx.config.do_not_emit_stack_traces = traceless
+        if mended():  # An export leaves copies in place of the module's containers.
+            before.restore()
 
 
 def _follows(small: Any, large: Any, real: Any, rows: int) -> bool:

@@ -3,14 +3,17 @@
 import copy
 import math
 import sys
-from collections.abc import Sequence, Set
+from collections.abc import Mapping, Sequence, Set
 from typing import Any
 
 import torch
 from torch.nn.utils.parametrize import type_before_parametrizations
 
+from samebits.graph.nodes import Field
 from samebits.models.pytorch.calls import Call, in_order
+from samebits.models.pytorch.capture import WithLoss
 from samebits.models.pytorch.origins import is_known
+from samebits.models.pytorch.reloaded import computes_otherwise
 
 _LINEAR = ("dense", "parameter", "constant", "reshape", "permute", "cast")
 _LOADED = "_is_hf_initialized"  # on each parameter that transformers has read from a file
@@ -59,8 +62,11 @@ def _has_users_operations(calls: Sequence[Call], plain: Any) -> bool:
     return any(call.line and not is_known(call.line.partition(" (`")[0]) for call in found)
 
 
-def unlike_config(module: Any, read: Set[str], calls: Sequence[Call]) -> bool:
+def unlike_config(
+    wrapped: WithLoss, fields: Mapping[str, Field], read: Set[str], calls: Sequence[Call]
+) -> bool:
     """`read` has the parameters that its loss reads. A user's subclass is taken to load itself."""
+    module = wrapped.module
     transformers = sys.modules.get("transformers")
     if not transformers or not isinstance(module, transformers.PreTrainedModel):
         return True
@@ -80,7 +86,9 @@ def unlike_config(module: Any, read: Set[str], calls: Sequence[Call]) -> bool:
     own = dict(module.named_parameters(remove_duplicate=False))
     # A whole part may be left out, as a pooler is, if nothing is in its place.
     needed = {name: x.shape for name, x in plain.named_parameters() if _has_place(module, name)}
-    return any(name not in own or own[name].shape != shape for name, shape in needed.items())
+    if any(name not in own or own[name].shape != shape for name, shape in needed.items()):
+        return True
+    return computes_otherwise(plain, wrapped, fields)
 
 
 def _has_other_layers(module: Any, plain: Any) -> bool:

@@ -21,8 +21,9 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
 from samebits.models.pytorch.calls import Call, sample
-from samebits.models.pytorch.capture import Capture, WithLoss, current_line
+from samebits.models.pytorch.capture import Capture, WithLoss, attributes_of, current_line
 from samebits.models.pytorch.gradients import steps_back
+from samebits.models.pytorch.memory import remembers
 from samebits.models.pytorch.own_loss import may_have_own_loss, require_causal, require_plain_loss
 from samebits.models.pytorch.rewriting import as_called
 from samebits.nn.mending import mended
@@ -165,18 +166,15 @@ def _is_flag(parameter: inspect.Parameter) -> bool:
     return bool(rest or named or isinstance(parameter.default, bool))
 
 
-def _set_attributes(part: Any, attributes: dict[str, Any]) -> None:
-    object.__setattr__(part, "__dict__", attributes)  # A compiled module would pass them on.
-
-
 def _convert(parameter: Any, function: Callable[[Any], Any]) -> None:
     with torch.inference_mode(parameter.is_inference()):  # It works only with data of its kind.
         parameter.data = function(parameter.data)
 
 
-def _copied(attributes: dict[str, Any]) -> dict[str, Any]:
-    """With copies of the containers, which hold the parameters, the buffers and the hooks."""
-    return {k: copy.copy(v) if isinstance(v, dict | list) else v for k, v in attributes.items()}
+def _copy_containers(part: Any) -> None:
+    """As release 0.3.0 did, which parted them from whatever else held them."""
+    held = vars(part)
+    held.update({key: copy.copy(x) for key, x in held.items() if isinstance(x, dict | list)})
 
 
 class _Pass(NamedTuple):
@@ -195,22 +193,20 @@ class Eager:
     def __init__(self, wrapped: WithLoss, trains: Mapping[str, bool]) -> None:
         """`trains` has the parameters whose `requires_grad` is to be another."""
         self._wrapped = wrapped
-        self._parts = {part: _copied(vars(part)) for part in wrapped.module.modules()}
+        self._parts = list(wrapped.module.modules())
+        self._attributes = attributes_of(self._parts)
         self._trains = {
             p: trains.get(name, p.requires_grad) for name, p in wrapped.module.named_parameters()
         }
 
     @contextmanager
     def _undoing_changes(self) -> Iterator[None]:
-        parts = {part: vars(part) for part in self._parts}
+        before = attributes_of(self._parts, self._attributes.containers)
         tensors = [(p, p.data, p.grad, p.requires_grad) for p in self._trains]
         try:
-            for part, attributes in parts.items():
-                _set_attributes(part, _copied(attributes))
             yield
         finally:
-            for part, attributes in parts.items():
-                _set_attributes(part, attributes)
+            before.restore()
             for p, data, gradient, trains in tensors:
                 p.grad = None
                 p.data = data
@@ -221,10 +217,11 @@ class Eager:
         """Whatever runs the module does so inside this, which undoes its changes."""
         with ONE_AT_A_TIME, self._undoing_changes(), _without_callers_modes(), ExitStack() as undo:
             undo.enter_context(warnings.catch_warnings(action="ignore"))
-            for part, attributes in self._parts.items():
-                _set_attributes(part, _copied(attributes))
+            self._attributes.restore()
+            for part in () if mended() else self._parts:
+                _copy_containers(part)
                 config = getattr(part, "config", None)
-                if not mended() and getattr(config, "use_cache", None) is True:
+                if getattr(config, "use_cache", None) is True:
                     undo.callback(setattr, config, "use_cache", True)
                     config.use_cache = False  # type: ignore[union-attr]
             for p, trains in self._trains.items():
@@ -316,6 +313,10 @@ class Eager:
         if not jitter and (flaw := watch.flaw(again) or watch.clock_flaw(again, _Pass.is_like)):
             raise Refused(flaw)
         return {name: np.array(x.item(), float) for name, x in results.items()}
+
+    def remembers(self, batch: Mapping[str, Array]) -> bool:
+        trained = [p for p, trains in self._trains.items() if trains]
+        return remembers(self._parts, trained, self._forward_only, batch)
 
     def _forward_only(self, batch: Mapping[str, Array]) -> _Pass:
         with _spilling(self._trains), _Plain(True, self._ignored, jitter=False):

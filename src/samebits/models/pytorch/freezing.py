@@ -11,7 +11,6 @@ from samebits.errors import Refused
 
 
 class _Wish(NamedTuple):
-    tensor: Any
     own: bool  # the tensor's flag at the time
     flags: dict[str, bool]  # by the tensor's name, and by those of its parts that were set since
 
@@ -19,17 +18,25 @@ class _Wish(NamedTuple):
 class Freezing:
     """What was set on the import, by the module's names."""
 
-    def __init__(self) -> None:
+    def __init__(self, module: Any) -> None:
+        self._module = module
         self._wishes: dict[str, _Wish] = {}
+
+    def own(self, source: str) -> bool:
+        """The module's flag. Its tensors may be replaced or removed at any time."""
+        try:
+            return bool(self._module.get_parameter(source).requires_grad)
+        except AttributeError:
+            return False
 
     def flags(self, source: str) -> dict[str, bool]:
         wish = self._wishes.get(source)
-        return wish.flags if wish and wish.own == wish.tensor.requires_grad else {}
+        return wish.flags if wish and wish.own == self.own(source) else {}
 
     def set(self, parameter: "Freezable", trains: bool) -> None:
-        source, name, tensor = parameter.module_name, str(parameter.kept_name), parameter.tensor
+        source, name = parameter.module_name, str(parameter.kept_name)
         others = {} if name == source else self.flags(source)
-        self._wishes[source] = _Wish(tensor, tensor.requires_grad, others | {name: trains})
+        self._wishes[source] = _Wish(self.own(source), others | {name: trains})
 
     def settle(self, parameters: Mapping[str, nn.Parameter]) -> dict[str, bool]:
         """The flags that replace the module's, one for all the parts of a tensor."""
@@ -49,14 +56,14 @@ class Freezing:
 class Freezable(nn.Parameter):
     """What the user sees of a module's tensor, or of a part of it. A job has plain parameters."""
 
-    def __init__(self, plain: nn.Parameter, name: str, tensor: Any, freezing: Freezing) -> None:
+    def __init__(self, plain: nn.Parameter, name: str, freezing: Freezing) -> None:
         vars(self).update(vars(plain))
-        self.module_name, self.tensor, self._freezing = name, tensor, freezing
+        self.module_name, self._freezing = name, freezing
 
     @property
     def requires_grad(self) -> bool:
         flags = self._freezing.flags(self.module_name)
-        whole = flags.get(self.module_name, self.tensor.requires_grad)
+        whole = flags.get(self.module_name, self._freezing.own(self.module_name))
         return flags.get(str(self.kept_name), whole)
 
     @requires_grad.setter

@@ -108,7 +108,7 @@ class Imported(Placed):
         self._module, self._wishes, self._arguments = module, dict(wishes), dict(arguments)
         self._calls: list[Call] = []
         self._metrics: dict[str, Call] = {}
-        self._freezing = Freezing()
+        self._freezing = Freezing(module)
         self._wanted: dict[str, bool] = {}  # the flags that replace the module's in a job
         # Until a Job declares the real ones, these are only there to be frozen.
         self._parameters = {
@@ -136,11 +136,11 @@ class Imported(Placed):
         self._let_freeze()
 
     def _let_freeze(self) -> None:
-        tensors, plain = dict(self._module.named_parameters()), self._parameters
+        plain = self._parameters
         self._parameters = {}
         for name, parameter in plain.items():
             source = self.places[name].tensor if self.places else name
-            self._parameters[name] = Freezable(parameter, source, tensors[source], self._freezing)
+            self._parameters[name] = Freezable(parameter, source, self._freezing)
 
     def __repr__(self) -> str:
         title = f"{type(self._module).__name__}, from PyTorch"
@@ -199,7 +199,8 @@ class Imported(Placed):
         with self.eager.as_captured():
             self.capture = Capture(wrapped, fields)
         self.read(train.batch)
-        self.sources = self._described()
+        with self.eager.as_captured():
+            self.sources = self._described(wrapped, fields)
         if adapted and (layers := layers_that_do_more(self._calls)):
             self.sources["not_only_linear"] = layers
         if wrapped.own_lines:
@@ -207,7 +208,7 @@ class Imported(Placed):
                 "\n".join(sorted(wrapped.own_lines)).encode()
             ).hexdigest()
 
-    def _described(self) -> Table:
+    def _described(self, wrapped: Any, fields: Mapping[str, Field]) -> Table:
         from samebits.models.pytorch.described import unlike_config
 
         libraries = [name for name in ("samebits", "torch", "transformers") if name in sys.modules]
@@ -221,7 +222,9 @@ class Imported(Placed):
         forwards = (type(part).forward for part in self._module.modules())
         own = {"own_code": True} if any(map(is_users, forwards)) else {}
         read = {place.tensor for place in self.places.values()}
-        unlike = {"unlike_config": True} if unlike_config(self._module, read, self._calls) else {}
+        unlike = (
+            {"unlike_config": True} if unlike_config(wrapped, fields, read, self._calls) else {}
+        )
         return {"captured_with": versions, "transformers": keys} | own | unlike
 
     @contextmanager
