@@ -76,3 +76,23 @@ def test_an_outage_of_the_hub_gives_no_lesser_export(tmp_path, hub, monkeypatch,
     with pytest.raises(Unavailable):
         export(tmp_path / "run", out, overwrite=True)
     assert contents(out) == before
+
+
+@pytest.mark.parametrize(
+    ("model", "moved"),
+    [('pretrained = "./base"\n', "renamed"), (MODELS["llama"] + 'weights = "base"\n', "new/base")],
+)
+def test_overwrite_spares_starting_weights_that_have_moved(tmp_path, model, moved):
+    first = trained(tmp_path, "llama")
+    for name in ("base", "latest"):
+        export(first, tmp_path / name, step=None if name == "base" else 0)
+        (tmp_path / name / "tokenizer.json").unlink(missing_ok=True)  # It has its own guard.
+    run = tmp_path / "second"
+    samebits.train_reference(config(tmp_path, model), run, overrides=["data.tokenizer=bytes"])
+    (tmp_path / "new").mkdir()
+    before = contents(base := (tmp_path / "base").rename(tmp_path / moved))
+    with pytest.raises(Refused, match="starting weights are no longer in"):
+        export(run, base, overwrite=True)
+    assert contents(base) == before
+    for name in ("latest", "exports/base", "exports/base"):
+        export(run, tmp_path / name, overwrite=True)

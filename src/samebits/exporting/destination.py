@@ -1,13 +1,17 @@
 """Whether an export may go to a folder. It never replaces what its run was made from."""
 
+import warnings
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from itertools import product
 from pathlib import Path
 
+from samebits import models
 from samebits.config import Table
 from samebits.data import hub, tokenizer_of
 from samebits.data.tokenizer import BYTES, find_tokenizer
 from samebits.errors import Refused, SamebitsError
+from samebits.exporting.provenance import read_provenance
 from samebits.models.hf import folder
 from samebits.trained_model.model import Trained
 from samebits.userfiles import expanded
@@ -26,6 +30,40 @@ def require_free(out: Path, checkpoints: Sequence[Trained], overwrite: bool) -> 
                 f"{out} holds the run's {what}, which a resume, a fork or a replay needs "
                 "unchanged. Export to another folder."
             )
+    for each in checkpoints:
+        _require_no_moved_weights(out, each)
+
+
+def _require_no_moved_weights(out: Path, trained: Trained) -> None:
+    """Weights that are gone from their recorded place are known by its name or by their values."""
+    if not any(path.suffix == ".safetensors" for path in folder.model_files(out)):
+        return
+    for model, key in product(_model_tables(trained.sources), ("pretrained", "weights")):
+        place = Path(model.get(key, ""))
+        if not place.is_absolute() or place.exists() or _is_trained_export(out, trained):
+            continue
+        name = (place.parent if place.suffix == ".safetensors" else place).name
+        if name in (out.name, out.resolve().name) or _has_starting_values(out, model, trained):
+            raise Refused(
+                f"The run's starting weights are no longer in {place}, and {out} seems to hold "
+                "them. A resume, a fork or a replay needs them. Export to another folder."
+            )
+
+
+def _is_trained_export(out: Path, trained: Trained) -> bool:
+    with suppress(SamebitsError):
+        provenance = read_provenance(out)
+        return provenance.spec == trained.spec and any(each.step for each in provenance.steps)
+    return False
+
+
+def _has_starting_values(out: Path, model: Table, trained: Trained) -> bool:
+    if "pretrained" not in model or trained.starting:  # The run has a copy of any others.
+        return False
+    with suppress(SamebitsError), warnings.catch_warnings(action="ignore"):
+        _, weights = models.from_table(model | {"pretrained": str(out.absolute())}, Path())
+        return weights is not None and weights.seal() == trained.began_with
+    return False
 
 
 def require_no_last_tokenizer(out: Path, trained: Trained) -> None:
@@ -47,10 +85,14 @@ def published_folder(model: Table) -> Path | None:
     return hub.fetch(name, [folder.CONFIG], revision)
 
 
+def _model_tables(sources: Table) -> list[Table]:
+    first = sources.get("model", {})
+    return [first, *first.get("beside", ()), sources.get("adapter_base") or {}]
+
+
 def _inputs(sources: Table) -> Iterator[tuple[str, Path]]:
     """The folders that a run reads from. What the hub's cache lacks is in none of them."""
-    first = sources.get("model", {})
-    for model in (first, *first.get("beside", ()), sources.get("adapter_base") or {}):
+    for model in _model_tables(sources):
         if "weights" in model:
             yield from (("starting weights", each) for each in _folders(expanded(model["weights"])))
         with suppress(SamebitsError):

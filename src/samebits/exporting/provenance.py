@@ -55,7 +55,7 @@ def verify_export(
     export: str | os.PathLike[str], run: str | os.PathLike[str] | None = None
 ) -> ExportCheck:
     """Computes an export's weights again from `run`, or the run that it names, and compares."""
-    provenance = _read(export := expanded(export))
+    provenance = read_provenance(export := expanded(export))
     if not provenance.spec or not provenance.steps or not (run := run or provenance.run):
         raise Refused(
             f"{export} was exported from a config, so no run can vouch for it. "
@@ -97,7 +97,7 @@ def verify_export(
     return ExportCheck(log.store.url, provenance.steps, tuple(problems), unchecked)
 
 
-def _read(export: Path) -> Provenance:
+def read_provenance(export: Path) -> Provenance:
     if not export.is_dir():
         raise Refused(f"There is no folder {export}.")
     if not (path := export / folder.PROVENANCE).exists():

@@ -56,6 +56,7 @@ class Trained:
     data: str = ""  # the fingerprint of a run's training data
     memo: Memo | None = None
     starting: StoredWeights | FromArrays | None = None  # the arrays that it began with
+    began_with: str | None = None  # the fingerprint of its starting weights
     spec: str = ""  # the hash of a run's spec
     digest: str = ""  # of its checkpoint
     lora: models.LoRA | None = None
@@ -121,6 +122,7 @@ class Trained:
             sources=begun_as | sources,
             weights=_Initial(parameters, spec.train, weights),
             data=spec.data,
+            began_with=spec.weights,
             starting=weights if isinstance(weights, StoredWeights | FromArrays) else None,
             lora=spec.lora,
         )
