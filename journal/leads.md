@@ -20,10 +20,3 @@ Model testers saw each of these once, or only read it in the code, while they tr
 - A fork from a step that its parent had not cleared says nothing of that, in `fork`, `status` or `verify`.
 - A generation's first step logs no kinds of the update. If one ends before its first round, and only its layout has some such kind, later sweeps may clear its steps.
 - Each void within a long stretch of skipped steps doubles a search's stride, so the search may then go further back than it must.
-
-**Models**
-
-- A shallow copy of an imported model shares its freezing. Freezing the module after `load_state_dict(assign=True)` loses to an earlier flag on the model.
-- A hook that was typed on standard input isn't seen to change a module, so its export keeps `config.json`.
-- `torch.export` failed while another thread ran a transformers model: in one of four tries, in the package `kernels`, and that thread failed too. The job is refused, and can be made again.
-- An integer or float `mask` on a published import is refused with a message of `torch.export`'s own.

@@ -137,7 +137,8 @@ def test_tensors_work_only_inside_a_trace():
         nn.Parameter(3) * 2
     kept = []
     model = Model(lambda x, _: kept.append(x) or kept[0])
-    harness.trace(model, BATCH)
+    with pytest.raises(Refused, match="an earlier call"):
+        harness.trace(model, BATCH)
     with pytest.raises(Refused, match="an earlier trace"):
         harness.trace(model, BATCH)
 

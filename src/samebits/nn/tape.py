@@ -7,6 +7,7 @@ from contextvars import ContextVar
 from msgspec.structs import replace
 
 from samebits.errors import Refused
+from samebits.graph.graph import needed_nodes
 from samebits.graph.nodes import MAX_CONSTANT_BYTES, Constant, Metric, Node, ParameterInfo, Type
 from samebits.graph.ops import OPS
 from samebits.graph.ops.elementwise import Elementwise
@@ -34,6 +35,10 @@ class Tape:
         self.nodes.append(node)
         self.types.append(kind)
         return len(self.nodes) - 1
+
+    def take_over(self, earlier: "Tape", index: int) -> int:
+        """The node for one of another tape."""
+        raise Refused("A tensor from an earlier trace was kept and used again.")
 
     def constant(self, constant: Constant) -> int:
         """The constant's place in the graph's list."""
@@ -82,6 +87,38 @@ class Tape:
             raise
         finally:
             _CURRENT.reset(token)
+
+
+class LaterTape(Tape):
+    """Of a pass after the first, which may use tensors that the model has kept."""
+
+    def __init__(self, names: Mapping[int, str], thawed: Container[str] = ()) -> None:
+        super().__init__(names, thawed)
+        self.kept: dict[int, bool] = {}  # by its node, whether the next step would make another
+
+    def take_over(self, earlier: Tape, index: int) -> int:
+        sources = _deciding(earlier.nodes, index)
+        names = (x.name for x in sources if x.op == "parameter" and x.name not in earlier.thawed)
+        # With a gradient it is a view of its weight, and follows that.
+        is_copy = not earlier.types[index].learns
+        of_weights = is_copy and any(earlier.parameters[name].trainable for name in names)
+        node = self.append(Node("kept"), earlier.types[index])
+        self.kept[node] = of_weights or any(x.op == "input" for x in sources)
+        return node
+
+    def remembers(self, results: list[int]) -> bool:
+        """Whether they depend on the rows or the trained weights of an earlier pass."""
+        return any(self.kept.get(index) for index in needed_nodes(self.nodes, results))
+
+
+def _deciding(nodes: list[Node], index: int) -> list[Node]:
+    """The nodes behind a value. `zeros_like` compares a tensor with itself, only for its shape."""
+
+    def takes_a_shape(node: Node) -> bool:
+        return node.op == "equal" and nodes[node.inputs[0]] == nodes[node.inputs[1]]
+
+    cut = [replace(node, inputs=()) if takes_a_shape(node) else node for node in nodes]
+    return [nodes[i] for i in needed_nodes(cut, [index])]
 
 
 _CURRENT: ContextVar[Tape] = ContextVar("tape")

@@ -55,8 +55,7 @@ class Traced(Aliased):
 
     def node(self, on: Tape) -> int:
         """The node that gives this tensor to the next operation on the tape."""
-        require(on is self._owner, "A tensor from an earlier trace was kept and used again.")
-        return self._index
+        return self._index if on is self._owner else on.take_over(self._owner, self._index)
 
     @property
     def shape(self) -> Shape:

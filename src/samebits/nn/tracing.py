@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Container, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from itertools import chain
-from typing import NamedTuple, NoReturn
+from typing import NamedTuple, NoReturn, TypeVar
 
 from msgspec.structs import replace
 
@@ -30,10 +30,16 @@ from samebits.nn.metrics import metric
 from samebits.nn.modules import Module
 from samebits.nn.rebuilding import with_selecting_relus
 from samebits.nn.state import Watch
-from samebits.nn.tape import Tape
+from samebits.nn.tape import LaterTape, Tape
 from samebits.nn.tensor import Tensor, where
 
+_AnyTape = TypeVar("_AnyTape", bound=Tape)
 _WEIGHTS = "loss_weight"  # the metric that a weighted loss is divided by
+REMEMBERS = (
+    "The model's forward keeps something from the weights or rows of an earlier call, such as a "
+    "copy, a mask or a running mean. But forward is recorded once, so every step would be like its "
+    "first call. Make what should stay fixed in __init__, and compute the rest in each call."
+)
 _UNSTEADY = (
     "forward records other operations or constants each time that it runs, as when it reads a "
     "clock or a counter. Every step would get those of the first time. Put what changes in the "
@@ -94,19 +100,24 @@ def _watched(
 ) -> Trace:
     watch = Watch([(type(module).__name__, module) for module in modules], any_growth=False)
     with watch.first_pass():
-        tape, loss, mask = _forward(model, fields, train.batch, thawed)
+        tape, loss, mask = _forward(model, fields, train.batch, thawed, Tape)
     graph = _graph_of(tape, loss, mask, fields, train)
     if tape.flaw or not watch.ran_users_code:
         return Trace(graph, tape.flaw)
     again = graph
+    remembers = False
 
     def second_pass() -> Graph:
-        nonlocal again
-        with suppress(Refused):  # as when a cache holds tensors of the first pass
-            again = _graph_of(*_forward(model, fields, train.batch, thawed), fields, train)
+        nonlocal again, remembers
+        with suppress(Refused):  # as when it adds to a loss that it kept
+            tape, loss, mask = _forward(model, fields, train.batch, thawed, LaterTape)
+            remembers |= tape.remembers([loss, mask, *(each.node for each in tape.metrics)])
+            if not tape.kept:
+                again = _graph_of(tape, loss, mask, fields, train)
         return again
 
     flaw = watch.flaw(second_pass) or (None if again == graph else _UNSTEADY)
+    flaw = flaw or (REMEMBERS if remembers else None)
     return Trace(graph, flaw or watch.clock_flaw(second_pass))
 
 
@@ -197,10 +208,14 @@ def _require_only_reading(tape: Tape, for_loss: list[int], max_tp: int) -> None:
 
 
 def _forward(
-    model: Module, fields: Mapping[str, Field], rows: int, thawed: Container[str]
-) -> tuple[Tape, int, int]:
+    model: Module,
+    fields: Mapping[str, Field],
+    rows: int,
+    thawed: Container[str],
+    kind: type[_AnyTape],
+) -> tuple[_AnyTape, int, int]:
     """The tape of one forward pass, and the nodes of its losses and its mask."""
-    tape = Tape({id(part): name for name, part in model.named_parts()}, thawed)
+    tape = kind({id(part): name for name, part in model.named_parts()}, thawed)
     with tape.recording():
         batch = _Batch()
         for name in sorted(fields):

@@ -33,16 +33,12 @@ from samebits.job.comparison import (
 from samebits.job.definition import Job
 from samebits.models.pytorch.calls import ONE_MODE
 from samebits.models.pytorch.model import Imported
+from samebits.nn.tracing import REMEMBERS
 from samebits.system import machine
 
 # The relative difference of gradients and metrics that passes depends on the model's size.
 _SMALL_FLOPS, _SMALL_TOLERANCE, _LARGE_TOLERANCE = 1e9, 3e-3, 2e-2
 _MOST_TARGETS = 1 << 26  # of data that is read whole
-_REMEMBERS = (
-    "The module's forward keeps something from the weights or rows of an earlier call, such as a "
-    "copy, a mask or a running mean. But forward is recorded once, so every step would be like its "
-    "first call. Make what should stay fixed in __init__, and compute the rest in each call."
-)
 
 
 def require_as_in_pytorch(job: Job) -> None:
@@ -101,7 +97,8 @@ def _check(job: Job, model: Imported, weights: Mapping[str, Array], rows: int) -
     remembers = model.eager.remembers(batch)  # before any pass has filled a cache
     theirs = _in_pytorch(graph, model, batch, jitter=False)  # It refuses a counter by its name.
     if remembers:
-        raise Refused(_REMEMBERS)
+        raise Refused(REMEMBERS)
+    model.eager.require_any_integers(batch)
     model.eager.require_plain_loss(batch, partial(_possible_targets, job))
     if not np.isfinite(theirs["loss"]):
         return  # as for rows without targets. What isn't finite is for the step to report.

@@ -335,3 +335,22 @@ def test_nll_loss_takes_a_view_of_a_log_softmax(loss):
     require_as_in_pytorch(job_of(Net(loss=lambda x, y: loss(x.log_softmax(-1), y)), data))
     with pytest.raises(Refused, match="nll_loss"):  # Its classes are on another axis.
         job_of(Net(loss=lambda x, y: loss(x.log_softmax(1), y)), data)
+
+
+class Scaling(Net):
+    def output(self, x):
+        return super().output(x / 255 if x.dtype == torch.uint8 else x.float())
+
+
+class Casting(Net):
+    def output(self, x):
+        return super().output((x.long() if x.dtype == torch.uint8 else x).float())
+
+
+def test_a_branch_on_a_type_that_the_data_may_have_had_is_refused():
+    data = points() | {"x": torch.arange(48, dtype=torch.uint8).view(8, 6).numpy()}
+    with pytest.raises(Refused, match="uint8"):
+        require_as_in_pytorch(job_of(Scaling(), data))
+    require_as_in_pytorch(job_of(Casting(), data))
+    require_as_in_pytorch(job_of(Scaling(), data | {"x": data["x"].astype(int) + 300}))
+    require_as_in_pytorch(job_of(Scaling()))

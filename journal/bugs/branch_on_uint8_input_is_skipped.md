@@ -1,0 +1,14 @@
+# A module's branch for uint8 was skipped
+
+**Found by:** a model tester of PyTorch's idioms (`branch_on_uint8_input_is_skipped`).
+
+**How it showed:** `if x.dtype == torch.uint8: x = x / 255` was left out in silence, so the module trained on 0 to 255.
+
+**Cause:** The capture and the check both give integers as int64. A dataset doesn't keep their first type.
+
+**Fix:** If a line of the user's names a small integer type, the check runs once with that line told that a tensor has it, where its values fit.
+The job is refused if the results differ.
+
+**Test:** The last of `tests/models/pytorch/test_unseen.py`.
+
+**Cost:** Such a module is refused also if its data had 64 bits and small values. The type must be written out on the line that asks.

@@ -1,0 +1,14 @@
+# An `nn` model lost a tensor that it carried to the next step
+
+**Found by:** a model tester of PyTorch's idioms (`own_models_carried_state_is_dropped`).
+
+**How it showed:** With `self.hidden = h.detach()`, a recurrent model had the very digests of one without state.
+
+**Cause:** The second pass stopped at the first tensor that the model had kept, and took it for a cache.
+
+**Fix:** That pass goes on with a placeholder. A new run is refused if its loss or a metric needs one that came from the rows, or is a copy of
+a weight that trains. Tables, views, and sums that are kept only for a log pass.
+
+**Test:** The last two of `tests/nn/test_state.py`.
+
+**Cost:** None.
