@@ -147,8 +147,10 @@ class Run:
         self.check()
 
     def check(self):
-        records = [record for entry in self.entries(Steps) for record in entry.records]
-        assert {record.step for record in records} == set(range(1, self.state.step + 1)) != set()
+        log = RunLog(open_store(self.url))  # Read once, since the job may be going on.
+        logged = [each.entry for each in log.history() if isinstance(each.entry, Steps)]
+        records = [record for entry in logged for record in entry.records]
+        assert {record.step for record in records} == set(range(1, log.state.step + 1)) != set()
         wrong = [r.step for r in records if r.digest != reference_digest(r.step, self.overrides)]
         assert wrong == []
 
