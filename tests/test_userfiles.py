@@ -1,12 +1,15 @@
 import errno
 import fcntl
 import os
+import signal
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 import samebits
 from samebits import Refused
-from samebits.userfiles import written
+from samebits.system.signals import handled
+from samebits.userfiles import whole_output, written
 
 
 @pytest.mark.parametrize("kind", ["pipe", "link to a pipe", "link to an open file"])
@@ -107,3 +110,44 @@ def test_two_writers_with_one_process_id_share_no_partial_file(tmp_path):
             raise KeyboardInterrupt
         first.write(b"whole file")
     assert path.read_bytes() == b"one whole file"
+
+
+def write_both(folder, data):
+    with whole_output(folder / "main") as output:
+        for name in "main", "other":
+            output.open(folder / name).write(data)
+
+
+def after_the_first_rename(monkeypatch, action):
+    replace = os.replace
+
+    def once(source, target):
+        monkeypatch.undo()
+        replace(source, target)
+        action()
+
+    monkeypatch.setattr(os, "replace", once)
+
+
+def test_outputs_to_one_folder_take_turns_to_rename(tmp_path, monkeypatch):
+    write_both(tmp_path, b"old")
+    with ThreadPoolExecutor() as pool:
+        second = []
+
+        def start_another():
+            second.append(pool.submit(write_both, tmp_path, b"second"))
+            wait(second, timeout=0.5)
+
+        after_the_first_rename(monkeypatch, start_another)
+        write_both(tmp_path, b"first")
+        second[0].result()
+    assert files_in(tmp_path) == {"main": b"second", "other": b"second"}
+
+
+def test_a_stop_signal_waits_for_the_last_rename(tmp_path, monkeypatch):
+    write_both(tmp_path, b"old")
+    seen = []
+    after_the_first_rename(monkeypatch, lambda: signal.raise_signal(signal.SIGTERM))
+    with handled({signal.SIGTERM: lambda: seen.append(files_in(tmp_path, hidden=False))}):
+        write_both(tmp_path, b"new")
+    assert seen == [{"main": b"new", "other": b"new"}]

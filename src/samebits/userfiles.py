@@ -5,6 +5,7 @@ import fcntl
 import os
 import re
 import secrets
+import signal
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -108,6 +109,10 @@ class Output:
         if not others:
             self._hidden(main, "partial").replace(main)
             return
+        with _turn_in(main.parent), _stops_deferred():
+            self._swap(main, others)
+
+    def _swap(self, main: Path, others: list[Path]) -> None:
         # Old and new files are never side by side, and the main one is there only with all of its
         # own. So not even a kill between two renames leaves what a reader would take for whole.
         earlier = [path for path in (main, *others) if path.is_symlink() or path.is_file()]
@@ -148,6 +153,48 @@ def written(path: Path) -> Iterator[BinaryIO]:
     path = destination(path)
     with whole_output(path) as output:
         yield output.open(path)
+
+
+@contextmanager
+def _turn_in(folder: Path) -> Iterator[None]:
+    """Makes other writers wait, where there are locks. NFS locks only files, not folders."""
+    path = folder / ".samebits.lock"
+    with ExitStack() as stack:
+        with suppress(OSError):
+            while not _locks(stack.enter_context(path.open("ab")), path):
+                pass
+        stack.callback(_discard, path)
+        yield
+
+
+def _locks(file: BinaryIO, path: Path) -> bool:
+    """Waits for the lock. False means that its last holder has removed the file."""
+    try:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        if os.path.samestat(os.fstat(file.fileno()), path.stat()):
+            return True
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.ESTALE):
+            raise
+    file.close()
+    return False
+
+
+@contextmanager
+def _stops_deferred() -> Iterator[None]:
+    """A signal mask won't do, since any other thread would take the signal."""
+    came: list[int] = []
+    try:
+        with ExitStack() as stack:
+            for number in signal.SIGINT, signal.SIGTERM, signal.SIGHUP:
+                with suppress(ValueError):  # Only the main thread has handlers.
+                    if (usual := signal.getsignal(number)) not in (None, signal.SIG_IGN):
+                        signal.signal(number, lambda number, _: came.append(number))
+                        stack.callback(signal.signal, number, usual)
+            yield
+    finally:
+        for each in came:
+            signal.raise_signal(each)
 
 
 def _discard(path: Path) -> None:

@@ -10,6 +10,7 @@ from samebits.cluster.protocol.terms import PROTOCOL
 from samebits.errors import Refused
 from samebits.store import RunLog, Store
 from samebits.store.lease import Lease, read_lease, write_lease
+from tests.jobs import small_job
 from tests.store.writer import Writer
 
 
@@ -60,3 +61,14 @@ def test_nothing_is_written_under_a_live_job_of_another_release(tmp_path, monkey
     with pytest.raises(Refused, match="Another release"):
         samebits.rewind(store.url, 7)
     assert RunLog(store).state.step == 10
+
+
+def test_nor_does_an_until_pin_a_saved_step_under_it(tmp_path, monkeypatch):
+    job, store = small_job(), Store(str(tmp_path))
+    samebits.train_reference(job, tmp_path, until=3, overrides={"checkpoint.every": 2})
+    lease = write_lease(store, Lease(1, "a", "127.0.0.1:1", protocol="10-earlier"))
+    monkeypatch.setattr("samebits.store.lease.renewed_lease", lambda *_: lease)
+    head = RunLog(store).head
+    with pytest.raises(Refused, match="Another release"):
+        samebits.train(job, tmp_path, ranks=1, until=2)
+    assert RunLog(store).head == head

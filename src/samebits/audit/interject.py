@@ -10,9 +10,9 @@ from msgspec.structs import replace
 from samebits.audit.activity import said_by
 from samebits.cluster.protocol.terms import PROTOCOL, TIMEOUT
 from samebits.config import LONGEST_TIMEOUT, Cluster
-from samebits.errors import Refused, Unavailable
+from samebits.errors import Unavailable
 from samebits.store import Entry, Rewound, RunLog, RunState, Store
-from samebits.store.lease import Lease, read_lease, renewed_lease, write_lease
+from samebits.store.lease import Lease, read_lease, require_no_other_release, write_lease
 
 Written = TypeVar("Written", bound=Entry)
 
@@ -29,7 +29,7 @@ def interject(store: Store, entry_for: Callable[[RunLog], Written]) -> tuple[Run
     handed back or lapses. After a rewind it is released instead, since that leader is fenced.
     """
     take_jobs_timeout(store)
-    _require_no_other_release(store)
+    require_no_other_release(store, PROTOCOL)
     holder = f"command-{os.urandom(4).hex()}"
     lender, fenced = Lease(0, released=True), False
     try:
@@ -55,15 +55,6 @@ def take_jobs_timeout(store: Store) -> None:
     current = RunLog.open(store.url).state.current
     recorded = (current.settings if current else {}).get(TIMEOUT, Cluster().timeout)
     store.timeout = min(recorded, LONGEST_TIMEOUT)
-
-
-def _require_no_other_release(store: Store) -> None:
-    """Its hosts may not be able to read the entry, and would then end without a save."""
-    if read_lease(store).protocol != PROTOCOL and renewed_lease(store, store.timeout):
-        raise Refused(
-            f"Another release of samebits is training the run in {store.url}, so nothing was "
-            "changed. Give the command with the hosts' release, or stop the job first."
-        )
 
 
 def _borrow_lease(store: Store, holder: str) -> Lease | None:

@@ -9,6 +9,7 @@ from samebits.store.contents import CheckpointReader
 from samebits.store.entries import Checkpoint, Retired
 from samebits.store.files import Store
 from samebits.store.folders import list_folders
+from samebits.store.lease import require_no_other_release
 from samebits.store.log import RunLog
 from samebits.store.records import entry_name
 from samebits.store.retention import is_garbage, kept_for_good
@@ -57,12 +58,19 @@ def sweep_finished(store: Store) -> None:
             collect_garbage(store, state)
 
 
-def pin(store: Store, step: int) -> None:
-    """Keeps the checkpoint of `step` for good, if the run has one."""
+def pin(store: Store, step: int, protocol: str | None = None) -> None:
+    """Keeps the checkpoint of `step` for good, if the run has one.
+
+    A caller that doesn't know the run to be idle gives its hosts' `protocol`.
+    """
     for _ in range(_ATTEMPTS):
         log = RunLog(store)
         found = {checkpoint for checkpoint in log.state.checkpoints if checkpoint.step == step}
-        if not found or found & kept_for_good(log.state) or log.append(Retired((), pinned=(step,))):
+        if not found or found & kept_for_good(log.state):
+            return
+        if protocol:
+            require_no_other_release(store, protocol)
+        if log.append(Retired((), pinned=(step,))):
             return
     raise Unavailable(
         f"Step {step} is saved, but isn't kept for good yet: something wrote to {store.url} "

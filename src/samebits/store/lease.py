@@ -98,3 +98,12 @@ def _numbers(store: Store) -> list[int]:
 
 def _name(number: int) -> str:
     return f"{LEASES}/{number:012d}"
+
+
+def require_no_other_release(store: Store, protocol: str) -> None:
+    """Its hosts may not be able to read the entry, and would then end without a save."""
+    if read_lease(store).protocol != protocol and renewed_lease(store, store.timeout):
+        raise Refused(
+            f"Another release of samebits is training the run in {store.url}, so nothing was "
+            "changed. Give the command with the hosts' release, or stop the job first."
+        )

@@ -22,6 +22,7 @@ from samebits.cluster.protocol.messages import (
     Outcome,
     Voided,
 )
+from samebits.cluster.protocol.terms import PROTOCOL
 from samebits.config import Settings
 from samebits.errors import Refused, Unavailable
 from samebits.job import Job
@@ -135,7 +136,7 @@ def run_hosts(
         raise end
     outcome = end.outcome if isinstance(end, Stopped) else end
     if until and outcome.reason != "stopped":
-        pin(copy.copy(store), until)
+        pin(copy.copy(store), until, PROTOCOL)
     if outcome.reason == "finished":
         sweep_finished(copy.copy(store))
     if signal.SIGINT in signals:
