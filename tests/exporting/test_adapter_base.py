@@ -141,3 +141,17 @@ def test_an_adapter_inside_a_layer_that_does_more_than_its_product_is_refused(tm
     samebits.train_reference(job, tmp_path / "run")
     with pytest.raises(Refused, match="up does more") if scaled else nullcontext():
         samebits.export(tmp_path / "run", tmp_path / "out", adapter=True)
+
+
+def test_a_layer_that_trained_in_full_comes_with_its_buffers(tmp_path):
+    torch, peft = needs.module("torch"), needs.module("peft")
+    from tests.models.pytorch.test_check import Net, points
+
+    module = Net(lambda module, h: module.norm(h))
+    module.norm = torch.nn.BatchNorm1d(8).eval()
+    model, weights = samebits.from_torch(module)
+    job = Job(model, points(), Train(1, 8), weights=weights, lora=LoRA(2, train=("norm",)))
+    samebits.train_reference(job, tmp_path / "run")
+    samebits.export(tmp_path / "run", tmp_path / "out", adapter=True)
+    peft.PeftModel.from_pretrained(module, tmp_path / "out")
+    assert samebits.verify_export(tmp_path / "out").ok

@@ -1,6 +1,7 @@
 """An export has a config.json only if transformers then loads the model that trained."""
 
 import json
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -179,3 +180,20 @@ def test_positions_that_were_shared_by_hand_are_all_there(tmp_path):
     assert not report["missing_keys"]
     saved = needs.module("safetensors.numpy").load_file(tmp_path / "out/model.safetensors")
     assert "lm_head.weight" not in saved
+
+
+@pytest.mark.parametrize("family", ["llama", "olmo"])
+@pytest.mark.parametrize("change", ["activation", "equal activation"])
+def test_a_subclass_with_other_logits_is_not_loaded_as_its_base(tmp_path, family, change):
+    class Own(type(plain := small(family))):
+        def __init__(self, config):
+            super().__init__(config)
+            (CHANGES | HARMLESS)[change](self)
+
+    notes = exported(Own(plain.config), tmp_path).notes
+    assert any("Own" in note for note in notes) == (change in CHANGES)
+    with pytest.raises(samebits.Refused, match="class Own") if change in CHANGES else nullcontext():
+        samebits.pretrained(tmp_path / "out")
+    samebits.pretrained(tmp_path / "out", ignore=["needs_class"])
+    wanted = Own.from_pretrained(tmp_path / "out")(torch.tensor(IDS)).logits.detach()
+    np.testing.assert_allclose(samebits.predict(tmp_path / "run", DATA, ranks=1), wanted, atol=1e-4)

@@ -80,6 +80,13 @@ def for_peft(
     }
 
 
+def held_buffers(trained: Trained, layers: Collection[str]) -> dict[str, naming.LazyTensor]:
+    """PEFT wants all that a layer held whole has, such as its running mean."""
+    tensors = naming.source_tensors(trained)
+    rest = trained.starting.index.rest if trained.starting else ()
+    return {PREFIX + name: tensors[name] for name in rest if name.rpartition(".")[0] in layers}
+
+
 def _stacked(trained: Trained, weights: Sequence[str]) -> Floats:
     """The parts of a fused layer each have an adapter. Together they are one of a higher rank."""
     return np.concatenate([read_factors(trained, weight)[0] for weight in weights])

@@ -11,11 +11,12 @@ import numpy as np
 
 from samebits.config import Table
 from samebits.errors import Damaged, Refused
-from samebits.exporting.adapter import for_peft, require_called
+from samebits.exporting.adapter import for_peft, held_buffers, require_called
 from samebits.exporting.base import lacking
 from samebits.graph.graph import LINEAR
 from samebits.models import LanguageModel
 from samebits.models.hf import tensors
+from samebits.models.hf.common import NEEDS_CLASS
 from samebits.models.places import SourceRows, published_places
 from samebits.text import first_few
 from samebits.trained_model import naming
@@ -92,6 +93,8 @@ def contents_of(
         if edition > 1 and trained.imported and trained.lora:
             require_called(trained, places)
         named, config = for_peft(trained, places, lacking(trained, places) if edition > 1 else ())
+        if edition > 1 and trained.imported:
+            named = held_buffers(trained, config["modules_to_save"] or ()) | named
         return ExportContents(named, config=config | _task(trained, bool(found)))
     if found:
         return ExportContents(naming.tensors_at(trained, places), model=found[1])
@@ -113,6 +116,8 @@ def _of_an_import(trained: Trained, notes: list[str]) -> ExportContents:
     if trained.sources.get("unlike_config") or any(map(_WRAPPED.search, named)):
         notes.append(_UNLIKE_CONFIG)
         return ExportContents(named)
+    if kind := config.get(NEEDS_CLASS):
+        notes.append(f"Load it with your class {kind}. transformers' own gives other logits.")
     # transformers draws what was tied by hand, unless it is there under each of its names.
     nodes = trained.graph.nodes
     tables = {nodes[node.inputs[1]].name for node in nodes if node.op == "embedding"}

@@ -95,3 +95,13 @@ def test_what_is_kept_from_the_weights_of_an_earlier_call_is_refused(make):
 
 def test_a_kept_view_follows_its_weight():
     require_as_in_pytorch(job_of(keeping(lambda bias: bias.detach()[None])))
+
+
+def test_carried_state_is_refused_though_it_has_no_effect_yet():
+    def between(module, h):
+        h = h + 1e-20 * getattr(module, "last", 0)
+        module.last = h.detach()
+        return h
+
+    with pytest.raises(samebits.Refused, match="an earlier call"):
+        require_as_in_pytorch(job_of(Net(between), batch=2))

@@ -8,6 +8,7 @@ from samebits.config import Table
 from samebits.errors import Refused
 
 SPECIAL_TOKENS = ("bos_token_id", "eos_token_id", "pad_token_id")
+NEEDS_CLASS = "needs_class"  # an export's key for the user's subclass that alone gives its logits
 # Keys that say how to tokenize, generate or label, and change nothing that a model computes.
 _INERT = (
     *("bos_token_id", "eos_token_id", "max_position_embeddings"),
@@ -29,10 +30,20 @@ class Place(NamedTuple):
     parts: int = 1
 
 
+def require_no_own_class(keys: Table, path: Path, ignore: Collection[str]) -> None:
+    if keys.get(NEEDS_CLASS) and NEEDS_CLASS not in ignore:
+        raise Refused(
+            f"{path} is for the class {keys[NEEDS_CLASS]}, whose logits are not those of its base "
+            "class. Load it with that class, and give it to from_torch. To take the weights for "
+            f'the base class, set model.ignore = ["{NEEDS_CLASS}"].'
+        )
+
+
 class ConfigJson:
     """The keys of a `config.json`. Each must be taken by name, or `finish` refuses it."""
 
     def __init__(self, keys: Table, path: Path, ignore: Collection[str] = ()) -> None:
+        require_no_own_class(keys, path, ignore)
         self._keys = {
             key: value
             for key, value in keys.items()

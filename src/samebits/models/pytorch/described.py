@@ -62,6 +62,25 @@ def _has_users_operations(calls: Sequence[Call], plain: Any) -> bool:
     return any(call.line and not is_known(call.line.partition(" (`")[0]) for call in found)
 
 
+def _built(kind: Any, config: Any) -> Any:
+    try:
+        with torch.random.fork_rng(devices=[]), torch.device("meta"):
+            return kind(copy.deepcopy(config))
+    except Exception:  # The class takes more than a config, or refuses this one.
+        return None
+
+
+def unlike_its_base(wrapped: WithLoss, fields: Mapping[str, Field]) -> bool:
+    """Whether a user's subclass has other logits than the model that its config's type names."""
+    module = wrapped.module
+    bases = (x for x in type(module).__mro__ if x.__module__.startswith("transformers.models."))
+    base = next(bases, type(module))
+    if base is type(module) or base.__name__.endswith("PreTrainedModel"):
+        return False
+    plain = _built(base, module.config)
+    return plain is not None and computes_otherwise(plain, wrapped, fields)
+
+
 def unlike_config(
     wrapped: WithLoss, fields: Mapping[str, Field], read: Set[str], calls: Sequence[Call]
 ) -> bool:
@@ -72,10 +91,7 @@ def unlike_config(
         return True
     if not type(module).__module__.startswith("transformers."):
         return False
-    try:
-        with torch.random.fork_rng(devices=[]), torch.device("meta"):
-            plain = type(module)(copy.deepcopy(module.config))
-    except Exception:  # Its class takes more than a config, or refuses this one.
+    if (plain := _built(type(module), module.config)) is None:
         return True
     if _has_users_operations(calls, plain) or _has_other_layers(module, plain):
         return True

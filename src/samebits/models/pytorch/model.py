@@ -18,6 +18,7 @@ from samebits.errors import Refused
 from samebits.graph.nodes import Field
 from samebits.graph.ops.base import require
 from samebits.models.arrays import FromArrays, as_array
+from samebits.models.hf.common import NEEDS_CLASS
 from samebits.models.places import Placed, SourceRows
 from samebits.models.pytorch import attention, losses, patterns, splits
 from samebits.models.pytorch.buffers import with_buffers
@@ -209,7 +210,7 @@ class Imported(Placed):
             ).hexdigest()
 
     def _described(self, wrapped: Any, fields: Mapping[str, Field]) -> Table:
-        from samebits.models.pytorch.described import unlike_config
+        from samebits.models.pytorch.described import unlike_config, unlike_its_base
 
         libraries = [name for name in ("samebits", "torch", "transformers") if name in sys.modules]
         versions = {name: str(sys.modules[name].__version__) for name in libraries}
@@ -219,6 +220,9 @@ class Imported(Placed):
         keys = json.loads(config.to_json_string()) | {
             "architectures": [type(self._module).__name__]
         }
+        keys.pop(NEEDS_CLASS, None)
+        if unlike_its_base(wrapped, fields):
+            keys[NEEDS_CLASS] = type(self._module).__name__
         forwards = (type(part).forward for part in self._module.modules())
         own = {"own_code": True} if any(map(is_users, forwards)) else {}
         read = {place.tensor for place in self.places.values()}

@@ -16,6 +16,7 @@ from samebits.config import Table
 from samebits.data import hub
 from samebits.errors import Refused
 from samebits.models.arrays import QUANTIZED, FromArrays
+from samebits.models.hf.common import require_no_own_class
 from samebits.models.hf.folder import CONFIG
 from samebits.models.hf.load import INDEX, WEIGHTS, adapter_beside, link_outside, weight_files
 from samebits.models.hf.tensors import read_header
@@ -50,6 +51,7 @@ def _load(
     torch: Any, transformers: Any, folder: Path, origin: Table, keys: Table
 ) -> tuple[Imported, FromArrays]:
     reload = partial(load, torch, transformers, folder, origin, keys)
+    require_no_own_class(hub.read_json(folder / CONFIG), folder / CONFIG, origin.get("ignore", ()))
     keys = dict(keys)
     splits, vocab = keys.pop("splits", None), keys.pop("vocab", None)
     try:

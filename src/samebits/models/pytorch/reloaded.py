@@ -22,7 +22,8 @@ def computes_otherwise(plain: Any, wrapped: WithLoss, fields: Mapping[str, Field
     module = wrapped.module
     try:
         _compute_buffers(plain, module)
-        if _settings(plain) == _settings(module) and _has_buffers_of(plain, module):
+        is_alike = type(plain) is type(module) and _settings(plain) == _settings(module)
+        if is_alike and _has_buffers_of(plain, module):
             return False
         arguments = _made_up_row(wrapped, fields)
         found = _logits(module, arguments)

@@ -1,0 +1,14 @@
+# The export of a subclass ran as its base class
+
+**Found by:** a model tester of PyTorch's idioms (`export_of_a_subclass_runs_as_its_base_class`).
+
+**How it showed:** `evaluate` took the export of a `LlamaForCausalLM` subclass with another activation for a plain Llama, in silence.
+
+**Cause:** A subclass keeps its config, with which it loads itself, and the loader goes by `model_type`.
+
+**Fix:** If its logits on a made-up row are not its base class's, the config gets `needs_class`, which the loader refuses unless
+`ignore` names it. The export has a note. Refusing every unknown class would refuse those that only have another loss.
+
+**Test:** The last of `tests/exporting/test_wrapped.py`, and `tests/frozen/test_own_class.py`.
+
+**Cost:** Each `Job` of a subclass takes two more forward passes of one row. transformers' `AutoModel` ignores the key, and stored runs lack it.
