@@ -185,7 +185,9 @@ def test_positions_that_were_shared_by_hand_are_all_there(tmp_path):
 @pytest.mark.parametrize("family", ["llama", "olmo"])
 @pytest.mark.parametrize("change", ["activation", "equal activation"])
 def test_a_subclass_with_other_logits_is_not_loaded_as_its_base(tmp_path, family, change):
-    class Own(type(plain := small(family))):
+    plain = small(family)
+
+    class Own(type(plain)):
         def __init__(self, config):
             super().__init__(config)
             (CHANGES | HARMLESS)[change](self)
