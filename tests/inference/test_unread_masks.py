@@ -7,6 +7,7 @@ import samebits
 from samebits import Job, Refused, Train, nn
 from samebits.models.llama import Llama, LlamaConfig
 from tests import needs
+from tests.frozen.unfed_arguments import ROWS, wrapped_job
 from tests.inference.test_whose_output import DATA, MASK, UNMASKED, VOCAB, Own, losses_of
 
 
@@ -59,3 +60,24 @@ def test_a_model_that_needs_neither_mask_takes_data_with_both(tmp_path):
     assert samebits.evaluate(tmp_path, held_out, ranks=1).tokens == MASK[:4].sum()
     assert len(samebits.score(tmp_path, held_out, ranks=1)) == 4
     assert len(samebits.predict(tmp_path, held_out, ranks=1)) == 4
+
+
+@pytest.mark.parametrize("is_earlier", [False, True])
+@pytest.mark.parametrize("causal", [False, True])
+def test_a_module_refuses_a_field_that_it_takes_but_trained_without(tmp_path, causal, is_earlier):
+    job = wrapped_job(causal, ROWS)
+    if is_earlier:
+        job.sources.pop("unfed_arguments", None)
+    samebits.train_reference(job, tmp_path)
+    full = {"attention_mask": np.ones((4, 4), int), "ids": np.arange(4)}
+    wanted = samebits.predict(tmp_path, ROWS, ranks=1)
+    assert np.array_equal(samebits.predict(tmp_path, ROWS | full, ranks=1), wanted)
+    for name in ["attention_mask"] if is_earlier else ["attention_mask", "scale"]:
+        for use in samebits.predict, samebits.evaluate:
+            with pytest.raises(Refused, match=f"doesn't follow the batch's {name}"):
+                use(tmp_path, ROWS | {name: np.tri(4, dtype=int)}, ranks=1)
+
+
+def test_but_not_one_that_it_ignored_in_training(tmp_path):
+    samebits.train_reference(wrapped_job(False, ROWS | {"unused": np.arange(4)}), tmp_path)
+    assert len(samebits.predict(tmp_path, ROWS | {"unused": np.ones(4, int)}, ranks=1)) == 4

@@ -24,7 +24,7 @@ from samebits.data.prepare import prepare
 from samebits.data.table import held_out_files, held_out_rows
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
-from samebits.inference.masks import require_plain, require_within_mask, unread_fields
+from samebits.inference.masks import Unread, require_plain, require_within_mask, unread_fields
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, runner_for
 from samebits.results import held_out, metrics
@@ -152,7 +152,7 @@ def _totals(
     graph: Graph,
     dataset: datasets.Dataset,
     as_trained: bool,
-    unread: set[str],
+    unread: Unread,
     rank: RankState,
     rows: Span,
 ) -> list[metrics.Total]:

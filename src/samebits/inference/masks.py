@@ -1,6 +1,8 @@
 """A graph that was traced without a mask can't follow one that it is given later."""
 
+import math
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,6 +12,7 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.ops.attention import Settings
 from samebits.job.padding import counts_padding, is_numbered_from_zero, is_padded_at_the_end
+from samebits.models.pytorch.unfed import OF_TOKENIZERS, UNFED
 from samebits.trained_model.model import Trained
 
 _AT_ONCE = 256  # rows
@@ -26,31 +29,54 @@ _OTHER_POSITIONS = (
     "document a row of its own, or a built-in model a `documents` field that numbers them. To "
     "count through each row, leave position_ids out."
 )
+_UNFED = (
+    "The model doesn't follow the batch's {0}. Its forward takes that argument, but it trained "
+    "without it. Leave {0} out to use the default, or load the run's state_dict in PyTorch."
+)
+_TOKENS = {"input_ids", "labels", "targets"}  # A language model gets them by other names.
 
 
-def unread_fields(trained: Trained) -> set[str]:
-    """Those that have a meaning for a published model, if it is one, and that it doesn't read."""
-    if not ("transformers" in trained.sources or trained.table):
-        return set()
-    known = {"attention_mask", "position_ids"}
-    if (trained.sources.get("transformers", {}).get("type_vocab_size") or 0) > 1:
-        known.add("token_type_ids")
-    return known - trained.graph.fields.keys()
+class Unread(NamedTuple):
+    """Fields that have a meaning for a model, and that its graph may not read."""
+
+    names: set[str]
+    may_pool: bool = False  # whether its output may be a mean over the tokens that aren't padding
+
+
+def unread_fields(trained: Trained) -> Unread:
+    sources, graph = trained.sources, trained.graph
+    names = set(sources.get(UNFED, ())) - _TOKENS
+    if "targets" in graph.fields:  # `require_within_mask` checks it.
+        names.discard("mask")
+    if "transformers" in sources or trained.table:
+        names |= OF_TOKENIZERS
+        if (sources.get("transformers", {}).get("type_vocab_size") or 0) <= 1:
+            names.discard("token_type_ids")
+        return Unread(names)
+    attends = any(node.op == "attention" for node in graph.nodes)
+    if trained.imported and UNFED not in sources and attends:  # as in a run of release 0.3.0
+        names.add("attention_mask")
+    shape = () if graph.output is None else graph.types[graph.output].shape
+    return Unread(names, may_pool=math.prod(shape[:-1]) <= graph.batch)
 
 
 def require_plain(
-    graph: Graph, unread: set[str], data: Dataset, rows: NDArray[np.int64], scored: bool = True
+    graph: Graph, fields: Unread, data: Dataset, rows: NDArray[np.int64], scored: bool = True
 ) -> None:
-    """Refuses rows that need one of the `unread` fields.
+    """Refuses rows that need one of the unread `fields`.
 
     In a causal model no token sees the padding at a row's end, which must not be `scored`.
     """
     attentions = [Settings(*node.ints).causal for node in graph.nodes if node.op == "attention"]
     causal = all(attentions) if attentions else "inputs" in graph.fields
-    unread = unread & data.fields.keys()
+    unread = fields.names & (data.fields.keys() - graph.fields.keys())
     for batch in _batches(data, rows) if unread else ():
+        for name in sorted(unread - OF_TOKENIZERS):
+            is_a_mask = name == "mask" or name.endswith("attention_mask")
+            if not (is_a_mask and batch[name].all()):
+                raise Refused(_UNFED.format(name))
         if "attention_mask" in unread and not batch["attention_mask"].all():
-            unseen = causal and is_padded_at_the_end(batch)
+            unseen = causal and not fields.may_pool and is_padded_at_the_end(batch)
             if not unseen or (scored and counts_padding(batch)):
                 raise Refused(_UNFOLLOWED.format("attention_mask"))
         if "token_type_ids" in unread and batch["token_type_ids"].any():

@@ -12,7 +12,7 @@ from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
 from samebits.graph.graph import Graph, needed_nodes
 from samebits.graph.nodes import Field
-from samebits.inference.masks import require_plain, unread_fields
+from samebits.inference.masks import Unread, require_plain, unread_fields
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, StrPath, runner_for
 from samebits.runtime.likelihood import require_trained_output
@@ -69,7 +69,7 @@ def _outputs(
     graph: Graph,
     node: int,
     dataset: datasets.Dataset,
-    unread: set[str],
+    unread: Unread,
     rank: RankState,
     rows: Span,
 ) -> NDArray[np.float32]:

@@ -19,7 +19,7 @@ from samebits.data.messages import Chat
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference import prompts
-from samebits.inference.masks import require_plain, require_within_mask, unread_fields
+from samebits.inference.masks import Unread, require_plain, require_within_mask, unread_fields
 from samebits.inference.ranks import Arrangement, RankState, micro_batch
 from samebits.inference.runner import Runner, StrPath, counting, runner_for
 from samebits.runtime.decoding import position_limit
@@ -204,7 +204,7 @@ def _divided(batches: Sequence[_Batch], replicas: int) -> list[list[_Batch]]:
 
 
 def _work(
-    by_replica: Sequence[Sequence[_Batch]], unread: set[str], rank: RankState
+    by_replica: Sequence[Sequence[_Batch]], unread: Unread, rank: RankState
 ) -> dict[int, Likelihood]:
     found = {}
     for graph, data, indices, numbers in by_replica[rank.replica]:

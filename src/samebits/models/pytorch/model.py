@@ -40,6 +40,7 @@ from samebits.models.pytorch.losses import BatchTotal
 from samebits.models.pytorch.moves import MOVES
 from samebits.models.pytorch.origins import is_users
 from samebits.models.pytorch.scope import Scope
+from samebits.models.pytorch.unfed import UNFED, unfed_arguments
 from samebits.models.pytorch.values import Value
 from samebits.nn import tape
 from samebits.nn.mending import mended
@@ -202,6 +203,7 @@ class Imported(Placed):
         self.read(train.batch)
         with self.eager.as_captured():
             self.sources = self._described(wrapped, fields)
+        self.sources[UNFED] = unfed_arguments(self._module, {*fields, *self._arguments})
         if adapted and (layers := layers_that_do_more(self._calls)):
             self.sources["not_only_linear"] = layers
         if wrapped.own_lines:
