@@ -10,8 +10,7 @@
 Two of 800 further schedules showed that a redo may save among the skipped steps, so the tries before such a redo count too.
 Comparing losses was rejected: they show no fault of the update.
 
-**Open:** if an amendment begins among those skipped steps, nothing is compared. A generation has one spec, and the later one may not skip the earlier
-steps, or give them rows. Going further back with no comparison would void sound steps on nobody's word.
+An amendment among those steps was [a bug of its own](search_ends_at_an_amendment_among_skipped_steps.md).
 
 **Test:** `tests/cluster/protocol/test_skipped_steps.py`, `tests/cluster/test_reference_search.py`, and 100 more schedules of `test_search.py`.
 

@@ -101,8 +101,13 @@ class Worker:
             self._touching.shutdown()
             return self._start(0, self.optimizer.initialize(self.job), None)
 
-    def load(self, store: Store, manifest: Manifest, read: Reader = read_blocks) -> str:
-        """Start from a checkpoint of any layout. Returns its digest."""
+    def load(
+        self, store: Store, manifest: Manifest, read: Reader = read_blocks, skipped_to: int = 0
+    ) -> str:
+        """Start from a checkpoint of any layout. Returns the state's digest.
+
+        Any later steps up to `skipped_to` are taken to be skipped, and are passed over.
+        """
         if manifest.spec != self._memory.spec_hash:
             raise Damaged(
                 f"The checkpoint of step {manifest.step} is of another spec than the run's."
@@ -111,7 +116,12 @@ class Worker:
             self.optimizer.read(store, manifest, read)
             self._touching.shutdown()
             ours = self.optimizer.finish_loading()
-            return self._start(manifest.step, ours, manifest.digest)
+            if skipped_to <= manifest.step:
+                return self._start(manifest.step, ours, manifest.digest)
+            self._agree_on_digest(manifest.step, ours, manifest.digest)
+            skipped = range(manifest.step + 1, skipped_to + 1)
+            optimizer.pass_over(self._spec, self.optimizer.blocks(), skipped)
+            return self._start(skipped_to, self.optimizer.finish_loading(), None)
 
     def step(
         self, step: int, flags: Callable[[], int] = int, norms: bool = False, scored: bool = False
@@ -207,6 +217,16 @@ class Worker:
         self._step = self._allowed = step
         all_gather = self._all_gather_for(step + 1)
         buckets = all_gather.expect(step)
+        found = self._agree_on_digest(step, ours, expected)
+        for bucket in buckets:
+            self.optimizer.write_copy(bucket, self._memory.turn_of(step + 1), later=0)
+            all_gather.send(bucket, step)
+        if self._delay:
+            self._all_gather_now(step + 2, later=1)
+            self._all_gather_for(step + 2).wait_for_all()  # only one copy awaits the frozen weights
+        return found
+
+    def _agree_on_digest(self, step: int, ours: digest.Partial, expected: str | None) -> str:
         subject = f"the start of spec {self._memory.spec_hash[:16]} from step {step}"
         with self._span("totals"):
             part = Totals(subject, self.rank, partial_digest=ours.tobytes())
@@ -217,12 +237,6 @@ class Worker:
                 f"The checkpoint of step {step} holds state with the digest {found[:16]}, "
                 f"but that step's digest is {expected}."
             )
-        for bucket in buckets:
-            self.optimizer.write_copy(bucket, self._memory.turn_of(step + 1), later=0)
-            all_gather.send(bucket, step)
-        if self._delay:
-            self._all_gather_now(step + 2, later=1)
-            self._all_gather_for(step + 2).wait_for_all()  # only one copy awaits the frozen weights
         return found
 
     def _allow_through(self, last: int) -> None:

@@ -26,7 +26,7 @@ from tests.cluster.simulation.world import Host, World
 SCHEDULES, CHUNK = 300, 50
 
 
-@pytest.mark.parametrize("first", range(0, SCHEDULES, CHUNK))
+@pytest.mark.parametrize("first", [*range(0, SCHEDULES, CHUNK), search.FIRST_AMENDED_AMONG_SKIPS])
 def test_the_rules_hold_and_sound_hosts_finish_the_run(first):
     seen = Counter()
     for seed in range(first, first + CHUNK):

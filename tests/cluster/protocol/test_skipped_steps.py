@@ -78,7 +78,6 @@ def test_the_search_goes_on_from_a_checkpoint_that_a_redo_saved_among_them(seed)
     search.run(search.make_world(seed))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="One generation has one spec.")
 def test_it_goes_on_past_an_amendment_among_them():
     world, bad = skipping(range(61, 81), 20, onset=25)
     run_to(world, 66)
@@ -87,3 +86,12 @@ def test_it_goes_on_past_an_amendment_among_them():
     caught(world, bad)
     world.run(20 * TIMEOUT)
     assert not world.promises.wrong_steps
+
+
+def test_a_search_through_them_overshoots_by_no_more_than_it_had_to_go():
+    world, bad = skipping(range(101, 141), 1, onset=140)
+    run_to(world, 150)
+    fault = caught(world, bad)
+    assert world.run(200 * TIMEOUT, lambda: world.promises.step > fault.last)
+    kept = min(f.kept for f in world.promises.faults)
+    assert not world.promises.wrong_steps and 0 < 100 - kept <= fault.kept - 100

@@ -22,6 +22,7 @@ from tests.cluster.simulation.schedules import TIMEOUT, strike
 from tests.cluster.simulation.world import Host, World
 
 FIRST_WITH_SKIPS = 200  # of the seeds
+FIRST_AMENDED_AMONG_SKIPS = 10_000
 
 
 class Searching(Promises):
@@ -122,10 +123,15 @@ def run(world):
     """Raises `Broken` if a rule or a promise breaks, or if sound hosts can't finish the run."""
     rng, promises = world.rng, world.promises
     bad = rng.choice(world.launch(rng.randint(3, 5), joining=True))
+    if world.seed >= FIRST_AMENDED_AMONG_SKIPS:
+        world.run(9 * TIMEOUT, lambda: promises.generations)
+        amend(world, ahead=rng.choice(world.skip))
     onset = rng.randint(1, 25)
     world.run(9 * TIMEOUT, lambda: promises.step >= onset)
     promises.first_bad, promises.unseen[bad.address] = bad.address, 2
     seen = onset + rng.randint(0, 20)
+    if world.seed >= FIRST_AMENDED_AMONG_SKIPS:
+        seen = max(seen, world.skip.stop + rng.randint(0, 5))
     world.run(9 * TIMEOUT, lambda: promises.step >= seen)
     wrong.go_wrong(world, bad)
     require(world.run(9 * TIMEOUT, lambda: promises.barred), "the host was not barred")

@@ -31,7 +31,11 @@ from samebits.text import first_few
 
 
 class VoidedTry(NamedTuple):
-    """A voided step that stands in for a redo, with the `amendments` that it had."""
+    """A voided step that stands in for a redo, with the `amendments` that it had.
+
+    They may have begun among the skipped steps before it. Those that had another spec are passed
+    over, since what a skipped step leaves doesn't depend on its rows.
+    """
 
     step: int
     digest: str
@@ -189,9 +193,7 @@ def first_try_after(
         if then := record.state:
             amendments = then.amendments[: then.followed]
             is_outdated = _spec_hash(then, amendments) != spec
-            # A spec that began among the skipped steps doesn't describe those before it.
-            if all((each.after or 0) <= checkpoint.step for each in amendments):
-                tries += [VoidedTry(step, digest, amendments, is_outdated) for digest in digests]
+            tries += [VoidedTry(step, digest, amendments, is_outdated) for digest in digests]
             digests = []
     return min(reversed(tries), key=lambda each: each.is_outdated, default=None)
 

@@ -53,7 +53,8 @@ class CommitTracker:
     ) -> None:
         self.plan = plan
         self.workers = plan.workers
-        self.whole_step = self.committed = self.saved = plan.step
+        self.whole_step = plan.begins_after
+        self.committed = self.saved = plan.step
         self.steps: list[StepRecord] = []  # whole, but not in the log yet
         self.digests: dict[int, str] = {}
         self.failure: m.Failure | None = None

@@ -82,8 +82,13 @@ class GenerationPlan(Struct, frozen=True):
 
     @property
     def step(self) -> int:
-        """The step whose state the ranks begin with."""
+        """The step whose state the ranks load."""
         return self.checkpoint.step if self.checkpoint else 0
+
+    @property
+    def begins_after(self) -> int:
+        """Later than `step` only in a trial whose spec began among the skipped steps after it."""
+        return max([self.step, *(each.after or 0 for each in self.amendments)])
 
     @property
     def working_hosts(self) -> list[Peer]:
