@@ -113,11 +113,15 @@ def wrong_answers() -> list[str]:
     return [name for name, answer in answers().items() if answer != KNOWN[name]]
 
 
+class WrongAnswer(Diverged):
+    """A kernel gave other bits than it must. That takes no second opinion."""
+
+
 def check() -> None:
     """Raises Diverged unless this thread, with the kernels now chosen, computes the known bits."""
     float_mode.require_standard()
     if wrong := wrong_answers():
-        raise Diverged(
+        raise WrongAnswer(
             f"The self-test got wrong bits in {', '.join(wrong)} with the "
             f"{kernels.instruction_set()} kernels. The cause is a bad build or a faulty "
             "processor. Reinstall samebits, or try another layout.isa."

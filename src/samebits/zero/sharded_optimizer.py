@@ -15,6 +15,7 @@ from xxhash import xxh3_64_intdigest
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import to_bf16, widened
 from samebits.arithmetic.kernels import Array
+from samebits.arithmetic.selftest import WrongAnswer
 from samebits.errors import Diverged
 from samebits.graph.blocks import Block
 from samebits.graph.nodes import ParameterInfo, Shape
@@ -174,7 +175,7 @@ class ShardedOptimizer:
         sample = slice(None, None, source.size // ROUNDINGS_CHECKED | 1)  # odd, to meet every lane
         written = widened(each.copies[turn].values.flat[sample])
         if not np.array_equal(written, widened(to_bf16(source.flat[sample])), equal_nan=True):
-            raise Diverged(
+            raise WrongAnswer(
                 f"Rank {self._rank} rounded its weights of {info.name} wrongly as it made their "
                 "working copy. No committed step used that copy. Test that host's processor, then "
                 "resume."

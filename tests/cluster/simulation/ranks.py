@@ -4,6 +4,7 @@ from functools import cache
 
 from blake3 import blake3
 
+from samebits.arithmetic.selftest import WrongAnswer
 from samebits.cluster.protocol import messages as m
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.results.record import StepRecord
@@ -72,9 +73,11 @@ class Ranks:
         elif self.alive:
             then(*args)
 
-    def trouble(self, kind, text, exit_code=1, peer=-1):
+    def trouble(self, kind, text, exit_code=1, peer=-1, miscomputed=False):
         failure = m.Failure(text, exit_code)
-        self.host.deliver(m.Trouble(self.plan.generation, kind, failure, self.step, peer))
+        self.host.deliver(
+            m.Trouble(self.plan.generation, kind, failure, self.step, peer, miscomputed=miscomputed)
+        )
 
     def die(self):
         """Peers that can still be reached see their connections close."""
@@ -97,7 +100,9 @@ class Ranks:
         """A bad host's `illness` is where its ranks fail, and how. One that hangs says nothing."""
         where, kind, error = self.host.illness or (None, None, None)
         if where == place and kind != "hang":
-            self.trouble(kind, str(error), error.exit_code)
+            self.trouble(
+                kind, str(error), error.exit_code, miscomputed=isinstance(error, WrongAnswer)
+            )
         return where == place
 
     def load(self):

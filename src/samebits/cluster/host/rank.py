@@ -10,6 +10,7 @@ from functools import partial
 
 import msgspec
 
+from samebits.arithmetic.selftest import WrongAnswer
 from samebits.cluster.host.holding import Holding
 from samebits.cluster.host.shard_exchange import ShardExchange
 from samebits.cluster.host.tracing import Tracer
@@ -227,4 +228,6 @@ class Rank:
         failure = Failure.of(processes.portable(error, f"Rank {self._rank}"))
         kind, peer = ("link", error.rank) if isinstance(error, PeerLost) else (kind, -1)
         shared = isinstance(error, WrongDigest)
-        return Trouble(self._context.plan.generation, kind, failure, self._step, peer, shared)
+        miscomputed = isinstance(error, WrongAnswer)
+        generation = self._context.plan.generation
+        return Trouble(generation, kind, failure, self._step, peer, shared, miscomputed)

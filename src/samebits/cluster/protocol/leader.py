@@ -126,7 +126,7 @@ class Leader:
         if self.resignation:
             return
         self._admission.review(self._log.state.amended_keys)
-        pongs = (member.pong for member in membership.members.values())
+        pongs = [member.pong for member in membership.members.values()]
         may_write = not (self._log.busy or self.result)
         if may_write and (finding := wrong_hosts.unrecorded(pongs, self._log.state)):
             self._void(partial(wrong_hosts.void_for_finding, finding))
@@ -145,7 +145,9 @@ class Leader:
         if self.result:
             self._ending.linger()
         elif all(membership.answered(name) or self._excused(name) for name in membership.members):
-            if monitor:
+            if finding := wrong_hosts.failed_self_test(pongs, self._log.state):
+                self._void(partial(wrong_hosts.void_for_finding, finding))
+            elif monitor:
                 self._review(monitor)
             else:
                 self._gather()

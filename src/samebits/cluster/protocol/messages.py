@@ -178,6 +178,7 @@ class Trouble(Struct, frozen=True, tag=True):
     - "stuck": the leader's watchdog found that all are alive and none gets on.
 
     A `shared` trouble is with a total over all ranks, so all have it, whichever caused it.
+    A rank that `miscomputed` got a known answer wrong, as in its self-test.
     """
 
     generation: int
@@ -186,6 +187,7 @@ class Trouble(Struct, frozen=True, tag=True):
     step: int = 0
     peer: int = -1
     shared: bool = False
+    miscomputed: bool = False
 
     @property
     def order(self) -> int:

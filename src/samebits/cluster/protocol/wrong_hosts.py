@@ -37,12 +37,9 @@ def finding_of(plan: m.GenerationPlan, difference: Difference) -> m.Finding:
             text += " They are on two machines, and it takes a third to tell which is wrong."
         elif len(peers) > 1:
             text += " There are too few hosts to tell which is wrong."
-
-    def suspect(peer: m.Peer) -> Suspect:
-        beside = (h.name for h in plan.hosts if h.hostname == peer.hostname and h not in peers)
-        return Suspect(peer.name, peer.hostname, wrong is not None, tuple(beside))
-
-    return m.Finding(plan.generation, difference.step, tuple(map(suspect, peers)), text)
+    others = [host for host in plan.hosts if host not in peers]
+    suspects = tuple(_suspect(peer, others, confirmed=wrong is not None) for peer in peers)
+    return m.Finding(plan.generation, difference.step, suspects, text)
 
 
 def unrecorded(pongs: Iterable[m.Pong], state: RunState) -> m.Finding | None:
@@ -52,13 +49,44 @@ def unrecorded(pongs: Iterable[m.Pong], state: RunState) -> m.Finding | None:
     return next((f for f in findings if (f.generation, f.step) not in recorded), None)
 
 
+def failed_self_test(pongs: Sequence[m.Pong], state: RunState) -> m.Finding | None:
+    """For hosts that got a known answer wrong, if their machines answer for any step.
+
+    With no other host to go on, the job ends, and they are only in doubt: it may be a bad build.
+    """
+    failures = {
+        pong.host: trouble.failure
+        for pong in pongs
+        if (trouble := pong.trouble)
+        and trouble.miscomputed
+        and trouble.generation == state.generation
+    }
+    wrong = [host for host in failures if _mark_of(host.hostname, state) < state.step]
+    if not wrong or not state.current or state.fault:
+        return None
+    others = [pong.host for pong in pongs if pong.host not in failures]
+    has_others = bool(others) or len(state.current.hosts) > len(failures)
+    suspects = tuple(_suspect(host, others, confirmed=has_others) for host in wrong)
+    verb = "compute" if len(wrong) > 1 else "computes"
+    text = f"A check at the start found that {some([host.name for host in wrong])} {verb} wrongly."
+    return m.Finding(
+        state.generation, state.step + 1, suspects, f"{text} {failures[wrong[0]].text}"
+    )
+
+
+def _suspect(peer: m.Peer, others: Iterable[m.Peer], *, confirmed: bool) -> Suspect:
+    beside = tuple(other.name for other in others if other.hostname == peer.hostname)
+    return Suspect(peer.name, peer.hostname, confirmed, beside)
+
+
+def _mark_of(hostname: str, state: RunState) -> int:
+    """The step after which these cores answer for the run."""
+    marks = (mark for name, mark in state.checks.marks().items() if share_cores(name, hostname))
+    return min(marks, default=state.step)
+
+
 def void_for_finding(finding: m.Finding, state: RunState) -> Rewound:
-    marks = [
-        mark
-        for hostname, mark in state.checks.marks().items()
-        if any(share_cores(hostname, host.hostname) for host in finding.hosts)
-    ]
-    kept = min([finding.step - 1, *marks])
+    kept = min(finding.step - 1, *(_mark_of(host.hostname, state) for host in finding.hosts))
     if finding.hosts[0].confirmed:
         return _void(finding, kept, False, state)
     return _void(finding, _saved_by(kept, state), True, state)
