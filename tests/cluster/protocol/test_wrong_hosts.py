@@ -128,6 +128,22 @@ def test_a_finding_outlives_the_leader_that_first_heard_it():
     assert world.promises.barred == {bad.address} and not world.promises.wrong_steps
 
 
+def test_a_host_in_doubt_does_not_hold_up_a_sound_one():
+    world = checked(2)
+    world.excuses.add(Diverged)
+    sound, bad = world.hosts
+    caught(world, bad)
+    world.finish()
+    other = Host(world, joining=True)
+    world.run(2 * TIMEOUT)
+    doubted = Host(world, address=sound.address, joining=True)
+    world.run(TIMEOUT)
+    assert goes_on_undisturbed(world, 2 * TIMEOUT) and last_hosts(world) == {other.name}
+    assert "in doubt" in notices(doubted)
+    Host(world, address=bad.address, joining=True)
+    assert world.run(2 * TIMEOUT, lambda: world.promises.barred == {bad.address})
+
+
 def test_a_newcomer_answers_only_for_its_own_steps():
     world = checked(3, checkpoint=Checkpoints(every=50), seconds=30)
     new = Host(world, joining=True)

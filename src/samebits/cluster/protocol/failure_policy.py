@@ -130,10 +130,16 @@ class FailurePolicy:
         """Give every host another place in the next lineup."""
         self._turn += 1
 
-    def on_placed(self, offered: Iterable[m.Peer], hosts: Collection[m.Peer]) -> None:
-        """A host that was passed over for its memory is left out like any other."""
+    def on_placed(
+        self, offered: Iterable[m.Peer], hosts: Collection[m.Peer], doubted: Collection[m.Peer]
+    ) -> None:
+        """A host that was passed over, in doubt or for its memory, is left out like any other."""
         for host in offered:
-            if host not in hosts and host.name not in self.quarantine:
+            if host in hosts or host.name in self.quarantine:
+                continue
+            if host in doubted:
+                self.quarantine.add(host.name, "it is in doubt, and too few hosts can judge it")
+            else:
                 memory = f"{host.memory / 2**30:.1f} GiB"
                 self.quarantine.add(host.name, f"the job doesn't fit with its memory, {memory}")
 

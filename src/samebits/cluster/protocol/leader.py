@@ -244,7 +244,8 @@ class Leader:
         outnumbered = len(membership.absent) > len(pongs)
         needed = self._setup.settings.cluster.min_hosts
         quiet, short = context.now - membership.last_arrival, ""
-        if doubt := wrong_hosts.doubt_among([pong.host for pong in pongs], self._log.state):
+        doubt = wrong_hosts.doubt_among([pong.host for pong in pongs], self._log.state)
+        if doubt and not self._without_doubted(pongs):
             needed, short = max(needed, wrong_hosts.JUDGES), f" {doubt.text} {doubt.advice}"
             if not self._setup.joining and self._setup.expected < wrong_hosts.JUDGES:
                 self._ending.fail(m.Failure.of(Diverged(short.strip())))
@@ -292,8 +293,18 @@ class Leader:
         # An amended layout holds for hosts that keep their line, as far as it fits them.
         lenient = resizing or any(key.startswith("layout.") for key in state.settings)
         lineups = self._policy.lineups([pong.host for pong in pongs])
+        if trusted := self._without_doubted(pongs):
+            lineups += self._policy.lineups(trusted)
         request = requests.ChooseLayout(partial(choose, self._setup, state, lineups, lenient))
         self._log.ask(request, partial(self._start, pongs, resizing, tried))
+
+    def _without_doubted(self, pongs: list[m.Pong]) -> list[m.Peer]:
+        """The other hosts, if some that have joined are in doubt and the job can spare them."""
+        hosts = [pong.host for pong in pongs]
+        doubted = wrong_hosts.in_doubt(hosts, self._log.state)
+        if self._setup.joining and 0 < len(doubted) <= self._policy.spare_hosts(len(hosts)):
+            return [host for host in hosts if host not in doubted]
+        return []
 
     def _lacks_checkpoint(self) -> bool:
         """After damage, look for spares. With no checkpoint left to try, end the job."""
@@ -358,7 +369,8 @@ class Leader:
             self._log.start_run(partial(self._start, pongs, resizing, tried, placed))
             return
         checkpoint = self._policy.checkpoint(state)
-        self._policy.on_placed((pong.host for pong in pongs), placed.hosts)
+        offered = [pong.host for pong in pongs]
+        self._policy.on_placed(offered, placed.hosts, wrong_hosts.in_doubt(offered, state))
         until = min(pong.until for pong in pongs if pong.host in placed.hosts)
         out = self._policy.quarantine.entries([*self.membership.members, *self.membership.absent])
         skipped = max(0, self._last_generation - state.generation)

@@ -179,6 +179,10 @@ def doubt_among(hosts: Sequence[m.Peer], state: RunState) -> Fault | None:
     return None
 
 
+def in_doubt(hosts: Iterable[m.Peer], state: RunState) -> list[m.Peer]:
+    return [h for h in hosts if state.checks.against(h.name, h.hostname, confirmed=False)]
+
+
 def lifted_doubts(steps: Steps, state: RunState) -> Retired | None:
     """The fold lifts a doubt only if a sweep passes under its very hostname.
 
