@@ -3,13 +3,14 @@
 import pytest
 
 from samebits.cluster.protocol.placement import Placement, next_generation
+from samebits.config import Optimizer
 from samebits.store import RunState, open_store, read_manifest, write_shards
 from samebits.store.faults import Checks, Passed
 from samebits.training import spawn
 from samebits.training.host_memory import HostMemory
 from samebits.training.worker import Worker
 from tests.cluster.simulation.world import Host, World
-from tests.training.harness import commit, gather, job_of, layout_of, llama, take_steps
+from tests.training.harness import commit, gather, job_of, layout_of, llama, on_workers, take_steps
 from tests.training.spot_checks.test_checks import ALWAYS
 
 SAVED = 20
@@ -91,3 +92,20 @@ def test_a_kind_that_only_a_skipped_step_computes_leaves_no_gap_at_a_restart(tmp
     run.train(1, SAVED)
     run.train(1, 2 * SAVED)
     assert not run.checks.unchecked(0, SAVED)
+
+
+@pytest.mark.parametrize("optimizer", ["adamw", "muon"])
+@pytest.mark.parametrize("gradients", ["fp32", "integer"])
+def test_every_layout_updates_with_the_same_kinds(optimizer, gradients):
+    """A generation's first step logs none of those, so any later one's sweeps must have them."""
+
+    def update_kinds(worker):
+        worker.step(1)
+        return {kind for kind in worker._checks._sampler.kinds if kind.phase == "update"}
+
+    job = job_of(*llama(), Optimizer(kind=optimizer), gradients=gradients)
+    one, several = (
+        set().union(*on_workers(job, layout, update_kinds, spot_checks=ALWAYS))
+        for layout in (layout_of([1]), layout_of([2, 2], tp=2))
+    )
+    assert one and one == several

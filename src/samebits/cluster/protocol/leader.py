@@ -21,6 +21,7 @@ from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.monitor import AMENDED, GenerationMonitor
 from samebits.cluster.protocol.placement import Placement, choose, next_generation
 from samebits.cluster.protocol.redos import Redos, Repeat, Stop, Void, VoidFor, difference_behind
+from samebits.cluster.protocol.terms import amended_settings
 from samebits.errors import Diverged
 from samebits.results.times import Times
 from samebits.store import entries as log
@@ -236,7 +237,9 @@ class Leader:
             or self._lacks_checkpoint()
         ):
             return
-        context.adopt(self._admission.given(), self._log.state.settings)
+        state = self._log.state
+        checkpoint = self._policy.checkpoint(state)
+        context.adopt(self._admission.given(), amended_settings(state, checkpoint))
         pongs = [member.pong for _, member in sorted(membership.members.items())]
         # Hosts come back one by one after all were lost, and the first must not refuse the job.
         returning = self._setup.joining and self._log.state.generation > 0
@@ -271,11 +274,7 @@ class Leader:
             self._give_way(len(pongs))
         else:
             membership.losses.clear()
-            state = self._log.state
-            checkpoint, place = (
-                self._policy.checkpoint(state),
-                partial(self._place, pongs, resizing),
-            )
+            place = partial(self._place, pongs, resizing)
             if checkpoint and backtracking.may_compare_voided_step(state, checkpoint.step):
                 self._log.ask(requests.FindVoidedTry(checkpoint), place)
             else:
@@ -381,7 +380,7 @@ class Leader:
             cause = f"to compare step {tried.step} with its voided try, under that try's spec"
             plan = replace(plan, amendments=tried.amendments, until=tried.step, cause=cause)
             entry = replace(entry, cause=cause)
-        begin = m.Begin(plan, self._admission.given(), state.settings)
+        begin = m.Begin(plan, self._admission.given(), amended_settings(state, checkpoint))
         self._log.ask(
             requests.ReadDigests(plan.step),
             lambda past: self._log.propose(

@@ -9,6 +9,7 @@ from blake3 import blake3
 from samebits import config
 from samebits.cluster.protocol.messages import Envelope, Terms
 from samebits.config import Settings
+from samebits.store.entries import Checkpoint, RunState
 
 # Raise this when the meaning of a message changes, or anything that ranks send each other. A
 # change to the fields of a message between agents makes a new `PROTOCOL` by itself.
@@ -45,6 +46,15 @@ def not_default(settings: Settings) -> dict[str, Any]:
 
 def with_given(settings: Settings, given: Mapping[str, Any]) -> Settings:
     return config.convert(config.override(msgspec.to_builtins(settings), given), Settings)
+
+
+def amended_settings(state: RunState, checkpoint: Checkpoint | None) -> dict[str, Any]:
+    """Those in force, for a generation from `checkpoint`. It scores what it redoes as before."""
+    due = state.amendments_through(checkpoint.step if checkpoint else 0)
+    then = due[-1].settings if due else {}
+    scoring = {key: value for key, value in then.items() if key.startswith("eval.")}
+    others = {key: value for key, value in state.settings.items() if not key.startswith("eval.")}
+    return others | scoring
 
 
 def conflicts(
