@@ -12,7 +12,7 @@ from tests import jobs
     "train", [samebits.train_reference, partial(samebits.train, ranks=1)], ids=["one", "ranks"]
 )
 def test_amended_scoring_begins_at_the_amendment(train, tmp_path):
-    job, scoring = jobs.small_job(), {"eval.every": 1, "eval.batches": 1}
+    job, scoring = jobs.small_job(data__held_out=32), {"eval.every": 1, "eval.batches": 1}
     first, second = [], []
     train(job, tmp_path, until=3, overrides=scoring, on_step=first.append)
     samebits.rewind(tmp_path, 2)  # No checkpoint is left, as after a kill.

@@ -19,7 +19,7 @@ from samebits.cluster.host.launch import (
     require_counts,
 )
 from samebits.cluster.protocol import backtracking
-from samebits.cluster.protocol.terms import not_default, with_given
+from samebits.cluster.protocol.terms import amended_settings, not_default, with_given
 from samebits.config import Checkpoints, Overrides, Settings
 from samebits.errors import Damaged, Diverged, NonFinite, Refused
 from samebits.job import Job
@@ -137,12 +137,12 @@ class _Generation:
         state = log.state
         self.steps = state.length(job.spec.train.steps)
         self._unamended = settings
-        self._settings = with_given(settings, state.settings)
         self._number = max(state.generation, last_generation(place)) + 1
         self._damaged: dict[store.Checkpoint, str] = {}
         self.amended = False  # since it read the log
         self._job, self._plain = job, plain
         self.reference, self._checkpoint = self._resume()
+        self._settings = with_given(settings, amended_settings(state, self._checkpoint))
         self._pending: list[StepRecord] = []
 
     def train(self, until: int, stop: _Stop, tell: OnEvent, heartbeat: Heartbeat) -> None:
@@ -230,12 +230,12 @@ class _Generation:
             try:
                 trial = self._reference_for(tried.amendments)
                 trial.load(log.store, manifest)
-                digest = _digest_at(trial, step)
+                digest = _digest_at(trial, tried)
             except Refused as error:  # That spec's data may be gone, and the run needs it no more.
                 tell(events.Notice(backtracking.not_compared(step, str(error))))
                 return
         else:
-            digest = _digest_at(self.reference, step)
+            digest = _digest_at(self.reference, tried)
             self.reference.load(log.store, manifest)
         if digest != tried.digest:
             failure = backtracking.lack_of_a_witness(log.state, step)
@@ -303,8 +303,9 @@ class _Generation:
                 raise _Overtaken
 
 
-def _digest_at(reference: Reference, step: int) -> str:
-    while reference.steps < step:
+def _digest_at(reference: Reference, tried: backtracking.VoidedTry) -> str:
+    reference.pass_over(max((each.after or 0 for each in tried.amendments), default=0))
+    while reference.steps < tried.step:
         reference.step()
     return reference.digest()
 

@@ -3,7 +3,7 @@
 from samebits.arithmetic.selftest import WrongAnswer
 from samebits.errors import Diverged
 from tests.cluster.protocol.test_voiding import run_to
-from tests.cluster.protocol.test_wrong_hosts import SWEEP, checked
+from tests.cluster.protocol.test_wrong_hosts import SWEEP, caught, checked
 from tests.cluster.simulation.scenes import (
     TIMEOUT,
     goes_on_undisturbed,
@@ -51,6 +51,18 @@ def test_its_steps_are_voided_when_it_comes_back():
     again = Host(world, address=bad.address, joining=True)
     again.illness = ILLNESS
     require_barred(world, again)
+
+
+def test_it_settles_a_doubt_between_two_hosts():
+    world = checked(2)
+    world.excuses.add(Diverged)
+    caught(world, world.hosts[1])
+    world.finish()
+    sound, bad = [Host(world, address=each.address, joining=True) for each in world.hosts[:2]]
+    bad.illness = ILLNESS
+    Host(world, joining=True)
+    world.run(4 * TIMEOUT)
+    assert world.promises.barred == {bad.address} and sound.name in last_hosts(world)
 
 
 def test_a_newcomer_ends_with_its_error_and_voids_nothing():

@@ -301,9 +301,11 @@ class Leader:
         """The other hosts, if some that have joined are in doubt and the job can spare them."""
         hosts = [pong.host for pong in pongs]
         doubted = wrong_hosts.in_doubt(hosts, self._log.state)
-        if self._setup.joining and 0 < len(doubted) <= self._policy.spare_hosts(len(hosts)):
-            return [host for host in hosts if host not in doubted]
-        return []
+        if not self._setup.joining or not 0 < len(doubted) <= self._policy.spare_hosts(len(hosts)):
+            return []
+        if not (wrong_hosts.doubt_among(hosts, self._log.state) or any(p.veteran for p in pongs)):
+            return []  # They were started to judge each other, and are told if no layout lets them.
+        return [host for host in hosts if host not in doubted]
 
     def _lacks_checkpoint(self) -> bool:
         """After damage, look for spares. With no checkpoint left to try, end the job."""

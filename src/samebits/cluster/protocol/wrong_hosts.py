@@ -50,7 +50,7 @@ def unrecorded(pongs: Iterable[m.Pong], state: RunState) -> m.Finding | None:
 
 
 def failed_self_test(pongs: Sequence[m.Pong], state: RunState) -> m.Finding | None:
-    """For hosts that got a known answer wrong, if their machines answer for any step.
+    """For hosts that got a known answer wrong, if they answer for any step or are in doubt.
 
     With no other host to go on, the job ends, and they are only in doubt: it may be a bad build.
     """
@@ -61,7 +61,8 @@ def failed_self_test(pongs: Sequence[m.Pong], state: RunState) -> m.Finding | No
         and trouble.miscomputed
         and trouble.generation == state.generation
     }
-    wrong = [host for host in failures if _mark_of(host.hostname, state) < state.step]
+    doubted = in_doubt(failures, state)
+    wrong = [h for h in failures if h in doubted or _mark_of(h.hostname, state) < state.step]
     if not wrong or not state.current or state.fault:
         return None
     others = [pong.host for pong in pongs if pong.host not in failures]
