@@ -7,7 +7,8 @@ weights were zeros. Release 0.3.0 has it too.
 
 **Cause:** The partial file was named by the process id, which both had in common, so the second writer truncated the first's.
 
-**Fix:** Each output draws its own number. `prepare`, `report` and `trace` share that code.
+**Fix:** Each output draws its own number. `prepare`, `report` and `trace` share that code
+(`prepare_in_two_containers_gives_zeros`).
 
 **Test:** `tests/test_userfiles.py`: `test_two_writers_with_one_process_id_share_no_partial_file`.
 

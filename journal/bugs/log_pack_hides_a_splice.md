@@ -12,4 +12,5 @@ it read them all.
 
 **Test:** `tests/store/test_mixed_copies.py`: `test_a_pack_of_the_replaced_entries_hides_no_splice`.
 
-**Cost:** While a run has a checkpoint that its log never named, each start reads every entry, not every pack.
+**Cost:** While a run has a checkpoint that its log never named, each start reads every entry, not every pack. With 5,000 entries
+on a MinIO on the same machine, that part of a start took 1.8 s in place of 0.5 s, in one try.

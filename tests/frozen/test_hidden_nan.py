@@ -22,6 +22,13 @@ def test_it_replays_and_the_receipt_names_those_steps(options):
     assert found.followed_skips == skipped() != ()
 
 
+def test_a_stored_receipt_that_names_them_still_counts():
+    """Release 0.4.0's plain replay wrote it."""
+    receipt = STORED.with_name("hidden_nan_receipt.json")
+    audits = samebits.report(STORED, receipts=[receipt]).audits
+    assert audits.receipts[0].receipt.followed_skips == skipped() and not audits.not_recomputed
+
+
 def test_it_replays_from_a_checkpoint():
     assert samebits.replay(STORED, 5, job=job(), ranks=1).ok
 

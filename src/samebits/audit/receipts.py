@@ -10,7 +10,8 @@ from msgspec import Struct
 from samebits.audit.inputs import Difference
 from samebits.errors import Refused
 from samebits.results.record import StepRecord
-from samebits.store import Record, RunState
+from samebits.store import Record, Rewound, RunState
+from samebits.store.log import last_good_state
 from samebits.store.entries import Hash, Number
 from samebits.store.steps import committed
 from samebits.text import printable
@@ -137,7 +138,20 @@ def check(
                 vouched |= same.intersection(range(span.first, span.last + 1))
         found = receipt.difference
         disputes = found is not None and (found.step not in then or found.step in same)
+        if found and found.step and found.step not in then and slot is not None:
+            disputes = not _was_replaced(found.step, records, slot, now)
         checked.append(Checked(name, receipt, foreign, disputes and not foreign))
     digests = {step: record.digest for step, record in now.items()}
     others = {*now, *range(origin + 1, state.step + 1)} - vouched  # A repair may have lost records.
     return Audits(tuple(checked), spans_of(vouched, digests), spans_of(others, digests))
+
+
+def _was_replaced(
+    step: int, records: Sequence[Record], slot: int, now: Mapping[int, StepRecord]
+) -> bool:
+    """For a step whose record was lost by `slot`, so that only a checkpoint had its digest."""
+    later = (record.entry for record in records[slot + 1 :])
+    if not any(isinstance(entry, Rewound) and entry.step < step for entry in later):
+        return False
+    saved = {c.digest for c in last_good_state(records[: slot + 1]).checkpoints if c.step == step}
+    return step not in now or now[step].digest not in saved

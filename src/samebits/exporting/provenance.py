@@ -13,7 +13,7 @@ from samebits.models.hf import folder, llama, tensors
 from samebits.models.hf.load import WEIGHTS
 from samebits.models.llama import Llama
 from samebits.spec import Spec
-from samebits.store import RunLog
+from samebits.store import Rewound, RunLog, Saved
 from samebits.store.contents import CheckpointReader
 from samebits.store.reading import read_whole
 from samebits.trained_model.model import Trained
@@ -74,6 +74,8 @@ def verify_export(
     logged |= {record.step: record.digest for record in log.steps()}
     committed = range(log.state.first_step + 1, log.state.step + 1)
     lost = [x.step for x in provenance.steps if x.step in committed and x.step not in logged]
+    differing = [x for x in provenance.steps if logged.get(x.step) != x.digest]
+    rewound = [x.step for x in differing if _was_rewound(log, x)]
     if provenance.spec != spec.hash:
         problems.append(
             f"It came from the spec {provenance.spec[:16]}, not the run's {spec.hash[:16]}."
@@ -82,12 +84,14 @@ def verify_export(
         problems += [
             f"It gives step {each.step} the digest {each.digest[:16]}, but the run's log has "
             f"{logged.get(each.step, 'no such step')[:16]}."
-            for each in provenance.steps
-            if logged.get(each.step) != each.digest and each.step not in lost
+            for each in differing
+            if each.step not in lost + rewound
         ]
     unchecked = None
     if lost and not problems:
         unchecked = f"The run's record of step {lost[0]} was lost, and it keeps no such checkpoint."
+    elif rewound and not problems:
+        unchecked = f"The run had that digest for step {rewound[0]}, but has been rewound since."
     elif not problems:
         try:
             if _hash_from(log, spec, provenance, export / weights) != hashes[weights]:
@@ -122,6 +126,18 @@ def _hash(path: Path) -> str | None:
         while piece := file.read(1 << 24):
             hasher.update(piece)
     return hasher.hexdigest()
+
+
+def _was_rewound(log: RunLog, named: Step) -> bool:
+    """Whether the run once saved that state, and no wrong result has been found under it."""
+    was_saved = False
+    for record in log.history():
+        match record.entry:
+            case Saved(checkpoint=saved) if Step(saved.step, saved.digest) == named:
+                was_saved = True
+            case Rewound(step=step, fault=fault) if was_saved and fault and step < named.step:
+                return False
+    return was_saved
 
 
 def _hash_from(log: RunLog, spec: Spec, provenance: Provenance, file: Path) -> str:
