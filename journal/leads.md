@@ -5,15 +5,6 @@ Model testers saw each of these once, or only read it in the code, while they tr
 **Stores**
 
 - A `cluster.timeout` of 1e12 seconds overflows a wait in `store/held.py`, with a traceback.
-- While `checkpoints/` holds one that the log never named, [each start reads every entry](bugs/log_pack_hides_a_splice.md). Nobody has timed that on a long log in a bucket.
-- `verify` can keep giving code 3 after a restore, for a missing old checkpoint that the log still keeps.
-- For a checkpoint of 0.3.0 from a lost generation, the advice to give the amendment again still ends in code 3, with advice to fork.
-- Ten unreadable old folders slowed a resume from about 3 s to 11 s.
-
-**Audits**
-
-- `replay --sample` is refused if it draws only a stretch inside a gap of the log.
-- `verify --export` calls a real export "not an export" once its step is rewound.
 
 **Spot checks**
 
