@@ -25,7 +25,7 @@ from samebits.errors import Damaged, Diverged, NonFinite, Refused
 from samebits.job import Job
 from samebits.job.amended import change_for, held_out_record
 from samebits.reference.trainer import Reference
-from samebits.results.record import StepRecord
+from samebits.results.record import StepRecord, redo_difference
 from samebits.spec import Spec, differences
 from samebits.store.endings import pin, sweep_finished
 from samebits.store.folders import last_generation
@@ -237,7 +237,7 @@ class _Generation:
         else:
             digest = _digest_at(self.reference, tried)
             self.reference.load(log.store, manifest)
-        if digest != tried.digest:
+        if digest != tried.record.digest:
             failure = backtracking.lack_of_a_witness(log.state, step)
             self._append(store.Ended(self._number, "failed", failure.text, failure.exit_code))
             raise failure.error()
@@ -318,8 +318,5 @@ def _require_trusted(state: store.RunState) -> None:
 
 
 def _require_as_logged(record: StepRecord, logged: StepRecord | None) -> None:
-    if logged and record.digest != logged.digest:
-        raise Diverged(
-            f"Step {record.step} has digest {record.digest[:16]} in the reference, but "
-            f"{logged.digest[:16]} in the log. See `samebits replay`."
-        )
+    if logged and (difference := redo_difference(record, logged)):
+        raise Diverged(f"{difference} See `samebits replay`.")

@@ -13,17 +13,15 @@ from samebits import nn
 from samebits.graph.graph import Graph
 from samebits.job import Job
 from samebits.nn.tape import Tape
-from samebits.results.record import StepRecord
+from samebits.results.record import StepRecord, is_old
 
 _PROBE = "samebits.attention"  # a metric that is NaN if an input of attention can spread one
 _REPORTED = f"train/{_PROBE}"
 
 
 def may_be_one(logged: StepRecord, graph: Graph) -> bool:
-    """Later releases log the rows of each host, or at least the worst rows."""
-    is_old = not (logged.rows or logged.worst)
     not_finite = logged.grad_norm is None or (logged.loss is None and logged.tokens > 0)
-    return is_old and not_finite and any(node.op == "attention" for node in graph.nodes)
+    return is_old(logged) and not_finite and any(node.op == "attention" for node in graph.nodes)
 
 
 def was_followed(record: StepRecord) -> bool:

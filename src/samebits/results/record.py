@@ -78,6 +78,27 @@ class StepRecord(msgspec.Struct, frozen=True):
         return {_tracked(name): float(x) for name, x in scalars.items() if x is not None}
 
 
+def is_old(logged: StepRecord) -> bool:
+    """Whether 0.1.0 or 0.2.0 logged it. Later releases log each host's rows, or the worst rows."""
+    return not (logged.rows or logged.worst)
+
+
+def redo_difference(redone: StepRecord, logged: StepRecord) -> str | None:
+    """How a redone step differs from its first try, if it does. A skipped one's digest can't."""
+    values: list[tuple[str, object, object]] = [
+        ("loss", redone.loss, logged.loss),
+        ("grad_norm", redone.grad_norm, logged.grad_norm),
+    ]
+    start = f"Step {redone.step} was redone with"
+    if redone.digest != logged.digest:
+        return f"{start} digest {redone.digest[:16]}, but the log has {logged.digest[:16]}."
+    for name, ours, theirs in values:
+        # What wasn't finite could depend on the processor then.
+        if ours != theirs and not (is_old(logged) and None in (ours, theirs)):
+            return f"{start} {name} {ours}, but the log has {theirs}."
+    return None
+
+
 def _tracked(name: str) -> str:
     """A layer may have any name, but a tracker takes few signs. Others are written as codes."""
     kind, _, rest = name.partition("/")

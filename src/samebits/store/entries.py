@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from samebits.errors import Diverged
 from samebits.results.record import StepRecord
-from samebits.store.faults import Checks, Fault, Passed
+from samebits.store.faults import Checks, Fault, Passed, search_depth
 from samebits.store.loading import Loading
 
 Number = Annotated[int, Meta(ge=0, lt=2**48)]
@@ -384,6 +384,8 @@ def fold(state: RunState, entry: Entry) -> RunState:
             if entry.repeats and entry.fault:
                 state = _before_lost_void(state, entry.fault)
             checks = state.checks.after_rewind(entry.step, entry.fault)
+            if _gives_up_search(state, entry):
+                checks = checks.with_none_cleared()
             state = _settled(_rewind(_settled(state) if entry.settles else state, entry))
             state = replace(state, lost=state.lost + entry.lost, checks=checks)
             return _go_forward(state, entry.found) if entry.found else state
@@ -497,6 +499,16 @@ def _rewind(state: RunState, entry: Rewound) -> RunState:
     return replace(
         state, live=False, ended=None, step=step, position=step, checkpoints=kept, voided=voided
     )
+
+
+def _gives_up_search(state: RunState, entry: Rewound) -> bool:
+    """Whether a user rewinds before any redo has shown where a bad host's wrong steps began.
+
+    The states that releases up to 0.3.0 stored took no note of that.
+    """
+    if entry.fault or not entry.settles or entry.step == state.step:
+        return False
+    return search_depth(state.checks.faults, state.step) > 0
 
 
 def _before_lost_void(state: RunState, fault: Fault) -> RunState:

@@ -6,7 +6,7 @@ honours a void, which to it is a rewind.
 
 import re
 import shlex
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from itertools import islice
 from typing import Annotated
 
@@ -125,6 +125,17 @@ class Fault(Struct, frozen=True):
             is_split = len(self.hosts) > len(self.machines)
             needed = "machines" if is_split else "hosts on two machines or more"
         return f"Go on with at least three {needed}, or on other machines, or after {command}."
+
+
+def search_depth(faults: Sequence[Fault], step: int) -> int:
+    """How many voids the search for a bad host's first wrong step has made, in a run at `step`."""
+    for count, fault in enumerate(reversed(faults), 1):
+        if fault.kept != step:
+            break
+        if fault.hosts:
+            return count
+        step = fault.last
+    return 0
 
 
 class Checks(Struct, frozen=True, omit_defaults=True):

@@ -163,6 +163,18 @@ def test_a_later_rewind_past_the_void_gives_up_the_voided_try(back, is_compared)
     assert (tried is not None) == is_compared
 
 
+@pytest.mark.parametrize("is_settled", [False, True])
+def test_a_rewind_that_ends_the_search_leaves_no_step_cleared(is_settled):
+    world = checked(seconds=30, checkpoint=Checkpoints(every=10))
+    fault = caught(world, members(world)[0])
+    if is_settled:
+        assert world.run(TIMEOUT, lambda: RunLog(world.store).state.step > fault.kept)
+    log = RunLog(world.store)
+    assert log.state.checks.is_checked(1)
+    assert log.append(Rewound(fault.kept - 1, settles=True))
+    assert log.state.checks.is_checked(1) == is_settled
+
+
 def test_it_waits_for_no_spot_checks_under_numpy():
     world = spoiled_alone_and_doubted_by_a_newcomer()
     world.place, world.sweep = lambda hosts, resizing: ({"isa": "numpy"}, (1,) * len(hosts)), 0

@@ -75,8 +75,7 @@ class StoreClient:
                 return backtracking.first_try_after(checkpoint, log.state, log.newest_first())
             case requests.ReadDigests(after):
                 records = self._log.steps_after(after)
-                digests = {step: record.digest for step, record in records.items()}
-                return digests, self._hint(lambda: times_at(self._log, after, time.time()), Times())
+                return records, self._hint(lambda: times_at(self._log, after, time.time()), Times())
             case requests.ReadPast():
                 savers: tuple[str, ...] = self._hint(self._savers, ())
                 return last_generation(self._store), savers

@@ -24,8 +24,9 @@ from samebits.arithmetic.machine import ORACLE
 from samebits.cluster.protocol.membership import some
 from samebits.cluster.protocol.messages import Failure, GenerationPlan, Peer
 from samebits.errors import Diverged
+from samebits.results.record import StepRecord
 from samebits.store.entries import Amended, Checkpoint, Rewound, RunState, Steps
-from samebits.store.faults import Fault, machine_of, share_cores
+from samebits.store.faults import Fault, machine_of, search_depth, share_cores
 from samebits.store.records import Record
 from samebits.text import first_few
 
@@ -37,10 +38,13 @@ class VoidedTry(NamedTuple):
     over, since what a skipped step leaves doesn't depend on its rows.
     """
 
-    step: int
-    digest: str
+    record: StepRecord
     amendments: tuple[Amended, ...]
     is_outdated: bool  # if the run has another spec for it now
+
+    @property
+    def step(self) -> int:
+        return self.record.step
 
     def needs_a_trial(self, start: int) -> bool:
         """Whether a generation from `start` only compares it, and commits nothing on the way."""
@@ -48,11 +52,11 @@ class VoidedTry(NamedTuple):
 
 
 class Redo(NamedTuple):
-    """The first step of a generation that differed from the log, and the digest that it had."""
+    """The first step of a generation that differed from the log, and how, in words."""
 
     plan: GenerationPlan
     step: int
-    digest: str
+    difference: str
 
     def can_judge(self, plan: GenerationPlan) -> bool:
         """Whether `plan` redoes the same steps, and a bad core would err on other values in it."""
@@ -82,26 +86,16 @@ def depth(state: RunState) -> int:
 
     A rewind to just that step takes the search up again, which only repeats its last comparison.
     """
-    return _depth(state.checks.faults, state.step)
+    return search_depth(state.checks.faults, state.step)
 
 
 def unexplained(state: RunState) -> int:
     """How many of the latest voids in a row named no host, and were not of a search for one's."""
     faults = state.checks.faults
     for count, fault in enumerate(reversed(faults)):
-        if fault.hosts or _depth(faults[: -count - 1], fault.last):
+        if fault.hosts or search_depth(faults[: -count - 1], fault.last):
             return count
     return len(faults)
-
-
-def _depth(faults: Sequence[Fault], step: int) -> int:
-    for count, fault in enumerate(reversed(faults), 1):
-        if fault.kept != step:
-            break
-        if fault.hosts:
-            return count
-        step = fault.last
-    return 0
 
 
 def checks_second_try(state: RunState) -> bool:
@@ -186,15 +180,15 @@ def first_try_after(
         return None
     spec = _spec_hash(state, state.amendments_through(checkpoint.step))
     tries: list[VoidedTry] = []
-    digests: list[str] = []  # The next entry that carries its state has their spec.
+    found: list[StepRecord] = []  # The next entry that carries its state has their spec.
     for record in records:
         if isinstance(entry := record.entry, Steps):
-            digests += [r.digest for r in entry.records if r.step == step]
+            found += [r for r in entry.records if r.step == step]
         if then := record.state:
             amendments = then.amendments[: then.followed]
             is_outdated = _spec_hash(then, amendments) != spec
-            tries += [VoidedTry(step, digest, amendments, is_outdated) for digest in digests]
-            digests = []
+            tries += [VoidedTry(each, amendments, is_outdated) for each in found]
+            found = []
     return min(reversed(tries), key=lambda each: each.is_outdated, default=None)
 
 

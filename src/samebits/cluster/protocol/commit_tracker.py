@@ -11,7 +11,7 @@ from samebits.cluster.protocol.backtracking import Redo
 from samebits.errors import Diverged
 from samebits.results.digest import finish
 from samebits.results.held_out import is_due
-from samebits.results.record import StepRecord
+from samebits.results.record import StepRecord, redo_difference
 from samebits.results.times import Times
 from samebits.store.entries import Steps
 from samebits.store.faults import Passed
@@ -29,7 +29,7 @@ SaveCost = tuple[float, float]  # seconds of writing, and of stalled training
 class CommitTracker:
     """A step or a checkpoint is whole once every host with ranks has reported its part.
 
-    `logged` has the digests of the steps that earlier generations committed and this one redoes.
+    `logged` has the records of the steps that earlier generations committed and this one redoes.
     `costs` has the last few saves', and outlasts the generation. `streaks` are its log entry's.
     `times` are the run's so far, and `last_step` is where it ends.
 
@@ -41,7 +41,7 @@ class CommitTracker:
     def __init__(
         self,
         plan: m.GenerationPlan,
-        logged: dict[int, str],
+        logged: dict[int, StepRecord],
         costs: list[SaveCost],
         now: float,
         streaks: tuple[int, ...] = (),
@@ -229,17 +229,13 @@ class CommitTracker:
         words = np.frombuffer(b"".join(part.partial_digest for part in parts.values()), np.uint16)
         digest = finish(words.reshape(len(parts), -1).sum(axis=0, dtype=np.uint16))
         record = replace(parts[self.workers[0]].record, digest=digest)
-        logged = self._logged.pop(record.step, digest)
+        logged = self._logged.pop(record.step, None)
         checks = parts[self.workers[0]].spot_checks
-        if logged != digest and not self.differing:
-            text = (
-                f"Step {record.step} was redone with digest {digest[:16]}, but the log has"
-                f" {logged[:16]}."
-            )
+        if logged and not self.differing and (text := redo_difference(record, logged)):
             self.differing = m.Finding(self.plan.generation, record.step, (), text)
-            self.redo = Redo(self.plan, record.step, digest)
+            self.redo = Redo(self.plan, record.step, text)
             if (earlier := self._earlier) and earlier.can_judge(self.plan):
-                self.repeats_earlier = (earlier.step, earlier.digest) == (record.step, digest)
+                self.repeats_earlier = earlier.difference == text
             self._written, self.saving_since = {}, None
         if self.differing:
             self._after_difference(self.differing, record.step, checks.cleared if checks else 0)

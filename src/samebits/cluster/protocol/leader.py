@@ -23,6 +23,7 @@ from samebits.cluster.protocol.placement import Placement, choose, next_generati
 from samebits.cluster.protocol.redos import Redos, Repeat, Stop, Void, VoidFor, difference_behind
 from samebits.cluster.protocol.terms import amended_settings
 from samebits.errors import Diverged
+from samebits.results.record import StepRecord
 from samebits.results.times import Times
 from samebits.store import entries as log
 from samebits.store.checkpoints import Manifest
@@ -391,7 +392,7 @@ class Leader:
         )
 
     def _begin(
-        self, begin: m.Begin, tried: VoidedTry | None, logged: dict[int, str], times: Times
+        self, begin: m.Begin, tried: VoidedTry | None, logged: dict[int, StepRecord], times: Times
     ) -> None:
         plan = begin.plan
         for out in self._policy.quarantine.entries(self.membership.members):
@@ -403,7 +404,7 @@ class Leader:
         streaks = self._log.state.current.streaks if self._log.state.current else ()
         now, steps = self._context.now, self._setup.steps
         checked = backtracking.checks_second_try(self._log.state)
-        logged = {tried.step: tried.digest} if tried else logged
+        logged = {tried.step: tried.record} if tried else logged
         search = checked, self._redos.pending, bool(tried and tried.needs_a_trial(plan.step))
         tracker = CommitTracker(plan, logged, self._save_costs, now, streaks, times, steps, *search)
         self._monitor = GenerationMonitor(self._context, self.membership, self._policy, tracker)

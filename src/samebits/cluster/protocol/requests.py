@@ -50,7 +50,7 @@ class ReadLog(Request, frozen=True):
 
 
 class ReadDigests(Request, frozen=True):
-    """Answers with the logged digests of the steps after this one, and the run's times."""
+    """Answers with the logged records of the steps after this one, and the run's times."""
 
     step: int
 
