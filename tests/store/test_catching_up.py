@@ -270,3 +270,11 @@ def test_a_sample_that_ends_in_a_gap_of_the_log_goes_on_to_a_digest(job, prepare
     prepare(backup)
     found = samebits.replay(backup, sample=1, seed="h", plain=True)  # It draws the end at step 6.
     assert found.ok and found.sample == 2
+
+
+def test_a_start_retires_the_missing_ones_that_another_had_no_time_for(restored, job, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr("samebits.store.older_log._retire_missing", lambda _: None)
+        catch_up(open_store(restored), job.spec)
+    catch_up(open_store(restored), job.spec)
+    assert samebits.verify(restored).ok

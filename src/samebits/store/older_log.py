@@ -89,6 +89,8 @@ def _take_up(
     except Damaged:
         return None
     if not later:
+        if (rewind := _last_rewind(log)) and rewind.found:
+            _retire_missing(log)
         return None
     if RunLog(store).head != log.head:
         return _again(store, spec, proven, last)
@@ -128,8 +130,16 @@ def _again(store: Store, spec: Spec, proven: Checkpoint | None, last: float) -> 
 
 def _is_catching_up(log: RunLog) -> bool:
     """That takes several entries, whose writer may have been killed."""
+    rewind = _last_rewind(log)
+    return rewind is not None and (rewind.found is not None or rewind.repeats)
+
+
+def _last_rewind(log: RunLog) -> Rewound | None:
+    """The log's last entry, if it is one."""
+    if log.state.live or log.state.ended:
+        return None
     last = next(log.newest_first()).entry
-    return isinstance(last, Rewound) and (last.found is not None or last.repeats)
+    return last if isinstance(last, Rewound) else None
 
 
 def _on_the_way(log: RunLog, newest_first: list[Checkpoint], best: Checkpoint) -> list[Checkpoint]:
@@ -301,7 +311,8 @@ def _is_whole(store: Store, spec: Spec, checkpoint: Checkpoint) -> bool:
 def _retire_missing(log: RunLog) -> None:
     """The lost entries did, or else `verify` would name them for ever."""
     state = log.state
-    gone = [c for c in state.checkpoints if c != state.origin and not has_all_files(log.store, c)]
+    older = (c for c in state.checkpoints[:-1] if c != state.origin)
+    gone = [c for c in older if not has_all_files(log.store, c)]
     if gone:
         log.append(Retired(tuple(gone), "Its files were gone when an older log was restored."))
 
