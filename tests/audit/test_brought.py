@@ -7,6 +7,8 @@ import pytest
 
 import samebits
 from samebits import Refused
+from samebits.job import load
+from samebits.models.llama import Llama, LlamaConfig
 from tests.audit.test_amend import command
 from tests.audit.test_moved_inputs import A, B, folder, train  # noqa: F401
 
@@ -73,3 +75,24 @@ def test_a_script_with_only_data_says_that_no_model_is_compared(monkeypatch):
 def test_no_later_option_takes_the_place_of_an_input(line):
     train(A, 2)
     assert "only one" in command(line.replace("HEAD", samebits.status("run").head), 2)
+
+
+def test_a_script_whose_source_has_trained_on_accuses_no_run():
+    def job():
+        model = Llama(LlamaConfig(vocab=64, dim=8, ffn=8, layers=1, heads=2))
+        own = load("job.toml", A)[0]
+        return samebits.Job(model, own.data, own.spec.train, weights="source")
+
+    train(B, 2, run="source")
+    samebits.train_reference(job(), "run", until=2)
+    train(B, 4, run="source")
+    with pytest.raises(Refused, match="other weights than when the run began"):
+        samebits.replay("run", job=job(), plain=True)
+
+
+def test_a_parents_config_accuses_no_fork():
+    train(A, 2, run="parent")
+    samebits.fork("parent", "job.toml", "run", overrides=(own := A | {"train.steps": 4}))
+    train(own)
+    with pytest.raises(Refused, match="None of these steps had your job"):
+        replay(A)

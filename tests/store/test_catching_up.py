@@ -19,6 +19,7 @@ from tests.store.test_restores import (  # noqa: F401
     prepare,
     replace_folder,
     run,
+    spoil,
     state_of,
     train,
 )
@@ -278,3 +279,13 @@ def test_a_start_retires_the_missing_ones_that_another_had_no_time_for(restored,
         catch_up(open_store(restored), job.spec)
     catch_up(open_store(restored), job.spec)
     assert samebits.verify(restored).ok
+
+
+def test_a_rotten_block_in_an_older_logs_checkpoint_lets_it_go_forward(prepare, run, tmp_path):
+    prepare(run, 1)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    prepare(run, 10)
+    replace_folder(backup, run, "log")
+    spoil(run, 1)
+    prepare(run)
+    assert state_of(run).current.checkpoint.step == 10

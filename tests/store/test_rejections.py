@@ -139,3 +139,11 @@ def test_a_store_that_stays_silent_is_given_two_time_outs(server, size, sent):
     with pytest.raises(Unavailable, match="doesn't answer"):
         impatient(patience=0.5).create("a", [bytes(size)])
     assert server.requests == sent
+
+
+def test_a_redirect_is_no_wrong_region_once_any_request_has_worked(server):
+    store = open_store("s3://runs/a", patience=0.05)
+    store.read("a")
+    server.errors = [(302, "")] * 1000
+    with pytest.raises(Unavailable):
+        store.delete("a")

@@ -8,6 +8,8 @@ from itertools import zip_longest
 from os import PathLike
 from typing import Any
 
+from msgspec.structs import replace
+
 import samebits
 from samebits import config
 from samebits import data as datasets
@@ -315,11 +317,20 @@ def _with_its_own_files(
 def _refuse_job(given: jobs.Job, log: RunLog, stages: Sequence[Stage]) -> None:
     stage = stages[-1]
     own = given.resuming(stage.spec, stage.log.sources)
-    if any(has_spec(given, each) for each in stages_of(log)):
+    parent = log.state.start.parent if log.state.start else None
+    is_the_parents = parent is not None and parent.spec == given.seal().hash
+    if is_the_parents or any(has_spec(given, each) for each in stages_of(log)):
         lines = "; ".join(differences(stage.spec, own.seal()))
         raise Refused(
             f"None of these steps had your job, though the run records it for others. Step "
             f"{stage.first_step} against your job: {lines}. Give the job that these steps had, or "
             "only the data."
+        )
+    source = stage.log.sources().get("model", {}).get("weights")
+    is_same_source = source and source == given.sources.get("model", {}).get("weights")
+    if is_same_source and replace(own.spec, weights=stage.spec.weights) == stage.spec:
+        raise Refused(
+            f"Your job is the run's, but {source} gives it other weights than when the run began. "
+            "Name the step or the files that it began from, or give only the data."
         )
     compare_specs(stage.spec, own.spec)

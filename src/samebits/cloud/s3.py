@@ -19,13 +19,13 @@ if TYPE_CHECKING:
     from obstore.store import ClientConfig, RetryConfig
 
 _KEYS = ("AWS_ACCESS_KEY_ID", "AWS_SESSION_TOKEN")
+_ELSEWHERE = (
+    "<Code>(AuthorizationHeaderMalformed|PermanentRedirect|IllegalLocationConstraintException|"
+    "InvalidRegion)<|redirect without LOCATION"
+)
 _REJECTIONS = {
     "<Code>(ExpiredToken|InvalidToken|InvalidTokenId|TokenRefreshRequired)<": (
         "The session token has expired or is not valid ({}). Renew AWS_SESSION_TOKEN and its keys"
-    ),
-    "<Code>(AuthorizationHeaderMalformed|PermanentRedirect|IllegalLocationConstraintException|"
-    "InvalidRegion)<|redirect without LOCATION": (
-        "The region is wrong ({}). Set AWS_REGION to the bucket's"
     ),
     "<Code>InvalidBucketName<": "The bucket's name is not valid ({})",
     # The answer to a HEAD has no body, so its 400 can't say that a token or region is the cause.
@@ -99,6 +99,9 @@ def translated(url: str) -> Iterator[None]:
         problem = (reason[1] if reason else text).rstrip(". ")
         if "NoSuchBucket" in text:
             raise NoBucket(f"The bucket of {url} doesn't exist. Create it first") from None
+        if re.search(_ELSEWHERE, text):
+            advice = "Set AWS_REGION to the bucket's"
+            raise NoBucket(f"The region is wrong ({problem}). {advice}") from None
         if "501 Not Implemented" in text:
             raise Rejected(f"The store {url} lacks a needed feature: {problem}") from None
         if "/latest/api/token" in text:  # A machine's role is the last place that obstore tries.

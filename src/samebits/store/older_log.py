@@ -94,10 +94,11 @@ def _take_up(
         return None
     if RunLog(store).head != log.head:
         return _again(store, spec, proven, last)
-    has_latest = state.latest and has_all_files(store, state.latest)
     lost = _lost_amendment(log, *later[0])
-    if has_latest and (lost or not _is_catching_up(log)):
-        return lost and f"{lost} The run goes on from step {state.saved} without that amendment."
+    if lost and state.latest and has_all_files(store, state.latest):
+        return f"{lost} The run goes on from step {state.saved} without that amendment."
+    if state.latest and not _is_catching_up(log) and _is_whole(store, spec, state.latest):
+        return None
     usable = next((each for each in later if has_all_files(store, each[0])), None)
     if usable and (problem := _lost_amendment(log, *usable)):
         error = LostAmendment(f"{problem} {_ways_on(store, state, *usable)}")
