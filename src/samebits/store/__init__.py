@@ -21,7 +21,6 @@ from samebits.store.entries import RunState as RunState
 from samebits.store.entries import Saved as Saved
 from samebits.store.entries import Start as Start
 from samebits.store.entries import Steps as Steps
-from samebits.store.entries import fold as fold
 from samebits.store.entries import logged_steps as logged_steps
 from samebits.store.files import Store as Store
 from samebits.store.files import open_store as open_store
@@ -33,5 +32,6 @@ from samebits.store.retention import is_garbage as is_garbage
 from samebits.store.retention import retention_for as retention_for
 from samebits.store.retention import save_due as save_due
 from samebits.store.retention import to_retire as to_retire
+from samebits.store.rules import fold as fold
 from samebits.store.shards import Shard as Shard
 from samebits.store.snapshot import write_shards as write_shards

@@ -30,7 +30,6 @@ from samebits.store.entries import (
     Saved,
     Start,
     Steps,
-    fold,
     logged_steps,
 )
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store, open_store
@@ -51,6 +50,7 @@ from samebits.store.records import (
     read_record,
     scan,
 )
+from samebits.store.rules import fold
 from samebits.store.steps import backwards_with_lost_rewinds, committed
 
 _LIST_EVERY = 16  # entries

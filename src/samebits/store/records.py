@@ -12,10 +12,11 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from samebits.errors import Damaged, Unavailable
-from samebits.store.entries import Entry, Illegal, Lost, Number, RunState, fold
+from samebits.store.entries import Entry, Illegal, Lost, Number, RunState
 from samebits.store.faults import Checks
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store
 from samebits.store.hashed import decode_hashed
+from samebits.store.rules import fold
 
 FOLDER_ENTRIES = 1000
 STATE_EVERY = 64

@@ -20,7 +20,7 @@ from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged
 from samebits.results.spot_checks import Difference, Kind, Result, Round
 from samebits.store import Retired, RunLog, RunState
-from samebits.store.entries import fold
+from samebits.store.rules import fold
 from tests.cluster.simulation import schedules
 from tests.cluster.simulation.promises import Promises, require
 from tests.cluster.simulation.ranks import Ranks
