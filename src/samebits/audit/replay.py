@@ -323,8 +323,8 @@ def _refuse_job(given: jobs.Job, log: RunLog, stages: Sequence[Stage]) -> None:
         lines = "; ".join(differences(stage.spec, own.seal()))
         raise Refused(
             f"None of these steps had your job, though the run records it for others. Step "
-            f"{stage.first_step} against your job: {lines}. Give the job that these steps had, or "
-            "only the data."
+            f"{stage.first_step} against your job: {lines}. Give the job of the steps that you "
+            "named, or of the stretches that were drawn, or only the data."
         )
     source = stage.log.sources().get("model", {}).get("weights")
     is_same_source = source and source == given.sources.get("model", {}).get("weights")
