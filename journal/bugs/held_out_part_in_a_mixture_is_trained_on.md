@@ -10,4 +10,4 @@
 
 **Test.** `tests/audit/test_held_out_apart.py`: `test_but_not_a_part_that_is_one_source_of_its_mixture`, and the next.
 
-**Cost.** A mixture's script can't score the training part of one source.
+**Cost.** None. At first a source's training part was refused as a named set, and so was a source with no weight (`split_source_of_a_mixture_is_refused_as_a_named_set`). The last test of that file shows both.

@@ -6,7 +6,7 @@
 
 **Cause.** Only three names were checked, and only for a plain model of transformers. A run didn't say what its module takes.
 
-**Fix.** An import records `unfed_arguments`, and inference refuses such a field unless it is known to change nothing. A run of 0.3.0 has no such record, so if it attends, its `attention_mask` is checked.
+**Fix.** An import records `unfed_arguments`, and inference refuses such a field unless it is known to change nothing. A run of 0.3.0 has no such record, so if it attends without a mask, its `attention_mask` is checked. At first one with a mask was refused too (`import_of_030_that_masks_its_own_padding_cannot_predict`).
 No check of its other arguments is possible, as the run holds none of its code.
 
 **Test.** The last two of `tests/inference/test_unread_masks.py`, and `tests/frozen/test_unfed_arguments.py`.

@@ -354,3 +354,11 @@ def test_nor_whole_arrays_that_are_one():
     with pytest.raises(Refused, match="would be trained on"):
         samebits.train_reference(job(data, held_out=kept), "run", until=1)
     samebits.train_reference(job(data, held_out=data, held_out_sets={"b": kept}), "run", until=1)
+
+
+def test_a_mixture_may_score_a_sources_training_part_or_one_with_no_weight():
+    training, kept = samebits.hold_out(tokens("a.npy").read(np.arange(40)), 4)
+    other = tokens("b.npy").read(np.arange(40))
+    data = samebits.Mixture(a=(training, 1), b=(other, 1), c=(kept, 0))
+    made = job(data, held_out=kept, held_out_sets={"a": training})
+    samebits.train_reference(made, "run", until=1)

@@ -95,3 +95,16 @@ def test_arrays_are_the_same_in_memory_and_mapped(old, new, mixed):
     x[5000, 0] += 1
     np.save("x", x)
     assert not samebits.replay("run", plain=True, job=job(*new, mixed=mixed)).ok
+
+
+@pytest.mark.parametrize("same_data", [False, True])
+def test_so_are_those_that_are_held_out(same_data):
+    x = np.random.default_rng(0).normal(size=(20, 2))
+    np.save("x", x), np.save("y", x[:, :1])
+    train = samebits.Train(4, 2)
+    samebits.train_reference(samebits.Job(Line(), {"x": x, "y": x[:, :1]}, train), "run", until=2)
+    mapped, twin = (samebits.Arrays(x="x.npy", y="y.npy") for _ in range(2))
+    data = mapped if same_data else {"x": -x, "y": x[:, :1]}
+    other = samebits.Job(Line(), data, train, held_out=samebits.hold_out(twin, 4)[1])
+    with pytest.raises(Refused, match="trained on"):
+        samebits.fork("run", other, "fork")

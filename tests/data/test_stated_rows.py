@@ -112,3 +112,17 @@ def test_a_fingerprint_that_changed_after_the_spec_was_read_is_the_one_recorded(
         samebits.train_reference(made, tmp_path / "old")
     samebits.train_reference(made, tmp_path / "new", until=1)
     samebits.train_reference(samebits.Job(Line(), items, samebits.Train(4, 2)), tmp_path / "new")
+
+
+def test_an_earlier_releases_mixture_is_redone_up_to_a_step_that_has_the_source(
+    tmp_path, monkeypatch
+):
+    def phased_in(items):
+        return samebits.Mixture(a=({"x": [[0.5, 1.0]], "y": [[0.5]]}, 1), b=(items, [(3, 1)]))
+
+    with monkeypatch.context() as patch:
+        patch.setattr(callers_rows, "checked_row_samples", lambda *_: {})
+        samebits.train_reference(job(1, phased_in), tmp_path, until=3)
+    with pytest.raises(samebits.Refused, match=r"step 3 .*other rows"):
+        samebits.train_reference(job(2, phased_in), tmp_path)
+    assert samebits.train_reference(job(1, phased_in), tmp_path).step == 4

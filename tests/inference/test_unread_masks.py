@@ -81,3 +81,25 @@ def test_a_module_refuses_a_field_that_it_takes_but_trained_without(tmp_path, ca
 def test_but_not_one_that_it_ignored_in_training(tmp_path):
     samebits.train_reference(wrapped_job(False, ROWS | {"unused": np.arange(4)}), tmp_path)
     assert len(samebits.predict(tmp_path, ROWS | {"unused": np.ones(4, int)}, ranks=1)) == 4
+
+
+def test_an_earlier_releases_module_may_hide_its_own_padding(tmp_path):
+    torch = needs.module("torch")
+    functions = torch.nn.functional
+
+    class Encoder(torch.nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.embed = torch.nn.Embedding(7, 4)
+
+        def forward(self, input_ids, labels):
+            h, mask = self.embed(input_ids)[:, None], (input_ids != 0)[:, None, None]
+            h = functions.scaled_dot_product_attention(h, h, h, attn_mask=mask)
+            return functions.cross_entropy(h[:, 0, 0], labels)
+
+    model, weights = samebits.from_torch(Encoder())
+    data = ROWS | {"attention_mask": ROWS["input_ids"] != 0}
+    job = Job(model, data, Train(1, 4), weights=weights)
+    del job.sources["unfed_arguments"]
+    samebits.train_reference(job, tmp_path)
+    assert len(samebits.predict(tmp_path, data, ranks=1)) == 4

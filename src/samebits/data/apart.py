@@ -14,7 +14,7 @@ from samebits.data.bucket import File
 from samebits.data.corpus import Corpus, Samples, samples_of
 from samebits.data.dataset import Dataset, Rows, Targets
 from samebits.data.formats import identity
-from samebits.data.mixture import Joined
+from samebits.data.mixture import Joined, Mixture
 from samebits.data.tokens import InMemoryTokens, Tokens
 from samebits.errors import Refused
 
@@ -49,12 +49,16 @@ def require_split_off(training: Dataset, held_out: Dataset, is_named: bool) -> N
     """Refuses a part that `hold_out` took from a dataset beside its whole, or an overlapping part.
 
     A script may score the very dataset that it trains on, since that is no slip. A named set may
-    also be a whole source of its mixture.
+    also be a source of its mixture, but for the part that `hold_out` keeps out. Any set may be a
+    source that never has a weight.
     """
     kept, sources = list(ranges_of(held_out)), list(ranges_of(training))
+    if isinstance(training, Mixture):
+        names = (x.name for x in training.shares if any(weight for _, weight in x.weights))
+        sources = [part for name in names for part in ranges_of(training.sources[name])]
     is_all = all(any(_share_rows(part, source) for part in kept) for source in sources)
     for (whole, rows), (trained, own) in product(kept, sources):
-        is_meant = rows == own and (is_all or (is_named and rows.size == len(whole)))
+        is_meant = rows == own and (is_all or (is_named and rows.lo == 0))
         if not is_meant and _share_rows((whole, rows), (trained, own)):
             raise Refused(
                 "The held-out rows would be trained on, since the training data has rows of the "

@@ -53,8 +53,10 @@ def unread_fields(trained: Trained) -> Unread:
         if (sources.get("transformers", {}).get("type_vocab_size") or 0) <= 1:
             names.discard("token_type_ids")
         return Unread(names)
-    attends = any(node.op == "attention" for node in graph.nodes)
-    if trained.imported and UNFED not in sources and attends:  # as in a run of release 0.3.0
+    attentions = [node for node in graph.nodes if node.op == "attention"]
+    has_a_mask = any(graph.types[i].dtype == "bool" for node in attentions for i in node.inputs)
+    is_unrecorded = trained.imported and UNFED not in sources  # as in a run of release 0.3.0
+    if is_unrecorded and attentions and not has_a_mask:
         names.add("attention_mask")
     shape = () if graph.output is None else graph.types[graph.output].shape
     return Unread(names, may_pool=math.prod(shape[:-1]) <= graph.batch)

@@ -43,7 +43,12 @@ def with_the_runs_rows(job: Job, logs: Sequence[RunLog]) -> Job:
     scored_as = () if is_new and not any(each.is_callers for each in own) else logs
 
     def scored(dataset: Dataset) -> Dataset:
-        return as_the_runs_scored(_split_from(dataset, job.data, data), scored_as)
+        if (part := _split_from(dataset, job.data, data)) is not None:
+            return as_the_runs_scored(part, scored_as)
+        dataset = as_the_runs_scored(dataset, scored_as)
+        for log in dict.fromkeys(logs):
+            dataset = _as_known(dataset, None, log)
+        return dataset
 
     if held_out is not None:
         held_out = scored(held_out)
@@ -106,12 +111,12 @@ def _as_known(source: Dataset, name: str | None, log: RunLog) -> Dataset:
     return source.known_as(known, memo_for(memo_of(log, read_only=True), name)) if known else source
 
 
-def _split_from(held_out: Dataset, given: Dataset, known: Dataset) -> Dataset:
+def _split_from(held_out: Dataset, given: Dataset, known: Dataset) -> Dataset | None:
     """Rows of the `given` training data's arrays take the fingerprint that those are `known` by."""
     for (old, _), (new, _) in zip(ranges_of(given), ranges_of(known), strict=True):
         if isinstance(held_out, Rows) and isinstance(new, Arrays) and held_out.whole is old:
             return held_out if new is old else Rows(new, held_out.span)
-    return held_out
+    return None
 
 
 def _as_read(source: Dataset, name: str | None, log: RunLog) -> Dataset:
