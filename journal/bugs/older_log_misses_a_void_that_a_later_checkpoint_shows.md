@@ -7,15 +7,23 @@ the job with code 4.
 
 **Cause:** Only the marks of the log's own checkpoints are read, and the backup's have none.
 
-**Fix:** Each void leaves a note in `checkpoints/.voids/`, which replaces the fault in a folder's mark. A start repeats those whose fault the
+**Fix:** Each void leaves a note in `checkpoints/.voids/`. A start repeats those whose fault the
 log lacks, and readers refuse the checkpoints that they void. A note has the hashes of the generations that led to it, so a copy that was
 trained apart, or a new run in that folder, ignores it.
 
 To read the marks of all folders was tried first. But a void deletes its checkpoints unless they were kept for good, and so mostly leaves no mark.
 
+A model that reviewed the fix found three flaws in it:
+
+- A copy without hidden files lost the note (`voided_checkpoint_trains_on_if_the_hidden_note_is_not_copied`). A voided folder's mark now has a copy.
+- A note reached a log from before a user's rewind, whose later steps were others (`void_after_a_rewind_voids_the_sound_log_restored_to_undo_it`).
+  It now leaves those generations out.
+- A log that lost no step still jumped to the newest checkpoint (`repeated_void_skips_the_kept_checkpoints_before_it`). It now goes on from its own.
+
 A backup that is restored into an empty folder has no trace of a later void, so nothing can be done for it.
 
-**Test:** `tests/store/test_catching_up.py`: `test_a_backup_that_is_copied_over_the_run_heeds_it_once`, and the two after it.
+**Test:** `tests/store/test_catching_up.py`: `test_a_backup_that_is_copied_over_the_run_heeds_it_once`, the two after it, and
+`tests/store/test_lost_voids.py`.
 
 **Cost:** A small file for each void, and a listing at each start and each read of a checkpoint. A start no longer reads a mark in every kept
 folder, which cost it up to a second for each unreadable one.

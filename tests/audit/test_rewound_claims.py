@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 import samebits
 from samebits.audit.inputs import Difference
-from samebits.store import RunLog, Steps
+from samebits.store import Generation, RunLog, Steps
 from samebits.store.records import entry_name
 from tests.jobs import small_job
 from tests.store.test_catching_up import void_after_step_4
@@ -46,3 +46,16 @@ def test_a_receipt_of_a_step_with_no_record_disputes_until_that_is_rewound(run):
     assert not disputes()
     samebits.train_reference(small_job(), run, until=5)
     assert disputes()
+
+
+@pytest.mark.parametrize("amended", [False, True])
+def test_a_redo_with_other_bits_accuses_it_unless_it_was_amended(run, tmp_path, amended):
+    samebits.export(run, tmp_path / "out", step=5)
+    other = replace(samebits.committed_steps(run)[4], digest="ab" * 32)
+    samebits.rewind(run, 4)
+    if amended:
+        samebits.amend(run, {"optimizer.lr": 0.5})
+    log = RunLog.open(run)
+    log.append(Generation(4, "a", (), log.state.latest))
+    log.append(Steps(4, (other,)))
+    assert bool(samebits.verify_export(tmp_path / "out", run).problems) != amended

@@ -14,6 +14,7 @@ from samebits.models.hf.load import WEIGHTS
 from samebits.models.llama import Llama
 from samebits.spec import Spec
 from samebits.store import Rewound, RunLog, Saved
+from samebits.store.checkpoints import amendments_hash
 from samebits.store.contents import CheckpointReader
 from samebits.store.reading import read_whole
 from samebits.trained_model.model import Trained
@@ -75,7 +76,7 @@ def verify_export(
     committed = range(log.state.first_step + 1, log.state.step + 1)
     lost = [x.step for x in provenance.steps if x.step in committed and x.step not in logged]
     differing = [x for x in provenance.steps if logged.get(x.step) != x.digest]
-    rewound = [x.step for x in differing if _was_rewound(log, x)]
+    rewound = [x.step for x in differing if _was_rewound(log, x, x.step in logged)]
     if provenance.spec != spec.hash:
         problems.append(
             f"It came from the spec {provenance.spec[:16]}, not the run's {spec.hash[:16]}."
@@ -128,16 +129,22 @@ def _hash(path: Path) -> str | None:
     return hasher.hexdigest()
 
 
-def _was_rewound(log: RunLog, named: Step) -> bool:
-    """Whether the run once saved that state, and no wrong result has been found under it."""
-    was_saved = False
+def _was_rewound(log: RunLog, named: Step, is_redone: bool) -> bool:
+    """Whether the run once saved that state, and no wrong result has been found under it.
+
+    If the step `is_redone` with another digest, only an amendment can explain that.
+    """
+    then = None
     for record in log.history():
         match record.entry:
             case Saved(checkpoint=saved) if Step(saved.step, saved.digest) == named:
-                was_saved = True
-            case Rewound(step=step, fault=fault) if was_saved and fault and step < named.step:
+                then = record.state
+            case Rewound(step=step, fault=fault) if then and fault and step < named.step:
                 return False
-    return was_saved
+    if then is None:
+        return False
+    is_amended = amendments_hash(then, named.step) != amendments_hash(log.state, named.step)
+    return is_amended or not is_redone
 
 
 def _hash_from(log: RunLog, spec: Spec, provenance: Provenance, file: Path) -> str:

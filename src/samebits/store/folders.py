@@ -22,7 +22,7 @@ from samebits.store.files import Store
 from samebits.store.hashed import decode_hashed
 from samebits.store.records import STATE_EVERY, Record, read_ahead, read_record, scan
 from samebits.store.shards import Shard, check_header, read_shard
-from samebits.store.void_notes import note_voids
+from samebits.store.void_notes import note_of, note_voids
 
 _MARK_PATIENCE = 3.0
 
@@ -55,6 +55,11 @@ def is_voided(store: Store, folder: str) -> bool:
     return store.size(f"{folder}/{VOIDED}") is not None
 
 
+def is_marked_wrong(store: Store, folder: str) -> bool:
+    """The mark of a user's rewind is empty."""
+    return bool(store.size(f"{folder}/{VOIDED}"))
+
+
 def mark_voided(store: Store, folders: Sequence[Folder], state: RunState) -> None:
     """It notes the voids too. A rewind counts without either, so a full disk is no failure."""
     store = store.with_patience(min(store.patience, _MARK_PATIENCE))
@@ -62,7 +67,8 @@ def mark_voided(store: Store, folders: Sequence[Folder], state: RunState) -> Non
     def mark(folder: Folder) -> None:
         has_manifest = store.size(f"{folder.name}/{MANIFEST}") is not None
         if has_manifest and not is_voided(store, folder.name):
-            store.create(f"{folder.name}/{VOIDED}", [b""])
+            fault = next((f for f in state.checks.faults if folder in f.checkpoints), None)
+            store.create(f"{folder.name}/{VOIDED}", [note_of(store, fault) if fault else b""])
 
     with suppress(SamebitsError):
         note_voids(store, state)

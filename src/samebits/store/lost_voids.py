@@ -5,6 +5,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from samebits.errors import Damaged
+from samebits.store.checkpoints import MANIFEST
 from samebits.store.entries import Checkpoint, Rewound, RunState
 from samebits.store.faults import Fault
 from samebits.store.files import Store
@@ -13,6 +14,13 @@ from samebits.store.log import RunLog
 from samebits.store.void_notes import lost_faults
 
 _IS_OLDER = "The log is from an older backup"
+
+
+def faults_to_repeat(log: RunLog) -> list[Fault]:
+    """If a void marked any checkpoint that the log keeps, it marked the newest that is left."""
+    store, kept = log.store, reversed(log.state.checkpoints)
+    newest = next((c for c in kept if MANIFEST in store.files(c.folder)), None)
+    return lost_faults(store, log.state, newest)
 
 
 def repeat_void(log: RunLog, fault: Fault) -> str | None:
@@ -48,7 +56,7 @@ def lost_rewind(log: RunLog) -> str | None:
 
 def require_no_fault(store: Store, state: RunState, kept: Checkpoint) -> None:
     """For a reader, which can't void it again."""
-    for fault in reversed(lost_faults(store, state)):
+    for fault in reversed(lost_faults(store, state, kept)):
         if (step := _last_sound(state, fault)) < kept.step:
             raise Damaged(
                 f"The checkpoint {store.path(kept.folder)} was voided by an entry that this log "

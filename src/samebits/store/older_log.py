@@ -41,10 +41,9 @@ from samebits.store.folders import (
     list_folders,
 )
 from samebits.store.log import RunLog
-from samebits.store.lost_voids import lost_rewind, repeat_void
+from samebits.store.lost_voids import faults_to_repeat, lost_rewind, repeat_void
 from samebits.store.retention import retention_of
 from samebits.store.splices import require_one_history
-from samebits.store.void_notes import lost_faults
 
 _MOST_FORMS = 4096
 
@@ -69,7 +68,7 @@ def catch_up(store: Store, spec: Spec, proven: Checkpoint | None = None) -> str 
     if not (log.state.start and log.state.start.spec == spec.hash):
         return None
     news = []
-    while faults := lost_faults(store, log.state):
+    while faults := faults_to_repeat(log):
         news.append(_take_up(log, spec, proven, last=min(fault.kept for fault in faults)))
         news.append(repeat_void(log, faults[0]))
     news.append(lost_rewind(log))
@@ -89,7 +88,7 @@ def _take_up(
     except Damaged:
         return None
     if not later:
-        if (rewind := _last_rewind(log)) and rewind.found:
+        if any(each.found for each in _last_rewinds(log)):
             _retire_missing(log)
         return None
     if RunLog(store).head != log.head:
@@ -131,16 +130,23 @@ def _again(store: Store, spec: Spec, proven: Checkpoint | None, last: float) -> 
 
 def _is_catching_up(log: RunLog) -> bool:
     """That takes several entries, whose writer may have been killed."""
-    rewind = _last_rewind(log)
-    return rewind is not None and (rewind.found is not None or rewind.repeats)
+    return any(each.found or _repeats_and_goes_back(each) for each in _last_rewinds(log))
 
 
-def _last_rewind(log: RunLog) -> Rewound | None:
-    """The log's last entry, if it is one."""
+def _repeats_and_goes_back(entry: Rewound) -> bool:
+    return entry.repeats and entry.fault is not None and entry.fault.kept < entry.fault.last
+
+
+def _last_rewinds(log: RunLog) -> Iterator[Rewound]:
+    """The entries of a catch-up that the log ends with."""
     if log.state.live or log.state.ended:
-        return None
-    last = next(log.newest_first()).entry
-    return last if isinstance(last, Rewound) else None
+        return
+    for record in log.newest_first():
+        entry = record.entry
+        if isinstance(entry, Rewound) and (entry.found or entry.repeats):
+            yield entry
+        elif not isinstance(entry, Retired):
+            return
 
 
 def _on_the_way(log: RunLog, newest_first: list[Checkpoint], best: Checkpoint) -> list[Checkpoint]:

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from samebits.errors import Damaged
 from samebits.store.entries import Checkpoint, RunState
-from samebits.store.folders import has_all_files, is_voided, unkept_checkpoints
+from samebits.store.folders import has_all_files, is_marked_wrong, is_voided, unkept_checkpoints
 from samebits.store.log import RunLog
 
 
@@ -27,7 +27,8 @@ class Spares(Struct, frozen=True):
 def find_spares(log: RunLog, before: int = 2**48) -> Spares:
     """Only one `before` a job's last step leaves it a step to take and to save."""
     state = log.state
-    found = list(unkept_checkpoints(log.store, state))
+    unkept = unkept_checkpoints(log.store, state)
+    found = [c for c in unkept if not is_marked_wrong(log.store, c.folder)]
     if state.lost:  # Skipping entries set aside those that lacked a file, which may be back.
         found += (c for c in state.damaged if has_all_files(log.store, c))
     rewound = (c for c in state.voided if c in state.stored and c.step <= state.step)

@@ -7,7 +7,8 @@ from blake3 import blake3
 from msgspec import Struct
 
 from samebits.errors import Damaged
-from samebits.store.entries import RunState
+from samebits.store.checkpoints import VOIDED
+from samebits.store.entries import Checkpoint, RunState
 from samebits.store.faults import Fault
 from samebits.store.files import Store
 from samebits.store.hashed import decode_hashed, encode_hashed
@@ -31,23 +32,47 @@ def note_voids(store: Store, state: RunState) -> None:
     """Writes those that are missing."""
     there = store.files(NOTES) if state.checks.faults else []
     if unnoted := [fault for fault in state.checks.faults if _name(fault) not in there]:
-        generations = tuple(_hashes(store, state.elections[-_MOST_GENERATIONS:]))
+        elections = list(_intact(store, state.elections[-_MOST_GENERATIONS:]))
         for fault in unnoted:
-            note, _ = encode_hashed(_Note(fault, generations))
+            note, _ = encode_hashed(_Note(fault, _leading_to(fault, elections)))
             store.create(f"{NOTES}/{_name(fault)}", [note])
 
 
-def lost_faults(store: Store, state: RunState) -> list[Fault]:
-    """The wrong results that were found after this log's end, in the order of their voids."""
+def note_of(store: Store, fault: Fault) -> bytes:
+    """For the mark of each folder that it voided, since a copy may leave hidden files out."""
+    return store.read(f"{NOTES}/{_name(fault)}") or b""
+
+
+def lost_faults(store: Store, state: RunState, needed: Checkpoint | None = None) -> list[Fault]:
+    """The wrong results that were found after this log's end, in the order of their voids.
+
+    It also reads the mark of the `needed` checkpoint.
+    """
     logged = set(map(_name, state.checks.faults))
-    lost = []
-    for name in set(store.files(NOTES)) - logged:
+    files = [f"{needed.folder}/{VOIDED}"] if needed else []
+    files += (f"{NOTES}/{name}" for name in store.files(NOTES) if name not in logged)
+    lost = {}
+    for file in files:
         with suppress(Damaged):
-            note, _ = decode_hashed(store.read(f"{NOTES}/{name}"), _Note, name)
-            last = next(_hashes(store, state.elections[-1:]), None)
-            if name == _name(note.fault) and last in note.generations:
-                lost.append(note.fault)
-    return sorted(lost, key=lambda fault: (fault.ended, -fault.kept))
+            note, _ = decode_hashed(store.read(file), _Note, file)
+            if any(last.hash in note.generations for last in _intact(store, state.elections[-1:])):
+                lost[_name(note.fault)] = note.fault
+    faults = (fault for name, fault in lost.items() if name not in logged)
+    return sorted(faults, key=lambda fault: (fault.ended, -fault.kept))
+
+
+def _leading_to(fault: Fault, elections: Sequence[Record]) -> tuple[str, ...]:
+    """A log from before a user's rewind to a sound step has none of the wrong ones."""
+    hashes: list[str] = []
+    known: tuple[Checkpoint, ...] = ()
+    for record in elections:
+        if (then := record.state) and then.generation <= fault.ended:
+            was_rewound = any(each in then.stored for each in set(then.voided).difference(known))
+            if was_rewound and then.step <= fault.kept:
+                hashes.clear()
+            hashes.append(record.hash)
+            known = then.voided
+    return tuple(hashes)
 
 
 def _name(fault: Fault) -> str:
@@ -56,5 +81,5 @@ def _name(fault: Fault) -> str:
     return f"{fault.generation:06d}-{fault.step:09d}-{text}.json"
 
 
-def _hashes(store: Store, slots: Sequence[int]) -> Iterator[str]:
-    return (found.hash for _, found in read_ahead(store, slots) if isinstance(found, Record))
+def _intact(store: Store, slots: Sequence[int]) -> Iterator[Record]:
+    return (found for _, found in read_ahead(store, slots) if isinstance(found, Record))
