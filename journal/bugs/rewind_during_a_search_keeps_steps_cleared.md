@@ -7,6 +7,7 @@
 **Cause:** A rewind past a void gives up the tries that the search compares. It has to, since that is how a person settles one. But it left the cleared steps as they were.
 
 **Fix:** Such a rewind leaves no step cleared, like any search that stops unsettled. Those of earlier releases fold as before.
+The search itself still ends there. Logging the rewind as one of its voids would keep it going, but then no `fork --step` could undo that rewind.
 
 **Test:** `tests/cluster/protocol/test_search.py`: `test_a_rewind_that_ends_the_search_leaves_no_step_cleared`.
 

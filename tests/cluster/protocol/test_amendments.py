@@ -97,3 +97,15 @@ def test_a_newcomer_takes_the_jobs_value_of_an_amended_setting(due):
     assert world.run(TIMEOUT, lambda: all(host.ranks for host in world.hosts))
     wanted = with_given(world.settings, given if due else {})
     assert [host.agent.settings for host in world.hosts] == [wanted] * 3
+
+
+def test_hosts_that_wait_for_an_amended_number_are_told_so():
+    world = World(0, steps=10)
+    world.launch(1, until=4)
+    world.finish()
+    amendments.amend(world, settings={"cluster.min_hosts": 3})
+    (host,) = world.launch(1)
+    world.run(world.timeout)
+    assert "`samebits amend`" in str(host.shown)
+    amendments.amend(world, settings={"cluster.min_hosts": 1})
+    world.finish()

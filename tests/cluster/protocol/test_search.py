@@ -69,6 +69,11 @@ def test_a_planted_bug_is_found(plant, finding, monkeypatch):
             search.run(search.make_world(seed))
 
 
+def test_redos_that_keep_differing_end_though_another_host_is_idle_in_each():
+    search.run(world := search.make_world(432))
+    assert any("redone twice" in getattr(entry, "cause", "") for entry in world.promises.entries)
+
+
 def err_unseen(world, host, after):
     def flip_a_bit(ranks, step):
         if ranks.host is host and step > after:

@@ -69,10 +69,12 @@ class Redo(NamedTuple):
         return plan.checkpoint == self.plan.checkpoint
 
     def contradiction(self, later: "Redo") -> Failure | None:
-        """For a `later` one that doesn't repeat it. With other hosts, it proves nothing."""
-        hosts = sorted(self.plan.workers)
-        if not self.can_judge(later.plan) or hosts != sorted(later.plan.workers):
+        """If a `later` one doesn't repeat it. With other hosts, that proves nothing."""
+        if later.difference == self.difference:
             return None
+        if not self.can_judge(later.plan) or set(self.plan.hosts) != set(later.plan.hosts):
+            return None
+        hosts = sorted({*self.plan.workers, *later.plan.workers})  # Those with no ranks take turns.
         return Failure(
             f"Step {min(self.step, later.step)} was redone twice by {some(hosts)}, and had two"
             " results. So one of them computes wrongly, in a way that no spot check has found."

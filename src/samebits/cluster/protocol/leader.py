@@ -248,6 +248,10 @@ class Leader:
         outnumbered = len(membership.absent) > len(pongs)
         needed = self._setup.settings.cluster.min_hosts
         quiet, short = context.now - membership.last_arrival, ""
+        if "cluster.min_hosts" in state.settings:
+            short = (
+                " An amendment has set cluster.min_hosts, so only `samebits amend` can lower it."
+            )
         doubt = wrong_hosts.doubt_among([pong.host for pong in pongs], self._log.state)
         if doubt and not self._without_doubted(pongs):
             needed, short = max(needed, wrong_hosts.JUDGES), f" {doubt.text} {doubt.advice}"

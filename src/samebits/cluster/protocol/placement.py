@@ -90,6 +90,8 @@ def next_generation(
     moved = (name for name, ids in cores.items() if Counter(earlier.get(name, ())) - Counter(ids))
     unknown = state.checks.machines.keys() - earlier  # Releases up to 0.3.0 recorded no cores.
     thinned = {*_thinned(state.current.hosts if state.current else (), named), *moved, *unknown}
+    if state.current and state.current.layout.get("isa") != layout.get("isa"):
+        thinned.update(state.checks.machines)  # Other kernels use other parts of a core.
     marks = state.checks.marks_before(state.step)
     return plan, Generation(
         number,
