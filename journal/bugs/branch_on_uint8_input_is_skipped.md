@@ -6,9 +6,10 @@
 
 **Cause:** The capture and the check both give integers as int64. A dataset doesn't keep their first type.
 
-**Fix:** If a line of the user's names a small integer type, the check runs once with that line told that a tensor has it, where its values fit.
+**Fix:** If a function of the user's names a small integer type, the check runs once with it told that a tensor has it, where its values fit.
 The job is refused if the results differ.
 
 **Test:** The last of `tests/models/pytorch/test_unseen.py`.
 
-**Cost:** Such a module is refused also if its data had 64 bits and small values. The type must be written out on the line that asks.
+**Cost:** Such a module is refused also if its data had 64 bits and small values. The function that asks must name the type, or a global that holds it.
+The first fix read only that line's text, which a model tester found too narrow.

@@ -17,6 +17,7 @@ Comparing classes then cost an untouched HuBERT its config, since `weight_norm` 
 A model tester of PyTorch's idioms found that looped layers, a flag, a function as an activation and a norm set to `None` still passed
 (`export_config_hides_looped_layers_or_a_changed_flag`). Most such differences are harmless, as a `pad_token_id` is. So if any part,
 plain attribute or unsaved buffer differs, the config's model gets the module's weights, and their logits are compared on one made-up row.
+At first that took a rotary table's rounding for an edit (`cast_to_16_bits_and_back_loses_the_config`).
 A hook that was typed on standard input was taken for code that PyTorch had generated, and now counts as the user's.
 
 **Test:** `tests/exporting/test_wrapped.py`.

@@ -9,6 +9,10 @@
 **Fix:** If its logits on a made-up row are not its base class's, the config gets `needs_class`, which the loader refuses unless
 `ignore` names it. The export has a note. Refusing every unknown class would refuse those that only have another loss.
 
-**Test:** The last of `tests/exporting/test_wrapped.py`, and `tests/frozen/test_own_class.py`.
+A model tester of this fix found that other arguments or outputs were marked, and a bare loss never was
+(`subclass_with_the_same_logits_is_refused`, `subclass_that_returns_a_scalar_runs_as_its_base`). The last linear layer that both
+run in one shape is now compared, if the logits can't be. A subclass whose tokens aren't in `inputs` or `input_ids` gets no mark.
+
+**Test:** The last two of `tests/exporting/test_wrapped.py`, and `tests/frozen/test_own_class.py`.
 
 **Cost:** Each `Job` of a subclass takes two more forward passes of one row. transformers' `AutoModel` ignores the key, and stored runs lack it.

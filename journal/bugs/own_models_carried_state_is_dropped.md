@@ -9,6 +9,9 @@
 **Fix:** That pass goes on with a placeholder. A new run is refused if its loss or a metric needs one that came from the rows, or is a copy of
 a weight that trains. Tables, views, and sums that are kept only for a log pass.
 
+A model tester of this fix found that a table of `nn.positions` was refused, and that state passed if the second pass was refused for its
+use, as a mean over the last batch is. Such a refusal now counts, unless the model keeps a loss, whose sum can be refused for its masks.
+
 **Test:** The last two of `tests/nn/test_state.py`.
 
 **Cost:** None.

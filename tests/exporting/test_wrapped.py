@@ -133,6 +133,7 @@ HARMLESS = {
     "hook that logs": lambda m: m.model.norm.register_forward_hook(lambda _, x, y: [y.sum(), y][1]),
     "loss": lambda m: setattr(m, "loss_function", lambda logits, **_: logits.square().mean()),
     "fewer layers": without_its_first_layer,
+    "16 bits and back": lambda m: m.bfloat16().float(),
     "16 bits": lambda m: m.bfloat16(),
     "checkpointing": lambda m: m.gradient_checkpointing_enable(),
 }
@@ -199,3 +200,25 @@ def test_a_subclass_with_other_logits_is_not_loaded_as_its_base(tmp_path, family
     samebits.pretrained(tmp_path / "out", ignore=["needs_class"])
     wanted = Own.from_pretrained(tmp_path / "out")(torch.tensor(IDS)).logits.detach()
     np.testing.assert_allclose(samebits.predict(tmp_path / "run", DATA, ranks=1), wanted, atol=1e-4)
+
+
+@pytest.mark.parametrize("change", ["activation", "equal activation"])
+@pytest.mark.parametrize(
+    "output",
+    [
+        lambda loss, logits: loss,
+        lambda loss, logits: (loss, logits),
+        lambda loss, logits: {"loss": loss, "logits": logits[:, :-1], "aux_logits": 2 * logits},
+    ],
+)
+def test_whatever_it_takes_and_returns(output, change):
+    plain = llama()
+
+    class Own(type(plain)):
+        def forward(self, inputs, targets):
+            logits = super().forward(inputs, attention_mask=inputs != 0).logits
+            return output(torch.nn.functional.cross_entropy(logits.mT, targets), logits)
+
+    (CHANGES | HARMLESS)[change](module := Own(plain.config))
+    keys = job_of(module, {"inputs": IDS, "targets": IDS}).sources["transformers"]
+    assert ("needs_class" in keys) == (change in CHANGES)

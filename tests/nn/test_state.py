@@ -325,20 +325,28 @@ class Keeping(nn.Linear):
         if self.table is None:
             self.table, self.first = nn.constant([1.0, 2, 3]).exp(), self.bias.detach().clone()
             self.view, self.zeros = self.bias[None], nn.zeros_like(batch["x"])
+            self.places = nn.positions(batch["x"]).float()
         y = super().forward(batch["x"]) * self.table
         loss = (y + self.term(self)).tanh().mean()
         self.last = y.detach() if self.last is None else self.last + y.detach()
         return loss
 
 
-@pytest.mark.parametrize("term", [lambda m: 0 if m.last is None else m.last, lambda m: m.first])
+@pytest.mark.parametrize(
+    "term",
+    [
+        lambda m: 0 if m.last is None else m.last,
+        lambda m: 0 if m.last is None else m.last.mean(0),
+        lambda m: m.first,
+    ],
+)
 def test_a_tensor_from_the_rows_or_weights_of_an_earlier_pass_is_refused(term):
     with pytest.raises(Refused, match="an earlier call"):
         harness.trace(Keeping(term), BATCH)
 
 
 def test_unless_it_is_unused_or_a_view_or_frozen():
-    harness.trace(Keeping(lambda model: model.view + model.zeros), BATCH)
+    harness.trace(Keeping(lambda model: model.view + model.zeros + model.places), BATCH)
     frozen = Keeping(lambda model: model.first)
     frozen.bias.requires_grad = False
     harness.trace(frozen, BATCH)

@@ -115,7 +115,9 @@ def _deciding(nodes: list[Node], index: int) -> list[Node]:
     """The nodes behind a value. `zeros_like` compares a tensor with itself, only for its shape."""
 
     def takes_a_shape(node: Node) -> bool:
-        return node.op == "equal" and nodes[node.inputs[0]] == nodes[node.inputs[1]]
+        if node.op == "equal":
+            return nodes[node.inputs[0]] == nodes[node.inputs[1]]
+        return node.op == "positions" and len(node.inputs) == 1  # without documents
 
     cut = [replace(node, inputs=()) if takes_a_shape(node) else node for node in nodes]
     return [nodes[i] for i in needed_nodes(cut, [index])]

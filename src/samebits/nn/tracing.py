@@ -3,9 +3,9 @@
 import math
 from collections import Counter
 from collections.abc import Container, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from itertools import chain
-from typing import NamedTuple, NoReturn, TypeVar
+from typing import NamedTuple, NoReturn
 
 from msgspec.structs import replace
 
@@ -33,7 +33,6 @@ from samebits.nn.state import Watch
 from samebits.nn.tape import LaterTape, Tape
 from samebits.nn.tensor import Tensor, where
 
-_AnyTape = TypeVar("_AnyTape", bound=Tape)
 _WEIGHTS = "loss_weight"  # the metric that a weighted loss is divided by
 REMEMBERS = (
     "The model's forward keeps something from the weights or rows of an earlier call, such as a "
@@ -99,8 +98,9 @@ def _watched(
     thawed: Container[str],
 ) -> Trace:
     watch = Watch([(type(module).__name__, module) for module in modules], any_growth=False)
+    tape = Tape(_names_in(model), thawed)
     with watch.first_pass():
-        tape, loss, mask = _forward(model, fields, train.batch, thawed, Tape)
+        loss, mask = _forward(model, fields, train.batch, tape)
     graph = _graph_of(tape, loss, mask, fields, train)
     if tape.flaw or not watch.ran_users_code:
         return Trace(graph, tape.flaw)
@@ -109,11 +109,15 @@ def _watched(
 
     def second_pass() -> Graph:
         nonlocal again, remembers
-        with suppress(Refused):  # as when it adds to a loss that it kept
-            tape, loss, mask = _forward(model, fields, train.batch, thawed, LaterTape)
+        tape = LaterTape(_names_in(model), thawed)
+        try:
+            loss, mask = _forward(model, fields, train.batch, tape)
             remembers |= tape.remembers([loss, mask, *(each.node for each in tape.metrics)])
             if not tape.kept:
                 again = _graph_of(tape, loss, mask, fields, train)
+        except Refused:  # Losses that are summed only for a log may be refused for their masks.
+            held = contents([vars(module) for module in modules])
+            remembers |= any(tape.kept.values()) and not any(isinstance(x, Loss) for x in held)
         return again
 
     flaw = watch.flaw(second_pass) or (None if again == graph else _UNSTEADY)
@@ -207,15 +211,12 @@ def _require_only_reading(tape: Tape, for_loss: list[int], max_tp: int) -> None:
         )
 
 
-def _forward(
-    model: Module,
-    fields: Mapping[str, Field],
-    rows: int,
-    thawed: Container[str],
-    kind: type[_AnyTape],
-) -> tuple[_AnyTape, int, int]:
-    """The tape of one forward pass, and the nodes of its losses and its mask."""
-    tape = kind({id(part): name for name, part in model.named_parts()}, thawed)
+def _names_in(model: Module) -> dict[int, str]:
+    return {id(part): name for name, part in model.named_parts()}
+
+
+def _forward(model: Module, fields: Mapping[str, Field], rows: int, tape: Tape) -> tuple[int, int]:
+    """Records one forward pass, and gives the nodes of its losses and its mask."""
     with tape.recording():
         batch = _Batch()
         for name in sorted(fields):
@@ -229,7 +230,7 @@ def _forward(
             metric(_WEIGHTS, result.weights)
             tape.metrics[-1] = replace(tape.metrics[-1], floor=float(result.least))
             tape.flaw = result.flaw
-    return tape, loss, mask
+    return loss, mask
 
 
 def _masked(loss: object) -> tuple[Tensor, Tensor]:

@@ -342,6 +342,15 @@ class Scaling(Net):
         return super().output(x / 255 if x.dtype == torch.uint8 else x.float())
 
 
+SCALES = {torch.int8: 1, torch.uint8: 255}
+
+
+class LookingUp(Net):
+    def output(self, x):
+        dtype = x.dtype
+        return super().output(x / SCALES.get(dtype, 1))
+
+
 class Casting(Net):
     def output(self, x):
         return super().output((x.long() if x.dtype == torch.uint8 else x).float())
@@ -349,8 +358,9 @@ class Casting(Net):
 
 def test_a_branch_on_a_type_that_the_data_may_have_had_is_refused():
     data = points() | {"x": torch.arange(48, dtype=torch.uint8).view(8, 6).numpy()}
-    with pytest.raises(Refused, match="uint8"):
-        require_as_in_pytorch(job_of(Scaling(), data))
+    for module in (Scaling(), LookingUp()):
+        with pytest.raises(Refused, match="uint8"):
+            require_as_in_pytorch(job_of(module, data))
     require_as_in_pytorch(job_of(Casting(), data))
     require_as_in_pytorch(job_of(Scaling(), data | {"x": data["x"].astype(int) + 300}))
     require_as_in_pytorch(job_of(Scaling()))

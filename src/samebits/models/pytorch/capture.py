@@ -27,6 +27,7 @@ from samebits.models.pytorch.guards import HOOK, require_capturable, require_own
 from samebits.models.pytorch.origins import is_installed, is_users
 from samebits.models.pytorch.reading import HIDDEN, Reader, by_name
 from samebits.models.pytorch.rewriting import as_called
+from samebits.models.pytorch.small_integers import types_in_question
 from samebits.nn.containers import Snapshot
 from samebits.nn.mending import mended
 from samebits.nn.state import without_collections
@@ -52,6 +53,7 @@ class WithLoss(torch.nn.Module):  # type: ignore[misc]
         self.module, self.arguments = module, _arguments(module, fields, renamed)
         self.beside = _beside_tokens(module, fields, renamed) if mended() else {}
         self.own_lines: set[str] = set()  # the user's that have called PyTorch
+        self.small_types: set[Any] = set()  # of integers, on which the user's code may branch
 
     def tensors(self, batch: Mapping[str, Array]) -> dict[str, Any]:
         """Floats have the type of the parameters, and integers 64 bits."""
@@ -60,7 +62,7 @@ class WithLoss(torch.nn.Module):  # type: ignore[misc]
         return {name: torch.tensor(x, dtype=dtypes[x.dtype.kind]) for name, x in batch.items()}
 
     def forward(self, batch: dict[str, Any]) -> dict[str, Any]:
-        watch = _Watch(gradients.Learning(self._adapted), self.own_lines)
+        watch = _Watch(gradients.Learning(self._adapted), self.own_lines, self.small_types)
         with watch, gradients.without_checkpoints():
             return self.results(batch)
 
@@ -202,9 +204,12 @@ def _require_one_path(frames: Iterable[tuple[FrameType, int]]) -> None:
 class _Watch(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     """Notes the line behind each operation, and refuses a backward that export would drop."""
 
-    def __init__(self, learning: gradients.Learning, own_lines: set[str]) -> None:
+    def __init__(
+        self, learning: gradients.Learning, own_lines: set[str], small_types: set[Any]
+    ) -> None:
         super().__init__()
         self._learning, self._own_lines = learning, own_lines
+        self._small_types = small_types
 
     def __torch_function__(
         self, function: Any, types: Any, args: Any = (), kwargs: Any = None
@@ -213,6 +218,7 @@ class _Watch(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
         _require_one_path(traceback.walk_stack(here))
         if line := _own_line(traceback.walk_stack(here)):
             self._own_lines.add(line)
+        self._small_types.update(types_in_question(function, args))
         if function in (
             torch.Tensor.register_hook,
             torch.Tensor.register_post_accumulate_grad_hook,

@@ -13,13 +13,12 @@ from samebits.graph.nodes import Field
 from samebits.models.pytorch.calls import Call, in_order
 from samebits.models.pytorch.capture import WithLoss
 from samebits.models.pytorch.origins import is_known
-from samebits.models.pytorch.reloaded import computes_otherwise
+from samebits.models.pytorch.reloaded import computes_otherwise, is_rounded
 
 _LINEAR = ("dense", "parameter", "constant", "reshape", "permute", "cast")
 _LOADED = "_is_hf_initialized"  # on each parameter that transformers has read from a file
 _TASKS = ("Classification", "QuestionAnswering", "MultipleChoice")
 _LIBRARIES = ("torch.", "transformers.")
-_ROUNDING = 1e-2  # relative, for a table that was cast to 16 bits
 
 
 def layers_that_do_more(calls: Sequence[Call]) -> list[str]:
@@ -143,8 +142,7 @@ def _has_other_frequencies(part: Any) -> bool:
         return False
     try:
         plain = type(part)(part.config)
-        pairs = ((plain.get_buffer(name).float(), x.float()) for name, x in tables.items())
-        return not all(torch.allclose(*pair, rtol=_ROUNDING, atol=1e-7) for pair in pairs)
+        return not all(is_rounded(x, plain.get_buffer(name)) for name, x in tables.items())
     except Exception:  # It takes more than a config.
         return False
 

@@ -26,7 +26,7 @@ from samebits.models.pytorch.gradients import steps_back
 from samebits.models.pytorch.memory import remembers
 from samebits.models.pytorch.own_loss import may_have_own_loss, require_causal, require_plain_loss
 from samebits.models.pytorch.rewriting import as_called
-from samebits.models.pytorch.small_integers import SMALL_TYPE, AsSmallIntegers
+from samebits.models.pytorch.small_integers import AsSmallIntegers
 from samebits.nn.mending import mended
 from samebits.nn.state import Watch
 from samebits.system import machine
@@ -320,16 +320,15 @@ class Eager:
         return remembers(self._parts, trained, self._forward_only, batch)
 
     def require_any_integers(self, batch: Mapping[str, Array]) -> None:
-        if not any(map(SMALL_TYPE.search, self._wrapped.own_lines)):
-            return
-        wide = small = self._forward_only(batch)
-        with suppress(Refused), AsSmallIntegers() as mode:  # It may refuse that type itself.
-            small = self._forward_only(batch)
-        if not small.is_like(wide):
-            raise Refused(
-                f"The module branches on a tensor's type at {mode.line}, but it gets all the "
-                "data's integers as int64. Keep only the branch that your data needs."
-            )
+        for small in sorted(self._wrapped.small_types, key=str):
+            wide = told = self._forward_only(batch)
+            with suppress(Refused), AsSmallIntegers(small):  # It may refuse that type itself.
+                told = self._forward_only(batch)
+            if not told.is_like(wide):
+                raise Refused(
+                    f"The module does something else if a tensor's type is {small}, but it gets "
+                    "all the data's integers as int64. Keep only the branch that your data needs."
+                )
 
     def _forward_only(self, batch: Mapping[str, Array]) -> _Pass:
         with _spilling(self._trains), _Plain(True, self._ignored, jitter=False):

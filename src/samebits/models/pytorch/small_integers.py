@@ -1,30 +1,43 @@
 """A module gets all integers in 64 bits, so its branch for a type such as uint8 is never taken."""
 
-import re
+import inspect
+import traceback
 from typing import Any
 
 import torch
 
-from samebits.models.pytorch.capture import current_line
+from samebits.models.pytorch.origins import is_installed
 
-SMALL_TYPE = re.compile(r"\btorch\.(u?int(?:8|16))\b")
+_SMALL = {name: getattr(torch, name) for name in ("uint8", "int8", "uint16", "int16")}
+
+
+def types_in_question(function: Any, args: Any) -> set[Any]:
+    """If the user's code asks here for an integer tensor's type, the small ones that it names."""
+    if function != torch.Tensor.dtype.__get__ or args[0].dtype != torch.int64:
+        return set()
+    frames = (frame for frame, _ in traceback.walk_stack(inspect.currentframe()))
+    outside = (x for x in frames if x.f_globals is not globals())
+    asker = next(x for x in outside if x.f_code.co_name != "__torch_function__")
+    if is_installed(asker.f_code.co_filename):
+        return set()
+    named = []
+    for name in asker.f_code.co_names:
+        value = asker.f_globals.get(name, _SMALL.get(name))
+        named += list(value) if isinstance(value, dict | list | tuple | set) else [value]
+    return {small for small in _SMALL.values() if any(x is small for x in named)}
 
 
 class AsSmallIntegers(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
-    """A line that names such a type is told that a tensor has it, if its values fit."""
+    """Code that names the `small` type is told that a tensor has it, if its values fit."""
 
-    line = ""  # the first that was told so
+    def __init__(self, small: Any) -> None:
+        super().__init__()
+        self._small = small
 
     def __torch_function__(
         self, function: Any, types: Any, args: Any = (), kwargs: Any = None
     ) -> Any:
-        result = function(*args, **(kwargs or {}))
-        if function != torch.Tensor.dtype.__get__ or result != torch.int64:
-            return result
-        if not (named := SMALL_TYPE.search(line := current_line())):
-            return result
-        small = getattr(torch, named[1])
-        if not torch.equal(args[0].to(small).long(), args[0]):
-            return result
-        self.line = self.line or line
-        return small
+        is_asked = self._small in types_in_question(function, args)
+        if is_asked and torch.equal(args[0].to(self._small).long(), args[0]):
+            return self._small
+        return function(*args, **(kwargs or {}))
