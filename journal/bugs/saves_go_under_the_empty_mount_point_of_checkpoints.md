@@ -9,6 +9,8 @@ were missing once the disk was back. Release 0.3.0 has it too.
 
 **Fix:** A process notes that folder's inode when it opens the store. If another folder is there later, and holds no manifest, every write,
 listing and miss in it is an outage. A copy with checkpoints in it may take the folder's place, as in a restore.
+At first a rank that started meanwhile noted the mount point's, and called a sound checkpoint damaged
+(`generation_that_begins_while_checkpoints_is_unmounted`). It now gets the inode from its host.
 
 **Test:** `tests/store/test_unmounted.py`.
 

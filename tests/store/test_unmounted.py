@@ -43,3 +43,8 @@ def test_a_copy_may_take_the_disks_place(away, tmp_path):
     store, point = away
     shutil.copytree(tmp_path / "disk", point, dirs_exist_ok=True)
     assert store.create(f"{FOLDER}/pending", [b"\n"])
+
+
+def test_a_rank_that_starts_meanwhile_knows_it_too(away):
+    with pytest.raises(Unavailable, match="holds no checkpoint"):
+        away[0].known_to_work(0).read(f"{FOLDER}/manifest.json")

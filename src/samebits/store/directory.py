@@ -25,11 +25,12 @@ class Directory:
 
     remote = False
 
-    def __init__(self, root: Path) -> None:
+    def __init__(self, root: Path, checkpoints: int | None = None) -> None:
+        """`checkpoints` is the inode that this folder had when the command began."""
         self._root = root
         self._durable: set[Path] = set()
         self._pinned: dict[str, Path] = {}  # where deletions find a folder of the root
-        self._checkpoints = _inode_of(root / "checkpoints")
+        self._checkpoints = checkpoints
 
     def create(self, name: str, parts: Sequence[memoryview], private: bool) -> bool:
         self._require_mounted(name)
@@ -120,11 +121,11 @@ class Directory:
         if self._checkpoints is None or name.partition("/")[0] != "checkpoints":
             return
         folder = self._root / "checkpoints"
-        if (inode := _inode_of(folder)) in (None, self._checkpoints):
+        if (inode := inode_of(folder)) in (None, self._checkpoints):
             return
         if not any(folder.glob("*/manifest.json")):
             raise OSError(f"{folder} was unmounted or replaced, and now holds no checkpoint")
-        if _inode_of(folder) == inode:  # Or else the disk came back during that look.
+        if inode_of(folder) == inode:  # Or else the disk came back during that look.
             self._checkpoints = inode
 
     def _link(self, hidden: Path, path: Path) -> bool:
@@ -191,8 +192,8 @@ def _held_open(folder: Path) -> Iterator[Path]:
         os.close(file)
 
 
-def _inode_of(folder: Path) -> int | None:
-    with suppress(OSError):
+def inode_of(folder: Path) -> int | None:
+    with suppress(OSError, ValueError):
         return os.stat(f"{folder}/.").st_ino  # The dot makes an automounter mount it.
     return None
 

@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 
 from samebits.errors import Damaged, Full, NoBucket, Refused, Rejected, Unavailable
 from samebits.store.backend import Backend
-from samebits.store.directory import Directory
+from samebits.store.directory import Directory, inode_of
 from samebits.store.witnesses import BAD_MEDIUM, DENIED, DESCRIPTION, LASTING, fails_alone
 from samebits.system.signals import interruptible
 
@@ -69,6 +69,7 @@ class Store:
     """
 
     timeout = TIMEOUT
+    _checkpoints_inode: int | None = None
 
     def __init__(self, url: str, patience: float = PATIENCE, backend: Backend | None = None):
         self.url = url
@@ -77,6 +78,8 @@ class Store:
         self._accepted: set[Kind | Literal["run"]] = set()
         if backend is not None:
             self.backend = backend
+        elif not url.startswith(_BUCKETS):  # A copy may open its backend while that disk is away.
+            self._checkpoints_inode = inode_of(Path(url, "checkpoints"))
 
     def __getstate__(self) -> dict[str, Any]:
         """A copy opens a backend of its own."""
@@ -109,7 +112,7 @@ class Store:
     def backend(self) -> Backend:
         """Opened at first use, so that a process can hold a store and still fork."""
         if not self.url.startswith(_BUCKETS):
-            return Directory(Path(self.url))
+            return Directory(Path(self.url), self._checkpoints_inode)
         try:
             from samebits.cloud.bucket import Bucket
         except ModuleNotFoundError:
