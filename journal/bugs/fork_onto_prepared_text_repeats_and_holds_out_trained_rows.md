@@ -7,7 +7,8 @@
 **Cause.** A text was known only by samples of its bytes.
 
 **Fix.** A run also records samples of each text's tokens, and a fork compares those with token files, in both directions. For a run of 0.3.0 or earlier they are made again, if its text is still there.
+The first fix missed held-out texts and single files of a source (`text_is_held_out_after_its_tokens_were_trained_on`), and failed if the old tokenizer's hub was out of reach (`fork_of_030_text_run_needs_its_old_hub_tokenizer`).
 
 **Test.** `tests/audit/test_other_forms.py` and `tests/frozen/test_text_tokens.py`.
 
-**Cost.** Such a fork needs `--reshuffle`. `samples` has one more entry for each source of text.
+**Cost.** Such a fork needs `--reshuffle`. `samples` has one more entry for each source of text, and for each of its files if it has several.

@@ -9,7 +9,7 @@
 **Fix.** So are documents that have a fixed table, and a sequence that crosses one of their edges is refused.
 
 A fixed table in a `mask` that is made of the data was dropped too. Giving all fields one value would refuse plain padding such as `(starts <= positions) & (positions < ends)`.
-So each field takes 0, 1, the length, the mask's own constants, the positions and a row's two ends, in up to 4,096 combinations. A sequence that reaches a position which none shows is refused.
+So each field takes 0, 1, the length, twice that (`lengths_of_unshifted_rows_stop_generation`), the mask's own constants, the positions and a row's two ends, in up to 4,096 combinations. A sequence that reaches a position which none shows is refused.
 
 **Test.** `tests/inference/test_scored_items.py`.
 

@@ -10,6 +10,7 @@ import pytest
 import samebits
 from samebits import Refused
 from samebits.audit import overlap
+from samebits.errors import Unavailable
 from tests.audit.test_amend import command
 from tests.frozen.callers_rows import Line, digests
 
@@ -108,3 +109,41 @@ def test_so_are_those_that_are_held_out(same_data):
     other = samebits.Job(Line(), data, train, held_out=samebits.hold_out(twin, 4)[1])
     with pytest.raises(Refused, match="trained on"):
         samebits.fork("run", other, "fork")
+
+
+def test_a_fork_does_not_hold_out_the_text_of_trained_tokens():
+    prepared(0), prepared(1), prepared(2)
+    samebits.train_reference("job.toml", "run", until=2, overrides=TOKENS)
+    keys = TEXT | {"data.files": "1.jsonl"}
+    with pytest.raises(Refused, match="trained on"):
+        samebits.fork("run", "job.toml", "fork", overrides=keys | {"data.held_out": "0.jsonl"})
+    samebits.fork("run", "job.toml", "fork", overrides=keys | {"data.held_out": "2.jsonl"})
+
+
+def test_each_of_several_texts_is_known_by_its_own_tokens():
+    for seed in range(4):
+        prepared(seed)
+    command("prepare 0.jsonl 1.jsonl 2.jsonl --out all.npy")
+    texts = TEXT | {"data.files": "[012].jsonl"}
+    samebits.train_reference("job.toml", "run", until=2, overrides=texts)
+    for keys in {"data.files": "1.npy"}, {"data.files": "3.npy", "data.held_out": "1.npy"}:
+        with pytest.raises(Refused, match=r"the tokens of .*1\.jsonl"):
+            samebits.fork("run", "job.toml", "fork", overrides=keys)
+    samebits.fork("run", "job.toml", "fork", overrides={"data.files": "all.npy"}, reshuffle=True)
+    for name in "1", "all":
+        samebits.train_reference("job.toml", name, until=2, overrides={"data.files": f"{name}.npy"})
+        with pytest.raises(Refused, match="trained on"):
+            samebits.fork(name, "job.toml", "back", overrides=texts)
+    samebits.fork("all", "job.toml", "back", overrides=texts, reshuffle=True)
+
+
+def test_a_fork_needs_no_tokenizer_of_an_earlier_releases_text(monkeypatch):
+    def unreachable(*_):
+        raise Unavailable("The hub doesn't answer.")
+
+    prepared(0), prepared(1)
+    with monkeypatch.context() as patch:
+        patch.setattr(overlap, "token_samples_of", lambda _: {})
+        samebits.train_reference("job.toml", "run", until=2, overrides=TEXT)
+    monkeypatch.setattr("samebits.data.table.load_tokenizer", unreachable)
+    samebits.fork("run", "job.toml", "fork", overrides={"data.files": "1.npy"})

@@ -113,6 +113,7 @@ def joined(logits, ids):
 IN_CHUNKS = {
     "plain": lambda *given: sum(halves(*given)),
     "smoothed": lambda *given: sum(halves(*given, label_smoothing=0.1)) / 2,
+    "less a bonus": lambda logits, ids: (joined(logits, ids) - logits.mean(-1)).mean(),
     "flat": lambda logits, ids: sum(
         nn.cross_entropy(logits[:, x::2].flatten(0, 1), ids[:, x::2].flatten()) for x in (0, 1)
     ),

@@ -1,6 +1,7 @@
 """How text_tokens/ was made, once. Don't make it again.
 
 Its run has recorded samples of the tokens of a text, which is gone. `prepare` made a.npy of it.
+The run `several` had that text between two others.
 """
 
 import json
@@ -35,5 +36,16 @@ def make():
         samebits.train_reference(STORED / "job.toml", STORED / "run", until=2, overrides=keys)
 
 
+def make_several():
+    socket.gethostname = lambda: "host"
+    with tempfile.TemporaryDirectory(dir="/tmp") as folder:
+        for power in 1, 2, 3:
+            text = " ".join(str(number**power) for number in range(100))
+            Path(folder, f"{power}.jsonl").write_text(json.dumps({"text": text}))
+        keys = {"data.kind": "text", "data.files": f"{folder}/*.jsonl"}
+        samebits.train_reference(STORED / "job.toml", STORED / "several", until=2, overrides=keys)
+
+
 if __name__ == "__main__":
     make()
+    make_several()

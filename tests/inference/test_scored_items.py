@@ -54,6 +54,7 @@ UNPADDED = {
     "kinds": np.full((8, 6), 3),
     "starts": np.zeros((8, 1), int),
     "ends": np.full((8, 1), 6),
+    "lengths": np.full((8, 1), 7),
     "spans": np.tile([0, 6], (8, 1)),
 }
 PADDINGS = {
@@ -62,6 +63,7 @@ PADDINGS = {
     "a kind": lambda x: (x["kinds"] == 3) | (PLACES == 0),
     "a count": lambda x: x["mask"].float().sum(1, keepdim=True) > np.float32(PLACES),
     "both ends": lambda x: (x["starts"] <= PLACES) & (x["ends"] > PLACES),
+    "a length before the shift": lambda x: x["lengths"] - 1 > PLACES,
     "a span": lambda x: (x["spans"][:, :1] <= PLACES) & (x["spans"][:, 1:] > PLACES),
 }
 
@@ -80,3 +82,14 @@ def test_nor_does_it_drop_its_own_part_of_the_mask(tmp_path, name):
     for prompts, tokens in ([[*prompt, 1]], 1), ([prompt], 2):
         with pytest.raises(Refused, match="hides position 3"):
             samebits.generate(tmp_path, prompts, max_tokens=tokens, ranks=1)
+
+
+@pytest.mark.parametrize("name", PADDINGS)
+def test_plain_padding_hides_no_position(tmp_path, name):
+    def loss(model, batch):
+        h = model.policy.embed(batch["inputs"])
+        h = nn.attention(h, h, h, 2, mask=PADDINGS[name](batch))
+        return nn.cross_entropy(model.policy.head(h), batch["targets"])
+
+    trained(Own(loss), DATA | UNPADDED, tmp_path)
+    assert len(samebits.generate(tmp_path, [[1, 2, 3]], max_tokens=8, ranks=1)[0].tokens) == 8

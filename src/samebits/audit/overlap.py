@@ -41,7 +41,7 @@ from samebits.data.masks import mispaired_masks
 from samebits.data.recorded import RecordedSource
 from samebits.data.table import held_out_rows
 from samebits.data.tokens import unread_boundaries
-from samebits.errors import Refused
+from samebits.errors import Refused, SamebitsError
 from samebits.job import Job, vocab_of
 from samebits.job.batches import BATCHES
 from samebits.job.callers_rows import callers_rows
@@ -101,19 +101,25 @@ def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: b
             continue
         may_repeat = reshuffle or corpus.data in used
         _require_unseen(corpus, samples_of(corpus.files, retyped=True), trained, may_repeat)
+        unmatched = list(filter(_is_of_token_files, trained))
         for each in _as_tokens([corpus], of_texts):
-            by_file = {each.files[0]: each.samples[0]}
-            _require_unseen(each, by_file, filter(_is_of_token_files, trained), may_repeat)
+            by_file = dict(zip(each.files, each.samples, strict=True))
+            unmatched = _require_unseen(each, by_file, unmatched, may_repeat)
     return recorded | {_KEY: msgspec.to_builtins(trained)}
 
 
 def _require_unseen(
     corpus: Corpus, by_file: dict[str, Samples], trained: Iterable[Corpus], may_repeat: bool
-) -> None:
-    marks = marks_of(by_file)
+) -> list[Corpus]:
+    """Returns those that it shares nothing with. A text counts in its first form that matches."""
+    marks, matched, unmatched = marks_of(by_file), set(), []
     for earlier in trained:
-        if not (shared := _shared(earlier, corpus.files, marks)):
+        if earlier.data in matched:
             continue
+        if not (shared := _shared(earlier, corpus.files, marks)):
+            unmatched.append(earlier)
+            continue
+        matched.add(earlier.data)
         if corpus.held_out > (most := _most_held_out(corpus, earlier, by_file)):
             raise Refused(
                 f"Holding out {corpus.held_out} rows could take some of {min(shared)} that "
@@ -126,13 +132,18 @@ def _require_unseen(
                 "as one source of a mixture. To accept repeats, as another data.seq must, "
                 "pass --reshuffle."
             )
+    return unmatched
 
 
 def _as_tokens(corpora: Iterable[Corpus], samples: Table) -> Iterator[Corpus]:
-    """Those that are of text, as the one file that `prepare` would make of each."""
+    """Those that are of text, as the file that `prepare` makes of all of it, and of each file."""
     for corpus in corpora:
         if found := samples.get(corpus.data):
             yield replace(corpus, files=(_TOKENS_OF + corpus.files[0],), samples=(tuple(found),))
+        by_file = tuple(tuple(samples.get(f"{corpus.data} {x}", ())) for x in corpus.files)
+        if any(by_file):
+            files = tuple(_TOKENS_OF + file for file in corpus.files)
+            yield replace(corpus, files=files, samples=by_file)
 
 
 def _is_of_token_files(corpus: Corpus) -> bool:
@@ -146,7 +157,7 @@ def _token_samples(spec: Spec, sources: Table) -> Table:
     for fingerprint in (names or [spec.data]) if "data" in sources else ():
         source = RecordedSource(sources["data"], names.get(fingerprint), {})
         if source.own.get("kind") == "text" and fingerprint not in samples:
-            with suppress(Refused):
+            with suppress(SamebitsError):
                 samples |= token_samples_of(source.open(vocab_of(spec)))
     return samples
 
@@ -249,10 +260,15 @@ def _trained_files(
         files, tail = sorted({*files_read(whole)} - own), last_rows(whole, len(whole) - rows.lo)
         by_file = samples_of(files, retyped=True)
         marks = marks_of(by_file)
+        is_apart = own.isdisjoint(files_read(whole))
+        as_tokens = (
+            marks.union(*token_samples_of(whole, retyped=True).values()) if is_apart else marks
+        )
         for corpus in corpora:
             was_held_out = tail and tail.held_out <= _most_held_out(tail, corpus, by_file)
             if not was_held_out or trained_part(whole, corpus).lo:
-                seen.update(_shared(corpus, files, marks))
+                known = as_tokens if _is_of_token_files(corpus) else marks
+                seen.update(_shared(corpus, files, known))
     return seen
 
 

@@ -80,14 +80,22 @@ def samples_of(names: Sequence[str], retyped: bool = False) -> dict[str, Samples
 
 
 def token_samples_of(dataset: Dataset, retyped: bool = False) -> dict[str, Samples]:
-    """Those of the tokens of each source that was made of text, by the source's fingerprint."""
-    found = {}
+    """Those of the tokens of each source that was made of text, by the source's fingerprint.
+
+    If it has several files, each also has its own, by that fingerprint, a space and its path.
+    """
+    found, widths = {}, _WIDTHS if retyped else (_TEXT_WIDTH,)
     for source in dataset.sources.values() if isinstance(dataset, Mixture) else [dataset]:
         whole = source.whole if isinstance(source, Rows) else source
-        if isinstance(whole, InMemoryTokens) and whole.targets(0, len(whole)):
-            start, end = whole.tokens[:_SAMPLE], whole.tokens[-_SAMPLE:]
-            widths = _WIDTHS if retyped else (_TEXT_WIDTH,)
-            found[source.seal()] = _in_widths(np.stack([start, end]), len(whole.tokens), widths)
+        if not isinstance(whole, InMemoryTokens) or not (files := whole.tokens_by_file()):
+            continue
+        fingerprint = source.seal()
+        parts = {fingerprint: whole.tokens}
+        if len(files) > 1:
+            parts |= {f"{fingerprint} {file}": files[file] for file in files}
+        for name, tokens in parts.items():
+            ends = np.stack([tokens[:_SAMPLE], tokens[-_SAMPLE:]])
+            found[name] = _in_widths(ends, len(tokens), widths)
     return found
 
 

@@ -191,6 +191,9 @@ class InMemoryTokens(Dataset):
     def targets(self, start: int, stop: int) -> list[Targets]:
         return _within(self._files, start * self._seq + 1, stop * self._seq + 1)
 
+    def tokens_by_file(self) -> dict[File, NDArray[Any]]:
+        return {x.file: self.tokens[self._offsets[x.file] :][: x.stop] for x in self._files}
+
     def stretches(self, places: Sequence[Place], width: int) -> NDArray[np.int32]:
         starts = _located(self._offsets, places)
         return np.asarray(self.tokens[starts[:, None] + np.arange(width)], np.int32)

@@ -96,7 +96,7 @@ def _never_shown(graph: Graph, mask: int) -> list[int]:
     sources = [graph.nodes[i] for i in needed_nodes(graph.nodes, [mask])]
     length = graph.types[mask].shape[1]
     constants = (graph.constants[node.ints[0]].array() for node in sources if node.op == "constant")
-    numbers = [1, 0, length, *(each.item() for each in constants if each.size == 1)]
+    numbers = [1, 0, length, 2 * length, *(each.item() for each in constants if each.size == 1)]
     choices = {}
     for name in sorted({node.name for node in sources if node.op == "input"}):
         field = graph.fields[name]

@@ -11,7 +11,7 @@ from samebits.runtime.program import Forward
 from samebits.runtime.targets import before_broadcast, is_learned
 
 _MOVES = {"reshape", "transpose", "slice", "concatenate"}
-_FOLLOWED = _MOVES | {"cross_entropy", "sum", "where", "multiply", "divide", "add"}
+_FOLLOWED = _MOVES | {"cross_entropy", "sum", "where", "multiply", "divide", "add", "subtract"}
 
 
 class TargetPaths:
@@ -48,6 +48,8 @@ class TargetPaths:
             self._gates[index] = None
         others = [i for i in node.inputs if i not in self._gates]
         if node.op not in _FOLLOWED or len(others) == len(node.inputs):
+            return
+        if node.op == "subtract" and not others:  # It may take the hidden targets back out.
             return
         gate = None
         if node.op in ("where", "multiply") and others:
