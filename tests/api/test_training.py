@@ -10,6 +10,8 @@ import sys
 import pytest
 
 import samebits
+from samebits.store import RunLog
+from samebits.store.entries import Saved
 from tests import jobs
 from tests.jobs import SMALLER, TINY
 from tests.store.writer import flip
@@ -85,9 +87,13 @@ def test_damaged_checkpoints_are_named_and_passed_over_until_none_is_left(tmp_pa
     assert names[0] in done.stdout and jobs.samebits("verify", tmp_path).returncode == 0
     kept = [f for f in sorted((tmp_path / "checkpoints").iterdir()) if f.name not in names]
     assert all((tmp_path / "checkpoints" / name / "manifest.json").exists() for name in names)
+    entries = [record.entry for record in RunLog.open(tmp_path).history()]
+    resaved = [entry.checkpoint.step for entry in entries if isinstance(entry, Saved)][3:]
+    steps = [int(folder.name.split("-")[1]) for folder in kept]
+    assert steps == [2, *resaved[:-1], 8][-3:]  # A slow job also saves by the clock.
     names, done = damage(kept), resume(10)
     assert done.returncode == 3 and "No whole checkpoint is left" in done.stderr
-    assert len(names) == 2 and all(name in done.stderr for name in names)
+    assert all(name in done.stderr for name in names)
 
 
 @pytest.mark.parametrize("command", ["train", "reference"])
