@@ -9,6 +9,8 @@ the earlier weights, or none, though some exports had succeeded.
 
 **Fix:** Writers take turns for their renames, by a lock on a hidden file that goes afterwards. A file system with no locks has no such
 turns.
+A model that reviewed this saw another export's tokenizer stay, and a file that was moved aside called irregular. So the earlier files are listed
+in the writer's turn, and one `stat` tells a file's kind (`tests/exporting/test_together.py`).
 
 **Test:** `tests/test_userfiles.py`: `test_outputs_to_one_folder_take_turns_to_rename`.
 

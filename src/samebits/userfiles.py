@@ -6,7 +6,8 @@ import os
 import re
 import secrets
 import signal
-from collections.abc import Iterator
+import stat
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
@@ -84,6 +85,7 @@ class Output:
         self._id = secrets.randbits(40)  # Two containers may have the same process id.
         self._files: dict[Path, BinaryIO] = {}
         self._outdated: list[Path] = []
+        self._list_earlier: Callable[[], list[Path]] = list
 
     def open(self, path: Path) -> BinaryIO:
         _require_plain(path)
@@ -101,6 +103,10 @@ class Output:
         """Names a file of the earlier output, which goes when the new files come."""
         self._outdated.append(path)
 
+    def remove_all(self, list_earlier: Callable[[], list[Path]]) -> None:
+        """For an output of several files. It lists in its turn, as another writer may be first."""
+        self._list_earlier = list_earlier
+
     def commit(self, main: Path) -> None:
         for file in self._files.values():
             file.flush()
@@ -110,7 +116,8 @@ class Output:
             self._hidden(main, "partial").replace(main)
             return
         with _turn_in(main.parent), _stops_deferred():
-            self._swap(main, others)
+            others += [path for path in self._list_earlier() if path not in (main, *others)]
+            self._swap(main, list(dict.fromkeys(others)))
 
     def _swap(self, main: Path, others: list[Path]) -> None:
         # Old and new files are never side by side, and the main one is there only with all of its
@@ -215,5 +222,8 @@ def _remove_abandoned(path: Path) -> None:
 def _require_plain(path: Path) -> None:
     """A rename would put a file in the place of a device or a pipe, for every other program too."""
     stream = path.is_symlink() and os.readlink(path).startswith("/proc/")  # as /dev/stdout is
-    if stream or (path.exists() and not path.is_file()):
+    is_regular = True
+    with suppress(OSError):
+        is_regular = stat.S_ISREG(path.stat().st_mode)
+    if stream or not is_regular:
         raise Refused(f"Can't write {path}: it is not a regular file. Name a file on a disk.")

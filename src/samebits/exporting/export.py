@@ -91,8 +91,7 @@ def export(
             output.open(out / name).write(content)
         files = tuple(out / name for name in (weights, *extras))
         outdated = [path for path in folder.model_files(out) if path not in files]
-        for path in outdated:
-            output.remove(path)
+        output.remove_all(lambda: folder.model_files(out))
     if outdated:
         names = ", ".join(path.relative_to(out).as_posix() for path in outdated)
         notes.append(f"Removed the earlier model's {names}.")

@@ -1,0 +1,33 @@
+"""Another export to the same folder overtakes this one."""
+
+import os
+from pathlib import Path
+
+import samebits
+from samebits.userfiles import written
+from tests.jobs import small_job
+
+
+def test_none_of_the_others_files_stay(tmp_path, monkeypatch):
+    run, out = tmp_path / "run", tmp_path / "out"
+    samebits.train_reference(small_job(), run, until=1)
+    monkeypatch.setattr(os, "fsync", lambda _: (out / "tokenizer.model").write_text("another's"))
+    files = samebits.export(run, out).files
+    assert set(out.iterdir()) == set(files)
+
+
+def test_a_file_that_the_other_moves_aside_is_not_called_irregular(tmp_path, monkeypatch):
+    (path := tmp_path / "out").write_text("old")
+    stat = Path.stat
+
+    def then_gone(self, **options):
+        found = stat(self, **options)
+        if self == path and options.get("follow_symlinks", True):
+            path.unlink()
+        return found
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "stat", then_gone)
+        with written(path) as file:
+            file.write(b"new")
+    assert path.read_text() == "new"
