@@ -12,7 +12,8 @@
 A model tester of this fix found that other arguments or outputs were marked, and a bare loss never was
 (`subclass_with_the_same_logits_is_refused`, `subclass_that_returns_a_scalar_runs_as_its_base`). The last linear layer that both
 run in one shape is now compared, if the logits can't be. A subclass whose tokens aren't in `inputs` or `input_ids` gets no mark.
+One that cuts its rows is compared on the cut ones, and an own model on `LlamaPreTrainedModel` or its like with the language model whose tensors it has.
 
-**Test:** The last two of `tests/exporting/test_wrapped.py`, and `tests/frozen/test_own_class.py`.
+**Test:** The last three of `tests/exporting/test_wrapped.py`, and `tests/frozen/test_own_class.py`.
 
 **Cost:** Each `Job` of a subclass takes two more forward passes of one row. transformers' `AutoModel` ignores the key, and stored runs lack it.

@@ -6,9 +6,9 @@
 
 **Cause:** The folder was compared only with the path that the run had recorded.
 
-**Fix:** If that path is gone, a folder is refused if it has weights with the run's fingerprint, or has weights and the same name. An earlier
+**Fix:** A folder is refused if it has weights with the run's fingerprint and that path doesn't, or has weights and the name of a path that is gone or empty. An earlier
 export of this run's trained weights may still be replaced.
 
 **Test:** The last of `tests/exporting/test_overwriting.py`.
 
-**Cost:** Such an export first reads the weights that it would replace.
+**Cost:** An export over another model first reads the weights that it would replace.

@@ -10,7 +10,7 @@
 a weight that trains. Tables, views, and sums that are kept only for a log pass.
 
 A model tester of this fix found that a table of `nn.positions` was refused, and that state passed if the second pass was refused for its
-use, as a mean over the last batch is. Such a refusal now counts, unless the model keeps a loss, whose sum can be refused for its masks.
+use, as a mean over the last batch is. Such a refusal now counts. A kept mask fits any other, so a sum of losses for a log ends no pass.
 
 **Test:** The last two of `tests/nn/test_state.py`.
 

@@ -93,6 +93,11 @@ def test_overwrite_spares_starting_weights_that_have_moved(tmp_path, model, move
     before = contents(base := (tmp_path / "base").rename(tmp_path / moved))
     with pytest.raises(Refused, match="starting weights are no longer in"):
         export(run, base, overwrite=True)
+    (tmp_path / "base").mkdir()
+    if moved == "renamed":
+        export(first, tmp_path / "base", step=0)
+    with pytest.raises(Refused, match="starting weights are no longer in"):
+        export(run, base, overwrite=True)
     assert contents(base) == before
     for name in ("latest", "exports/base", "exports/base"):
         export(run, tmp_path / name, overwrite=True)

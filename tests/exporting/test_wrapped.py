@@ -211,14 +211,31 @@ def test_a_subclass_with_other_logits_is_not_loaded_as_its_base(tmp_path, family
         lambda loss, logits: {"loss": loss, "logits": logits[:, :-1], "aux_logits": 2 * logits},
     ],
 )
-def test_whatever_it_takes_and_returns(output, change):
+@pytest.mark.parametrize("length", [5, 6])
+def test_whatever_it_takes_and_returns(output, change, length):
     plain = llama()
 
     class Own(type(plain)):
         def forward(self, inputs, targets):
+            inputs, targets = inputs[:, :length], targets[:, :length]
             logits = super().forward(inputs, attention_mask=inputs != 0).logits
             return output(torch.nn.functional.cross_entropy(logits.mT, targets), logits)
 
     (CHANGES | HARMLESS)[change](module := Own(plain.config))
     keys = job_of(module, {"inputs": IDS, "targets": IDS}).sources["transformers"]
     assert ("needs_class" in keys) == (change in CHANGES)
+
+
+@pytest.mark.parametrize(("scale", "head"), [(1, "lm_head"), (2, "lm_head"), (2, "value_head")])
+def test_nor_is_an_own_model_with_the_tensors_of_a_language_model(scale, head):
+    class Own(needs.module("transformers").LlamaPreTrainedModel):
+        def forward(self, input_ids, labels):
+            logits = scale * getattr(self, head)(self.model(input_ids).last_hidden_state)
+            return {"loss": torch.nn.functional.cross_entropy(logits.mT, labels), "logits": logits}
+
+    plain = llama()
+    module = Own(plain.config)
+    module.model = plain.model
+    setattr(module, head, plain.lm_head)
+    keys = job_of(module, DATA).sources["transformers"]
+    assert ("needs_class" in keys) == ((scale, head) == (2, "lm_head"))

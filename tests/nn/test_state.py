@@ -316,6 +316,7 @@ def test_a_model_may_hold_any_subclass_of_dict():
 
 class Keeping(nn.Linear):
     table = last = first = None
+    logged = 0
 
     def __init__(self, term):
         super().__init__(3, 3)
@@ -329,6 +330,7 @@ class Keeping(nn.Linear):
         y = super().forward(batch["x"]) * self.table
         loss = (y + self.term(self)).tanh().mean()
         self.last = y.detach() if self.last is None else self.last + y.detach()
+        self.logged = self.logged + nn.Loss(y, y > 0)
         return loss
 
 
@@ -337,6 +339,7 @@ class Keeping(nn.Linear):
     [
         lambda m: 0 if m.last is None else m.last,
         lambda m: 0 if m.last is None else m.last.mean(0),
+        lambda m: 0 if m.last is None else m.last.T,
         lambda m: m.first,
     ],
 )

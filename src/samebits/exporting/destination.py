@@ -3,6 +3,7 @@
 import warnings
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from functools import partial
 from itertools import product
 from pathlib import Path
 
@@ -40,10 +41,13 @@ def _require_no_moved_weights(out: Path, trained: Trained) -> None:
         return
     for model, key in product(_model_tables(trained.sources), ("pretrained", "weights")):
         place = Path(model.get(key, ""))
-        if not place.is_absolute() or place.exists() or _is_trained_export(out, trained):
+        if not place.is_absolute() or _is_trained_export(out, trained):
             continue
         name = (place.parent if place.suffix == ".safetensors" else place).name
-        if name in (out.name, out.resolve().name) or _has_starting_values(out, model, trained):
+        is_gone = not place.is_file() and not any(place.glob("*"))
+        by_name = is_gone and name in (out.name, out.resolve().name)
+        holds = partial(_has_starting_values, model=model, trained=trained)
+        if by_name or (holds(out) and not holds(place)):
             raise Refused(
                 f"The run's starting weights are no longer in {place}, and {out} seems to hold "
                 "them. A resume, a fork or a replay needs them. Export to another folder."

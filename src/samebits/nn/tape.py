@@ -106,6 +106,11 @@ class LaterTape(Tape):
         self.kept[node] = of_weights or any(x.op == "input" for x in sources)
         return node
 
+    def same(self, a: int, b: int) -> bool:
+        """A kept mask fits any, so that the pass goes on after it adds up losses for a log."""
+        is_kept = any(index in self.kept for index in needed_nodes(self.nodes, [a, b]))
+        return is_kept or super().same(a, b)
+
     def remembers(self, results: list[int]) -> bool:
         """Whether they depend on the rows or the trained weights of an earlier pass."""
         return any(self.kept.get(index) for index in needed_nodes(self.nodes, results))

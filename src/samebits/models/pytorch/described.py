@@ -74,10 +74,21 @@ def unlike_its_base(wrapped: WithLoss, fields: Mapping[str, Field]) -> bool:
     module = wrapped.module
     bases = (x for x in type(module).__mro__ if x.__module__.startswith("transformers.models."))
     base = next(bases, type(module))
-    if base is type(module) or base.__name__.endswith("PreTrainedModel"):
+    if base is type(module):
         return False
-    plain = _built(base, module.config)
+    is_abstract = base.__name__.endswith("PreTrainedModel")
+    plain = _language_model_in(module) if is_abstract else _built(base, module.config)
     return plain is not None and computes_otherwise(plain, wrapped, fields)
+
+
+def _language_model_in(module: Any) -> Any:
+    """That of its config, if the module has all its tensors, so that an export would load as it."""
+    kind = sys.modules["transformers"].MODEL_FOR_CAUSAL_LM_MAPPING.get(type(module.config), None)
+    if not kind or (plain := _built(kind, module.config)) is None:
+        return None
+    shapes = {name: x.shape for name, x in module.named_parameters(remove_duplicate=False)}
+    fits = all(shapes.get(name) == x.shape for name, x in plain.named_parameters())
+    return plain if fits else None
 
 
 def unlike_config(

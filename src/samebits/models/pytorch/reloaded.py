@@ -31,7 +31,10 @@ def computes_otherwise(plain: Any, wrapped: WithLoss, fields: Mapping[str, Field
         if is_alike and _has_buffers_of(plain, module):
             return False
         own_row, plain_row = _made_up_row(wrapped, fields)
+        embedded = _noting_tokens(module) if is_subclass and "input_ids" in plain_row else []
         found = _results(module, own_row)
+        if len(embedded) == 1 and embedded[0].numel() < plain_row["input_ids"].numel():
+            plain_row = {"input_ids": embedded[0]}  # It has cut off its last target.
     except Exception:  # Then nothing shows a difference.
         return False
     try:
@@ -124,6 +127,14 @@ def _made_up_row(wrapped: WithLoss, fields: Mapping[str, Field]) -> tuple[_Named
             row[argument] = np.full(shape, "mask" in argument, dtype)
     own = wrapped.tensors(row)
     return own, {names[argument]: x for argument, x in own.items()}
+
+
+def _noting_tokens(module: Any) -> list[Any]:
+    """A list that gets the tokens of each call of its embedding."""
+    tokens: list[Any] = []
+    embedding = module.get_input_embeddings()
+    embedding.register_forward_pre_hook(lambda _, inputs: tokens.extend(inputs[:1]))
+    return tokens
 
 
 def _results(module: Any, arguments: _Named) -> _Named:
