@@ -1,5 +1,7 @@
 # The export of a subclass ran as its base class
 
+**Open** for a subclass whose tokens are in neither `inputs` nor `input_ids`.
+
 **Found by:** a model tester of PyTorch's idioms (`export_of_a_subclass_runs_as_its_base_class`).
 
 **How it showed:** `evaluate` took the export of a `LlamaForCausalLM` subclass with another activation for a plain Llama, in silence.
@@ -11,9 +13,9 @@
 
 A model tester of this fix found that other arguments or outputs were marked, and a bare loss never was
 (`subclass_with_the_same_logits_is_refused`, `subclass_that_returns_a_scalar_runs_as_its_base`). The last linear layer that both
-run in one shape is now compared, if the logits can't be. A subclass whose tokens aren't in `inputs` or `input_ids` gets no mark.
+run in one shape is now compared, if the logits can't be. Marking all that can't be compared is what had refused harmless ones.
 One that cuts its rows is compared on the cut ones, and an own model on `LlamaPreTrainedModel` or its like with the language model whose tensors it has.
 
-**Test:** The last three of `tests/exporting/test_wrapped.py`, and `tests/frozen/test_own_class.py`.
+**Test:** The last four of `tests/exporting/test_wrapped.py`, of which one is expected to fail, and `tests/frozen/test_own_class.py`.
 
 **Cost:** Each `Job` of a subclass takes two more forward passes of one row. transformers' `AutoModel` ignores the key, and stored runs lack it.

@@ -239,3 +239,15 @@ def test_nor_is_an_own_model_with_the_tensors_of_a_language_model(scale, head):
     setattr(module, head, plain.lm_head)
     keys = job_of(module, DATA).sources["transformers"]
     assert ("needs_class" in keys) == ((scale, head) == (2, "lm_head"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its base takes no such argument.")
+def test_nor_is_a_subclass_whose_tokens_have_another_name():
+    plain = llama()
+
+    class Own(type(plain)):
+        def forward(self, ids):
+            return super().forward(ids, labels=ids)
+
+    CHANGES["activation"](module := Own(plain.config))
+    assert "needs_class" in job_of(module, {"ids": IDS}).sources["transformers"]

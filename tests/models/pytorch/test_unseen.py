@@ -364,3 +364,16 @@ def test_a_branch_on_a_type_that_the_data_may_have_had_is_refused():
     require_as_in_pytorch(job_of(Casting(), data))
     require_as_in_pytorch(job_of(Scaling(), data | {"x": data["x"].astype(int) + 300}))
     require_as_in_pytorch(job_of(Scaling()))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Its code names no such type.")
+def test_so_is_a_branch_on_a_type_that_an_attribute_holds():
+    class Holding(Net):
+        pixels = torch.uint8
+
+        def output(self, x):
+            return super().output(x / 255 if x.dtype == self.pixels else x.float())
+
+    data = points() | {"x": torch.arange(48, dtype=torch.uint8).view(8, 6).numpy()}
+    with pytest.raises(Refused):
+        require_as_in_pytorch(job_of(Holding(), data))
