@@ -10,6 +10,7 @@
 the hash of 16 rows, so it is repeated only when those change. Only recording that hash was rejected: if the first rows that this release saw were the wrong ones, it would refuse the right ones for good.
 
 At first that step could lack a mixture's source (`redone_step_has_no_row_of_the_stated_source`). Now each source gets the nearest step that read it, if that is within 64 of a checkpoint.
+A fork that keeps the fingerprint makes the same check, on steps up to its own.
 A change that spares the rows of that step isn't seen. If the step can't be computed on one machine, the host says so and goes on.
 
 **Test.** `tests/data/test_stated_rows.py`: `test_so_they_are_in_a_run_of_an_earlier_release`.

@@ -126,3 +126,15 @@ def test_an_earlier_releases_mixture_is_redone_up_to_a_step_that_has_the_source(
     with pytest.raises(samebits.Refused, match=r"step 3 .*other rows"):
         samebits.train_reference(job(2, phased_in), tmp_path)
     assert samebits.train_reference(job(1, phased_in), tmp_path).step == 4
+
+
+def test_a_fork_of_an_earlier_releases_run_needs_its_rows_or_another_fingerprint(
+    tmp_path, monkeypatch
+):
+    with monkeypatch.context() as patch:
+        patch.setattr(callers_rows, "checked_row_samples", lambda *_: {})
+        samebits.train_reference(job(1), run := tmp_path / "run", until=2)
+    with pytest.raises(samebits.Refused, match=r"step 1 .*other rows"):
+        samebits.fork(run, job(2), tmp_path / "same")
+    samebits.fork(run, job(1), tmp_path / "same")
+    samebits.fork(run, job(2, fingerprint="new"), tmp_path / "new")

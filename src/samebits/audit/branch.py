@@ -16,6 +16,7 @@ from samebits import config
 from samebits import job as jobs
 from samebits.audit.history import step_record
 from samebits.audit.interject import interject, take_jobs_timeout
+from samebits.audit.old_rows import require_the_parents_rows
 from samebits.audit.origins import fault_under
 from samebits.audit.overlap import checked_sources, with_ancestors
 from samebits.audit.status import Run
@@ -243,6 +244,8 @@ def fork(
     _require_no_orphans(target.store)
     require_plain_rows(job)
     require_as_in_pytorch(job)
+    if not voided:
+        require_the_parents_rows(source, job, checkpoint.step)
     probe(target.store)
     keep_weights(target.store, job.weights)
 

@@ -3,8 +3,10 @@
 Releases up to 0.3.0 kept no sample of them. Only computing a committed step again shows others.
 """
 
+import warnings
 from bisect import bisect_right
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import partial
 
 from samebits.audit.computers import Computers
@@ -21,33 +23,55 @@ from samebits.store import RunLog
 from samebits.store.once import check_once
 
 Tell = Callable[[Notice], None]
+_UNCHECKED = "The dataset's rows stay unchecked."
 _MOST_STEPS = 64  # that are computed again for one source
 
 
 def require_the_runs_rows(log: RunLog, job: Job, timeout: float, alone: bool, tell: Tell) -> None:
     """Once for each sample of rows. A job that trains `alone`, in this process, starts no rank."""
-    samples, state = job.sources.get(ROW_SAMPLES, {}), log.state
-    if not samples or samples.keys() <= log.sources().get(ROW_SAMPLES, {}).keys():
+    state = log.state
+    if not _unrecorded(log, job) or state.step == state.first_step:
         return
-    if state.step == state.first_step or state.saved >= stages_of(log)[-1].spec.train.steps:
-        return
-    name = f"cluster/rows/{fingerprint_of(*sorted(samples.values()))}"
+    if state.saved < stages_of(log)[-1].spec.train.steps:
+        name = f"cluster/rows/{fingerprint_of(*sorted(job.sources[ROW_SAMPLES].values()))}"
+        check = partial(_redo_steps, log, job, state.step, alone, tell)
+        with _refusing_other_rows(log, tell):
+            check_once(log.store, name, timeout, check)
+
+
+def require_the_parents_rows(log: RunLog, job: Job, last: int) -> None:
+    """For a fork after step `last`. It writes nothing to the parent."""
+    if _unrecorded(log, job):
+        with _refusing_other_rows(log, lambda notice: warnings.warn(notice.text, stacklevel=1)):
+            _redo_steps(log, job, last, False, lambda _: None)
+
+
+def _unrecorded(log: RunLog, job: Job) -> set[str]:
+    stated = set(job.sources.get(ROW_SAMPLES, ()))
+    return stated and stated.difference(log.sources().get(ROW_SAMPLES, ()))
+
+
+@contextmanager
+def _refusing_other_rows(log: RunLog, tell: Tell) -> Iterator[None]:
     try:
-        check_once(log.store, name, timeout, partial(_redo_steps, log, job, alone, tell))
+        yield
     except Mismatch as found:
+        if found.difference.step is None:  # The run's other inputs aren't at hand.
+            tell(Notice(f"{_UNCHECKED} {found}"))
+            return
         raise Refused(
             f"The dataset states the fingerprint that {log.store.url} has, but step "
             f"{found.difference.step} comes out otherwise with it. So it has other rows, unless "
             f"that step was computed wrongly and needs a rewind. {OTHER_ROWS_ADVICE}"
         ) from None
     except SamebitsError as problem:
-        tell(Notice(f"The dataset's rows stay unchecked. {problem}"))
+        tell(Notice(f"{_UNCHECKED} {problem}"))
 
 
-def _redo_steps(log: RunLog, job: Job, alone: bool, tell: Tell) -> None:
+def _redo_steps(log: RunLog, job: Job, last: int, alone: bool, tell: Tell) -> None:
     computers = Computers((), 1, None, None, 1, None, None, None, None, plain=alone)
     inputs = Inputs(job.data, job.weights, memo=memo_of(log))
-    nearest = (_steps_to(fingerprint, log) for fingerprint in job.sources[ROW_SAMPLES])
+    nearest = (_steps_to(fingerprint, log, last) for fingerprint in _unrecorded(log, job))
     for steps in sorted(set(filter(None, nearest)), key=len):
         step = steps[-1]
         if len(steps) > _MOST_STEPS:
@@ -57,7 +81,7 @@ def _redo_steps(log: RunLog, job: Job, alone: bool, tell: Tell) -> None:
         Recomputer(inputs, computers.compute, lambda _: None, tell).recompute(stretch)
 
 
-def _steps_to(fingerprint: str, log: RunLog) -> range | None:
+def _steps_to(fingerprint: str, log: RunLog, last: int) -> range | None:
     """The fewest, and then the latest, that lead from a checkpoint to a row of this source."""
     state, stages = log.state, stages_of(log)
 
@@ -66,7 +90,7 @@ def _steps_to(fingerprint: str, log: RunLog) -> range | None:
 
     found = []
     for start in sorted({state.first_step, *(each.step for each in state.checkpoints)})[::-1]:
-        later = range(start + 1, state.step + 1)
+        later = range(start + 1, last + 1)
         if (without := bisect_right(later, rows_used(start), key=rows_used)) < len(later):
             found.append(later[: without + 1])
     return min(found, key=len, default=None)
