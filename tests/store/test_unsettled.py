@@ -136,3 +136,11 @@ def test_and_gets_no_head_that_is_then_forgotten(power, monkeypatch, tmp_path, a
     head = audits[audit]().head
     power.cut()
     assert head == RunLog.open(url).head
+
+
+def test_and_nothing_of_an_entry_that_is_forgotten(power, monkeypatch):
+    deny_the_marks(power, monkeypatch)
+    during_the_wait(power, monkeypatch, power.cut)
+    with pytest.warns(UserWarning, match="up to a minute"):
+        found = samebits.verify(power.store.url)
+    assert found.ok and found.checkpoints == (1, 2)
