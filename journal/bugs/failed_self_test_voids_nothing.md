@@ -6,9 +6,12 @@
 
 **Cause:** Only a spot check made a finding, and a lasting fault never got as far as one again.
 
-**Fix:** A wrong answer in the self-test, or in the check of the weights' rounding, is a finding if that machine answers for any step. Its steps are voided and it is barred.
-If no other host is left, the job voids them and ends with code 4, and the machine is only in doubt.
+**Fix:** A wrong answer in the self-test, or in the check of the weights' rounding, is a finding if the checkpoint holds that machine's uncleared steps and some host has passed with the same kernels.
+Its steps are voided, their checkpoints are set aside, and it is barred. Otherwise no later sweep clears those steps.
+
+**What failed:** The first fix asked for neither, and deleted the checkpoints. A model that tried it showed that a bad build on all hosts barred them, that a newcomer voided another's steps,
+and that a whole run under `layout.isa = "numpy"` was voided. Steps of other kernels no longer count.
 
 **Test:** `tests/cluster/protocol/test_failed_self_test.py` and `tests/cluster/test_self_test.py`.
 
-**Cost:** A bad build on a sound machine now costs that machine's uncleared steps, and a `readmit`.
+**Cost:** A bad build on one sound machine of several costs its uncleared steps, and a `readmit`.

@@ -6,7 +6,7 @@
 
 **Cause:** One member in doubt made the job need three hosts, and no lineup left that member out.
 
-**Fix:** If the others are `min_hosts` or more, lineups without the hosts in doubt are tried last. Those are then in quarantine, and are taken as soon as a lineup needs them to judge another.
+**Fix:** If the others are `min_hosts` or more, lineups without the hosts in doubt are tried last. Those are then in quarantine, and are taken as soon as a lineup needs them to judge another, or they are readmitted. Meanwhile no failure waits for them to confirm it.
 
 **Test:** `tests/cluster/protocol/test_wrong_hosts.py`: `test_a_host_in_doubt_does_not_hold_up_a_sound_one`.
 

@@ -1,7 +1,10 @@
 """A fault may be so bad that the ranks' next start shows it before any spot check does."""
 
 from samebits.arithmetic.selftest import WrongAnswer
+from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged
+from samebits.store import RunLog
+from tests.cluster.protocol.test_after_a_void import kill_all
 from tests.cluster.protocol.test_voiding import run_to
 from tests.cluster.protocol.test_wrong_hosts import SWEEP, caught, checked
 from tests.cluster.simulation.scenes import (
@@ -72,3 +75,58 @@ def test_a_newcomer_ends_with_its_error_and_voids_nothing():
     world.run(2 * TIMEOUT)
     assert new.result.exit_code == Diverged.exit_code and not world.promises.faults
     assert goes_on_undisturbed(world, TIMEOUT)
+
+
+def started_again(world, ill):
+    """All hosts stop and start. Returns the new ones, which fail at the `ill` addresses."""
+    old = list(world.listening.values())
+    for host in old:
+        host.terminate()
+    world.finish()
+    hosts = [Host(world, address=host.address, joining=True) for host in old]
+    for host in hosts:
+        if host.address in ill:
+            host.illness, host.excused = ILLNESS, True
+    return hosts
+
+
+def test_its_steps_are_voided_and_set_aside_after_the_whole_job_restarts():
+    world = checked()
+    bad = pick(world, "member")
+    hosts = started_again(world, [bad.address])
+    world.wrong[bad.address] = 0
+    require_barred(world, next(host for host in hosts if host.illness))
+    (fault,) = world.promises.faults
+    assert fault.set_aside == fault.checkpoints != ()
+
+
+def test_a_bad_build_on_all_hosts_ends_the_job_and_voids_nothing():
+    world = checked(3, cluster=Cluster(min_hosts=3))
+    hosts = started_again(world, list(world.listening))
+    world.finish()
+    assert {host.result.exit_code for host in hosts} == {Diverged.exit_code}
+    assert not world.promises.faults
+
+
+def test_one_that_is_mended_before_any_void_has_its_last_steps_never_cleared():
+    world = checked(3, cluster=Cluster(min_hosts=3))
+    hosts = started_again(world, list(world.listening))
+    last = world.promises.step
+    assert world.run(4 * TIMEOUT, lambda: "self-test" in world.promises.generations[-1].cause)
+    for host in hosts:
+        host.illness = None
+    world.run(4 * TIMEOUT)
+    checks = RunLog(world.store).state.checks
+    assert checks.is_checked(last + 1) and not checks.is_checked(last)
+
+
+def test_a_newcomer_after_a_crash_never_answers_for_the_steps_that_were_to_be_redone():
+    world = checked(3, checkpoint=Checkpoints(every=1000))
+    kill_all(world)
+    world.launch(3, joining=True)
+    for _ in range(10):  # as a scheduler does
+        if "new" not in world.listening:
+            new = Host(world, address="new", joining=True)
+            new.illness, new.excused = ILLNESS, True
+        world.run(TIMEOUT)
+    assert not world.promises.faults and world.promises.step > 100

@@ -128,7 +128,7 @@ def test_a_finding_outlives_the_leader_that_first_heard_it():
     assert world.promises.barred == {bad.address} and not world.promises.wrong_steps
 
 
-def test_a_host_in_doubt_does_not_hold_up_a_sound_one():
+def joined_by_a_host_in_doubt():
     world = checked(2)
     world.excuses.add(Diverged)
     sound, bad = world.hosts
@@ -138,6 +138,26 @@ def test_a_host_in_doubt_does_not_hold_up_a_sound_one():
     world.run(2 * TIMEOUT)
     doubted = Host(world, address=sound.address, joining=True)
     world.run(TIMEOUT)
+    return world, other, doubted, bad
+
+
+def test_a_host_in_doubt_is_taken_as_soon_as_it_is_readmitted():
+    world, _, doubted, _ = joined_by_a_host_in_doubt()
+    readmit(world, doubted)
+    assert world.run(TIMEOUT, lambda: doubted.name in last_hosts(world))
+
+
+def test_an_idle_host_in_doubt_need_not_confirm_damage():
+    world, other, _, _ = joined_by_a_host_in_doubt()
+    world.damage(RunLog(world.store).state.latest)
+    step = world.promises.step
+    schedules.kill_rank(world, other)
+    world.run(2 * TIMEOUT)
+    assert other.alive and world.promises.step > step and RunLog(world.store).state.damaged
+
+
+def test_a_host_in_doubt_does_not_hold_up_a_sound_one():
+    world, other, doubted, bad = joined_by_a_host_in_doubt()
     assert goes_on_undisturbed(world, 2 * TIMEOUT) and last_hosts(world) == {other.name}
     assert "in doubt" in notices(doubted)
     Host(world, address=bad.address, joining=True)

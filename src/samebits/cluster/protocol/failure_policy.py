@@ -15,6 +15,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.membership import Membership, some
 from samebits.cluster.protocol.quarantine import Quarantine
+from samebits.cluster.protocol.wrong_hosts import in_doubt
 from samebits.errors import Diverged, NonFinite, Unavailable
 from samebits.store.entries import Checkpoint, RunState
 from samebits.store.spares import Spares, best_first
@@ -55,6 +56,7 @@ ERRORS = {
 ABSENCES_ALLOWED = 2  # Pauses and cuts say nothing about the job, so they never end it.
 TRIES_WHILE_NEEDED = 3
 MOST_TRIALS = 8  # generations spent on finding the source of a failure that all hosts share
+IN_DOUBT = "it is in doubt, and too few hosts can judge it"
 SMALL = 0.8  # of the usual host's memory
 
 
@@ -138,10 +140,19 @@ class FailurePolicy:
             if host in hosts or host.name in self.quarantine:
                 continue
             if host in doubted:
-                self.quarantine.add(host.name, "it is in doubt, and too few hosts can judge it")
+                self.quarantine.add(host.name, IN_DOUBT)
             else:
                 memory = f"{host.memory / 2**30:.1f} GiB"
                 self.quarantine.add(host.name, f"the job doesn't fit with its memory, {memory}")
+
+    def take_back_readmitted(self, state: RunState) -> None:
+        for name in self._left_out_in_doubt():
+            if not in_doubt([self._membership.members[name].pong.host], state):
+                self.quarantine.acquit([name])
+
+    def _left_out_in_doubt(self) -> set[str]:
+        held = self.quarantine.entries(self._membership.members)
+        return {entry.name for entry in held if entry.reason == IN_DOUBT}
 
     def leave_out(self, names: list[str], reason: str, cost: float = 0.0) -> str:
         """Quarantine hosts. Returns the words that say so, to follow the reason."""
@@ -218,7 +229,8 @@ class FailurePolicy:
         if any(new) if rule.first_hand else all(new):
             case.groups += 1
         case.witnesses.update(names)
-        hosts = self._membership.members.keys() | plan.workers  # One just lost has yet to agree.
+        hosts = self._membership.members.keys() - self._left_out_in_doubt()
+        hosts.update(plan.workers)  # One just lost has yet to agree.
         proven = self._proven & hosts
         trusted = not proven or not proven.isdisjoint(case.witnesses)
         agreed = case.witnesses.keys() >= hosts or (case.groups >= rule.groups and trusted)

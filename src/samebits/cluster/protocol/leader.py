@@ -57,6 +57,7 @@ class Leader:
         self._save_costs: list[SaveCost] = []
         self._redos = Redos(context, self.membership, self._policy)
         self._compared: log.Checkpoint | None = None  # with a voided try, in a trial
+        self._miscomputed: set[str] = set()  # hostnames, until a generation has logged that
         self._steps_down = False
         self._fruitless = 0
         self._start_at = self._log_at = self._look_at = 0.0
@@ -129,6 +130,10 @@ class Leader:
             return
         self._admission.review(self._log.state.amended_keys)
         pongs = [member.pong for member in membership.members.values()]
+        for host, trouble in wrong_hosts.miscomputed(pongs).items():
+            if trouble.generation == self._log.state.generation:
+                self._miscomputed.add(host.hostname)
+        self._policy.take_back_readmitted(self._log.state)
         may_write = not (self._log.busy or self.result)
         if may_write and (finding := wrong_hosts.unrecorded(pongs, self._log.state)):
             self._void(partial(wrong_hosts.void_for_finding, finding))
@@ -147,9 +152,7 @@ class Leader:
         if self.result:
             self._ending.linger()
         elif all(membership.answered(name) or self._excused(name) for name in membership.members):
-            if finding := wrong_hosts.failed_self_test(pongs, self._log.state):
-                self._void(partial(wrong_hosts.void_for_finding, finding))
-            elif monitor:
+            if monitor:
                 self._review(monitor)
             else:
                 self._gather()
@@ -381,7 +384,15 @@ class Leader:
         out = self._policy.quarantine.entries([*self.membership.members, *self.membership.absent])
         skipped = max(0, self._last_generation - state.generation)
         plan, entry = next_generation(
-            self._setup, state, placed, checkpoint, until, self._cause, out, skipped
+            self._setup,
+            state,
+            placed,
+            checkpoint,
+            until,
+            self._cause,
+            out,
+            skipped,
+            self._miscomputed,
         )
         if tried and tried.needs_a_trial(plan.step):
             cause = f"to compare step {tried.step} with its voided try, under that try's spec"
@@ -399,6 +410,7 @@ class Leader:
         self, begin: m.Begin, tried: VoidedTry | None, logged: dict[int, StepRecord], times: Times
     ) -> None:
         plan = begin.plan
+        self._miscomputed.clear()
         for out in self._policy.quarantine.entries(self.membership.members):
             if all(host.name != out.name for host in plan.hosts):
                 self.membership.tell(out.name, m.LeftOut(out.reason, out.seconds))

@@ -251,6 +251,7 @@ class Finding(Struct, frozen=True):
     step: int
     hosts: tuple[Suspect, ...]
     text: str
+    at_start: bool = False  # if it was a self-test, and no step
 
 
 class Pong(Struct, frozen=True, tag=True):
@@ -274,6 +275,7 @@ class Pong(Struct, frozen=True, tag=True):
     waited: float = 0.0
     finding: Finding | None = None
     store_hangs: bool = False
+    has_loaded: bool = False  # whether its ranks have ever started well with these kernels
 
 
 class Begin(Struct, frozen=True, tag=True):

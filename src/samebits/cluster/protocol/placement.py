@@ -1,14 +1,14 @@
 """Which hosts a generation runs on, in what layout, and how its ranks and the log are told."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from itertools import compress
 from typing import Any, NamedTuple
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Setup
 from samebits.cluster.protocol.terms import not_default
-from samebits.cluster.protocol.wrong_hosts import JUDGES, doubt_among
+from samebits.cluster.protocol.wrong_hosts import JUDGES, doubt_among, has_worked_before
 from samebits.errors import Diverged, Refused
 from samebits.results.spot_checks import Turns
 from samebits.store.entries import Checkpoint, Generation, Host, Quarantined, RunState
@@ -56,8 +56,12 @@ def next_generation(
     cause: str,
     quarantined: tuple[Quarantined, ...],
     skipped: int = 0,
+    miscomputed: Collection[str] = (),
 ) -> tuple[m.GenerationPlan, Generation]:
-    """The plan for its hosts, and the entry that must be in the log before they hear of it."""
+    """The plan for its hosts, and the entry that must be in the log before they hear of it.
+
+    The `miscomputed` hostnames got a known answer wrong as the last generation started.
+    """
     hosts, layout, ranks = placed
     settings = setup.settings
     number = state.generation + skipped + 1
@@ -90,9 +94,15 @@ def next_generation(
     moved = (name for name, ids in cores.items() if Counter(earlier.get(name, ())) - Counter(ids))
     unknown = state.checks.machines.keys() - earlier  # Releases up to 0.3.0 recorded no cores.
     thinned = {*_thinned(state.current.hosts if state.current else (), named), *moved, *unknown}
+    mended = state.checks.machines.keys() if _failed_to_start(state) else miscomputed
+    thinned.update(mended)  # Their next sweeps say nothing of how they computed before.
+    # One that never started had no part in the steps after the checkpoint, which are redone.
+    blameless = {name for name in mended if not has_worked_before(name, step, state)}
     if state.current and state.current.layout.get("isa") != layout.get("isa"):
+        blameless.update(state.checks.machines.keys() - thinned)
         thinned.update(state.checks.machines)  # Other kernels use other parts of a core.
     marks = state.checks.marks_before(state.step)
+    marks = {name: mark for name, mark in marks.items() if name not in blameless}
     return plan, Generation(
         number,
         setup.me.name,
@@ -111,6 +121,14 @@ def next_generation(
         marks={name: mark for name, mark in marks.items() if name in thinned or not checked},
         cores=earlier | cores,
     )
+
+
+def _failed_to_start(state: RunState) -> bool:
+    """Whether a wrong result ended the last generation before its first step, on whichever host."""
+    ended, checkpoint = state.ended, state.current.checkpoint if state.current else None
+    if not ended or ended.exit_code != Diverged.exit_code or ended.differed:
+        return False
+    return state.position == (checkpoint.step if checkpoint else 0)
 
 
 def _turns_in_use(checks: Checks, step: int) -> Turns:

@@ -12,7 +12,7 @@ from samebits.cluster.protocol.membership import some
 from samebits.errors import Diverged
 from samebits.results.spot_checks import Difference
 from samebits.store.entries import Retired, Rewound, RunState, Steps
-from samebits.store.faults import Fault, Suspect, machine_of, share_cores
+from samebits.store.faults import Fault, Gap, Suspect, machine_of, share_cores
 from samebits.store.retention import kept_for_good
 from samebits.text import count, step_range
 
@@ -42,37 +42,37 @@ def finding_of(plan: m.GenerationPlan, difference: Difference) -> m.Finding:
     return m.Finding(plan.generation, difference.step, suspects, text)
 
 
-def unrecorded(pongs: Iterable[m.Pong], state: RunState) -> m.Finding | None:
+def unrecorded(pongs: Sequence[m.Pong], state: RunState) -> m.Finding | None:
     """Hosts repeat a finding in every pong, so that it outlives a leader."""
     recorded = {(f.generation, f.step) for f in state.checks.faults if f.hosts}
     findings = (pong.finding for pong in pongs if pong.finding)
-    return next((f for f in findings if (f.generation, f.step) not in recorded), None)
+    new = next((f for f in findings if (f.generation, f.step) not in recorded), None)
+    return new or failed_self_test(pongs, state)
 
 
 def failed_self_test(pongs: Sequence[m.Pong], state: RunState) -> m.Finding | None:
-    """For hosts that got a known answer wrong, if they answer for any step or are in doubt.
+    """For a host that got a known answer wrong, if it is in doubt or may have spoiled a checkpoint.
 
-    With no other host to go on, the job ends, and they are only in doubt: it may be a bad build.
+    Until some host has passed with these kernels, it may be a bad build, which computed no step.
+    With no other host to go on, the job ends, and this one is only in doubt.
     """
-    failures = {
-        pong.host: trouble.failure
-        for pong in pongs
-        if (trouble := pong.trouble)
-        and trouble.miscomputed
-        and trouble.generation == state.generation
-    }
-    doubted = in_doubt(failures, state)
-    wrong = [h for h in failures if h in doubted or _mark_of(h.hostname, state) < state.step]
-    if not wrong or not state.current or state.fault:
-        return None
-    others = [pong.host for pong in pongs if pong.host not in failures]
-    has_others = bool(others) or len(state.current.hosts) > len(failures)
-    suspects = tuple(_suspect(host, others, confirmed=has_others) for host in wrong)
-    verb = "compute" if len(wrong) > 1 else "computes"
-    text = f"A check at the start found that {some([host.name for host in wrong])} {verb} wrongly."
-    return m.Finding(
-        state.generation, state.step + 1, suspects, f"{text} {failures[wrong[0]].text}"
-    )
+    troubles = miscomputed(pongs)
+    is_build_sound = any(pong.has_loaded for pong in pongs)
+    for host, trouble in troubles.items():
+        since = (f for f in state.checks.faults if f.generation >= trouble.generation)
+        if any(suspect.name == host.name for fault in since for suspect in fault.hosts):
+            continue
+        may_have_spoiled = is_build_sound and has_worked_before(host.hostname, trouble.step, state)
+        if may_have_spoiled or in_doubt([host], state):
+            others = [pong.host for pong in pongs if pong.host not in troubles]
+            suspect = _suspect(host, others, confirmed=bool(others))
+            text = f"Host {host.name} computes wrongly. {trouble.failure.text}"
+            return m.Finding(trouble.generation, state.step + 1, (suspect,), text, at_start=True)
+    return None
+
+
+def miscomputed(pongs: Iterable[m.Pong]) -> dict[m.Peer, m.Trouble]:
+    return {pong.host: pong.trouble for pong in pongs if pong.trouble and pong.trouble.miscomputed}
 
 
 def _suspect(peer: m.Peer, others: Iterable[m.Peer], *, confirmed: bool) -> Suspect:
@@ -80,14 +80,33 @@ def _suspect(peer: m.Peer, others: Iterable[m.Peer], *, confirmed: bool) -> Susp
     return Suspect(peer.name, peer.hostname, confirmed, beside)
 
 
-def _mark_of(hostname: str, state: RunState) -> int:
-    """The step after which these cores answer for the run."""
-    marks = (mark for name, mark in state.checks.marks().items() if share_cores(name, hostname))
-    return min(marks, default=state.step)
+def has_worked_before(hostname: str, step: int, state: RunState) -> bool:
+    """Whether these cores answer for any step up to `step`.
+
+    A stay with other kernels is on record too, and so is one in which the machine failed to start.
+    But those have been given up as never cleared, with no mark handed on.
+    """
+    checks = state.checks
+    if any(mark < step and share_cores(name, hostname) for name, mark in checks.earlier.items()):
+        return True
+    stays = [gap for gap in checks.gaps if gap.machine]
+    for name, since in checks.since.items():
+        stays.append(Gap(max(since, checks.machines.get(name, 0)) + 1, step, name))
+    given_up = [gap for gap in checks.gaps if not gap.machine]
+    return any(
+        not any(gap.first <= stay.first and stay.last <= gap.last for gap in given_up)
+        for stay in stays
+        if stay.first <= step and share_cores(stay.machine, hostname)
+    )
 
 
 def void_for_finding(finding: m.Finding, state: RunState) -> Rewound:
-    kept = min(finding.step - 1, *(_mark_of(host.hostname, state) for host in finding.hosts))
+    marks = [
+        mark
+        for hostname, mark in state.checks.marks().items()
+        if any(share_cores(hostname, host.hostname) for host in finding.hosts)
+    ]
+    kept = min([finding.step - 1, *marks])
     if finding.hosts[0].confirmed:
         return _void(finding, kept, False, state)
     return _void(finding, _saved_by(kept, state), True, state)
@@ -152,8 +171,8 @@ def _void(finding: m.Finding, kept: int, stops: bool, state: RunState) -> Rewoun
         text += f" {step_range(kept + 1, state.step).capitalize()} {verb} voided."
     gone = tuple((c.step, c.generation) for c in state.checkpoints if c.step > kept)
     spared = kept_for_good(state)
-    if not finding.hosts and finding.step > state.step:  # No step of theirs is known to differ.
-        spared = set(state.checkpoints)
+    if finding.at_start or (not finding.hosts and finding.step > state.step):
+        spared = set(state.checkpoints)  # No step of theirs is known to differ.
     chosen = {(c.step, c.generation) for c in spared}
     if aside := tuple(each for each in gone if each in chosen):
         text += f" The files of {count(len(aside), 'kept checkpoint')} are set aside."
