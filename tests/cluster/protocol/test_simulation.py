@@ -76,8 +76,8 @@ def commit_at_the_first_part(patch):
     def eager(self, host, report, now):
         step = self.whole_step + 1
         if isinstance(report, m.Stepped) and report.record.step == step and step in self._logged:
-            self.steps.append(m.StepRecord(step, 1.0, 1.0, 1, 0.1, self._logged[step]))
-            self.whole_step, self.digests[step] = step, self._logged[step]
+            self.steps.append(m.StepRecord(step, 1.0, 1.0, 1, 0.1, self._logged[step].digest))
+            self.whole_step, self.digests[step] = step, self._logged[step].digest
         add(self, host, report, now)
 
     patch(CommitTracker, "add", eager)
