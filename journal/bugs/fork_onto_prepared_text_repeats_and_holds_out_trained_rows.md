@@ -8,6 +8,7 @@
 
 **Fix.** A run also records samples of each text's tokens, and a fork compares those with token files, in both directions. For a run of 0.3.0 or earlier they are made again, if its text is still there.
 The first fix missed held-out texts and single files of a source (`text_is_held_out_after_its_tokens_were_trained_on`), and failed if the old tokenizer's hub was out of reach (`fork_of_030_text_run_needs_its_old_hub_tokenizer`).
+It also refused short texts that share a licence (`short_texts_with_one_licence_count_as_trained`), so one of under 32 Ki tokens counts only whole.
 
 **Test.** `tests/audit/test_other_forms.py` and `tests/frozen/test_text_tokens.py`.
 

@@ -29,9 +29,10 @@ def folder(tmp_path, monkeypatch):
     Path("job.toml").write_text(CONFIG)
 
 
-def prepared(seed):
+def prepared(seed, *heading):
     draw = random.Random(seed)
-    lines = (json.dumps({"text": f"{draw.random()} {draw.random()}"}) for _ in range(20))
+    texts = (f"{draw.random()} {draw.random()}" for _ in range(20))
+    lines = (json.dumps({"text": text}) for text in (*heading, *texts))
     Path(f"{seed}.jsonl").write_text("\n".join(lines))
     command(f"prepare {seed}.jsonl --out {seed}.npy")
 
@@ -147,3 +148,19 @@ def test_a_fork_needs_no_tokenizer_of_an_earlier_releases_text(monkeypatch):
         samebits.train_reference("job.toml", "run", until=2, overrides=TEXT)
     monkeypatch.setattr("samebits.data.table.load_tokenizer", unreachable)
     samebits.fork("run", "job.toml", "fork", overrides={"data.files": "1.npy"})
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        (TOKENS, TEXT | {"data.files": "2.jsonl", "data.held_out": "1.jsonl"}),
+        (TOKENS, TEXT | {"data.files": "1.jsonl"}),
+        (TEXT, {"data.files": "1.npy"}),
+        (TEXT | {"data.files": ["2.jsonl", "0.jsonl"]}, {"data.files": "1.npy"}),
+    ],
+)
+def test_short_texts_that_share_only_a_licence_are_other_tokens(old, new):
+    licence = " ".join(f"Clause {number}." for number in range(30))
+    prepared(0, licence), prepared(1, licence), prepared(2)
+    samebits.train_reference("job.toml", "run", until=2, overrides=old)
+    samebits.fork("run", "job.toml", "fork", overrides=new)

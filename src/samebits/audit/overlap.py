@@ -304,7 +304,7 @@ def _most_held_out(corpus: Corpus, earlier: Corpus, by_file: dict[str, Samples])
     """How many of the last rows of `corpus` are surely none that `earlier` could train on."""
     if all(corpus.samples) and all(earlier.samples):
         same_files = len(corpus.files) == len(earlier.samples) and all(
-            set(samples) <= set(by_file.get(file, ()))
+            _is_all_in(samples, by_file.get(file, ()))
             for file, samples in zip(corpus.files, earlier.samples, strict=True)
         )
     else:
@@ -315,6 +315,11 @@ def _most_held_out(corpus: Corpus, earlier: Corpus, by_file: dict[str, Samples])
         return earlier.held_out
     # Rows are cut from the first token on, so up to a row is left over at the end.
     return max(earlier.held_out * earlier.seq // corpus.seq - 1, 0)
+
+
+def _is_all_in(samples: Samples, retyped: Samples) -> bool:
+    """Either may be of a short text's tokens, which have only their last two samples, joined."""
+    return set(samples) <= marks_in(retyped) or "".join(samples[-2:]) in retyped
 
 
 def _held_out_sets(job: Job) -> list[Dataset]:

@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
-from itertools import pairwise
+from itertools import chain, pairwise
 from os import SEEK_END
 from os.path import isfile
 from pathlib import Path
@@ -95,7 +95,10 @@ def token_samples_of(dataset: Dataset, retyped: bool = False) -> dict[str, Sampl
             parts |= {f"{fingerprint} {file}": files[file] for file in files}
         for name, tokens in parts.items():
             ends = np.stack([tokens[:_SAMPLE], tokens[-_SAMPLE:]])
-            found[name] = _in_widths(ends, len(tokens), widths)
+            by_width = [_in_widths(ends, len(tokens), [width]) for width in widths]
+            if len(tokens) * _TEXT_WIDTH < _SHORT:  # It counts only whole, as in `marks_of`.
+                by_width = [("".join(each[-2:]),) for each in by_width if each]
+            found[name] = tuple(chain(*by_width))
     return found
 
 
@@ -108,7 +111,7 @@ def marks_of(samples: Mapping[str, Samples]) -> set[str]:
     for name, own in samples.items():
         if text := _short_text(name):
             own = ("".join(_hashes(text, text, len(text))[-2:]),)
-        marks.update(own)
+        marks.update(marks_in(own))
     return marks
 
 
