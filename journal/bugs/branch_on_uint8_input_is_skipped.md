@@ -14,4 +14,5 @@ The job is refused if the results differ.
 **Test:** The last two of `tests/models/pytorch/test_unseen.py`, of which one is expected to fail.
 
 **Cost:** Such a module is refused also if its data had 64 bits and small values. The function that asks must name the type, or a global that holds it.
-The first fix read only that line's text, which a model tester found too narrow.
+The first fix read only that line's text, which a model tester found too narrow. The second refused `arange(dtype=x.dtype)` beside a
+uint8 mask, so neither pass makes a tensor of the small type.

@@ -251,3 +251,15 @@ def test_nor_is_a_subclass_whose_tokens_have_another_name():
 
     CHANGES["activation"](module := Own(plain.config))
     assert "needs_class" in job_of(module, {"ids": IDS}).sources["transformers"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only its layers are compared.")
+def test_nor_is_one_that_caps_its_logits_and_returns_a_tuple():
+    plain = llama()
+
+    class Own(type(plain)):
+        def forward(self, input_ids, labels):
+            logits = super().forward(input_ids).logits.tanh()
+            return torch.nn.functional.cross_entropy(logits.mT, labels), logits
+
+    assert "needs_class" in job_of(Own(plain.config), DATA).sources["transformers"]

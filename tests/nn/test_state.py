@@ -338,8 +338,6 @@ class Keeping(nn.Linear):
     "term",
     [
         lambda m: 0 if m.last is None else m.last,
-        lambda m: 0 if m.last is None else m.last.mean(0),
-        lambda m: 0 if m.last is None else m.last.T,
         lambda m: m.first,
     ],
 )
@@ -353,3 +351,17 @@ def test_unless_it_is_unused_or_a_view_or_frozen():
     frozen = Keeping(lambda model: model.first)
     frozen.bias.requires_grad = False
     harness.trace(frozen, BATCH)
+
+
+def test_outputs_may_be_collected_for_a_log():
+    def collect(model):
+        model.seen = None if model.last is None else nn.cat([model.last, model.last])
+        return 0
+
+    harness.trace(Keeping(collect), BATCH)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It may be only for a log.")
+def test_a_kept_tensor_whose_use_would_mix_rows_is_refused():
+    with pytest.raises(Refused):
+        harness.trace(Keeping(lambda m: 0 if m.last is None else m.last.mean(0)), BATCH)

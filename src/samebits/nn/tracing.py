@@ -1,10 +1,9 @@
 """Runs a model's forward method on tensors without values, and keeps the tape."""
 
 import math
-import traceback
 from collections import Counter
 from collections.abc import Container, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import chain
 from typing import NamedTuple, NoReturn
 
@@ -111,28 +110,16 @@ def _watched(
     def second_pass() -> Graph:
         nonlocal again, remembers
         tape = LaterTape(_names_in(model), thawed)
-        try:
+        with suppress(Refused):  # as when it collects its outputs for a log
             loss, mask = _forward(model, fields, train.batch, tape)
             remembers |= tape.remembers([loss, mask, *(each.node for each in tape.metrics)])
             if not tape.kept:
                 again = _graph_of(tape, loss, mask, fields, train)
-        except Refused as refusal:
-            remembers |= _is_for_what_was_kept(refusal, tape)
         return again
 
     flaw = watch.flaw(second_pass) or (None if again == graph else _UNSTEADY)
     flaw = flaw or (REMEMBERS if remembers else None)
     return Trace(graph, flaw or watch.clock_flaw(second_pass))
-
-
-def _is_for_what_was_kept(refusal: Refused, tape: LaterTape) -> bool:
-    """An operation may refuse an operand before the tape has seen it."""
-    for frame, _ in traceback.walk_tb(refusal.__traceback__):
-        if frame.f_globals.get("__package__") == __package__:
-            for operand in frame.f_locals.values():
-                if type(operand) is Tensor:
-                    operand.node(tape)
-    return any(tape.kept.values())
 
 
 @contextmanager

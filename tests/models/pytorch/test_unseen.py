@@ -351,6 +351,12 @@ class LookingUp(Net):
         return super().output(x / SCALES.get(dtype, 1))
 
 
+class Masking(Net):
+    def output(self, x):
+        mask = torch.ones(6, dtype=torch.uint8)
+        return super().output((x * mask + (torch.arange(6, dtype=x.dtype) - 3)).float())
+
+
 class Casting(Net):
     def output(self, x):
         return super().output((x.long() if x.dtype == torch.uint8 else x).float())
@@ -362,6 +368,7 @@ def test_a_branch_on_a_type_that_the_data_may_have_had_is_refused():
         with pytest.raises(Refused, match="uint8"):
             require_as_in_pytorch(job_of(module, data))
     require_as_in_pytorch(job_of(Casting(), data))
+    require_as_in_pytorch(job_of(Masking(), data))
     require_as_in_pytorch(job_of(Scaling(), data | {"x": data["x"].astype(int) + 300}))
     require_as_in_pytorch(job_of(Scaling()))
 

@@ -8,7 +8,7 @@ import tempfile
 import threading
 import warnings
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager, nullcontext, suppress
+from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from typing import Any, NamedTuple
 from weakref import WeakSet
@@ -321,9 +321,13 @@ class Eager:
 
     def require_any_integers(self, batch: Mapping[str, Array]) -> None:
         for small in sorted(self._wrapped.small_types, key=str):
-            wide = told = self._forward_only(batch)
-            with suppress(Refused), AsSmallIntegers(small):  # It may refuse that type itself.
-                told = self._forward_only(batch)
+            try:
+                with AsSmallIntegers(small, told=False):
+                    wide = self._forward_only(batch)
+                with AsSmallIntegers(small, told=True):
+                    told = self._forward_only(batch)
+            except Refused:  # It may refuse that type itself.
+                continue
             if not told.is_like(wide):
                 raise Refused(
                     f"The module does something else if a tensor's type is {small}, but it gets "
