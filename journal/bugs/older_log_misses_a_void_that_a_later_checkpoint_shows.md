@@ -17,7 +17,9 @@ A model that reviewed the fix found three flaws in it:
 
 - A copy without hidden files lost the note (`voided_checkpoint_trains_on_if_the_hidden_note_is_not_copied`). A voided folder's mark now has a copy.
 - A note reached a log from before a user's rewind, whose later steps were others (`void_after_a_rewind_voids_the_sound_log_restored_to_undo_it`).
-  It now leaves those generations out.
+  To leave those generations out was not enough (`void_after_a_rewind_between_checkpoints_voids_the_sound_log`,
+  `void_under_an_older_log_voids_the_newer_sound_log`), and lost the bar (`log_from_before_any_rewind_lets_the_wrong_host_back`). For each
+  generation that computed no wrong step, a note now has the last step that the two histories have in common. A log past that ignores it.
 - A log that lost no step still jumped to the newest checkpoint (`repeated_void_skips_the_kept_checkpoints_before_it`). It now goes on from its own.
 
 A backup that is restored into an empty folder has no trace of a later void, so nothing can be done for it.

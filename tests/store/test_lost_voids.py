@@ -5,8 +5,16 @@ import shutil
 import pytest
 
 import samebits
-from tests.store.test_catching_up import void_after_step_4
-from tests.store.test_restores import job, prepare, replace_folder, run, state_of  # noqa: F401
+from samebits.store import Generation, Host, RunLog, Steps
+from tests.store.test_catching_up import BAD_HOSTS, void_after_step_4
+from tests.store.test_restores import (  # noqa: F401
+    backup_at,
+    job,
+    prepare,
+    replace_folder,
+    run,
+    state_of,
+)
 from tests.store.test_sweep import cut_log
 
 # ruff: noqa: F811
@@ -50,3 +58,47 @@ def test_a_whole_log_from_before_the_wrong_steps_jumps_over_none(prepare, run, t
     replace_folder(backup, run, "log")
     prepare(run)
     assert len(samebits.committed_steps(run)) == 12
+
+
+@pytest.mark.parametrize("parted_by", ["a rewind", "an older log"])
+def test_a_newcomers_void_takes_nothing_from_a_log_that_went_another_way(
+    prepare, job, run, tmp_path, parted_by
+):
+    older = backup_at(job, run, 6, tmp_path / "older", until=8)
+    newest = shutil.copytree(run, tmp_path / "newest")
+    if parted_by == "a rewind":
+        samebits.rewind(run, 6)
+    else:
+        replace_folder(older, run, "log")
+    prepare(run, 7)
+    void_after_step_4(run, BAD_HOSTS)
+    replace_folder(newest, run, "log")
+    prepare(run)
+    assert state_of(run).current.checkpoint.step == 8
+
+
+def test_but_that_of_a_host_of_their_common_steps_does(prepare, run, tmp_path):
+    prepare(tmp_path / "plain", 8)
+    prepare(run, 4)
+    log = RunLog.open(run)
+    log.append(Generation(2, "bad-1", (Host("bad-1", 1, hostname="bad"),), log.state.latest))
+    log.append(Steps(2, tuple(samebits.committed_steps(tmp_path / "plain")[4:])))
+    backup = shutil.copytree(run, tmp_path / "backup")
+    samebits.rewind(run, 6)
+    prepare(run, 7)
+    void_after_step_4(run, BAD_HOSTS)
+    replace_folder(backup, run, "log")
+    prepare(run)
+    assert [fault.kept for fault in state_of(run).checks.faults] == [4]
+
+
+def test_a_log_from_before_the_rewound_steps_bars_the_host(prepare, run, tmp_path):
+    prepare(run, 1)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    prepare(run, 4)
+    samebits.rewind(run, 2)
+    prepare(run, 6)
+    void_after_step_4(run, BAD_HOSTS)
+    replace_folder(backup, run, "log")
+    prepare(run)
+    assert state_of(run).checks.suspects == BAD_HOSTS

@@ -9,7 +9,7 @@ from msgspec import Struct
 from samebits.errors import Damaged
 from samebits.store.checkpoints import VOIDED
 from samebits.store.entries import Checkpoint, RunState
-from samebits.store.faults import Fault
+from samebits.store.faults import Fault, share_cores
 from samebits.store.files import Store
 from samebits.store.hashed import decode_hashed, encode_hashed
 from samebits.store.records import Record, read_ahead
@@ -21,11 +21,17 @@ _MOST_GENERATIONS = 100
 class _Note(Struct, frozen=True):
     """A log led to the `fault` if the hash of its last generation's entry is in `generations`.
 
-    Numbers won't do, since a copy that was trained apart has the same ones.
+    Numbers won't do, since a copy that was trained apart has the same ones. Those that computed
+    none of the wrong steps have a last step in `common` with the fault's history. A log that is
+    past it went another way, as one from before a rewind did.
     """
 
     fault: Fault
     generations: tuple[str, ...]
+    common: dict[str, int] = {}
+
+    def reaches(self, generation: str, step: int) -> bool:
+        return generation in self.generations and step <= self.common.get(generation, step)
 
 
 def note_voids(store: Store, state: RunState) -> None:
@@ -34,7 +40,7 @@ def note_voids(store: Store, state: RunState) -> None:
     if unnoted := [fault for fault in state.checks.faults if _name(fault) not in there]:
         elections = list(_intact(store, state.elections[-_MOST_GENERATIONS:]))
         for fault in unnoted:
-            note, _ = encode_hashed(_Note(fault, _leading_to(fault, elections)))
+            note, _ = encode_hashed(_note_for(fault, elections))
             store.create(f"{NOTES}/{_name(fault)}", [note])
 
 
@@ -55,24 +61,30 @@ def lost_faults(store: Store, state: RunState, needed: Checkpoint | None = None)
     for file in files:
         with suppress(Damaged):
             note, _ = decode_hashed(store.read(file), _Note, file)
-            if any(last.hash in note.generations for last in _intact(store, state.elections[-1:])):
+            last = next(_intact(store, state.elections[-1:]), None)
+            if last and note.reaches(last.hash, state.step):
                 lost[_name(note.fault)] = note.fault
     faults = (fault for name, fault in lost.items() if name not in logged)
     return sorted(faults, key=lambda fault: (fault.ended, -fault.kept))
 
 
-def _leading_to(fault: Fault, elections: Sequence[Record]) -> tuple[str, ...]:
-    """A log from before a user's rewind to a sound step has none of the wrong ones."""
-    hashes: list[str] = []
-    known: tuple[Checkpoint, ...] = ()
-    for record in elections:
-        if (then := record.state) and then.generation <= fault.ended:
-            was_rewound = any(each in then.stored for each in set(then.voided).difference(known))
-            if was_rewound and then.step <= fault.kept:
-                hashes.clear()
-            hashes.append(record.hash)
-            known = then.voided
-    return tuple(hashes)
+def _note_for(fault: Fault, elections: Sequence[Record]) -> _Note:
+    starts = {r.hash: r.state for r in elections if r.state and r.state.generation <= fault.ended}
+    steps = [*(then.step for then in starts.values()), fault.last]
+    common = {}
+    for following, (hash, then) in enumerate(starts.items(), 1):
+        last = min(steps[following:])
+        if last > fault.kept and _may_be_at_fault(then, fault):
+            break
+        common[hash] = last
+    return _Note(fault, tuple(starts), common)
+
+
+def _may_be_at_fault(then: RunState, fault: Fault) -> bool:
+    """Whether the hosts of a state's generation may be."""
+    names = then.current.hostnames if then.current else {}
+    has_suspect = any(share_cores(name, host.hostname) for name in names for host in fault.hosts)
+    return has_suspect or not fault.hosts
 
 
 def _name(fault: Fault) -> str:
