@@ -10,7 +10,7 @@ from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.terms import PROTOCOL
 from samebits.config import Checkpoints
 from samebits.errors import Damaged
-from samebits.store import Ended, Generation, Retired, Rewound, RunLog, Saved, Steps, entries
+from samebits.store import Ended, Generation, Retired, Rewound, RunLog, Saved, Steps, entries, rules
 from samebits.store.lease import Lease, read_lease, write_lease
 from tests.cluster.protocol.test_wrong_hosts import caught, checked
 from tests.cluster.simulation import commands, schedules
@@ -207,7 +207,7 @@ def test_the_promises_hold_and_training_goes_on_among_other_faults(first, monkey
 
 def pass_any_entry(patch):
     patch(RunLog, "pass_harmless", lambda self, head: bool(self.refresh()))
-    patch(entries, "_require", lambda holds, problem: None)
+    patch(rules, "_require", lambda holds, problem: None)
 
 
 def resign_at_any_entry(patch):

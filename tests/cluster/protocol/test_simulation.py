@@ -10,7 +10,7 @@ from samebits.cluster.protocol.election import Election
 from samebits.cluster.protocol.failure_policy import FailurePolicy
 from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
-from samebits.store import RunLog, Steps, checkpoints, commit, entries, fold
+from samebits.store import RunLog, Steps, checkpoints, commit, fold, rules
 from tests.cluster.simulation.promises import Broken
 from tests.cluster.simulation.schedules import make_world, run
 
@@ -55,7 +55,7 @@ def no_fence(patch):
         return answer(self, request)
 
     patch(store_client.StoreClient, "_answer", push_in)
-    patch(entries, "_require", lambda holds, problem: None)
+    patch(rules, "_require", lambda holds, problem: None)
 
 
 def a_lost_slot_counts_as_won(patch):
