@@ -6,7 +6,7 @@
 
 **Cause.** The two forms are hashed in different ways, and stored runs have both.
 
-**Fix.** Arrays that a run doesn't know are also hashed as the other form, and take the fingerprint that the run has. Only the first 1,024 choices of mapped arrays are tried, beginning with a change of all. At first held-out arrays were left out (`held_out_arrays_in_the_other_form_were_trained_on`).
+**Fix.** Arrays that a run doesn't know are also hashed as the other form, and take the fingerprint that the run has. Only the first 1,024 choices of mapped arrays are tried, beginning with a change of all. At first held-out arrays were left out (`held_out_arrays_in_the_other_form_were_trained_on`), and then a run's own changed their form (`unchanged_fork_that_scores_its_training_arrays_is_refused`).
 
 **Test.** `tests/audit/test_other_forms.py`.
 

@@ -164,3 +164,12 @@ def test_short_texts_that_share_only_a_licence_are_other_tokens(old, new):
     prepared(0, licence), prepared(1, licence), prepared(2)
     samebits.train_reference("job.toml", "run", until=2, overrides=old)
     samebits.fork("run", "job.toml", "fork", overrides=new)
+
+
+def test_a_runs_own_held_out_arrays_keep_their_form():
+    x = np.random.default_rng(0).normal(size=(20, 2))
+    np.save("x", x), np.save("y", x[:, :1])
+    mapped = samebits.Arrays(x="x.npy", y="y.npy")
+    made = samebits.Job(Line(), {"x": x, "y": x[:, :1]}, samebits.Train(4, 2), held_out=mapped)
+    samebits.train_reference(made, "run", until=2)
+    samebits.fork("run", made, "fork")

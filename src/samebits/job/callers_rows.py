@@ -47,7 +47,8 @@ def with_the_runs_rows(job: Job, logs: Sequence[RunLog]) -> Job:
             return as_the_runs_scored(part, scored_as)
         dataset = as_the_runs_scored(dataset, scored_as)
         for log in dict.fromkeys(logs):
-            dataset = _as_known(dataset, None, log)
+            if _is_arrays(dataset) and not _is_held_out_by(log, dataset):
+                dataset = _as_known(dataset, None, log)
         return dataset
 
     if held_out is not None:
@@ -99,9 +100,18 @@ def _as_they_read(data: Dataset, logs: Sequence[RunLog]) -> Dataset:
     return Mixture(**{share.name: (found[share.name], share.weights) for share in data.shares})
 
 
+def _is_arrays(dataset: Dataset) -> bool:
+    return isinstance(next(ranges_of(dataset))[0], Arrays)
+
+
+def _is_held_out_by(log: RunLog, dataset: Dataset) -> bool:
+    sources = log.sources()
+    return dataset.seal() in (sources.get("held_out"), *sources.get("held_out_sets", {}).values())
+
+
 def _as_known(source: Dataset, name: str | None, log: RunLog) -> Dataset:
     """Arrays keep the fingerprint that the run has for them, whether or not they are mapped."""
-    if not isinstance(next(ranges_of(source))[0], Arrays):
+    if not _is_arrays(source):
         return source
     known: set[str] = set()
     for stage in stages_of(log):
