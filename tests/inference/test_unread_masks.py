@@ -103,3 +103,12 @@ def test_an_earlier_releases_module_may_hide_its_own_padding(tmp_path):
     del job.sources["unfed_arguments"]
     samebits.train_reference(job, tmp_path)
     assert len(samebits.predict(tmp_path, data, ranks=1)) == 4
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It recorded no arguments.")
+def test_an_earlier_releases_module_refuses_any_argument_that_it_trained_without(tmp_path):
+    job = wrapped_job(False, ROWS)
+    del job.sources["unfed_arguments"]
+    samebits.train_reference(job, tmp_path)
+    with pytest.raises(Refused, match="doesn't follow the batch's scale"):
+        samebits.predict(tmp_path, ROWS | {"scale": np.full((4, 1), 2.0)}, ranks=1)
