@@ -12,7 +12,7 @@
 | Two tests of `tests/audit/test_trace.py` | They expected passes on both hosts in steps 3 and 4, when a starved host may rightly get no rows. | They expect passes where the log has rows. | Seen once, at a load of about 90 on 32 cores. |
 | A storm's aimed faults: "no host was struck at its moment" | A trap held its rank for only 0.5 s. If the storm was starved for longer, the rank had gone on, and had ended with its generation. | The trap holds the rank until the storm has struck. | Seen once, at a load of about 120 on 32 cores. With the storm delayed by 2 s the old trap gave the same failure, and the new one passed. |
 | `test_hosts_that_have_met_need_no_keys_in_the_store_and_others_can_still_join` | Its last check read a live job's steps, and then its last step, which could be a later one. | Both come from one reading of the log. | Seen once, at a load of about 110 on 32 cores. With 3 s between the two, the old check failed and the new one passed. |
-| `test_damaged_checkpoints_are_named_and_passed_over_until_none_is_left` | It expected two checkpoints, and a slow job also saves by the clock. | It expects the last three of the one that was loaded and those that the log has saved since. | Seen once, at a load of about 110 on 32 cores. With a save due every millisecond, the old test failed and the new one passed. |
+| `test_damaged_checkpoints_are_named_and_passed_over_until_none_is_left` | It expected two checkpoints, and a slow job also saves by the clock. | It sets an hour between timed saves, and names the two steps. A second model asked for that, since a version that took the count from the log was looser. | Seen once, at a load of about 110 on 32 cores. With a save due every millisecond, the old test failed in the same way. |
 | The tests that send SIGHUP | Under `nohup` their children ignored it. | The tests restore it. | Seen in every such run. |
 | `test_an_overflow_ends_a_job_on_several_ranks_with_its_numbers` | **Unknown.** It failed once before release 0.3.0, and its output is gone. | None. | It passed 100 more runs on crowded cores. |
 

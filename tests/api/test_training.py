@@ -10,8 +10,6 @@ import sys
 import pytest
 
 import samebits
-from samebits.store import RunLog
-from samebits.store.entries import Saved
 from tests import jobs
 from tests.jobs import SMALLER, TINY
 from tests.store.writer import flip
@@ -74,7 +72,8 @@ def test_callbacks_get_committed_steps_and_a_finished_run_stays_finished(tmp_pat
 @pytest.mark.parametrize("command", [["train", "--ranks=2"], ["reference"]], ids=" ".join)
 def test_damaged_checkpoints_are_named_and_passed_over_until_none_is_left(tmp_path, command):
     def resume(until):
-        return jobs.samebits(*command, TINY, *SETS, "--run", tmp_path, "--until", until)
+        sets = [*SETS, "--set=checkpoint.seconds=3600"]  # or a slow job saves by the clock too
+        return jobs.samebits(*command, TINY, *sets, "--run", tmp_path, "--until", until)
 
     def damage(folders):
         for folder in folders:
@@ -87,13 +86,10 @@ def test_damaged_checkpoints_are_named_and_passed_over_until_none_is_left(tmp_pa
     assert names[0] in done.stdout and jobs.samebits("verify", tmp_path).returncode == 0
     kept = [f for f in sorted((tmp_path / "checkpoints").iterdir()) if f.name not in names]
     assert all((tmp_path / "checkpoints" / name / "manifest.json").exists() for name in names)
-    entries = [record.entry for record in RunLog.open(tmp_path).history()]
-    resaved = [entry.checkpoint.step for entry in entries if isinstance(entry, Saved)][3:]
-    steps = [int(folder.name.split("-")[1]) for folder in kept]
-    assert steps == [2, *resaved[:-1], 8][-3:]  # A slow job also saves by the clock.
+    assert [int(folder.name.split("-")[1]) for folder in kept] == [2, 8]
     names, done = damage(kept), resume(10)
     assert done.returncode == 3 and "No whole checkpoint is left" in done.stderr
-    assert all(name in done.stderr for name in names)
+    assert len(names) == 2 and all(name in done.stderr for name in names)
 
 
 @pytest.mark.parametrize("command", ["train", "reference"])
