@@ -7,8 +7,8 @@
 
 **Cause:** Only training let the run's own copy of the weights stand in for the source.
 
-**Fix:** A replay reads the source first. If that is gone or has other weights, and the config names it as the run did, it takes the run's
-copy and says so.
+**Fix:** If the source can't be read, a replay takes the run's copy and says so. If the recorded source has other weights now, the config is
+refused with that reason. To take the copy then too gave a false pass (`replay_says_ok_to_other_starting_weights`), and was undone.
 
 **Test:** `tests/audit/test_brought.py`: `test_a_config_needs_no_source_of_which_the_run_has_a_copy`.
 

@@ -7,12 +7,12 @@ were missing once the disk was back. Release 0.3.0 has it too.
 
 **Cause:** Only a link that dangled, or an empty `log/`, counted as an outage.
 
-**Fix:** A process notes that folder's inode when it opens the store. If another folder is there later, and holds no manifest, every write,
-listing and miss in it is an outage. A copy with checkpoints in it may take the folder's place, as in a restore.
-At first a rank that started meanwhile noted the mount point's, and called a sound checkpoint damaged
-(`generation_that_begins_while_checkpoints_is_unmounted`). It now gets the inode from its host.
+**Fix:** A command notes whether that folder is a mount point, and tells its ranks. If it no longer is, and holds no manifest, every write,
+listing and miss in it is an outage. Two first tries failed: each process noted it for itself
+(`generation_that_begins_while_checkpoints_is_unmounted`), and any other inode counted, so that a job whose plain folder was removed never
+saved again (`job_never_saves_again_once_checkpoints_is_removed`).
 
 **Test:** `tests/store/test_unmounted.py`.
 
-**Cost:** A `stat` or two for each such call. A command that starts while the disk is away can't know of it, and calls the checkpoints
-missing.
+**Cost:** A few system calls for each such call. A command that starts while the disk is away can't know of it. A link to a folder
+inside the disk is known to be away only if it then dangles.

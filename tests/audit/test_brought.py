@@ -38,8 +38,11 @@ def test_a_config_needs_no_source_of_which_the_run_has_a_copy(fate):
         train(B, 4, run="source")
         samebits.export("source", "latest")
         assert not replay(A | {"model.weights": "source"})[0]
-    ok, said = replay(own)
-    assert ok and "own copy" in said
+        with pytest.raises(Refused, match="other weights than when the run began"):
+            replay(own)
+    else:
+        ok, said = replay(own)
+        assert ok and "own copy" in said
     assert not replay(own | {"optimizer.lr": 0.5})[0]
 
 

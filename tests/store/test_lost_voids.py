@@ -6,6 +6,7 @@ import pytest
 
 import samebits
 from samebits.store import Generation, Host, RunLog, Steps
+from samebits.store.faults import Suspect
 from tests.store.test_catching_up import BAD_HOSTS, void_after_step_4
 from tests.store.test_restores import (  # noqa: F401
     backup_at,
@@ -102,3 +103,34 @@ def test_a_log_from_before_the_rewound_steps_bars_the_host(prepare, run, tmp_pat
     replace_folder(backup, run, "log")
     prepare(run)
     assert state_of(run).checks.suspects == BAD_HOSTS
+
+
+@pytest.fixture
+def log_of_step_1(prepare, run, tmp_path):
+    """A backup whose checkpoint the run has deleted. The run has had a void since."""
+    prepare(run, 1)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    for until in 4, 6:
+        prepare(run, until)
+    samebits.prune(run, [1])
+    void_after_step_4(run, BAD_HOSTS)
+    prepare(run, 7)
+    return backup
+
+
+def test_a_void_on_the_way_hides_no_lost_amendment(prepare, run, log_of_step_1):
+    samebits.amend(run, {"optimizer.lr": 0.01})
+    prepare(run, 10)
+    replace_folder(log_of_step_1, run, "log")
+    with pytest.raises(samebits.Damaged, match=r"(?s)It was wrong.*lacks an amendment"):
+        prepare(run)
+    samebits.amend(run, {"optimizer.lr": 0.01}, step=8)
+    prepare(run)
+    assert state_of(run).current.checkpoint.step == 10
+
+
+def test_nor_a_second_void(prepare, run, log_of_step_1):
+    void_after_step_4(run, (Suspect("other-1", "other", confirmed=True),))
+    replace_folder(log_of_step_1, run, "log")
+    prepare(run)
+    assert [host.hostname for host in state_of(run).checks.suspects] == ["bad", "other"]

@@ -1,22 +1,25 @@
 """`checkpoints/` is on a disk of its own, which leaves an empty mount point while it is away."""
 
+import os
 import shutil
 
 import pytest
 
 from samebits.errors import Unavailable
-from samebits.store import Store
+from samebits.store import Store, directory
 
 FOLDER = "checkpoints/step-000000001-gen-000001"
 
 
 @pytest.fixture(params=["linked", "mounted in the run"])
-def away(request, tmp_path):
+def away(request, tmp_path, monkeypatch):
     """A store that was opened while the disk was there, and the mount point."""
     point = tmp_path / ("mnt" if request.param == "linked" else "checkpoints")
     point.mkdir()
     if request.param == "linked":
         (tmp_path / "checkpoints").symlink_to(point)
+    disk = point.stat()
+    monkeypatch.setattr(directory, "is_mount_point", lambda p: os.path.samestat(os.stat(p), disk))
     store = Store(str(tmp_path), patience=0)
     store.create(f"{FOLDER}/manifest.json", [b"{}"])
     point.rename(tmp_path / "disk")
@@ -48,3 +51,14 @@ def test_a_copy_may_take_the_disks_place(away, tmp_path):
 def test_a_rank_that_starts_meanwhile_knows_it_too(away):
     with pytest.raises(Unavailable, match="holds no checkpoint"):
         away[0].known_to_work(0).read(f"{FOLDER}/manifest.json")
+
+
+def test_a_plain_folder_that_was_moved_away_is_made_again(tmp_path):
+    (tmp_path / "checkpoints").mkdir()
+    store = Store(str(tmp_path), patience=0)
+    (tmp_path / "checkpoints").rename(tmp_path / "moved")
+    assert store.create(f"{FOLDER}/pending", [b"\n"])
+
+
+def test_a_mount_point_is_told_from_a_folder(tmp_path):
+    assert directory.is_mount_point("/proc") and not directory.is_mount_point(str(tmp_path))

@@ -37,7 +37,6 @@ from samebits.job.amended import has_spec
 from samebits.job.callers_rows import as_the_runs_read, with_the_runs_rows
 from samebits.job.finding import Stage, stage_after, stages_of
 from samebits.models import Weights
-from samebits.models.arrays import kept_in_the_run
 from samebits.results.record import StepRecord
 from samebits.spec import Spec, differences
 from samebits.store import RunLog, open_store
@@ -232,7 +231,7 @@ def brought_inputs(
     keys = config.dotted(config.override({}, overrides))
     if any(names_held_out_files(key.removeprefix("data."), keys[key]) for key in keys):
         on_event(Notice("A replay doesn't compare held-out files, so it vouches for none."))
-    resolve = partial(_resolve, log, stages, job, on_event)
+    resolve = partial(_resolve, log, job, on_event)
     given, inputs = _job_and_files(stages, resolve, keys, memo)
     if "data.tokenizer" in keys and not tokenizes(given.sources.get("data", {})):
         raise Refused("Your config's data needs no tokenizer, so leave out data.tokenizer.")
@@ -252,24 +251,19 @@ def brought_inputs(
 
 def _resolve(
     log: RunLog,
-    stages: Sequence[Stage],
     job: jobs.Job | str | PathLike[str],
     on_event: Callable[[Notice], None],
     keys: config.Table,
 ) -> jobs.Job:
-    """As in training, the run's copy stands in for starting weights that are gone or changed."""
+    """As in training, the run's copy stands in for starting weights that can't be read."""
 
     def own_copy() -> tuple[Spec, Weights | None]:
-        on_event(Notice("The run's own copy of the model and its starting weights is used."))
+        on_event(Notice("Your config's weights are not compared. The run's own copy is used."))
         spec = log.spec_after(())
         return spec, stored_weights(log.store, spec.weights, log.sources())
 
     with suppress(Refused):
-        given = jobs.resolve(job, keys, log.sources)[0]
-        if given.weights is None or not kept_in_the_run(log.sources()):
-            return given
-        if given.weights.seal() in {stage.spec.weights for stage in stages}:
-            return given
+        return jobs.resolve(job, keys, log.sources)[0]
     return jobs.resolve(job, keys, log.sources, own_copy)[0]
 
 

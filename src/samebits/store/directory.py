@@ -25,12 +25,12 @@ class Directory:
 
     remote = False
 
-    def __init__(self, root: Path, checkpoints: int | None = None) -> None:
-        """`checkpoints` is the inode that this folder had when the command began."""
+    def __init__(self, root: Path, mount: str | None = None) -> None:
+        """`checkpoints/` led to the point of a `mount` when the command began."""
         self._root = root
         self._durable: set[Path] = set()
         self._pinned: dict[str, Path] = {}  # where deletions find a folder of the root
-        self._checkpoints = checkpoints
+        self._mount = mount
 
     def create(self, name: str, parts: Sequence[memoryview], private: bool) -> bool:
         self._require_mounted(name)
@@ -118,15 +118,12 @@ class Directory:
 
     def _require_mounted(self, name: str) -> None:
         """A disk that is away leaves another folder in its place, which has no checkpoint."""
-        if self._checkpoints is None or name.partition("/")[0] != "checkpoints":
+        if self._mount is None or name.partition("/")[0] != "checkpoints":
             return
         folder = self._root / "checkpoints"
-        if (inode := inode_of(folder)) in (None, self._checkpoints):
-            return
-        if not any(folder.glob("*/manifest.json")):
-            raise OSError(f"{folder} was unmounted or replaced, and now holds no checkpoint")
-        if inode_of(folder) == inode:  # Or else the disk came back during that look.
-            self._checkpoints = inode
+        is_away = os.path.realpath(folder) == self._mount and not is_mount_point(self._mount)
+        if is_away and not any(folder.glob("*/manifest.json")):
+            raise OSError(f"{folder} was unmounted, and now holds no checkpoint")
 
     def _link(self, hidden: Path, path: Path) -> bool:
         try:
@@ -192,10 +189,22 @@ def _held_open(folder: Path) -> Iterator[Path]:
         os.close(file)
 
 
-def inode_of(folder: Path) -> int | None:
+def mount_at(folder: Path) -> str | None:
+    """The mount point that it is, or leads to."""
     with suppress(OSError, ValueError):
-        return os.stat(f"{folder}/.").st_ino  # The dot makes an automounter mount it.
+        if is_mount_point(path := os.path.realpath(folder)):
+            return path
     return None
+
+
+def is_mount_point(path: str) -> bool:
+    """`os.path.ismount` misses a bind mount of the same file system."""
+    return os.path.ismount(path) or _mount_id(path) != _mount_id(os.path.dirname(path))
+
+
+def _mount_id(folder: str) -> list[str]:
+    with _held_open(Path(folder)) as held, open(f"/proc/self/fdinfo/{held.name}") as lines:
+        return [line for line in lines if line.startswith("mnt_id")]
 
 
 def _sync(folder: Path) -> None:

@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 
 from samebits.errors import Damaged, Full, NoBucket, Refused, Rejected, Unavailable
 from samebits.store.backend import Backend
-from samebits.store.directory import Directory, inode_of
+from samebits.store.directory import Directory, mount_at
 from samebits.store.witnesses import BAD_MEDIUM, DENIED, DESCRIPTION, LASTING, fails_alone
 from samebits.system.signals import interruptible
 
@@ -69,7 +69,7 @@ class Store:
     """
 
     timeout = TIMEOUT
-    _checkpoints_inode: int | None = None
+    _checkpoints_mount: str | None = None
 
     def __init__(self, url: str, patience: float = PATIENCE, backend: Backend | None = None):
         self.url = url
@@ -79,7 +79,7 @@ class Store:
         if backend is not None:
             self.backend = backend
         elif not url.startswith(_BUCKETS):  # A copy may open its backend while that disk is away.
-            self._checkpoints_inode = inode_of(Path(url, "checkpoints"))
+            self._checkpoints_mount = mount_at(Path(url, "checkpoints"))
 
     def __getstate__(self) -> dict[str, Any]:
         """A copy opens a backend of its own."""
@@ -112,7 +112,7 @@ class Store:
     def backend(self) -> Backend:
         """Opened at first use, so that a process can hold a store and still fork."""
         if not self.url.startswith(_BUCKETS):
-            return Directory(Path(self.url), self._checkpoints_inode)
+            return Directory(Path(self.url), self._checkpoints_mount)
         try:
             from samebits.cloud.bucket import Bucket
         except ModuleNotFoundError:

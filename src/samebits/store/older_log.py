@@ -67,13 +67,17 @@ def catch_up(store: Store, spec: Spec, proven: Checkpoint | None = None) -> str 
     restore_enclosed(store, log.state)
     if not (log.state.start and log.state.start.spec == spec.hash):
         return None
-    news = []
-    while faults := faults_to_repeat(log):
-        news.append(_take_up(log, spec, proven, last=min(fault.kept for fault in faults)))
-        news.append(repeat_void(log, faults[0]))
-    news.append(lost_rewind(log))
-    news.append(_take_up(log, spec, proven))
-    return " ".join(filter(None, news)) or None
+    news: list[str | None] = []
+    voids: list[str | None] = []
+    try:
+        while faults := faults_to_repeat(log):
+            news.append(_take_up(log, spec, proven, last=min(fault.kept for fault in faults)))
+            voids.append(repeat_void(log, faults[0]))
+        news += lost_rewind(log), _take_up(log, spec, proven)
+    except LostAmendment as error:  # No later start would tell of them.
+        error.args = (" ".join(filter(None, [*voids, str(error)])),)
+        raise
+    return " ".join(filter(None, [*voids, *news])) or None
 
 
 def _take_up(
@@ -87,14 +91,15 @@ def _take_up(
         later = [each for each in _past_the_end(log, spec) if each[0].step <= last]
     except Damaged:
         return None
+    has_taken_up = any(each.found for each in _last_rewinds(log))
     if not later:
-        if any(each.found for each in _last_rewinds(log)):
+        if has_taken_up:
             _retire_missing(log)
         return None
     if RunLog(store).head != log.head:
         return _again(store, spec, proven, last)
     lost = _lost_amendment(log, *later[0])
-    if lost and state.latest and has_all_files(store, state.latest):
+    if lost and not has_taken_up and state.latest and has_all_files(store, state.latest):
         return f"{lost} The run goes on from step {state.saved} without that amendment."
     if state.latest and not _is_catching_up(log) and _is_whole(store, spec, state.latest):
         return None
@@ -145,7 +150,7 @@ def _last_rewinds(log: RunLog) -> Iterator[Rewound]:
         entry = record.entry
         if isinstance(entry, Rewound) and (entry.found or entry.repeats):
             yield entry
-        elif not isinstance(entry, Retired):
+        elif not isinstance(entry, Retired | Amended):
             return
 
 

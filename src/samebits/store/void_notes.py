@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from samebits.errors import Damaged
 from samebits.store.checkpoints import VOIDED
-from samebits.store.entries import Checkpoint, RunState
+from samebits.store.entries import Amended, Checkpoint, Retired, Rewound, RunState
 from samebits.store.faults import Fault, share_cores
 from samebits.store.files import Store
 from samebits.store.hashed import decode_hashed, encode_hashed
@@ -62,10 +62,21 @@ def lost_faults(store: Store, state: RunState, needed: Checkpoint | None = None)
         with suppress(Damaged):
             note, _ = decode_hashed(store.read(file), _Note, file)
             last = next(_intact(store, state.elections[-1:]), None)
-            if last and note.reaches(last.hash, state.step):
+            if last and note.reaches(last.hash, _own_step(store, state)):
                 lost[_name(note.fault)] = note.fault
     faults = (fault for name, fault in lost.items() if name not in logged)
     return sorted(faults, key=lambda fault: (fault.ended, -fault.kept))
+
+
+def _own_step(store: Store, state: RunState) -> int:
+    """The log's last step, but for the checkpoints that it has just taken up."""
+    step = state.step
+    for record in _intact(store, range(state.entries - 1, 0, -1)):
+        if isinstance(record.entry, Rewound):
+            step = min(step, record.entry.step)
+        elif not isinstance(record.entry, Retired | Amended):
+            break
+    return step
 
 
 def _note_for(fault: Fault, elections: Sequence[Record]) -> _Note:
