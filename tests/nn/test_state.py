@@ -362,6 +362,7 @@ def test_outputs_may_be_collected_for_a_log():
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It may be only for a log.")
-def test_a_kept_tensor_whose_use_would_mix_rows_is_refused():
+@pytest.mark.parametrize("use", [lambda x: x.mean(0), lambda x: x.T])
+def test_a_kept_tensor_whose_use_would_mix_rows_is_refused(use):
     with pytest.raises(Refused):
-        harness.trace(Keeping(lambda m: 0 if m.last is None else m.last.mean(0)), BATCH)
+        harness.trace(Keeping(lambda m: 0 if m.last is None else use(m.last)), BATCH)
