@@ -11,8 +11,3 @@ Model testers saw each of these once, or only read it in the code, while they tr
 - A fork from a step that its parent had not cleared says nothing of that, in `fork`, `status` or `verify`.
 - A generation's first step logs no kinds of the update. If one ends before its first round, and only its layout has some such kind, later sweeps may clear its steps.
 - Each void within a long stretch of skipped steps doubles a search's stride, so the search may then go further back than it must.
-
-**Data**
-
-- A module whose `forward` takes `**kwargs` and masks its own padding refuses an `attention_mask` in `predict`, if it trained without one.
-- Held-out files of an amendment that were found by another set's move must be named again at the next start with no config, and for `eval`.

@@ -392,3 +392,13 @@ def test_a_named_set_is_not_left_with_the_token_that_ended_the_runs_documents(ow
     if not own:
         train({"held_out.web.documents": 9}, 2, config=None)
         samebits.amend("run", {"data.documents": 9}, reshuffle=True)
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="Only the named set's place is recorded.")
+def test_held_out_files_that_were_found_by_a_move_are_remembered():
+    shutil.copytree("old", "kept")
+    train(A | {"data.held_out": "kept/test.npy"}, 2)
+    samebits.amend("run", {"data.held_out": "kept/c.npy"}, step=5)
+    Path("kept").rename("new")
+    train({"data.held_out": "new/test.npy"}, 6, config=None)
+    train({}, config=None)

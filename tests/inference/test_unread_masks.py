@@ -83,7 +83,11 @@ def test_but_not_one_that_it_ignored_in_training(tmp_path):
     assert len(samebits.predict(tmp_path, ROWS | {"unused": np.ones(4, int)}, ranks=1)) == 4
 
 
-def test_an_earlier_releases_module_may_hide_its_own_padding(tmp_path):
+MAY_PASS_IT_ON = pytest.mark.xfail(strict=True, raises=Refused, reason="It takes any argument.")
+
+
+@pytest.mark.parametrize("is_earlier", [True, pytest.param(False, marks=MAY_PASS_IT_ON)])
+def test_a_module_may_hide_its_own_padding(tmp_path, is_earlier):
     torch = needs.module("torch")
     functions = torch.nn.functional
 
@@ -92,15 +96,16 @@ def test_an_earlier_releases_module_may_hide_its_own_padding(tmp_path):
             super().__init__()
             self.embed = torch.nn.Embedding(7, 4)
 
-        def forward(self, input_ids, labels):
+        def forward(self, input_ids, labels, **others):
             h, mask = self.embed(input_ids)[:, None], (input_ids != 0)[:, None, None]
             h = functions.scaled_dot_product_attention(h, h, h, attn_mask=mask)
             return functions.cross_entropy(h[:, 0, 0], labels)
 
     model, weights = samebits.from_torch(Encoder())
     data = ROWS | {"attention_mask": ROWS["input_ids"] != 0}
-    job = Job(model, data, Train(1, 4), weights=weights)
-    del job.sources["unfed_arguments"]
+    job = Job(model, data if is_earlier else ROWS, Train(1, 4), weights=weights)
+    if is_earlier:
+        del job.sources["unfed_arguments"]
     samebits.train_reference(job, tmp_path)
     assert len(samebits.predict(tmp_path, data, ranks=1)) == 4
 

@@ -1,0 +1,13 @@
+# Held-out files that were found by another set's move are forgotten
+
+**Found by** a model tester of the fixes to data, with no script.
+
+**How it showed.** `eval` and the next start with no config are refused until the files are named.
+
+**Cause.** A generation records only the set that its hosts named, not [those that they found](moved_held_out_files_end_an_amended_job.md).
+
+**Fix.** **Open.** No code was tried, for lack of time.
+
+**Test.** `tests/audit/test_moved_inputs.py`: `test_held_out_files_that_were_found_by_a_move_are_remembered`, an expected failure.
+
+**Cost.** None.
