@@ -12,6 +12,9 @@ Its steps are voided, their checkpoints are set aside, and it is barred. Otherwi
 **What failed:** The first fix asked for neither, and deleted the checkpoints. A model that tried it showed that a bad build on all hosts barred them, that a newcomer voided another's steps,
 and that a whole run under `layout.isa = "numpy"` was voided. Steps of other kernels no longer count.
 
+**Open:** If the install goes bad on all hosts of a live job, the first to report is barred, and the job may wait for `min_hosts`. A model tester showed that with `all_fail_the_self_test_mid_job_bars_one_and_hangs`. Release 0.3.0 had no such bar.
+Asking that another host pass afterwards was not tried: where the job needs the bad host, none gets that far, so its wrong steps would stay.
+
 **Test:** `tests/cluster/protocol/test_failed_self_test.py` and `tests/cluster/test_self_test.py`.
 
 **Cost:** A bad build on one sound machine of several costs its uncleared steps, and a `readmit`.

@@ -1,5 +1,7 @@
 """A fault may be so bad that the ranks' next start shows it before any spot check does."""
 
+import pytest
+
 from samebits.arithmetic.selftest import WrongAnswer
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged
@@ -7,6 +9,7 @@ from samebits.store import RunLog
 from tests.cluster.protocol.test_after_a_void import kill_all
 from tests.cluster.protocol.test_voiding import run_to
 from tests.cluster.protocol.test_wrong_hosts import SWEEP, caught, checked
+from tests.cluster.simulation.amendments import amend
 from tests.cluster.simulation.scenes import (
     TIMEOUT,
     goes_on_undisturbed,
@@ -130,3 +133,14 @@ def test_a_newcomer_after_a_crash_never_answers_for_the_steps_that_were_to_be_re
             new.illness, new.excused = ILLNESS, True
         world.run(TIMEOUT)
     assert not world.promises.faults and world.promises.step > 100
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The others have yet to report.")
+def test_a_build_that_goes_bad_on_all_hosts_of_a_live_job_ends_it():
+    world = checked(3, cluster=Cluster(min_hosts=3))
+    for host in world.hosts:
+        host.illness, host.excused = ILLNESS, True
+    amend(world)
+    assert world.run(TIMEOUT, lambda: len(world.promises.generations) > 1)
+    world.wrong = dict.fromkeys(world.listening, 0)
+    assert world.run(10 * TIMEOUT, lambda: not world.listening) and not world.promises.barred
