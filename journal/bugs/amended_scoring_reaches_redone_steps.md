@@ -8,4 +8,7 @@
 
 **Fix:** It takes the `eval` keys that were due at its checkpoint. Other settings change no result, and may be what lets the job start, so they hold at once.
 
+**Open** if the host's own config has the amended `eval.batches` too, as a model tester of the fix found. The redone steps are then scored with the new value. The weights are not affected.
+No fix was coded for that. The last test is expected to fail, and passes if the host keeps the old value.
+
 **Test:** `tests/cluster/test_redone_scores.py`.

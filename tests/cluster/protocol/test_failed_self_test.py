@@ -7,10 +7,12 @@ from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged
 from samebits.store import RunLog
 from tests.cluster.protocol.test_after_a_void import kill_all
+from tests.cluster.protocol.test_search import err_unseen
 from tests.cluster.protocol.test_voiding import run_to
 from tests.cluster.protocol.test_wrong_hosts import SWEEP, caught, checked
 from tests.cluster.simulation.amendments import amend
 from tests.cluster.simulation.scenes import (
+    ENDLESS,
     TIMEOUT,
     goes_on_undisturbed,
     last_hosts,
@@ -18,7 +20,7 @@ from tests.cluster.simulation.scenes import (
     pick,
     roles,
 )
-from tests.cluster.simulation.world import Host
+from tests.cluster.simulation.world import Host, World
 
 ILLNESS = "load", "error", WrongAnswer("The self-test got wrong bits.")
 
@@ -144,3 +146,18 @@ def test_a_build_that_goes_bad_on_all_hosts_of_a_live_job_ends_it():
     assert world.run(TIMEOUT, lambda: len(world.promises.generations) > 1)
     world.wrong = dict.fromkeys(world.listening, 0)
     assert world.run(10 * TIMEOUT, lambda: not world.listening) and not world.promises.barred
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Its machine has no mark.")
+def test_its_steps_are_voided_with_no_spot_checks():
+    world = World(0, ENDLESS, Checkpoints(every=10, keep=50), Cluster(spot_checks=0))
+    world.launch(4, joining=True)
+    run_to(world, 20)
+    err_unseen(world, bad := members(world)[0], 25)
+    run_to(world, 27)
+    bad.illness, bad.excused, world.wrong[bad.address] = ILLNESS, True, 0
+    members(world)[-1].terminate()
+    world.run(4 * TIMEOUT)
+    assert bad.name not in last_hosts(world) and world.promises.step > 40
+    if world.promises.wrong_steps:
+        pytest.fail(f"The run trains on top of the wrong step {world.promises.wrong_steps[0]}.")

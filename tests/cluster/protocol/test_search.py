@@ -329,3 +329,18 @@ def test_the_voids_of_a_finished_search_are_not_held_against_the_next_redo():
     world.wrong[hosts[1].address] = 0
     world.run(10 * TIMEOUT)
     assert hosts[1].address in world.promises.barred and not world.promises.wrong_steps
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The rewind ends the search.")
+def test_the_search_goes_on_after_a_users_rewind():
+    world = checked(4, seconds=2, checkpoint=Checkpoints(every=20, keep=50))
+    err_unseen(world, bad := members(world)[0], 25)
+    run_to(world, 90)
+    fault = caught(world, bad)
+    kill_all(world)
+    assert RunLog(world.store).append(Rewound(fault.kept - 1, settles=True))
+    world.launch(3, joining=True)
+    world.run(10 * TIMEOUT)
+    assert goes_on_undisturbed(world, TIMEOUT)
+    if world.promises.wrong_steps:
+        pytest.fail(f"The run trains on top of the wrong step {world.promises.wrong_steps[0]}.")
