@@ -11,19 +11,20 @@ from samebits.store import Store, directory
 FOLDER = "checkpoints/step-000000001-gen-000001"
 
 
-@pytest.fixture(params=["linked", "mounted in the run"])
+@pytest.fixture(params=["linked", "linked to a folder in it", "mounted in the run"])
 def away(request, tmp_path, monkeypatch):
     """A store that was opened while the disk was there, and the mount point."""
-    point = tmp_path / ("mnt" if request.param == "linked" else "checkpoints")
-    point.mkdir()
-    if request.param == "linked":
-        (tmp_path / "checkpoints").symlink_to(point)
+    point = tmp_path / ("mnt" if "linked" in request.param else "checkpoints")
+    folder = point / "run" if "folder" in request.param else point
+    folder.mkdir(parents=True)
+    if "linked" in request.param:
+        (tmp_path / "checkpoints").symlink_to(folder)
     disk = point.stat()
     monkeypatch.setattr(directory, "is_mount_point", lambda p: os.path.samestat(os.stat(p), disk))
     store = Store(str(tmp_path), patience=0)
     store.create(f"{FOLDER}/manifest.json", [b"{}"])
     point.rename(tmp_path / "disk")
-    point.mkdir()
+    folder.mkdir(parents=True)
     return store, point
 
 
@@ -37,7 +38,7 @@ def test_nothing_is_saved_there_or_called_missing(away, tmp_path):
     ):
         with pytest.raises(Unavailable, match="unmounted"):
             call()
-    point.rmdir()
+    (tmp_path / "checkpoints").resolve().rmdir()
     (tmp_path / "disk").rename(point)
     assert store.create(f"{FOLDER}/pending", [b"\n"])
 

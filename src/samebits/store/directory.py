@@ -26,7 +26,7 @@ class Directory:
     remote = False
 
     def __init__(self, root: Path, mount: str | None = None) -> None:
-        """`checkpoints/` led to the point of a `mount` when the command began."""
+        """`checkpoints/` was on a `mount` of its own when the command began."""
         self._root = root
         self._durable: set[Path] = set()
         self._pinned: dict[str, Path] = {}  # where deletions find a folder of the root
@@ -121,7 +121,8 @@ class Directory:
         if self._mount is None or name.partition("/")[0] != "checkpoints":
             return
         folder = self._root / "checkpoints"
-        is_away = os.path.realpath(folder) == self._mount and not is_mount_point(self._mount)
+        leads_there = Path(os.path.realpath(folder)).is_relative_to(self._mount)
+        is_away = leads_there and mount_at(folder) != self._mount
         if is_away and not any(folder.glob("*/manifest.json")):
             raise OSError(f"{folder} was unmounted, and now holds no checkpoint")
 
@@ -190,10 +191,12 @@ def _held_open(folder: Path) -> Iterator[Path]:
 
 
 def mount_at(folder: Path) -> str | None:
-    """The mount point that it is, or leads to."""
+    """The mount point at or above where it leads, unless its parent is under that too."""
     with suppress(OSError, ValueError):
-        if is_mount_point(path := os.path.realpath(folder)):
-            return path
+        target, parent = (Path(os.path.realpath(each)) for each in (folder, folder.parent))
+        for path in target, *target.parents:
+            if not parent.is_relative_to(path) and is_mount_point(str(path)):
+                return str(path)
     return None
 
 
