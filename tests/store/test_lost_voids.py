@@ -134,3 +134,16 @@ def test_nor_a_second_void(prepare, run, log_of_step_1):
     replace_folder(log_of_step_1, run, "log")
     prepare(run)
     assert [host.hostname for host in state_of(run).checks.suspects] == ["bad", "other"]
+
+
+def test_a_repeated_void_spares_a_fork_of_what_was_saved_after_it(
+    prepare, job, run, log_of_step_1, tmp_path
+):
+    samebits.amend(run, {"optimizer.lr": 0.01})
+    prepare(run, 10)
+    newest = state_of(run).latest.folder
+    replace_folder(log_of_step_1, run, "log")
+    with pytest.raises(samebits.Damaged, match="fork"):
+        prepare(run)
+    samebits.fork(f"{run}/{newest}", job, tmp_path / "fork")
+    assert samebits.verify(tmp_path / "fork").ok

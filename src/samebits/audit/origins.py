@@ -23,7 +23,8 @@ def fault_under(log: RunLog, head: str, checkpoint: Checkpoint) -> Fault | None:
     deep_enough = checkpoint.step - 1
     for record in dropwhile(lambda record: record.hash != head, log.history()):
         if isinstance(entry := record.entry, Rewound) and entry.step <= deep_enough:
-            if entry.fault:
+            # A restored log may repeat a void that came before this checkpoint was saved.
+            if entry.fault and not (entry.repeats and checkpoint.generation > entry.fault.ended):
                 return entry.fault
             deep_enough = entry.step
     return None
