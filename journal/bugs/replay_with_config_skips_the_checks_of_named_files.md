@@ -13,3 +13,5 @@ be read without its held-out files, so those are taken, and the replay says that
 **Test:** `tests/audit/test_brought.py`: the two tests of what is named beside a config.
 
 **Cost:** None.
+
+**Open:** Foreign held-out files should be refused, and `test_foreign_held_out_files_beside_a_config_are_refused` is expected to fail. No fix was tried.

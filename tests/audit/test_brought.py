@@ -99,3 +99,10 @@ def test_a_parents_config_accuses_no_fork():
     train(own)
     with pytest.raises(Refused, match="None of these steps had your job"):
         replay(A)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A config needs some.")
+def test_foreign_held_out_files_beside_a_config_are_refused():
+    train(A | {"data.held_out": "old/test.npy"}, 2)
+    with pytest.raises(Refused):
+        replay(A | {"data.held_out": "old/other.npy"})
