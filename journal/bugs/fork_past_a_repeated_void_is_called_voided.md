@@ -6,7 +6,7 @@
 
 **Cause:** Since [a restored log repeats a void](older_log_misses_a_void_that_a_later_checkpoint_shows.md), that entry can be later than a checkpoint that was saved after the void.
 
-**Fix:** A repeated void doesn't count against a checkpoint of a later generation.
+**Fix:** A repeated void doesn't count against a checkpoint past that log's last step. A first try compared generations, and did nothing, since a fork's origin has generation 0.
 
 **Test:** `tests/store/test_lost_voids.py`: `test_a_repeated_void_spares_a_fork_of_what_was_saved_after_it`.
 

@@ -24,7 +24,7 @@ def fault_under(log: RunLog, head: str, checkpoint: Checkpoint) -> Fault | None:
     for record in dropwhile(lambda record: record.hash != head, log.history()):
         if isinstance(entry := record.entry, Rewound) and entry.step <= deep_enough:
             # A restored log may repeat a void that came before this checkpoint was saved.
-            if entry.fault and not (entry.repeats and checkpoint.generation > entry.fault.ended):
+            if entry.fault and not (entry.repeats and checkpoint.step > entry.fault.last):
                 return entry.fault
             deep_enough = entry.step
     return None
