@@ -78,14 +78,20 @@ def test_a_newcomers_void_takes_nothing_from_a_log_that_went_another_way(
     assert state_of(run).current.checkpoint.step == 8
 
 
-def test_but_that_of_a_host_of_their_common_steps_does(prepare, run, tmp_path):
+APART = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="They share none of its steps."
+)
+
+
+@pytest.mark.parametrize("rewound_to", [6, pytest.param(4, marks=APART)])
+def test_but_that_of_a_host_of_its_steps_does(prepare, run, tmp_path, rewound_to):
     prepare(tmp_path / "plain", 8)
     prepare(run, 4)
     log = RunLog.open(run)
     log.append(Generation(2, "bad-1", (Host("bad-1", 1, hostname="bad"),), log.state.latest))
     log.append(Steps(2, tuple(samebits.committed_steps(tmp_path / "plain")[4:])))
     backup = shutil.copytree(run, tmp_path / "backup")
-    samebits.rewind(run, 6)
+    samebits.rewind(run, rewound_to)
     prepare(run, 7)
     void_after_step_4(run, BAD_HOSTS)
     replace_folder(backup, run, "log")

@@ -43,14 +43,16 @@ def test_nothing_is_saved_there_or_called_missing(away, tmp_path):
     assert store.create(f"{FOLDER}/pending", [b"\n"])
 
 
-def test_a_copy_may_take_the_disks_place(away, tmp_path):
+def test_nor_among_older_checkpoints_that_the_disk_hid(away, tmp_path):
     store, point = away
     shutil.copytree(tmp_path / "disk", point, dirs_exist_ok=True)
-    assert store.create(f"{FOLDER}/pending", [b"\n"])
+    with pytest.raises(Unavailable, match="unmounted"):
+        store.create(f"{FOLDER}/pending", [b"\n"])
+    assert Store(str(tmp_path)).create(f"{FOLDER}/pending", [b"\n"])
 
 
 def test_a_rank_that_starts_meanwhile_knows_it_too(away):
-    with pytest.raises(Unavailable, match="holds no checkpoint"):
+    with pytest.raises(Unavailable, match="unmounted"):
         away[0].known_to_work(0).read(f"{FOLDER}/manifest.json")
 
 

@@ -117,14 +117,13 @@ class Directory:
         self._require_mounted(name)
 
     def _require_mounted(self, name: str) -> None:
-        """A disk that is away leaves another folder in its place, which has no checkpoint."""
+        """A disk that is away leaves another folder in its place, which it will hide again."""
         if self._mount is None or name.partition("/")[0] != "checkpoints":
             return
         folder = self._root / "checkpoints"
         leads_there = Path(os.path.realpath(folder)).is_relative_to(self._mount)
-        is_away = leads_there and mount_at(folder) != self._mount
-        if is_away and not any(folder.glob("*/manifest.json")):
-            raise OSError(f"{folder} was unmounted, and now holds no checkpoint")
+        if leads_there and mount_at(folder) != self._mount:
+            raise OSError(f"{folder} is gone or was unmounted")
 
     def _link(self, hidden: Path, path: Path) -> bool:
         try:
@@ -193,6 +192,7 @@ def _held_open(folder: Path) -> Iterator[Path]:
 def mount_at(folder: Path) -> str | None:
     """The mount point at or above where it leads, unless its parent is under that too."""
     with suppress(OSError, ValueError):
+        os.stat(f"{folder}/.")  # The dot makes an automounter mount it.
         target, parent = (Path(os.path.realpath(each)) for each in (folder, folder.parent))
         for path in target, *target.parents:
             if not parent.is_relative_to(path) and is_mount_point(str(path)):
