@@ -14,4 +14,4 @@ Letting all reads share the limit was rejected. PyTorch's setter also changes wh
 
 **Test.** `tests/data/test_reading_in_threads.py`.
 
-**Cost.** Each batch of a class walks its thread's stack once.
+**Cost.** Each batch of a class walks its thread's stack once. With all fixes since 0.3.0, a row of two numbers took 18.7 µs (18.5 to 20.0) in batches of 64, against 8.3 (7.6 to 9.0), in three alternated runs.
