@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 import samebits
+from samebits.audit.history import step_record
 from samebits.store import Generation, Host, RunLog, Steps
 from samebits.store.faults import Suspect
 from tests.store.test_catching_up import BAD_HOSTS, void_after_step_4
@@ -153,3 +154,31 @@ def test_a_repeated_void_spares_a_fork_of_what_was_saved_after_it(
         prepare(run)
     samebits.fork(f"{run}/{newest}", job, tmp_path / "fork")
     assert samebits.verify(tmp_path / "fork").ok
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be from after the void.")
+def test_but_not_a_fork_of_what_it_voided_past_the_logs_end(prepare, job, run, tmp_path):
+    prepare(run, 1)
+    older = shutil.copytree(run, tmp_path / "older")
+    prepare(run, 6)
+    wrong, newer = state_of(run).latest.folder, shutil.copytree(run, tmp_path / "newer")
+    replace_folder(older, run, "log")
+    samebits.fork(f"{run}/{wrong}", job, tmp_path / "fork")
+    replace_folder(newer, run, "log")
+    void_after_step_4(run, BAD_HOSTS)
+    replace_folder(older, run, "log")
+    prepare(run, 2)
+    assert not samebits.verify(tmp_path / "fork").ok
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No generation began before it.")
+def test_a_voided_step_that_a_take_up_passes_over_has_no_record(prepare, run, tmp_path):
+    for until in 4, 6:
+        prepare(run, until)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    void_after_step_4(run, BAD_HOSTS)
+    prepare(run, 8)
+    replace_folder(backup, run, "log")
+    prepare(run)
+    steps = {record.step: record for record in samebits.committed_steps(run)}
+    assert step_record(RunLog.open(run), 6) == steps.get(6)
