@@ -8,7 +8,9 @@
 
 **Fix:** It takes the `eval` keys that were due at its checkpoint. Other settings change no result, and may be what lets the job start, so they hold at once.
 
-**Open** if the host's own config has the amended `eval.batches` too, as a model tester of the fix found. The redone steps are then scored with the new value. The weights are not affected.
-No fix was coded for that. The last test is expected to fail, and passes if the host keeps the old value.
+A model tester of that fix found that the new value still reached those steps if a host's config had it too. A host's value that equals an amended one now gives way to the
+last generation's, which the new generation records in its turn. Releases 0.1.0 and 0.2.0 recorded no settings, so there is none to go back to.
 
 **Test:** `tests/cluster/test_redone_scores.py`.
+
+**Cost:** A restart can't bring an amended `eval` value forward. Amend it again, with `--withdraw`.

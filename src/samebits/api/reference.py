@@ -19,7 +19,12 @@ from samebits.cluster.host.launch import (
     require_counts,
 )
 from samebits.cluster.protocol import backtracking
-from samebits.cluster.protocol.terms import amended_settings, not_default, with_given
+from samebits.cluster.protocol.terms import (
+    amended_settings,
+    not_default,
+    unamended_scoring,
+    with_given,
+)
 from samebits.config import Checkpoints, Overrides, Settings
 from samebits.errors import Damaged, Diverged, NonFinite, Refused
 from samebits.job import Job
@@ -136,13 +141,13 @@ class _Generation:
             )
         state = log.state
         self.steps = state.length(job.spec.train.steps)
-        self._unamended = settings
+        self._unamended = with_given(settings, unamended_scoring(state, not_default(settings)))
         self._number = max(state.generation, last_generation(place)) + 1
         self._damaged: dict[store.Checkpoint, str] = {}
         self.amended = False  # since it read the log
         self._job, self._plain = job, plain
         self.reference, self._checkpoint = self._resume()
-        self._settings = with_given(settings, amended_settings(state, self._checkpoint))
+        self._settings = with_given(self._unamended, amended_settings(state, self._checkpoint))
         self._pending: list[StepRecord] = []
 
     def train(self, until: int, stop: _Stop, tell: OnEvent, heartbeat: Heartbeat) -> None:

@@ -10,7 +10,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.membership import Membership, some
 from samebits.cluster.protocol.requests import TakeProofs
-from samebits.cluster.protocol.terms import conflicts, refusal
+from samebits.cluster.protocol.terms import conflicts, refusal, unamended_scoring
 from samebits.errors import Refused, Unavailable
 from samebits.store.entries import RunState
 from samebits.store.retention import retention_of
@@ -102,8 +102,13 @@ class Admission:
                 else:
                     self._membership.dismiss(name, failure)
 
-    def given(self) -> dict[str, Any]:
-        """The job's settings: an incumbent's, or at the start those that any member gave.
+    def given(self, state: RunState) -> dict[str, Any]:
+        """The job's settings, without its amendments."""
+        given = self._given_by_hosts()
+        return given | unamended_scoring(state, given)
+
+    def _given_by_hosts(self) -> dict[str, Any]:
+        """An incumbent's settings, or at the start those that any member gave.
 
         The last generation's hold too, if no member has a config.
         """

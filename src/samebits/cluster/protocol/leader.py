@@ -243,7 +243,7 @@ class Leader:
             return
         state = self._log.state
         checkpoint = self._policy.checkpoint(state)
-        context.adopt(self._admission.given(), amended_settings(state, checkpoint))
+        context.adopt(self._admission.given(state), amended_settings(state, checkpoint))
         pongs = [member.pong for _, member in sorted(membership.members.items())]
         # Hosts come back one by one after all were lost, and the first must not refuse the job.
         returning = self._setup.joining and self._log.state.generation > 0
@@ -398,7 +398,7 @@ class Leader:
             cause = f"to compare step {tried.step} with its voided try, under that try's spec"
             plan = replace(plan, amendments=tried.amendments, until=tried.step, cause=cause)
             entry = replace(entry, cause=cause)
-        begin = m.Begin(plan, self._admission.given(), amended_settings(state, checkpoint))
+        begin = m.Begin(plan, self._admission.given(state), amended_settings(state, checkpoint))
         self._log.ask(
             requests.ReadDigests(plan.step),
             lambda past: self._log.propose(

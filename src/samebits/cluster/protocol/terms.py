@@ -57,6 +57,22 @@ def amended_settings(state: RunState, checkpoint: Checkpoint | None) -> dict[str
     return others | scoring
 
 
+def unamended_scoring(state: RunState, given: Mapping[str, Any]) -> dict[str, Any]:
+    """The last generation's value of each `eval` key for which hosts have `given` an amended one.
+
+    That one holds only from its amendment's step on.
+    """
+    current = state.current
+    if not state.amendments or current is None:
+        return {}
+    if current.versions.get("samebits") in ("0.1.0", "0.2.0"):  # They recorded no settings.
+        return {}
+    defaults = flatten(Settings())
+    own, last = defaults | dict(given), defaults | current.settings
+    amended = (pair for each in state.amendments for pair in each.settings.items())
+    return {key: last[key] for key, new in amended if key.startswith("eval.") and own[key] == new}
+
+
 def conflicts(
     job: Terms, host: Terms, running: bool, amended: Collection[str] = ()
 ) -> Iterator[str]:
