@@ -10,4 +10,4 @@
 
 **Test:** `tests/store/test_lost_voids.py`: `test_a_repeated_void_spares_a_fork_of_what_was_saved_after_it`.
 
-**Cost:** A fork of a voided folder past that step [passes too](voided_record_vouches_for_a_fork_after_a_take_up.md). The fix stays, since the accusation followed our own advice, and this takes two restores.
+**Cost:** A fork of a voided folder past that step passed too, until [forks recorded their descent](voided_record_vouches_for_a_fork_after_a_take_up.md).

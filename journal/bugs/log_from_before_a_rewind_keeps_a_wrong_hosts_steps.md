@@ -1,11 +1,16 @@
-# A log from before a rewind keeps a wrong host's steps
+# A log from before a rewind kept a wrong host's steps
 
 **Found by:** a model tester of the fixes to the store (`log_from_before_a_rewind_keeps_a_wrong_hosts_steps`).
 
 **How it showed:** A host miscomputed unseen, the operator rewound, and spot checks then caught it. With `log/` restored from before the rewind, the run trained on its wrong bits, and didn't bar it.
 
-**Cause:** A log that is past the last step that it shares with [a void's note](older_log_misses_a_void_that_a_later_checkpoint_shows.md) ignores all of it.
+**Cause:** A log that was past the last step that it shares with [a void's note](older_log_misses_a_void_that_a_later_checkpoint_shows.md) ignored all of it.
 
-**Open.** To let a note reach such a log was tried, and voided sound steps. It may be enough to repeat only the bar and the search, which nobody has tried.
+**Fix:** Such a log takes the finding as its own. It bars the host, and goes back to that host's mark in this log. If the host worked without spot checks, only its last step goes,
+so that the search has a redo to compare. If it did no work here, no step goes. The log doesn't jump to the other history's checkpoints while its own is whole, which would skip the search.
 
-**Test:** `tests/store/test_lost_voids.py`: one case of `test_but_that_of_a_host_of_its_steps_does` is expected to fail.
+To go back as far as the note did was tried first, and voided sound steps. To repeat only the bar isn't enough: a log that ends at a checkpoint then has nothing to compare.
+
+**Test:** `tests/store/test_lost_voids.py`: `test_but_that_of_a_host_of_its_steps_does`, and the tests on either side.
+
+**Cost:** A key, `apart`. No earlier step of that log counts as cleared, even if the host computed none. A generation without spot checks records no machines, so there the host is known by its system's hostname, and a new pod isn't known.

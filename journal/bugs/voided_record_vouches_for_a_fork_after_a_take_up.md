@@ -1,12 +1,14 @@
-# `verify` passes a fork of a voided checkpoint after a restore
+# `verify` passed a fork of a voided checkpoint after a restore
 
 **Found by:** a model tester of the last fixes to the store (`voided_record_vouches_for_a_fork_after_a_take_up`).
 
 **How it showed:** The parent's log was restored from before a void, repeated it, and took up a later checkpoint. `verify` then passed a fork of a wrong checkpoint.
 
-**Cause:** `step_record` returns the voided record of a step that a take-up passed over, so the step seems redone to the same digest. And a repeated void
-[spares any checkpoint past the log's end](fork_past_a_repeated_void_is_called_voided.md), since a fork doesn't record its origin's generation.
+**Cause:** `step_record` returned the voided record of a step that a take-up passed over, so the step seemed redone to the same digest. And only the parent's log was asked. A restored one may lack the void or the fork's head, and its repeated void
+[spares any checkpoint past its end](fork_past_a_repeated_void_is_called_voided.md).
 
-**Open.** No fix has been tried. `step_record` could treat a rewind as it does a generation that began earlier.
+**Fix:** `step_record` looks for a take-up before each later generation. A fork records its place in the parent's history, and `verify` compares that with the notes of the parent's voids, which outlast a restore of the log.
 
-**Test:** The last two of `tests/store/test_lost_voids.py`, which are expected to fail.
+**Test:** The last four of `tests/store/test_lost_voids.py`.
+
+**Cost:** A key, `descent`. A fork by 0.3.0 lacks it, and is judged only while its parent's log has its head. If a restore loses a redo that agreed, and its checkpoint is gone, a fork from before the void fails again.

@@ -77,14 +77,10 @@ def test_a_newcomers_void_takes_nothing_from_a_log_that_went_another_way(
     replace_folder(newest, run, "log")
     prepare(run)
     assert state_of(run).current.checkpoint.step == 8
+    assert state_of(run).checks.suspects == BAD_HOSTS
 
 
-APART = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="They share none of its steps."
-)
-
-
-@pytest.mark.parametrize("rewound_to", [6, pytest.param(4, marks=APART)])
+@pytest.mark.parametrize("rewound_to", [6, 4])
 def test_but_that_of_a_host_of_its_steps_does(prepare, run, tmp_path, rewound_to):
     prepare(tmp_path / "plain", 8)
     prepare(run, 4)
@@ -98,6 +94,29 @@ def test_but_that_of_a_host_of_its_steps_does(prepare, run, tmp_path, rewound_to
     replace_folder(backup, run, "log")
     prepare(run)
     assert [fault.kept for fault in state_of(run).checks.faults] == [4]
+
+
+@pytest.mark.parametrize(("its_own_are_gone", "start"), [(False, 6), (True, 10)])
+def test_the_hosts_last_step_without_spot_checks_is_redone(
+    prepare, run, tmp_path, monkeypatch, its_own_are_gone, start
+):
+    prepare(run, 4)
+    with monkeypatch.context() as patch:
+        patch.setattr("socket.gethostname", lambda: "bad")
+        prepare(run, 8)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    samebits.rewind(run, 4)
+    prepare(run, 5)
+    void_after_step_4(run, (Suspect("bad-17-0a1f", "node", confirmed=True),))
+    prepare(run, 10)
+    replace_folder(backup, run, "log")
+    assert "It was wrong." in samebits.verify(run).problems[0]
+    if its_own_are_gone:
+        shutil.rmtree(run / RunLog.open(run).checkpoint(6).folder)
+    prepare(run)
+    state = state_of(run)
+    assert [fault.kept for fault in state.checks.faults] == [7]
+    assert state.current.checkpoint.step == start and samebits.verify(run).ok
 
 
 def test_a_log_from_before_the_rewound_steps_bars_the_host(prepare, run, tmp_path):
@@ -156,7 +175,6 @@ def test_a_repeated_void_spares_a_fork_of_what_was_saved_after_it(
     assert samebits.verify(tmp_path / "fork").ok
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be from after the void.")
 def test_but_not_a_fork_of_what_it_voided_past_the_logs_end(prepare, job, run, tmp_path):
     prepare(run, 1)
     older = shutil.copytree(run, tmp_path / "older")
@@ -171,7 +189,6 @@ def test_but_not_a_fork_of_what_it_voided_past_the_logs_end(prepare, job, run, t
     assert not samebits.verify(tmp_path / "fork").ok
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No generation began before it.")
 def test_a_voided_step_that_a_take_up_passes_over_has_no_record(prepare, run, tmp_path):
     for until in 4, 6:
         prepare(run, until)
@@ -182,3 +199,38 @@ def test_a_voided_step_that_a_take_up_passes_over_has_no_record(prepare, run, tm
     prepare(run)
     steps = {record.step: record for record in samebits.committed_steps(run)}
     assert step_record(RunLog.open(run), 6) == steps.get(6)
+
+
+@pytest.mark.parametrize("backed_up_at", [1, 6])
+def test_a_parents_restore_clears_no_fork(prepare, job, run, tmp_path, backed_up_at):
+    for until in 1, 4, 6:
+        prepare(run, until)
+        samebits.fork(run, job, tmp_path / f"fork of {until}")
+        if until == backed_up_at:
+            backup = shutil.copytree(run, tmp_path / "backup")
+
+    def sound_forks():
+        return [step for step in (1, 4, 6) if samebits.verify(tmp_path / f"fork of {step}").ok]
+
+    void_after_step_4(run, BAD_HOSTS)
+    replace_folder(backup, run, "log")
+    assert sound_forks() == [1, 4]
+    prepare(run, 5)
+    assert sound_forks() == [1, 4]
+    prepare(run, 6)
+    assert sound_forks() == [1, 4, 6]
+
+
+def test_nor_does_it_accuse_one_of_the_redone_step(prepare, job, run, tmp_path):
+    for until in 4, 6:
+        prepare(run, until)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    samebits.fork(run, job, tmp_path / "before")
+    void_after_step_4(run, BAD_HOSTS)
+    prepare(run, 6)
+    samebits.fork(run, job, tmp_path / "after")
+    redone = state_of(run).latest.folder
+    replace_folder(backup, run, "log")
+    assert samebits.verify(tmp_path / "before").ok
+    shutil.rmtree(run / redone)
+    assert samebits.verify(tmp_path / "after").ok

@@ -50,7 +50,7 @@ from samebits.store import (
 from samebits.store.checkpoints import amendments_hash, manifest_name
 from samebits.store.contents import CheckpointReader
 from samebits.store.description import describe
-from samebits.store.entries import FOLDER_NAME
+from samebits.store.entries import FOLDER_NAME, Descent
 from samebits.store.folders import is_whole, list_folders, was_retired_here
 from samebits.store.links import claim_checkpoints
 from samebits.store.older_log import has_unlogged_spec, require_rows_known
@@ -59,7 +59,7 @@ from samebits.store.retention import is_garbage
 from samebits.store.settling import with_lasting_head
 from samebits.store.starting import keep_weights
 from samebits.store.steps import committed
-from samebits.store.void_notes import lost_faults
+from samebits.store.void_notes import descent_of, lost_faults
 from samebits.text import printable
 
 _RATE_JUMP = 0.1  # a fork that changes the learning rate by more than this part says so
@@ -249,19 +249,20 @@ def fork(
     probe(target.store)
     keep_weights(target.store, job.weights)
 
-    def copy(checkpoint: Checkpoint, head: str, state: RunState) -> tuple[Manifest, str]:
+    def copy(checkpoint: Checkpoint, head: str, state: RunState) -> tuple[Manifest, str, Descent]:
         if state.amendments_before(checkpoint.step) != amendments:
             raise Unavailable(f"{source.store.url} was amended meanwhile. Fork it again.")
         _require_steps_after(checkpoint, new)
         placed = new.after(old, checkpoint.step)
         job.with_spec(placed).require_targets(checkpoint.step, settings.eval)
         reader = CheckpointReader(source.store, old, checkpoint)
-        return _copy(reader, target.store, placed.hash), head
+        descent = descent_of(source.store, state, checkpoint)
+        return _copy(reader, target.store, placed.hash), head, descent
 
     if voided:
-        manifest, head = copy(voided, head, state)
+        manifest, head, descent = copy(voided, head, state)
     else:
-        manifest, head = read_whole(
+        manifest, head, descent = read_whole(
             source, step, lambda now, found: copy(found, now.head, now.state)
         )
     parentage = Parent(source.store.url, head, old.hash, manifest.step)
@@ -269,7 +270,7 @@ def fork(
 
     def start(entry: Saved | Retired) -> None:
         """A fork's first entry commits its checkpoint, and it has no older one to retire."""
-        if not target.start(spec, sources, parentage, cast(Saved, entry).checkpoint):
+        if not target.start(spec, sources, parentage, cast(Saved, entry).checkpoint, descent):
             raise taken
 
     with _remains(target.store):

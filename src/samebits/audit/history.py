@@ -8,7 +8,7 @@ from samebits.audit.status import Run
 from samebits.audit.stretches import NoParent, stretches_of
 from samebits.errors import Refused
 from samebits.results.record import StepRecord
-from samebits.store import Amended, Rewound, RunLog, Steps, open_store
+from samebits.store import Amended, Retired, Rewound, RunLog, Steps, open_store
 from samebits.store.lease import read_lease
 from samebits.store.settling import open_settled, refresh_settled
 from samebits.store.steps import committed
@@ -44,15 +44,27 @@ def step_record(log: RunLog, step: int) -> StepRecord | None:
     """One committed step, found without reading the steps after it."""
     if step > log.state.step:
         return None
-    if log.state.lost:  # A generation's entry, or a rewind's, may be among them.
-        return next((record for record in log.steps() if record.step == step), None)
     # Any record from before the last generation that began short of it has been voided.
     elections = log.records(reversed(log.state.elections))
     floor = next((each.index for each in elections if each.state and each.state.step < step), 0)
+    # A generation's entry, or a rewind's, may be among the lost ones.
+    if log.state.lost or _was_passed_over(log, step, floor):
+        return next((record for record in log.steps() if record.step == step), None)
     for each in log.records(range(log.slot_before(step - 1, floor), log.state.entries)):
         if isinstance(each.entry, Steps) and each.entry.records[-1].step >= step:
             return next((record for record in each.entry.records if record.step == step), None)
     return None
+
+
+def _was_passed_over(log: RunLog, step: int, floor: int) -> bool:
+    """Whether a restored log took up a checkpoint from short of `step`, after slot `floor`."""
+    for end in (slot for slot in (*log.state.elections, log.state.entries) if slot > floor):
+        for record in log.records(range(end - 1, floor, -1)):
+            if isinstance(record.entry, Rewound) and record.entry.step < step:
+                return True
+            if not isinstance(record.entry, Rewound | Retired | Amended):
+                break
+    return False
 
 
 def follow(log: RunLog) -> Iterator[StepRecord | Rewound | Amended]:

@@ -1,12 +1,16 @@
 """Whether a wrong result was found under a state that a fork or a rewind had taken out of a run."""
 
 from collections.abc import Iterator
+from contextlib import suppress
 from itertools import dropwhile
 
 from samebits.audit.history import step_record
-from samebits.errors import Refused
+from samebits.errors import Damaged, Refused
 from samebits.store import Checkpoint, Rewound, RunLog, RunState
+from samebits.store.entries import Descent
 from samebits.store.faults import Fault
+from samebits.store.folders import checkpoint_in, is_marked_wrong, list_folders
+from samebits.store.void_notes import has_fault, lost_faults, noted_faults
 
 
 def fault_under(log: RunLog, head: str, checkpoint: Checkpoint) -> Fault | None:
@@ -16,8 +20,7 @@ def fault_under(log: RunLog, head: str, checkpoint: Checkpoint) -> Fault | None:
     """
     if all(fault.kept >= checkpoint.step for fault in log.state.checks.faults):
         return None
-    redone = step_record(log, checkpoint.step)
-    if redone and redone.digest == checkpoint.digest:
+    if _has_its_digest(log, checkpoint):
         return None
     # After a plain rewind, a void that stops short of it is of another line of steps.
     deep_enough = checkpoint.step - 1
@@ -28,6 +31,34 @@ def fault_under(log: RunLog, head: str, checkpoint: Checkpoint) -> Fault | None:
                 return entry.fault
             deep_enough = entry.step
     return None
+
+
+def _lost_fault_under(
+    log: RunLog, head: str, origin: Checkpoint, descent: Descent | None
+) -> Fault | None:
+    """`fault_under` for a fork whose parent's log was restored, by the notes of its voids."""
+    faults = list(noted_faults(log.store, descent, origin.step)) if descent else []
+    lost = [f for f in lost_faults(log.store, log.state) if f.kept < origin.step <= log.state.step]
+    if lost and any(record.hash == head for record in log.history()):
+        faults += lost if _has_its_digest(log, origin) else []
+    return next((fault for fault in faults if not _was_redone(log, origin, fault)), None)
+
+
+def _has_its_digest(log: RunLog, checkpoint: Checkpoint) -> bool:
+    """A checkpoint that was taken up has no record of its step."""
+    known = *log.state.checkpoints, step_record(log, checkpoint.step)
+    return any(x and (x.step, x.digest) == (checkpoint.step, checkpoint.digest) for x in known)
+
+
+def _was_redone(log: RunLog, origin: Checkpoint, fault: Fault) -> bool:
+    """To the same digest. If the log has lost that, a folder may still show it."""
+    for folder in list_folders(log.store):
+        if folder.step == origin.step and folder.generation > fault.ended:
+            with suppress(Damaged):
+                saved, _ = checkpoint_in(log.store, folder.name)
+                if saved.digest == origin.digest and not is_marked_wrong(log.store, folder.name):
+                    return True
+    return has_fault(log.state, fault) and _has_its_digest(log, origin)
 
 
 def voided_origins(url: str, state: RunState) -> Iterator[str]:
@@ -44,7 +75,9 @@ def voided_origins(url: str, state: RunState) -> Iterator[str]:
         if "\0" in parent.url or _bucket_of(parent.url) != _bucket_of(url):
             raise Refused(f"{parent.url} is in another store.")
         log = RunLog.open(parent.url)
-        if fault := fault_under(log, parent.head, state.origin):
+        fault = fault_under(log, parent.head, state.origin)
+        fault = fault or _lost_fault_under(log, parent.head, state.origin, state.start.descent)
+        if fault:
             yield (
                 f"This run goes on from step {parent.step} of {parent.url}, which a wrong result "
                 f"has voided there: {fault.text} Fork again, from a checkpoint that it has now."

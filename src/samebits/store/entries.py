@@ -66,6 +66,18 @@ class Parent(Struct, frozen=True):
     step: Number
 
 
+class Descent(Struct, frozen=True):
+    """Where a fork is in its parent's history, for when the parent's log has lost that.
+
+    That log had got to `step`, and its last generation's entry had the hash `election`. The
+    checkpoint was `saved_by` a generation of that number.
+    """
+
+    election: str
+    step: Number
+    saved_by: Number
+
+
 class Lost(Struct, frozen=True, omit_defaults=True):
     """`count` damaged entries given up on. `previous` keeps the chain whole."""
 
@@ -84,6 +96,7 @@ class Start(Struct, frozen=True, tag="start"):
     sources: Hash | None = None
     parent: Parent | None = None
     origin: Checkpoint | None = None
+    descent: Descent | None = None
 
 
 class Retention(Struct, frozen=True):

@@ -90,6 +90,7 @@ class Fault(Struct, frozen=True):
     It voided the steps after `kept` up to `last`, and the `checkpoints`, as (step, generation).
     It `ended` that generation, and with `stops` the job too. The files of those that the user had
     chosen to keep, or that only a later step casts doubt on, are `set_aside`. Others are deleted.
+    A restored log may repeat one that was found `apart` from it, in steps that it never led to.
     """
 
     generation: Count
@@ -102,6 +103,7 @@ class Fault(Struct, frozen=True):
     ended: Count
     stops: bool = False
     set_aside: tuple[tuple[Count, Count], ...] = ()
+    apart: bool = False
 
     @property
     def machines(self) -> set[str]:

@@ -20,6 +20,7 @@ from samebits.store.enclosures import enclosures_for
 from samebits.store.entries import (
     Amended,
     Checkpoint,
+    Descent,
     Entry,
     Generation,
     Lost,
@@ -174,6 +175,7 @@ class RunLog:
         sources: Mapping[str, Any] | None = None,
         parent: Parent | None = None,
         origin: Checkpoint | None = None,
+        descent: Descent | None = None,
     ) -> bool:
         """Starts the run. False means that it has a start already, which `state` now shows."""
         # Listed first: a run that starts meanwhile has a log before it has a checkpoint.
@@ -189,7 +191,8 @@ class RunLog:
         hint = (
             write_by_hash(self.store, "sources", msgspec.json.encode(sources)) if sources else None
         )
-        if self.append(Start(write_by_hash(self.store, "specs", spec), hint, parent, origin)):
+        spec_hash = write_by_hash(self.store, "specs", spec)
+        if self.append(Start(spec_hash, hint, parent, origin, descent)):
             return True
         self.refresh()
         return False

@@ -37,6 +37,8 @@ def repeat_void(log: RunLog, fault: Fault) -> str | None:
         ended=max(fault.ended, state.generation),
     )
     reason = f"{_IS_OLDER}, and lacks a void of the steps after {fault.kept}: {fault.text}"
+    if fault.apart:
+        reason = f"{_found_apart(fault)} This log keeps its own steps up to {kept}."
     if not log.append(Rewound(kept, reason, fault=here, settles=True, repeats=True)):
         log.refresh()
         return None
@@ -58,11 +60,17 @@ def require_no_fault(store: Store, state: RunState, kept: Checkpoint) -> None:
     """For a reader, which can't void it again."""
     for fault in reversed(lost_faults(store, state, kept)):
         if (step := _last_sound(state, fault)) < kept.step:
+            problem = f"was voided by an entry that this log lacks: {fault.text}"
+            if fault.apart:
+                problem = f"may have a wrong host's work. {_found_apart(fault)}"
             raise Damaged(
-                f"The checkpoint {store.path(kept.folder)} was voided by an entry that this log "
-                f"lacks: {fault.text} Restore a newer log, or train, which goes back to step "
-                f"{step}."
+                f"The checkpoint {store.path(kept.folder)} {problem} Restore a newer log, or "
+                f"train, which goes back to step {step}."
             )
+
+
+def _found_apart(fault: Fault) -> str:
+    return f"{_IS_OLDER}. The run went back after it, and then had a void: {fault.text}"
 
 
 def _last_sound(state: RunState, fault: Fault) -> int:

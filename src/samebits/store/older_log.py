@@ -30,6 +30,7 @@ from samebits.store.entries import (
     Start,
     Steps,
 )
+from samebits.store.faults import Fault
 from samebits.store.files import Store
 from samebits.store.folders import (
     Folder,
@@ -139,7 +140,9 @@ def _is_catching_up(log: RunLog) -> bool:
 
 
 def _repeats_and_goes_back(entry: Rewound) -> bool:
-    return entry.repeats and entry.fault is not None and entry.fault.kept < entry.fault.last
+    """After a fault that was found apart, the log's own steps have yet to be searched."""
+    fault = entry.fault
+    return entry.repeats and fault is not None and fault.kept < fault.last and not fault.apart
 
 
 def _last_rewinds(log: RunLog) -> Iterator[Rewound]:
@@ -355,8 +358,12 @@ def _past_the_end(log: RunLog, spec: Spec) -> Iterator[tuple[Checkpoint, Manifes
 def _first_to_count(log: RunLog) -> int:
     """The last generation that committed a step, or the next if a rewind has given steps up."""
     for record in log.newest_first():
-        if isinstance(record.entry, Steps):
-            return record.entry.generation
-        if isinstance(record.entry, Rewound) and not (record.entry.lost or record.entry.found):
-            return (record.state or log.state).generation + 1
+        match record.entry:
+            case Steps(generation=generation):
+                return generation
+            case Rewound(fault=Fault(apart=True) as fault):
+                if fault.kept < fault.last:
+                    return _last_logged(record.state or log.state) + 1
+            case Rewound(lost=(), found=None):
+                return (record.state or log.state).generation + 1
     return 0

@@ -1,15 +1,17 @@
 """A note of each void, kept with the checkpoints, for a log that is restored from before it."""
 
+import re
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 
 from blake3 import blake3
 from msgspec import Struct
+from msgspec.structs import replace
 
 from samebits.errors import Damaged
 from samebits.store.checkpoints import VOIDED
-from samebits.store.entries import Amended, Checkpoint, Retired, Rewound, RunState
-from samebits.store.faults import Fault, share_cores
+from samebits.store.entries import Amended, Checkpoint, Descent, Retired, Rewound, RunState
+from samebits.store.faults import STEPS_REMEMBERED, Fault, share_cores
 from samebits.store.files import Store
 from samebits.store.hashed import decode_hashed, encode_hashed
 from samebits.store.records import Record, read_ahead
@@ -52,20 +54,77 @@ def note_of(store: Store, fault: Fault) -> bytes:
 def lost_faults(store: Store, state: RunState, needed: Checkpoint | None = None) -> list[Fault]:
     """The wrong results that were found after this log's end, in the order of their voids.
 
-    It also reads the mark of the `needed` checkpoint.
+    A log that went another way has only their hosts to fear. This also reads the mark of the
+    `needed` checkpoint.
     """
     logged = set(map(_name, state.checks.faults))
     files = [f"{needed.folder}/{VOIDED}"] if needed else []
     files += (f"{NOTES}/{name}" for name in store.files(NOTES) if name not in logged)
     lost = {}
-    for file in files:
-        with suppress(Damaged):
-            note, _ = decode_hashed(store.read(file), _Note, file)
-            last = next(_intact(store, state.elections[-1:]), None)
-            if last and note.reaches(last.hash, _own_step(store, state)):
-                lost[_name(note.fault)] = note.fault
+    for note in _read_notes(store, files):
+        fault, election = note.fault, _last_election(store, state)
+        if note.reaches(election, _own_step(store, state)):
+            lost[_name(fault)] = fault
+        elif fault.hosts and election in note.generations:
+            lost[_name(fault)] = replace(fault, kept=_kept_apart(store, state, fault), apart=True)
     faults = (fault for name, fault in lost.items() if name not in logged)
     return sorted(faults, key=lambda fault: (fault.ended, -fault.kept))
+
+
+def descent_of(store: Store, state: RunState, checkpoint: Checkpoint) -> Descent:
+    return Descent(_last_election(store, state), state.step, checkpoint.generation)
+
+
+def noted_faults(store: Store, descent: Descent, step: int) -> Iterator[Fault]:
+    """Those that voided the checkpoint of `step` that a fork took, whatever the log now says."""
+    for note in _read_notes(store, [f"{NOTES}/{name}" for name in store.files(NOTES)]):
+        is_under = note.fault.kept < step and descent.saved_by <= note.fault.ended
+        if is_under and note.reaches(descent.election, min(step, descent.step)):
+            yield note.fault
+
+
+def has_fault(state: RunState, fault: Fault) -> bool:
+    return _name(fault) in map(_name, state.checks.faults)
+
+
+def _read_notes(store: Store, files: Sequence[str]) -> Iterator[_Note]:
+    for file in files:
+        with suppress(Damaged):
+            yield decode_hashed(store.read(file), _Note, file)[0]
+
+
+def _last_election(store: Store, state: RunState) -> str:
+    return next((record.hash for record in _intact(store, state.elections[-1:])), "")
+
+
+def _kept_apart(store: Store, state: RunState, fault: Fault) -> int:
+    """Where a log that went another way goes back to: the marks of the fault's hosts.
+
+    Work without spot checks leaves no mark. Its last step then goes, so that a redo is compared.
+    """
+    marks = [
+        mark
+        for hostname, mark in state.checks.marks_before(state.step).items()
+        if any(share_cores(hostname, host.hostname) for host in fault.hosts)
+    ]
+    if marks:
+        return min(marks)
+    suspects = {_system_name(host.name) for host in fault.hosts}
+    last = state.step
+    for record in _intact(store, state.elections[-_MOST_GENERATIONS:][::-1]):
+        then = record.state
+        if not (then and then.current) or last < state.step - STEPS_REMEMBERED:
+            break
+        has_suspect = any(_system_name(host.name) in suspects for host in then.current.hosts)
+        if has_suspect and then.step < last and not then.current.hostnames:
+            return last - 1
+        last = min(last, then.step)
+    return state.step
+
+
+def _system_name(host: str) -> str:
+    """A host's name without that of its process."""
+    return re.sub(r"-[0-9]+-[0-9a-f]{4}\Z", "", host)
 
 
 def _own_step(store: Store, state: RunState) -> int:
