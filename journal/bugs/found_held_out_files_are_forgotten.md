@@ -6,8 +6,8 @@
 
 **Cause.** A generation records only the set that its hosts named, not [those that they found](moved_held_out_files_end_an_amended_job.md).
 
-**Fix.** **Open.** No code was tried, for lack of time.
+**Fix.** Whoever reads a generation's record applies the same move, and takes the files there if they have the recorded fingerprint and the recorded place doesn't. That also mends `amend` of the training data.
 
-**Test.** `tests/audit/test_moved_inputs.py`: `test_held_out_files_that_were_found_by_a_move_are_remembered`, an expected failure.
+**Test.** `tests/audit/test_moved_inputs.py`: `test_held_out_files_that_were_found_by_a_move_are_remembered`, and the next.
 
-**Cost.** None.
+**Cost.** After such a move, those files are hashed once more.

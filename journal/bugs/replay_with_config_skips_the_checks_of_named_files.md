@@ -8,10 +8,9 @@ another order ended with code 4. Release 0.3.0 has it too.
 **Cause:** If the steps had one dataset, the keys went straight into the config.
 
 **Fix:** Files that don't fit as they are named are matched by content, as without a config. An unused tokenizer is refused. A config can't
-be read without its held-out files, so those are taken, and the replay says that it doesn't compare them.
+be read without its held-out files, so those that are named are compared with every set that the run has recorded, and refused if they are none.
+The config's own only get a notice, since it may have been edited for the next start. So do those that an earlier release may have used with no record.
 
-**Test:** `tests/audit/test_brought.py`: the two tests of what is named beside a config.
+**Test:** `tests/audit/test_brought.py`: the tests of what is named beside a config, and the last three.
 
-**Cost:** None.
-
-**Open:** Foreign held-out files should be refused, and `test_foreign_held_out_files_beside_a_config_are_refused` is expected to fail. No fix was tried.
+**Cost:** A restart by 0.3.0's `reference` recorded neither its release nor its held-out files, so other ones that it brought are refused, with the advice to leave them out.

@@ -217,6 +217,13 @@ def _in_use(shares: tuple[Share, ...], weights: tuple[int, ...]) -> list[tuple[s
     return [(share.data, weight) for share, weight in zip(shares, weights, strict=True) if weight]
 
 
+def vocab_of(spec: Spec) -> int:
+    """How many tokens a run's model has, or 0 if nothing says."""
+    if spec.model is not None:
+        return int(spec.model["vocab"])
+    return 0 if spec.graph.output is None else spec.graph.types[spec.graph.output].shape[-1]
+
+
 def model_table(model: Module) -> Table | None:
     """A built-in model's table as a spec holds it."""
     if (table := to_table(model)) is None:

@@ -4,13 +4,14 @@ import shutil
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 import samebits
 from samebits import Refused
 from samebits.job import load
 from samebits.models.llama import Llama, LlamaConfig
 from tests.audit.test_amend import command
-from tests.audit.test_moved_inputs import A, B, folder, train  # noqa: F401
+from tests.audit.test_moved_inputs import CONFIG, A, B, folder, train  # noqa: F401
 
 SCRIPT = """\
 import samebits
@@ -54,7 +55,9 @@ def test_files_that_are_named_beside_a_config_may_come_in_any_order():
 
 def test_what_is_named_beside_a_config_and_not_compared_is_told():
     train(A | {"data.held_out": "old/test.npy"}, 2)
-    assert "doesn't compare" in replay(A | {"data.held_out": "old/other.npy"})[1]
+    Path("job.toml").write_text(CONFIG + 'data.held_out = "old/other.npy"')
+    ok, said = replay(A)
+    assert ok and "no record of" in said
     with pytest.raises(Refused, match="needs no tokenizer"):
         replay(A | {"data.tokenizer": "/nonexistent"})
 
@@ -101,8 +104,32 @@ def test_a_parents_config_accuses_no_fork():
         replay(A)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A config needs some.")
-def test_foreign_held_out_files_beside_a_config_are_refused():
-    train(A | {"data.held_out": "old/test.npy"}, 2)
-    with pytest.raises(Refused):
-        replay(A | {"data.held_out": "old/other.npy"})
+@pytest.mark.parametrize("key", ["data.held_out", "held_out.web.files"])
+def test_foreign_held_out_files_beside_a_config_are_refused(key):
+    train(A | {key: "old/test.npy"}, 2)
+    with pytest.raises(Refused, match="no record of"):
+        replay(A | {key: "old/other.npy"})
+
+
+def test_any_that_the_run_or_its_parent_had_are_taken_wherever_they_are():
+    train(A | {"data.held_out": "old/test.npy"}, 1, run="parent")
+    samebits.fork("parent", "job.toml", "run", overrides=A | {"data.held_out": "old/b.npy"})
+    train({}, 2, config=None)
+    samebits.amend("run", {"data.held_out": "old/c.npy"})
+    for until, name in (3, "other"), (4, "c"):
+        train(A | {"data.held_out": f"old/{name}.npy"}, until)
+    Path("old").rename("new")
+    for name in "test", "b", "c", "other":
+        keys = {"data.files": "new/a.npy", "data.held_out": f"new/{name}.npy"}
+        assert samebits.replay("run", 1, job="job.toml", overrides=keys, plain=True).ok
+
+
+def test_so_are_those_that_a_restart_of_an_earlier_release_may_have_brought(monkeypatch):
+    train(A | {"data.held_out": "old/test.npy"}, 1)
+    keys = A | {"data.held_out": "old/other.npy"}
+    with monkeypatch.context() as patch:
+        as_then = lambda _, entry, __: replace(entry, versions={"samebits": "0.3.0"})  # noqa: E731
+        patch.setattr("samebits.api.reference.with_held_out", as_then)
+        train(keys, 2)
+    ok, said = replay(keys)
+    assert ok and "no record of" in said

@@ -394,11 +394,25 @@ def test_a_named_set_is_not_left_with_the_token_that_ended_the_runs_documents(ow
         samebits.amend("run", {"data.documents": 9}, reshuffle=True)
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="Only the named set's place is recorded.")
-def test_held_out_files_that_were_found_by_a_move_are_remembered():
+@pytest.fixture
+def found_by_a_move():
     shutil.copytree("old", "kept")
     train(A | {"data.held_out": "kept/test.npy"}, 2)
     samebits.amend("run", {"data.held_out": "kept/c.npy"}, step=5)
     Path("kept").rename("new")
     train({"data.held_out": "new/test.npy"}, 6, config=None)
+
+
+@pytest.mark.parametrize("amends", [False, True])
+def test_held_out_files_that_were_found_by_a_move_are_remembered(found_by_a_move, amends):
+    assert samebits.evaluate("run", ranks=1).loss == logged(6)
+    if amends:
+        samebits.amend("run", B)
     train({}, config=None)
+    assert logged(8) == pytest.approx(held_out_loss("old/c.npy", 8), 1e-6)
+
+
+def test_but_no_other_files_are_taken_in_their_place(found_by_a_move):
+    shutil.copy("old/other.npy", "new/c.npy")
+    with pytest.raises(Refused, match="If it has moved"):
+        train({}, config=None)

@@ -16,11 +16,11 @@ from samebits.data.mixture import to_score
 from samebits.data.recorded import names_held_out_files
 from samebits.data.table import held_out_files, held_out_rows, named_sets, with_held_out_files
 from samebits.errors import Refused
-from samebits.job import Job, vocab_of
+from samebits.job import Job
 from samebits.job.amended import HostJob
 from samebits.job.callers_rows import as_the_runs_read, as_the_runs_scored
 from samebits.job.finding import DataFinder, OtherData, Stage, memo_of, stages_of
-from samebits.spec import Place
+from samebits.spec import Place, vocab_of
 from samebits.store import RunLog
 from samebits.store.held_out import HeldOut, held_out_for
 from samebits.store.starting import stored_weights
@@ -161,7 +161,7 @@ def _hold_out_as_last_time(
 ) -> HeldOut:
     """`files` and `sets` are keys that name other held-out data, and `keys` the rest of [data]."""
     log, vocab, training = stage.log, vocab_of(stage.spec), stage.sources["data"]
-    last = held_out_for(log.store, stage.sources, log.state.current)
+    last = held_out_for(log, stage.sources, log.state.current)
     tokenizer = {"tokenizer": keys["tokenizer"]} if "tokenizer" in keys else {}
     table, held_out = None, held_out_rows(job.data)
     if last.table or files:

@@ -21,9 +21,9 @@ from samebits.data.recorded import addressed, names_held_out_files, sources_of
 from samebits.data.table import as_a_mixture, files_of
 from samebits.data.tokens import unread_boundaries
 from samebits.errors import Refused
-from samebits.job import Job, vocab_of
+from samebits.job import Job
 from samebits.job.finding import DataFinder, Stage, memo_of
-from samebits.spec import Spec
+from samebits.spec import Spec, vocab_of
 from samebits.store.held_out import HeldOut, held_out_for
 
 _HELD_OUT = ("held_out", "held_out_mask")
@@ -33,7 +33,7 @@ def with_data(
     stage: Stage, new: Spec, keys: Table, after: int, reshuffle: bool, evaluation: Evaluation
 ) -> tuple[Spec, Table]:
     """`new` with the data that `keys` of `[data]` give the steps `after` one, and its sources."""
-    old, sources, store = stage.spec, stage.sources, stage.log.store
+    old, sources = stage.spec, stage.sources
     keys = config.as_builtins(keys, "data")  # They are to be recorded.
     if keys.keys() <= {f"sources.{share.name}.weight" for share in new.mixture}:
         new, sources = _with_weights(new, sources, keys)
@@ -44,7 +44,7 @@ def with_data(
             "The run's data came from a script, so only the weights of a mixture's sources can be "
             "amended. Fork the run."
         )
-    measured = held_out_for(store, sources, stage.log.state.current)
+    measured = held_out_for(stage.log, sources, stage.log.state.current)
     table = _table(sources, measured, keys)
     data, held_out = datasets.from_table(table, Path.cwd(), vocab_of(new))
     _require_read(new, data)

@@ -42,13 +42,13 @@ from samebits.data.recorded import RecordedSource
 from samebits.data.table import held_out_rows
 from samebits.data.tokens import unread_boundaries
 from samebits.errors import Refused, SamebitsError
-from samebits.job import Job, vocab_of
+from samebits.job import Job
 from samebits.job.batches import BATCHES
 from samebits.job.callers_rows import callers_rows
 from samebits.job.finding import Stage
 from samebits.job.masks import require_mask_read
 from samebits.job.padding import require_no_padding
-from samebits.spec import Spec
+from samebits.spec import Spec, vocab_of
 from samebits.store import RunLog
 from samebits.store.held_out import HeldOut, held_out_for
 
@@ -199,7 +199,7 @@ def _require_split_off(job: Job, sets: Iterable[Dataset]) -> None:
 def _new_held_out_sets(job: Job, stages: Sequence[Stage]) -> list[Dataset]:
     log = stages[0].log
     # An amendment is checked only against the named sets that the hosts last had.
-    last = held_out_for(log.store, stages[0].sources, log.state.current)
+    last = held_out_for(log, stages[0].sources, log.state.current)
     known = {HeldOut.of(stage.sources).fingerprint for stage in stages}
     known |= {last.fingerprint, *last.sets.values()}
     if job.held_out is not None and _may_be_the_first_releases(job, job.held_out, log.sources()):

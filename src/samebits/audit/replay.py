@@ -30,7 +30,7 @@ from samebits.audit.stretches import (
 )
 from samebits.cluster.events import Notice, Started
 from samebits.cluster.host.launch import require_counts
-from samebits.data.recorded import names_files, names_held_out_files
+from samebits.data.recorded import names_files
 from samebits.data.table import tokenizes
 from samebits.errors import Refused
 from samebits.job.amended import has_spec
@@ -40,6 +40,7 @@ from samebits.models import Weights
 from samebits.results.record import StepRecord
 from samebits.spec import Spec, differences
 from samebits.store import RunLog, open_store
+from samebits.store.held_out import HeldOut, held_out_fingerprints, may_lack_fingerprints
 from samebits.store.settling import open_settled, with_lasting_head
 from samebits.store.starting import stored_weights
 from samebits.system import machine
@@ -229,8 +230,6 @@ def brought_inputs(
     if data is not None:
         raise Refused("A job brings its own data. Pass `job` or `data`, not both.")
     keys = config.dotted(config.override({}, overrides))
-    if any(names_held_out_files(key.removeprefix("data."), keys[key]) for key in keys):
-        on_event(Notice("A replay doesn't compare held-out files, so it vouches for none."))
     resolve = partial(_resolve, log, job, on_event)
     given, inputs = _job_and_files(stages, resolve, keys, memo)
     if "data.tokenizer" in keys and not tokenizes(given.sources.get("data", {})):
@@ -239,6 +238,7 @@ def brought_inputs(
     others = [stage for stage in stages if not has_spec(given, stage)]
     if len(others) == len(stages):
         _refuse_job(given, log, stages)
+    _compare_held_out(given, keys, [log, *logs], on_event)
     for stage in others:
         own = given.resuming(stage.spec, stage.log.sources).seal()
         if lines := differences(own, stage.spec):
@@ -247,6 +247,27 @@ def brought_inputs(
             on_event(Notice(f"{since}: {'; '.join(lines)}. The run's values are used.{code}"))
     inputs.add(given)
     return inputs
+
+
+def _compare_held_out(
+    job: jobs.Job, keys: config.Table, logs: Sequence[RunLog], on_event: Callable[[Notice], None]
+) -> None:
+    """Files that `keys` name must be the run's. A config's own may be meant for its next start."""
+    job.seal()
+    own = HeldOut.of(job.sources)
+    sets = {f"held_out.{name}.files": own.sets[name] for name in own.tables}
+    if own.table and own.fingerprint:
+        sets["data.held_out"] = own.fingerprint
+    logs = list(dict.fromkeys(logs))
+    for key, fingerprint in sets.items():
+        if any(fingerprint in held_out_fingerprints(log) for log in logs):
+            continue
+        foreign = f"The run has no record of the files of {key}."
+        if keys.keys() & {key, f"{key}_mask"} and not any(map(may_lack_fingerprints, logs)):
+            raise Refused(
+                f"{foreign} Name its own, or leave them out, in the config too: no step needs them."
+            )
+        on_event(Notice(f"{foreign} No step needs them, and a replay doesn't vouch for them."))
 
 
 def _resolve(

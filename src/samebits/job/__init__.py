@@ -1,6 +1,6 @@
 """A job: a spec, together with the data and starting weights that its fingerprints stand for."""
 
-from samebits.job.config_file import load, resolve, vocab_of
+from samebits.job.config_file import load, resolve
 from samebits.job.definition import Job
 
-__all__ = ["Job", "load", "resolve", "vocab_of"]
+__all__ = ["Job", "load", "resolve"]

@@ -14,15 +14,13 @@ from samebits.data import Dataset
 from samebits.data.apart import files_read
 from samebits.data.bucket import in_mid_run
 from samebits.data.formats import require_apart
-from samebits.data.recorded import Move
 from samebits.data.table import files_of, held_out_files, held_out_rows
 from samebits.errors import Refused
-from samebits.job.config_file import vocab_of
 from samebits.job.definition import Job
-from samebits.job.finding import DataFinder, Stage, memo_of, stage_after, stages_of
-from samebits.spec import Spec
+from samebits.job.finding import DataFinder, Stage, memo_of, stage_after
+from samebits.spec import Spec, vocab_of
 from samebits.store import Amended, RunLog
-from samebits.store.held_out import HeldOut, held_out_in
+from samebits.store.held_out import HeldOut, as_moved, held_out_in
 
 
 class Brought(Struct, frozen=True):
@@ -89,23 +87,12 @@ def change_for(job: Job, log: RunLog, amendments: tuple[Amended, ...]) -> Change
         try:
             held_out = _held_out(recorded, stage, training)
         except Refused:
-            held_out = _held_out(_as_moved(recorded, host, log), stage, training)
+            files = [] if host.held_out is None else files_read(host.held_out)
+            moved = as_moved(log, recorded, host.brought.held_out, files)
+            held_out = _held_out(moved, stage, training)
     if training is job.data and held_out is job.held_out:
         return Change(stage.spec)
     return Change(stage.spec, Datasets(training, held_out))
-
-
-def _as_moved(recorded: HeldOut, host: HostJob, log: RunLog) -> HeldOut:
-    """A host names one set of held-out files. Those of other steps may have moved with it."""
-    if recorded.table is None or host.held_out is None:
-        return recorded
-    for other in (HeldOut.of(stage.sources) for stage in stages_of(log)):
-        if other.table and other.fingerprint == host.brought.held_out:
-            move = Move.of(min(other.table["held_out"]), min(files_read(host.held_out)))
-            keys = filter(recorded.table.get, ("held_out", "held_out_mask"))
-            files = {key: list(map(move.applied, recorded.table[key])) for key in keys}
-            return replace(recorded, table=recorded.table | files)
-    return recorded
 
 
 def _held_out(recorded: HeldOut, stage: Stage, training: Dataset) -> Dataset | None:

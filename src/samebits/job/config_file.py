@@ -16,7 +16,7 @@ from samebits.errors import Refused
 from samebits.job.definition import Job, Recorded
 from samebits.models.arrays import kept_in_the_run
 from samebits.models.pytorch.model import Imported
-from samebits.spec import Spec
+from samebits.spec import Spec, vocab_of
 from samebits.trained_model.naming import starting_arrays
 
 # Gives that run's spec, and its own copy of its starting weights if it has one.
@@ -31,13 +31,6 @@ class _File(Settings, frozen=True, kw_only=True):
     schedule: Schedule = Schedule()
     held_out: config.Table = {}  # noqa: RUF012
     lora: models.LoRA | None = None
-
-
-def vocab_of(spec: Spec) -> int:
-    """How many tokens a run's model has, or 0 if nothing says."""
-    if spec.model is not None:
-        return int(spec.model["vocab"])
-    return 0 if spec.graph.output is None else spec.graph.types[spec.graph.output].shape[-1]
 
 
 def _with_own_paths(

@@ -15,8 +15,7 @@ from samebits.data import Dataset, Memo, Mixture
 from samebits.data.memo import afresh, confirmed, memo_for
 from samebits.data.recorded import Named, RecordedSource, named_by, sources_of, with_files_listed
 from samebits.errors import Refused
-from samebits.job.config_file import vocab_of
-from samebits.spec import Spec
+from samebits.spec import Spec, vocab_of
 from samebits.store import Amended, RunLog
 from samebits.store.description import specs_of
 from samebits.store.memo import StoreMemo

@@ -1,11 +1,18 @@
 """Which held-out data a run's steps had. No bit depends on it, so a restart may bring other."""
 
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from itertools import chain
+
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
 from samebits.config import Table
-from samebits.errors import Damaged
+from samebits.data.recorded import Move
+from samebits.data.table import held_out_files
+from samebits.errors import Damaged, Refused
+from samebits.spec import vocab_of
 from samebits.store.description import read_by_hash, write_by_hash
 from samebits.store.entries import Checkpoint, Generation
 from samebits.store.files import Store
@@ -55,17 +62,69 @@ def held_out_in(store: Store, generation: Generation | None) -> HeldOut | None:
 
 def held_out_at(log: RunLog, sources: Table, checkpoint: Checkpoint) -> HeldOut:
     """What was measured at a checkpoint's step, which had these `sources`."""
-    entries = (record.entry for record in log.records(reversed(log.state.elections)))
-    generations = (entry for entry in entries if isinstance(entry, Generation))
-    own = next((each for each in generations if each.number == checkpoint.generation), None)
-    return held_out_for(log.store, sources, own)
+    own = next((each for each in _generations(log) if each.number == checkpoint.generation), None)
+    return held_out_for(log, sources, own)
 
 
-def held_out_for(store: Store, sources: Table, generation: Generation | None) -> HeldOut:
+def held_out_for(log: RunLog, sources: Table, generation: Generation | None) -> HeldOut:
     """What the hosts of `generation` measure at steps with these `sources`."""
-    recorded, brought = HeldOut.of(sources), held_out_in(store, generation)
+    recorded, brought = HeldOut.of(sources), held_out_in(log.store, generation)
     if brought is None:
         return recorded
     if brought.own or brought.fingerprint == recorded.fingerprint:
         return brought
-    return replace(recorded, tables=brought.tables, sets=brought.sets)
+    recorded = replace(recorded, tables=brought.tables, sets=brought.sets)
+    files = brought.table["held_out"] if brought.table else []
+    moved = as_moved(log, recorded, brought.fingerprint, files)
+    if moved != recorded and not _is_there(log, recorded) and _is_there(log, moved):
+        return moved
+    return recorded
+
+
+def as_moved(log: RunLog, recorded: HeldOut, named: str | None, files: Sequence[str]) -> HeldOut:
+    """Hosts give the `files` of one set, whose fingerprint is `named`.
+
+    Those that are `recorded` for other steps may have moved with them.
+    """
+    if recorded.table is None or not files:
+        return recorded
+    for other in _of_each_stage(log):
+        if other.table and other.fingerprint == named:
+            move = Move.of(min(other.table["held_out"]), min(files))
+            keys = filter(recorded.table.get, ("held_out", "held_out_mask"))
+            moved = {key: list(map(move.applied, recorded.table[key])) for key in keys}
+            return replace(recorded, table=recorded.table | moved)
+    return recorded
+
+
+def held_out_fingerprints(log: RunLog) -> Iterator[str | None]:
+    """Those of every set that the run has recorded. Its log is read only as far as is asked."""
+    brought = filter(None, (held_out_in(log.store, each) for each in _generations(log)))
+    for each in chain(_of_each_stage(log), brought):
+        yield each.fingerprint
+        yield from each.sets.values()
+
+
+def may_lack_fingerprints(log: RunLog) -> bool:
+    """Release 0.1.0 recorded none, and those up to 0.3.0 none that a restart brought."""
+    restarts = (each for each in _generations(log) if each.number > 1 or log.state.origin)
+    releases = (each.versions.get("samebits") for each in restarts)
+    return "edition" not in log.sources() or not {"0.2.0", "0.3.0"}.isdisjoint(releases)
+
+
+def _is_there(log: RunLog, held_out: HeldOut) -> bool:
+    with suppress(Refused):
+        found = held_out_files(held_out.table or {}, vocab_of(log.spec_after(())))
+        return held_out.fingerprint in (found.seal(), None)
+    return False
+
+
+def _of_each_stage(log: RunLog) -> Iterator[HeldOut]:
+    amendments = log.state.all_amendments
+    return (HeldOut.of(log.sources(amendments[:count])) for count in range(len(amendments) + 1))
+
+
+def _generations(log: RunLog) -> Iterator[Generation]:
+    """The newest first."""
+    entries = (record.entry for record in log.records(reversed(log.state.elections)))
+    return (entry for entry in entries if isinstance(entry, Generation))
