@@ -17,14 +17,16 @@ from samebits.data.formats import require_apart
 from samebits.data.masks import mispaired_masks
 from samebits.data.memo import afresh, confirmed, memo_for
 from samebits.data.mixture import checked_weights, require_a_weight
-from samebits.data.recorded import addressed, names_held_out_files, sources_of
-from samebits.data.table import as_a_mixture, files_of
+from samebits.data.recorded import RecordedSource, addressed, names_held_out_files, sources_of
+from samebits.data.shares import with_a_weight
+from samebits.data.table import as_a_mixture, files_of, tokenizes
 from samebits.data.tokens import unread_boundaries
 from samebits.errors import Refused
 from samebits.job import Job
 from samebits.job.finding import DataFinder, Stage, memo_of
 from samebits.spec import Spec, vocab_of
 from samebits.store.held_out import HeldOut, held_out_for
+from samebits.text import first_few
 
 _HELD_OUT = ("held_out", "held_out_mask")
 
@@ -86,6 +88,13 @@ def _with_weights(new: Spec, sources: Table, keys: Table) -> tuple[Spec, Table]:
         for share in new.mixture
     )
     require_a_weight(mixture)
+    for share in mixture:
+        is_new = share.name in with_a_weight(mixture) - with_a_weight(new.mixture)
+        if is_new and share.data == sources.get("held_out"):
+            raise Refused(
+                f"The source {share.name} is the run's held-out data, which would be trained on. "
+                "To give it a weight, fork the run with other held-out data."
+            )
     if "data" in sources:
         sources = sources | {"data": config.override(copy.deepcopy(sources["data"]), keys)}
     return replace(new, mixture=mixture), sources
@@ -176,8 +185,28 @@ def _seal(stage: Stage, data: datasets.Dataset, keys: Table) -> dict[str | None,
     read_whole = {}
     for name, source in sources_of(data).items():
         if changed & {name, None}:
-            source.seal()
+            found = source.seal()
             read_whole[name] = source
         else:
-            confirmed(source.seal, stage.fingerprints, memo_for(memo, name))
+            found = confirmed(source.seal, stage.fingerprints, memo_for(memo, name))
+        for recorded, own_name in stage.fingerprints.items():
+            if own_name == name and recorded != found:
+                _require_same_files(stage, name, recorded, keys)
     return read_whole
+
+
+def _require_same_files(stage: Stage, name: str | None, recorded: str, keys: Table) -> None:
+    """Keys may cut a source into other rows, but give it other tokens only by naming files."""
+    source = RecordedSource(stage.sources["data"], name, {})
+    settings = {setting for each, setting in map(addressed, keys) if each in (name, None)}
+    if settings & {"files", "mask", "kind"}:
+        return
+    if "tokenizer" in settings and tokenizes(source.own):
+        return
+    if (found := source.open(vocab_of(stage.spec)).seal()) != recorded:
+        files = source.own.get("files") or [source.own["kind"]]
+        raise Refused(
+            f"The data in {first_few(files, 3)} has changed: its fingerprint is {found}, and the "
+            f"run's is {recorded}. Restore it, or to train on it as it is, name it with "
+            f"{source.advice()}."
+        )

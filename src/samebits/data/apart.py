@@ -15,6 +15,7 @@ from samebits.data.corpus import Corpus, Samples, samples_of
 from samebits.data.dataset import Dataset, Rows, Targets
 from samebits.data.formats import identity
 from samebits.data.mixture import Joined, Mixture
+from samebits.data.shares import with_a_weight
 from samebits.data.tokens import InMemoryTokens, Tokens
 from samebits.errors import Refused
 
@@ -54,7 +55,7 @@ def require_split_off(training: Dataset, held_out: Dataset, is_named: bool) -> N
     """
     kept, sources = list(ranges_of(held_out)), list(ranges_of(training))
     if isinstance(training, Mixture):
-        names = (x.name for x in training.shares if any(weight for _, weight in x.weights))
+        names = with_a_weight(training.shares)
         sources = [part for name in names for part in ranges_of(training.sources[name])]
     is_all = all(any(_share_rows(part, source) for part in kept) for source in sources)
     for (whole, rows), (trained, own) in product(kept, sources):

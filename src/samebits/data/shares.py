@@ -1,7 +1,7 @@
 """Which source of a mixture stands at each position of the sample order, and which of its rows."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from fractions import Fraction
 from itertools import accumulate, pairwise
 from typing import NamedTuple
@@ -81,3 +81,8 @@ class MixturePhase(NamedTuple):
             to_left = [place for place, (before, after) in steps if after != before]
             to_right = [place for place, (before, after) in steps if after == before]
             nodes += [(halves[0], lefts[0], to_left), (halves[1], first - lefts[0], to_right)]
+
+
+def with_a_weight(shares: Iterable[Share]) -> set[str]:
+    """The names of the sources that have one at some step."""
+    return {share.name for share in shares if any(weight for _, weight in share.weights)}

@@ -10,10 +10,11 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from samebits.config import Table
-from samebits.data import Dataset
-from samebits.data.apart import files_read
+from samebits.data import Dataset, Mixture
+from samebits.data.apart import files_read, require_split_off
 from samebits.data.bucket import in_mid_run
 from samebits.data.formats import require_apart
+from samebits.data.shares import with_a_weight
 from samebits.data.table import files_of, held_out_files, held_out_rows
 from samebits.errors import Refused
 from samebits.job.definition import Job
@@ -82,6 +83,7 @@ def change_for(job: Job, log: RunLog, amendments: tuple[Amended, ...]) -> Change
             if "--set" not in str(problem):
                 raise
             raise type(problem)(f"{problem} Leave out any config when you do.") from None
+    _require_new_weights_apart(job, stage)
     recorded = HeldOut.of(stage.sources)
     if not host.owns_held_out and recorded.fingerprint != host.brought.held_out:
         try:
@@ -93,6 +95,21 @@ def change_for(job: Job, log: RunLog, amendments: tuple[Amended, ...]) -> Change
     if training is job.data and held_out is job.held_out:
         return Change(stage.spec)
     return Change(stage.spec, Datasets(training, held_out))
+
+
+def _require_new_weights_apart(job: Job, stage: Stage) -> None:
+    """A script may hold out rows of a source with no weight. Only its hosts know which."""
+    shares = stage.spec.mixture
+    new = with_a_weight(shares) - with_a_weight(job.spec.mixture)
+    if not new or "data" in stage.sources or not isinstance(job.data, Mixture):
+        return
+    training = Mixture(**{x.name: (job.data.sources[x.name], x.weights) for x in shares})
+    for each in filter(None, (job.held_out, *job.held_out_sets.values())):
+        try:
+            require_split_off(training, each, is_named=each is not job.held_out)
+        except Refused as problem:
+            names = ", ".join(sorted(new))
+            raise Refused(f"An amendment has given {names} a weight. {problem}") from None
 
 
 def _held_out(recorded: HeldOut, stage: Stage, training: Dataset) -> Dataset | None:

@@ -1,0 +1,67 @@
+"""An amendment of the data changes only what it names, and keeps held-out rows apart."""
+
+import shutil
+from functools import partial
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits import Refused
+from tests.audit.test_moved_inputs import ADDED, MIXED, A, folder, train  # noqa: F401
+from tests.frozen.callers_rows import Line
+
+
+@pytest.mark.parametrize(
+    ("first", "change"),
+    [
+        (A, {"data.held_out": "old/test.npy"}),
+        (A, {"data.held_out": 0, "data.dtype": "uint8", "optimizer.lr": 0.5}),
+        (MIXED, {"data.held_out": "old/test.npy"}),
+        (MIXED, {"data.held_out": 1}),
+        (MIXED, ADDED),
+        (MIXED | ADDED, {"data.sources.b.files": "old/[bc].npy", "data.sources.b.held_out": 0}),
+    ],
+)
+def test_a_file_that_no_key_names_must_be_as_it_was(first, change):
+    train(first, 2)
+    np.save("old/a.npy", (tokens := np.load("old/a.npy")) // 2)
+    with pytest.raises(Refused, match=r"a\.npy.* changed"):
+        samebits.amend("run", change, reshuffle=True)
+    np.save("old/a.npy", tokens)
+    samebits.amend("run", change, reshuffle=True)
+    assert train({}, config=None).step == 8
+
+
+@pytest.mark.parametrize(("first", "key"), [(A, "data.files"), (MIXED, "data.sources.a.files")])
+def test_a_file_that_was_replaced_is_taken_if_it_is_named(first, key):
+    train(first | {"data.held_out": 0}, 2)
+    shutil.copy("old/b.npy", "old/a.npy")
+    assert f"{key}: old/a.npy" in samebits.amend("run", {key: "old/a.npy"}, reshuffle=True).changes
+
+
+def arrays(seed):
+    x = np.random.default_rng(seed).normal(size=(20, 2))
+    return samebits.Arrays(x=x, y=x[:, :1])
+
+
+def job(**held_out):
+    data = samebits.Mixture(a=(arrays(0), 1), b=(arrays(1), 0))
+    return samebits.Job(Line(), data, samebits.Train(4, 2), **held_out)
+
+
+def test_the_held_out_set_gets_no_weight():
+    samebits.train_reference(job(held_out=arrays(1)), "run", until=2)
+    with pytest.raises(Refused, match="held-out"):
+        samebits.amend("run", {"data.sources.b.weight": 1})
+    samebits.amend("run", {"data.sources.a.weight": 2})
+
+
+@pytest.mark.parametrize("go_on", [samebits.train_reference, partial(samebits.train, ranks=1)])
+def test_a_host_scores_no_part_of_a_source_that_got_a_weight(go_on):
+    first = job(held_out=samebits.hold_out(arrays(1), 4)[1])
+    samebits.train_reference(first, "run", until=2)
+    samebits.amend("run", {"data.sources.b.weight": 1})
+    with pytest.raises(Refused, match="would be trained on"):
+        go_on(first, "run")
+    assert go_on(job(held_out=arrays(2), held_out_sets={"b": arrays(1)}), "run").step == 4
