@@ -431,6 +431,18 @@ def test_an_older_log_takes_up_a_later_generation_of_an_earlier_release(
     assert state_of(backup).current.checkpoint.step == 10 and is_finished(backup, digests)
 
 
+def test_and_those_of_keep_every_before_it(job, run, tmp_path, monkeypatch):
+    keys = SAVING | {"checkpoint.keep_every": 3}
+    monkeypatch.setattr("samebits.store.commit.amendments_hash", lambda *_: None)
+    samebits.train_reference(job, run, until=1, overrides=keys)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    samebits.train_reference(job, run, until=10, overrides=keys)
+    samebits.prune(run, [1])
+    replace_folder(backup, run, "log")
+    samebits.train_reference(job, run, overrides=keys)
+    assert kept(run) == [3, 6, 9, 10, 12] and samebits.verify(run).ok
+
+
 def test_an_amendment_waits_for_that(backup_by_an_earlier_release, prepare):
     backup = backup_by_an_earlier_release()
     with pytest.raises(Refused, match="--until 10"):

@@ -1,19 +1,22 @@
 """`checkpoints/` is on a disk of its own, which leaves an empty mount point while it is away."""
 
 import os
+import re
 import shutil
 
 import pytest
 
+import samebits
 from samebits.errors import Unavailable
 from samebits.store import Store, directory
+from tests.jobs import small_job
 
 FOLDER = "checkpoints/step-000000001-gen-000001"
 
 
 @pytest.fixture(params=["linked", "linked to a folder in it", "mounted in the run"])
-def away(request, tmp_path, monkeypatch):
-    """A store that was opened while the disk was there, and the mount point."""
+def mounted(request, tmp_path, monkeypatch):
+    """The mount point, and where `checkpoints/` leads."""
     point = tmp_path / ("mnt" if "linked" in request.param else "checkpoints")
     folder = point / "run" if "folder" in request.param else point
     folder.mkdir(parents=True)
@@ -21,6 +24,13 @@ def away(request, tmp_path, monkeypatch):
         (tmp_path / "checkpoints").symlink_to(folder)
     disk = point.stat()
     monkeypatch.setattr(directory, "is_mount_point", lambda p: os.path.samestat(os.stat(p), disk))
+    return point, folder
+
+
+@pytest.fixture
+def away(mounted, tmp_path):
+    """A store that was opened while the disk was there, and the mount point."""
+    point, folder = mounted
     store = Store(str(tmp_path), patience=0)
     store.create(f"{FOLDER}/manifest.json", [b"{}"])
     point.rename(tmp_path / "disk")
@@ -54,6 +64,24 @@ def test_nor_among_older_checkpoints_that_the_disk_hid(away, tmp_path):
 def test_a_rank_that_starts_meanwhile_knows_it_too(away):
     with pytest.raises(Unavailable, match="unmounted"):
         away[0].known_to_work(0).read(f"{FOLDER}/manifest.json")
+
+
+@pytest.mark.parametrize("repair", ["mounted again", "a copy in its place", "given up"])
+def test_and_so_does_a_command(mounted, tmp_path, repair):
+    point, folder = mounted
+    samebits.train_reference(small_job(), tmp_path, until=1)
+    point.rename(tmp_path / "disk")
+    folder.mkdir(parents=True)
+    with pytest.raises(Unavailable, match="unmounted") as outage:
+        Store(str(tmp_path), patience=0).read(f"{FOLDER}/manifest.json")
+    if repair == "mounted again":
+        shutil.rmtree(point)
+        (tmp_path / "disk").rename(point)
+    elif repair == "a copy in its place":
+        shutil.copytree(tmp_path / "disk", point, dirs_exist_ok=True)
+    else:
+        os.remove(re.search(r"delete (\S+)", str(outage.value))[1])
+    assert samebits.verify(tmp_path).ok == (repair != "given up")
 
 
 def test_a_plain_folder_that_was_moved_away_is_made_again(tmp_path):

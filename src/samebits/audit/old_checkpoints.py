@@ -29,18 +29,18 @@ def prove_and_catch_up(store: Store, job: Job, tell: Callable[[Notice], object])
     step = found.step
     tell(Notice(f"The log is older than the checkpoint of step {step}. Computing its steps again."))
     try:
-        digest = _digest_after(job, step)
+        digests = _digests_up_to(job, step)
     except SamebitsError as problem:
         tell(Notice(f"The checkpoint of step {step} stays unproven. {problem}"))
         return
-    if digest != found.digest:
+    if digests[-1] != found.digest:
         tell(Notice(f"Step {step} comes out otherwise, so the log seems to lack an amendment."))
-    elif caught_up := catch_up(store, job.spec, proven=found):
+    elif caught_up := catch_up(store, job.spec, proven=digests):
         lost = "If the run had an amendment that had changed no step by then, give that again."
         tell(Notice(f"{caught_up} {lost}"))
 
 
-def _digest_after(job: Job, last: int) -> str:
+def _digests_up_to(job: Job, last: int) -> list[str]:
     digests, times = [], []
 
     def note(record: StepRecord) -> None:
@@ -51,4 +51,4 @@ def _digest_after(job: Job, last: int) -> str:
             raise _TooLong
 
     Computers((), None, None, None, 1, None, None, None, None).compute(job, last, None, note)
-    return digests[-1]
+    return digests

@@ -14,6 +14,8 @@ from samebits.errors import Refused
 
 MOST_BUFFERS = 1024  # IOV_MAX
 MOST_CACHED_BYTES = 1 << 20
+MOUNTED = "cluster/mounted"  # the mount point of `checkpoints/` in the last generation
+_LONGEST_PATH = 4096
 
 
 class Directory:
@@ -26,7 +28,7 @@ class Directory:
     remote = False
 
     def __init__(self, root: Path, mount: str | None = None) -> None:
-        """`checkpoints/` was on a `mount` of its own when the command began."""
+        """`checkpoints/` was on a `mount` of its own when the command began, or should have been."""
         self._root = root
         self._durable: set[Path] = set()
         self._pinned: dict[str, Path] = {}  # where deletions find a folder of the root
@@ -123,7 +125,9 @@ class Directory:
         folder = self._root / "checkpoints"
         leads_there = Path(os.path.realpath(folder)).is_relative_to(self._mount)
         if leads_there and mount_at(folder) != self._mount:
-            raise OSError(f"{folder} is gone or was unmounted")
+            note = self._root / MOUNTED
+            advice = f". If its disk is lost for good, delete {note} first" if note.exists() else ""
+            raise OSError(f"{folder} is gone or was unmounted{advice}")
 
     def _link(self, hidden: Path, path: Path) -> bool:
         try:
@@ -197,6 +201,18 @@ def mount_at(folder: Path) -> str | None:
         for path in target, *target.parents:
             if not parent.is_relative_to(path) and is_mount_point(str(path)):
                 return str(path)
+    return None
+
+
+def expected_mount(run: Path) -> str | None:
+    """That of its `checkpoints/`. If only an empty folder is there, the one that it last had."""
+    folder = run / "checkpoints"
+    if mount := mount_at(folder):
+        return mount
+    with suppress(OSError, ValueError):
+        noted = os.fsdecode(Directory(run).read(MOUNTED, _LONGEST_PATH) or b"")
+        if noted and not os.listdir(folder):
+            return noted
     return None
 
 

@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 
 from samebits.errors import Damaged, Full, NoBucket, Refused, Rejected, Unavailable
 from samebits.store.backend import Backend
-from samebits.store.directory import Directory, mount_at
+from samebits.store.directory import Directory, expected_mount
 from samebits.store.witnesses import BAD_MEDIUM, DENIED, DESCRIPTION, LASTING, fails_alone
 from samebits.system.signals import interruptible
 
@@ -79,7 +79,7 @@ class Store:
         if backend is not None:
             self.backend = backend
         elif not url.startswith(_BUCKETS):  # A copy may open its backend while that disk is away.
-            self._checkpoints_mount = mount_at(Path(url, "checkpoints"))
+            self._checkpoints_mount = expected_mount(Path(url))
 
     def __getstate__(self) -> dict[str, Any]:
         """A copy opens a backend of its own."""

@@ -3,11 +3,13 @@
 import os
 import shlex
 from contextlib import suppress
+from pathlib import Path
 
 import msgspec
 from msgspec import Struct
 
 from samebits.errors import Full, Refused
+from samebits.store.directory import MOUNTED, mount_at
 from samebits.store.files import Store
 from samebits.store.folders import list_folders
 from samebits.store.records import entry_name
@@ -32,6 +34,16 @@ def note_own_folder(store: Store, generation: int) -> None:
     is_plain = os.path.isdir(store.url) and not os.path.islink(store.path("checkpoints"))
     if is_plain and _first_own(store) is None:
         store.replace(f"{UNLINKED}/{_inode(store)}", b"%d" % generation)
+
+
+def note_mount(store: Store) -> None:
+    """For a command that starts while the disk of `checkpoints/` is away."""
+    if not os.path.isdir(store.url):
+        return
+    mount = os.fsencode(mount_at(Path(store.url, "checkpoints")) or "")
+    # That listing fails if the disk is only away.
+    if mount != (store.read(MOUNTED) or b"") and (mount or list_folders(store)):
+        store.replace(MOUNTED, mount)
 
 
 def is_unclaimed(store: Store) -> bool:

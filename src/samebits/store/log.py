@@ -37,7 +37,7 @@ from samebits.store.files import MAX_DOCUMENT_BYTES, Store, open_store
 from samebits.store.folders import Folder, has_all_files, is_pending, list_folders, mark_voided
 from samebits.store.hashed import encode_hashed
 from samebits.store.holes import missing_entries, take_back
-from samebits.store.links import claim_checkpoints, is_unclaimed, note_own_folder
+from samebits.store.links import claim_checkpoints, is_unclaimed, note_mount, note_own_folder
 from samebits.store.records import (
     STATE_EVERY,
     Flaw,
@@ -109,6 +109,7 @@ class RunLog:
             claim_checkpoints(self.store)
         if isinstance(entry, Generation):
             note_own_folder(self.store, entry.number)
+            note_mount(self.store)
         due = isinstance(entry, Steps) and self.state.entries % _LIST_EVERY == 0
         if due or isinstance(entry, Generation | Saved):
             self._require_whole()

@@ -7,7 +7,7 @@ run's spec and amendments, which fix its bits.
 
 import math
 import shlex
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from itertools import islice, product
 
@@ -55,10 +55,10 @@ class LostAmendment(Damaged):
     way_past_a_rewind = ""  # for an amendment that can't be given again
 
 
-def catch_up(store: Store, spec: Spec, proven: Checkpoint | None = None) -> str | None:
+def catch_up(store: Store, spec: Spec, proven: Sequence[str] = ()) -> str | None:
     """Does so if it is needed, for a job with this first spec. Returns what to tell the user.
 
-    The `proven` checkpoint has the digest that the log's spec leads to.
+    `proven` has the digests that the log's spec leads to, from step 1 on.
     """
     try:
         log = RunLog(store)
@@ -81,9 +81,7 @@ def catch_up(store: Store, spec: Spec, proven: Checkpoint | None = None) -> str 
     return " ".join(filter(None, [*voids, *news])) or None
 
 
-def _take_up(
-    log: RunLog, spec: Spec, proven: Checkpoint | None, last: float = math.inf
-) -> str | None:
+def _take_up(log: RunLog, spec: Spec, proven: Sequence[str], last: float = math.inf) -> str | None:
     """It goes no further than step `last`, if a void is to follow."""
     store, state = log.store, log.state
     if any(each.steps <= (each.after or 0) for each in state.all_amendments[-1:]):  # superseded
@@ -109,7 +107,7 @@ def _take_up(
         error = LostAmendment(f"{problem} {_ways_on(store, state, *usable)}")
         error.way_past_a_rewind = f"Restore a newer log, or {_by_a_fork(store, usable[0])}"
         raise error
-    same = [c for c, manifest in later if c == proven or _has_the_logs_amendments(log, manifest)]
+    same = [c for c, its in later if _is_proven(c, proven) or _has_the_logs_amendments(log, its)]
     best = next((found for found in same if _is_whole(store, spec, found)), None)
     passed_over = _passed_over(log, usable[0]) if usable and usable[0] not in same else None
     if best is None:
@@ -128,7 +126,11 @@ def _take_up(
     return f"{reason} {passed_over}" if passed_over else reason
 
 
-def _again(store: Store, spec: Spec, proven: Checkpoint | None, last: float) -> str | None:
+def _is_proven(checkpoint: Checkpoint, proven: Sequence[str]) -> bool:
+    return checkpoint.step <= len(proven) and proven[checkpoint.step - 1] == checkpoint.digest
+
+
+def _again(store: Store, spec: Spec, proven: Sequence[str], last: float) -> str | None:
     """After another writer's entry. A live job saves past any log just read, and needs no help."""
     log = RunLog(store)
     return _take_up(log, spec, proven, last) if _is_catching_up(log) else None
