@@ -2,12 +2,6 @@
 
 Model testers saw each of these once, or only read it in the code, while they tried the fixes after release 0.3.0. None has a script.
 
-**Stores**
-
-- `train` kept saving into a log with an emptied old entry, which only `verify` named. A second try didn't show it.
-- A command that starts while the disk of `checkpoints/` is away can't know that, and calls the checkpoints missing.
-- After a checkpoint of 0.3.0 is proven past an older log, the `keep_every` checkpoints before it stay on disk but aren't taken up.
-
 **Spot checks**
 
 - A void's note may miss a bad host that trained without spot checks before a rewind.

@@ -1,4 +1,4 @@
-"""Whose a `checkpoints` folder is, if it is a symbolic link. A copy of a run keeps the link."""
+"""Whose a `checkpoints` folder is, and where, if it is a link or a mount. A copy keeps a link."""
 
 import os
 import shlex

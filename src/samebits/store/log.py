@@ -109,6 +109,7 @@ class RunLog:
             claim_checkpoints(self.store)
         if isinstance(entry, Generation):
             note_own_folder(self.store, entry.number)
+        if isinstance(entry, Start | Generation):
             note_mount(self.store)
         due = isinstance(entry, Steps) and self.state.entries % _LIST_EVERY == 0
         if due or isinstance(entry, Generation | Saved):
