@@ -28,7 +28,7 @@ class Directory:
     remote = False
 
     def __init__(self, root: Path, mount: str | None = None) -> None:
-        """`checkpoints/` was on a `mount` of its own when the command began, or should have been."""
+        """`checkpoints/` belonged on a `mount` of its own when the command began."""
         self._root = root
         self._durable: set[Path] = set()
         self._pinned: dict[str, Path] = {}  # where deletions find a folder of the root
