@@ -6,7 +6,7 @@
 
 **Cause.** Files were compared by samples of their bytes, all of which had to match.
 
-**Fix.** A held-out file is refused if it has a training file's tokens until one of the two ends. Other parts of a file aren't looked for.
+**Fix.** A held-out file is refused if it has a training file's tokens until one of the two ends.
 
 The lead's third case, a script that passes its whole training arrays as `held_out`, is no bug. It says in plain sight which rows to score, as for a training loss without dropout, and
 our own tests and frozen runs do so. A refusal was tried, and broke one of them. Whole arrays beside the part of them that trains are a slip, and are refused

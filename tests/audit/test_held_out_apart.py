@@ -2,6 +2,7 @@
 
 import gzip
 import struct
+from contextlib import nullcontext
 from pathlib import Path
 
 import numpy as np
@@ -159,6 +160,33 @@ def test_nor_is_a_files_head_or_its_copy_with_other_line_ends(held, restart):
         samebits.train_reference(path, "run", until=2)
     with pytest.raises(Refused, match=r"trained on.* \S*/b\.(npy|txt)"):
         samebits.train_reference(path, "run", overrides={"data.held_out": held})
+
+
+@pytest.mark.parametrize("restart", [False, True])
+@pytest.mark.parametrize("held", ["tail.npy", "tail.txt"])
+@pytest.mark.parametrize("name", "bc")
+def test_nor_is_its_tail(held, name, restart):
+    np.save("tail.npy", np.load(f"{name}.npy")[-101:])
+    Path("tail.txt").write_bytes(Path(f"{name}.txt").read_bytes()[-101:])
+    path = config('files = "[abc].npy"' if "npy" in held else 'kind = "text", files = "[abc].txt"')
+    if restart:
+        samebits.train_reference(path, "run", until=2)
+    with pytest.raises(Refused, match=rf"trained on.* \S*/{name}\.(npy|txt)"):
+        samebits.train_reference(path, "run", overrides={"data.held_out": held})
+
+
+def test_unless_that_tail_is_split_off():
+    np.save("tail.npy", np.load("a.npy")[-101:])
+    training, _ = samebits.hold_out(tokens("a.npy"), 12)
+    samebits.train_reference(job(training, held_out=tokens("tail.npy")), "run", until=1)
+
+
+@pytest.mark.parametrize(("licence", "counts"), [(49, False), (100, True)])
+def test_token_files_share_too_much_only_from_an_eighth_of_their_length(licence, counts):
+    np.save("b.npy", np.concatenate([np.load("a.npy")[:licence], np.load("b.npy")[licence:]]))
+    samebits.train_reference(job(tokens("a.npy")), "run", until=1)
+    with pytest.raises(Refused, match="has trained on") if counts else nullcontext():
+        samebits.fork("run", job(tokens("b.npy")), "fork")
 
 
 def test_a_set_that_the_hosts_no_longer_hold_out_may_be_trained_on():

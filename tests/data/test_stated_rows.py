@@ -1,5 +1,6 @@
 """A class that states its fingerprint has the rows that its run began with, or is refused."""
 
+import threading
 from functools import cached_property, partial
 
 import pytest
@@ -138,3 +139,17 @@ def test_a_fork_of_an_earlier_releases_run_needs_its_rows_or_another_fingerprint
         samebits.fork(run, job(2), tmp_path / "same")
     samebits.fork(run, job(1), tmp_path / "same")
     samebits.fork(run, job(2, fingerprint="new"), tmp_path / "new")
+
+
+def test_so_it_does_if_no_rank_can_get_the_dataset(tmp_path, monkeypatch):
+    def locked(items):
+        items.lock = threading.Lock()
+        return items
+
+    with monkeypatch.context() as patch:
+        patch.setattr(callers_rows, "checked_row_samples", lambda *_: {})
+        samebits.train_reference(job(1, locked), run := tmp_path / "run", until=2)
+    monkeypatch.setattr("samebits.transport.pipes._may_fork", lambda: False)
+    with pytest.raises(samebits.Refused, match=r"step 1 .*other rows"):
+        samebits.fork(run, job(2, locked), tmp_path / "fork")
+    samebits.fork(run, job(1, locked), tmp_path / "fork")

@@ -72,6 +72,21 @@ def test_a_job_that_cant_be_pickled_is_refused_with_the_cause():
         over.set()
 
 
+class Delegating:
+    def __init__(self):
+        self.inner = []
+
+    def __getattr__(self, name):
+        return getattr(self.inner, name)
+
+
+def test_and_so_is_one_that_cant_be_unpickled(monkeypatch):
+    monkeypatch.setattr("samebits.transport.pipes._may_fork", lambda: False)
+    wrapper = Delegating()
+    with pytest.raises(Refused, match=r"(?s)can't be handed.*AttributeError.*RecursionError"):
+        run_ranks([1], int, lambda *_: wrapper)
+
+
 THREAD = "threading.Thread(target=time.sleep, args=[600], daemon=True).start()"
 SCRIPT = """
 import threading, time

@@ -43,7 +43,10 @@ def require_the_parents_rows(log: RunLog, job: Job, last: int) -> None:
     """For a fork after step `last`. It writes nothing to the parent."""
     if _unrecorded(log, job):
         with _refusing_other_rows(log, lambda notice: warnings.warn(notice.text, stacklevel=1)):
-            _redo_steps(log, job, last, False, lambda _: None)
+            try:
+                _redo_steps(log, job, last, False, lambda _: None)
+            except Refused:  # Ranks can't get a dataset that doesn't pickle.
+                _redo_steps(log, job, last, True, lambda _: None)
 
 
 def _unrecorded(log: RunLog, job: Job) -> set[str]:

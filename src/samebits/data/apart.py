@@ -132,57 +132,71 @@ def require_no_copies(
                 )
 
 
-def require_other_tokens(training: Dataset, held_out: Iterable[Dataset]) -> None:
+def require_other_tokens(training: Dataset, held_out: Sequence[Dataset]) -> None:
     """Refuses held-out files that have training files' tokens until one of the two ends.
 
-    Such are a file's head, and a text with other line ends, which no sample of bytes shows. They
-    must be most of a set, since a few files may hold nothing but a licence.
+    Such are a file's head or tail, and a text with other line ends, which no sample of bytes shows.
+    They must be most of a set, since a few files may hold nothing but a licence.
     """
+    for backwards in False, True:
+        _require_other_tokens(training, held_out, backwards)
+
+
+def _require_other_tokens(training: Dataset, held_out: Sequence[Dataset], backwards: bool) -> None:
     trained: dict[bytes, list[_File]] = defaultdict(list)
     own = [whole for whole, _ in ranges_of(training)]
     for dataset in held_out:
-        files = [file for file in _whole_files(dataset) if file.dataset not in own]
-        longest = sorted(files, key=lambda file: -file.targets.stop)[:_MOST_FILES]
-        for file in _whole_files(training) if longest and not trained else ():
+        files = [file for file in _whole_files(dataset, backwards) if file.dataset not in own]
+        longest = sorted(files, key=lambda file: -file.span.size)[:_MOST_FILES]
+        for file in _whole_files(training, backwards) if longest and not trained else ():
             trained[file.opening].append(file)
         pairs = [(file, other) for file in longest for other in trained.get(file.opening, ())]
         shared: dict[File, tuple[int, File]] = {}
         for file, other in pairs:
-            if (count := _shared_tokens(file, other)) > shared.get(file.targets.file, (0,))[0]:
-                shared[file.targets.file] = count, other.targets.file
-        if 2 * sum(count for count, _ in shared.values()) > sum(x.targets.stop for x in longest):
+            if (count := _shared_tokens(file, other, backwards)) > shared.get(file.name, (0,))[0]:
+                shared[file.name] = count, other.name
+        if 2 * sum(count for count, _ in shared.values()) > sum(x.span.size for x in longest):
             name, (_, source) = next(iter(shared.items()))
             raise Refused(
                 f"The held-out rows of {name} would be trained on, since the training file "
-                f"{source} begins with the same tokens. Take them out of that file, or hold out "
-                "other data."
+                f"{source} {'ends' if backwards else 'begins'} with the same tokens. Take them out "
+                "of that file, or hold out other data."
             )
 
 
 class _File(NamedTuple):
-    """The `targets` of a `dataset` that begin at the start of a file."""
+    """A file of `length` tokens. `span` has those in use, counted from the end where it opens."""
 
     dataset: Tokens | InMemoryTokens
-    targets: Targets
+    name: File
+    length: int
+    span: Span
     opening: bytes
 
-    def read(self, start: int, stop: int) -> NDArray[np.int32]:
-        return self.dataset.stretches([(self.targets.file, start)], stop - start)
+    def read(self, start: int, stop: int, backwards: bool) -> NDArray[np.int32]:
+        first = self.length - stop if backwards else start
+        return self.dataset.stretches([(self.name, first)], stop - start)
 
 
-def _whole_files(dataset: Dataset) -> Iterator[_File]:
+def _whole_files(dataset: Dataset, backwards: bool) -> Iterator[_File]:
+    """Those that it uses from their start."""
     for whole, rows in ranges_of(dataset):
         if not isinstance(whole, Tokens | InMemoryTokens):
             continue
-        # A stream's first token is no target.
+        # A stream's first token is no target, and its last ones may fill no row.
         files = [x for x in whole.targets(*rows) if x.start <= 1 and x.stop >= _OPENING + _EDGE]
-        openings = whole.stretches([(each.file, 0) for each in files], _OPENING)
-        for each, opening in zip(files, openings, strict=True):
-            yield _File(whole, each, opening.tobytes())
+        lengths = {each.file: each.stop for each in whole.targets(0, len(whole) + 1)}
+        places = [(x.file, lengths[x.file] - _OPENING if backwards else 0) for x in files]
+        for each, opening in zip(files, whole.stretches(places, _OPENING), strict=True):
+            length = lengths[each.file]
+            span = Span(length - each.stop, length) if backwards else Span(0, each.stop)
+            yield _File(whole, each.file, length, span, opening.tobytes())
 
 
-def _shared_tokens(first: _File, second: _File) -> int:
-    """All of the shorter one's, or none."""
-    count = min(first.targets.stop, second.targets.stop)
-    parts = pairwise([*range(0, count - _EDGE, _COMPARED), count - _EDGE])
-    return count * all(np.array_equal(first.read(*part), second.read(*part)) for part in parts)
+def _shared_tokens(first: _File, second: _File, backwards: bool) -> int:
+    """All that both use, or none."""
+    start, stop = max(first.span.lo, second.span.lo), min(first.span.hi, second.span.hi)
+    for part in pairwise([*range(0, stop - _EDGE, _COMPARED), stop - _EDGE]):
+        if not np.array_equal(first.read(*part, backwards), second.read(*part, backwards)):
+            return 0
+    return max(stop - start, 0)

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from functools import lru_cache
 from traceback import walk_stack
+from types import ModuleType
 
 from threadpoolctl import LibController, ThreadpoolController
 
@@ -19,6 +20,7 @@ class _Reads:
         self.limited = 0
         self.unlimited = 0
         self.counts: dict[LibController, int] = {}
+        self.torch_threads = 1  # before the first of the limited reads
 
 
 _READS = _Reads()
@@ -64,7 +66,7 @@ def _limit(undo: ExitStack) -> None:
     undo.callback(_leave)
     # PyTorch also has pools that no library exports, and sets OpenMP's at its first use.
     torch = sys.modules.get("torch")
-    if torch and (count := torch.get_num_threads()) > 1:
+    if torch and (count := _torch_threads(torch)) > 1:
         undo.callback(torch.set_num_threads, count)
         torch.set_num_threads(1)
     for pool in _pools(len(sys.modules)):
@@ -74,6 +76,18 @@ def _limit(undo: ExitStack) -> None:
             else:
                 _READS.counts.setdefault(pool, count)
             _set_threads(pool, 1)
+
+
+def _torch_threads(torch: ModuleType) -> int:
+    """This thread's count. A new thread takes the last one that was set, which may be a limit."""
+    if _READS.limited == 1:
+        _READS.torch_threads = torch.get_num_threads()
+        return _READS.torch_threads
+    pools = list(filter(_is_per_thread, _pools(len(sys.modules))))
+    before = [pool.num_threads for pool in pools]
+    count: int = torch.get_num_threads()
+    is_new = before != [pool.num_threads for pool in pools]
+    return max(count, _READS.torch_threads) if is_new else count
 
 
 def _leave() -> None:

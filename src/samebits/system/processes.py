@@ -186,11 +186,20 @@ def fork(
     return Child(pid, ours)
 
 
-def spawn(name: str, main: Callable[[socket.socket], object], keep: Sequence[int] = ()) -> Child:
-    """Like `fork`, but in a new interpreter, which inherits only the descriptors in `keep`."""
+def spawn(
+    name: str,
+    main: Callable[[socket.socket], object],
+    keep: Sequence[int] = (),
+    on_error: Callable[[Exception, socket.socket], object] | None = None,
+) -> Child:
+    """Like `fork`, but in a new interpreter, which inherits only the descriptors in `keep`.
+
+    If that can't unpickle `main`, it runs `on_error` instead.
+    """
     ours, theirs = socket.socketpair()
     with theirs, open(memory_file(), "w+b") as work:
         try:
+            cloudpickle.dump(on_error, work)
             cloudpickle.dump(main, work)
         except (pickle.PicklingError, TypeError) as error:
             ours.close()
@@ -215,7 +224,13 @@ def serve(name: str, parent: int, pipe: int, work: int) -> NoReturn:
 
     def main() -> None:
         with open(work, "rb") as file:
-            function = pickle.load(file)
+            on_error = pickle.load(file)
+            try:
+                function = pickle.load(file)
+            except Exception as error:  # Unpickling runs the user's code, which may raise anything.
+                if on_error is None:
+                    raise
+                function = partial(on_error, error)
         os.set_inheritable(pipe, False)
         function(socket.socket(fileno=pipe))
 

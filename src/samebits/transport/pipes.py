@@ -18,7 +18,7 @@ from typing import Any, TypeVar
 
 import cloudpickle
 
-from samebits.errors import SamebitsError, Unavailable
+from samebits.errors import Refused, SamebitsError, Unavailable
 from samebits.system.loop import Callback, Loop
 from samebits.system.processes import Guard, Tell, portable, spawn
 from samebits.system.signals import STOP_SIGNALS, stop_signals_blocked
@@ -95,7 +95,7 @@ def run_clean(
 
     handlers = {number: partial(signalled, number) for number in STOP_SIGNALS if pass_signals}
     with closing(Loop()) as loop, stop_signals_blocked() if pass_signals else nullcontext():
-        child = spawn("samebits", partial(_call_for_parent, function))
+        child = spawn("samebits", partial(_call_for_parent, function), on_error=_refuse_job)
         try:
             Pipe(loop, child.sock, receive, lambda: ends.append(("closed", None)))
             with loop.signals(handlers, at_once=True):
@@ -121,6 +121,19 @@ def _may_fork() -> bool:
     if len(os.listdir("/proc/self/task")) > 1:
         time.sleep(0.005)  # a thread that was just joined may still be listed
     return len(os.listdir("/proc/self/task")) == 1
+
+
+def _refuse_job(error: Exception, sock: socket.socket) -> None:
+    def refuse(_: Tell) -> None:
+        if isinstance(error, SamebitsError | OSError | MemoryError):
+            raise error
+        raise Refused(
+            "The job can't be handed to its processes, which fail to unpickle it. They must be "
+            "able to import its classes, and a __getattr__ must raise AttributeError for names "
+            f"that begin with two underscores.\n{portable(error)}"
+        )
+
+    _call_for_parent(refuse, sock)
 
 
 def _call_for_parent(function: Callable[[Tell], object], sock: socket.socket) -> None:
