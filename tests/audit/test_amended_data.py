@@ -2,6 +2,7 @@
 
 import shutil
 from functools import partial
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -38,6 +39,28 @@ def test_a_file_that_was_replaced_is_taken_if_it_is_named(first, key):
     train(first | {"data.held_out": 0}, 2)
     shutil.copy("old/b.npy", "old/a.npy")
     assert f"{key}: old/a.npy" in samebits.amend("run", {key: "old/a.npy"}, reshuffle=True).changes
+
+
+@pytest.mark.parametrize(
+    ("held_out", "new"),
+    [
+        ({"held_out.v.kind": "text", "held_out.v.files": "v.txt"}, "v.npy"),
+        ({"held_out.v.files": "head.npy"}, "old/b.npy"),
+        ({"data.held_out": "head.npy"}, "old/b.npy"),
+    ],
+)
+def test_new_files_have_none_of_the_tokens_that_the_hosts_hold_out(held_out, new):
+    np.save("head", np.load("old/b.npy")[:100])
+    Path("v.txt").write_text(" ".join(map(str, range(100))))
+    samebits.prepare("v.txt", "v.npy")
+    train(first := A | {"model.vocab": 256}, 1)
+    train(first | held_out, 2)
+    with pytest.raises(Refused, match="would be trained on"):
+        samebits.amend("run", {"data.files": new})
+    samebits.amend("run", {"data.files": "old/c.npy"})
+    for name in "v.txt", "head.npy":  # Only the hosts need to have them.
+        Path(name).unlink()
+    samebits.amend("run", {"data.files": "old/other.npy"})
 
 
 def arrays(seed):

@@ -96,6 +96,21 @@ def test_a_script_whose_source_has_trained_on_accuses_no_run():
         samebits.replay("run", job=job(), plain=True)
 
 
+def test_a_base_that_only_a_forks_config_named_is_not_vouched_for():
+    for name, data in ("base", A), ("unread", B):
+        train(data, 1, run=f"{name}-run")
+        samebits.export(f"{name}-run", name)
+    Path("job.toml").write_text('model.pretrained = "base"\n' + CONFIG.split("\n", 2)[2])
+    train(A, 2, run="parent")
+    options = "--set data.files=old/a.npy --set model.pretrained=unread"
+    said = command(f"fork parent job.toml --run run {options}")
+    train({}, 4, config=None)
+    command("replay run --plain --from 1 --set model.pretrained=unread", 4)
+    command("replay run --plain --from 1 --set model.pretrained=base")
+    assert "leave out" in command("replay run --plain --set model.pretrained=base", 2)
+    assert "parent's weights" in said
+
+
 def test_a_parents_config_accuses_no_fork():
     train(A, 2, run="parent")
     samebits.fork("parent", "job.toml", "run", overrides=(own := A | {"train.steps": 4}))

@@ -1,6 +1,8 @@
 """The data of an amendment, opened and checked as a new job's is."""
 
 import copy
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -9,7 +11,12 @@ from samebits import config
 from samebits import data as datasets
 from samebits.audit.overlap import checked_sources, with_ancestors
 from samebits.config import Evaluation, Table
-from samebits.data.apart import files_read, require_no_copies, trained_held_out_rows
+from samebits.data.apart import (
+    files_read,
+    require_no_copies,
+    require_other_tokens,
+    trained_held_out_rows,
+)
 from samebits.data.bucket import File
 from samebits.data.corpus import samples_of
 from samebits.data.document_starts import with_start_tokens
@@ -19,7 +26,7 @@ from samebits.data.memo import afresh, confirmed, memo_for
 from samebits.data.mixture import checked_weights, require_a_weight
 from samebits.data.recorded import RecordedSource, addressed, names_held_out_files, sources_of
 from samebits.data.shares import with_a_weight
-from samebits.data.table import as_a_mixture, files_of, tokenizes
+from samebits.data.table import as_a_mixture, files_of, held_out_files, tokenizes
 from samebits.data.tokens import unread_boundaries
 from samebits.errors import Refused
 from samebits.job import Job
@@ -65,6 +72,8 @@ def with_data(
         raise Refused(flaw)
     read_whole = _seal(stage, data, keys)
     new = replace(job.seal(), weights=old.weights)
+    if new.data != old.data:
+        require_other_tokens(data, _hosts_sets(measured, vocab_of(new)))
     if new.mixture and not old.mixture and all(share.data != old.data for share in new.mixture):
         raise Refused(
             "The run has no mixture yet, and its data must be one of the sources of the new one. "
@@ -169,6 +178,24 @@ def _require_apart_from(measured: HeldOut, data: datasets.Dataset) -> None:
             _require_apart(data, files_of(table))
         except Refused as problem:
             raise Refused(f"In held_out.{name}: {problem}") from None
+
+
+def _hosts_sets(measured: HeldOut, vocab: int) -> list[datasets.Dataset]:
+    """The held-out files that the hosts bring, as far as this machine has them."""
+    openers = [partial(_named_set, table) for table in measured.tables.values()]
+    if measured.own and measured.table:
+        openers.append(partial(held_out_files, measured.table))
+    sets = []
+    for open_set in openers:
+        with suppress(Refused):
+            dataset = open_set(vocab)
+            dataset.seal()
+            sets.append(dataset)
+    return sets
+
+
+def _named_set(table: Table, vocab: int) -> datasets.Dataset:
+    return datasets.from_record(table, vocab)[0]
 
 
 def _require_apart(data: datasets.Dataset, files: list[File]) -> None:

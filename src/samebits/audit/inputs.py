@@ -78,7 +78,20 @@ class Inputs:
         with _data_compared():
             self._finder.require_used(stages)
         if self._model:
-            self._weights = named_weights(stages, self._model, self._memo)
+            self._weights = self._named_weights(stages)
+
+    def _named_weights(self, stages: Sequence[Stage]) -> models.Weights:
+        """A fork records its config's, but only its first ancestor's were ever read."""
+        unforked = [stage for stage in stages if stage.log.state.origin is None]
+        try:
+            return named_weights(unforked or stages, self._model, self._memo)
+        except Mismatch:
+            if unforked:
+                raise
+            raise Refused(
+                "These steps go on from a parent's checkpoint, and read no starting weights, so "
+                "leave out model.pretrained. To check those, replay with --from 1."
+            ) from None
 
     def keys_for(self, stage: Stage) -> config.Table:
         """The keys that were set, with only the files that a stage reads."""

@@ -288,7 +288,7 @@ def _fingerprints(facts: Report) -> _Html:
         "last digest": facts.steps[-1].digest if facts.steps else None,
         "spec": facts.spec_hash,
         "data": facts.spec.get("data"),
-        "starting weights": facts.spec.get("weights"),
+        "starting weights": None if facts.parent else facts.spec.get("weights"),
         "parent's head": facts.parent.head if facts.parent else None,
         "parent's spec": facts.parent.spec if facts.parent else None,
     }

@@ -25,5 +25,7 @@ def command(parent: str, config: Path, run: str, overrides: tuple[str, ...], **r
     click.echo(f"Forked {parent} at step {parentage.step}.")
     for change in changes:
         click.echo(f"  {printable(change)}")
+    if any(change.startswith("starting weights") for change in changes):
+        click.echo("A fork has its parent's weights. To train from other ones, start a new run.")
     sets = [word for override in overrides for word in ("--set", override)]
     click.echo(f"To go on: {shlex.join(['samebits', 'train', str(config), '--run', run, *sets])}")

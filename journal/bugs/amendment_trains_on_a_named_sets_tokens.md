@@ -1,0 +1,13 @@
+# An amendment trained on a named set's tokens
+
+**Found by** a model tester of the audits: `amendment_trains_on_a_named_sets_tokens`. Release 0.3.0 has it.
+
+**How it showed.** `amend` took the prepared tokens of a named held-out text, or a shard whose head was held out. The matching fork was refused.
+
+**Cause.** The sets that the hosts bring were compared only by path and as copies.
+
+**Fix.** `amend` opens those that it can, and compares their tokens as a new run does.
+
+**Test.** `tests/audit/test_amended_data.py`: `test_new_files_have_none_of_the_tokens_that_the_hosts_hold_out`.
+
+**Cost.** An amendment of the training data reads those sets.
