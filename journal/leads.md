@@ -7,16 +7,8 @@ Model testers saw each of these once, or only read it in the code, while they tr
 - A void's note may miss a bad host that trained without spot checks before a rewind.
 - A host in doubt that keeps joining a sound job still costs a restart for each term of its quarantine.
 
-**Data**
-
-- A new run accepts a held-out file that holds a training file's tail.
-- Small token files that share only a licence count as trained on.
-- A fork of a run of 0.3.0 only warns that its rows stay unchecked if the dataset can't be pickled, or a source is dropped.
-- After several threads have read dataset classes at once, some of them may stay at one thread of PyTorch.
-
 **Models**
 
 - A progress bar that `forward` updates may be refused as a counter. 0.3.0 accepted it.
 - The export of a harmless subclass that cuts both `input_ids` and `position_ids` is marked as needing its class.
 - A ViT's folder is refused as `weights`, since its tensors have other names than the module's.
-- A dataset with a `__getattr__` that delegates ends with "exited with code 1", and no refusal.
