@@ -81,7 +81,7 @@ def _limit(undo: ExitStack) -> None:
 def _torch_threads(torch: ModuleType) -> int:
     """This thread's count. A new thread takes the last one that was set, which may be a limit."""
     if _READS.limited == 1:
-        _READS.torch_threads = torch.get_num_threads()
+        _READS.torch_threads = int(torch.get_num_threads())
         return _READS.torch_threads
     pools = list(filter(_is_per_thread, _pools(len(sys.modules))))
     before = [pool.num_threads for pool in pools]
