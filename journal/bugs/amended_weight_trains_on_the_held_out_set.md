@@ -8,6 +8,6 @@
 
 **Fix.** `amend` refuses a first weight for a source with the held-out set's fingerprint. It has no script's data, so it can't see that a set is part of a source. Hosts check that before the amendment's first step.
 
-**Test.** `tests/audit/test_amended_data.py`: the last two tests.
+**Test.** `tests/audit/test_amended_data.py`: `test_the_held_out_set_gets_no_weight`, and the next.
 
 **Cost.** A run records only its script's first held-out set, so that source gets its weight by a fork even if a restart has dropped the set. A live job that holds out a part of the source ends with code 2, and goes on without that set.

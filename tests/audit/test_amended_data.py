@@ -88,3 +88,15 @@ def test_a_host_scores_no_part_of_a_source_that_got_a_weight(go_on):
     with pytest.raises(Refused, match="would be trained on"):
         go_on(first, "run")
     assert go_on(job(held_out=arrays(2), held_out_sets={"b": arrays(1)}), "run").step == 4
+
+
+def test_held_out_files_are_dropped_though_the_first_release_kept_no_fingerprint(monkeypatch):
+    def as_then(job):
+        return {key: job.sources[key] for key in ("model", "data")}
+
+    with monkeypatch.context() as patch:
+        patch.setattr("samebits.api.training.with_samples", as_then)
+        train(A | {"data.held_out": "old/test.npy"}, 2)
+    samebits.amend("run", {"data.held_out": 0})
+    train({}, config=None)
+    assert samebits.committed_steps("run")[-1].eval_loss is None

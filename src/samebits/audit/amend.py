@@ -180,7 +180,9 @@ def _draft(stage: Stage, after: int, tables: Table, reshuffle: bool) -> Amended:
 
 def _data_of(spec: Spec, sources: Table) -> tuple[object, ...]:
     tokenizer = sources.get("data", {}).get("tokenizer")  # An export has it, even on token files.
-    return spec.data, spec.mixture, sources.get("held_out"), tokenizer
+    # Release 0.1.0 recorded no fingerprint of held-out files.
+    has_files = isinstance(sources.get("data", {}).get("held_out"), list)
+    return spec.data, spec.mixture, sources.get("held_out"), has_files, tokenizer
 
 
 def _is_news(key: str, settings: Table, was: Table) -> bool:
