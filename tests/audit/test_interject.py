@@ -63,6 +63,13 @@ def test_nothing_is_written_under_a_live_job_of_another_release(tmp_path, monkey
     assert RunLog(store).state.step == 10
 
 
+def test_a_leader_that_has_just_begun_is_not_taken_for_one(tmp_path, monkeypatch):
+    store = Writer(Store(str(tmp_path / "run"))).save(5, 10).store
+    lease = Lease(1, "a", "127.0.0.1:1", protocol=PROTOCOL)
+    monkeypatch.setattr("samebits.store.lease.renewed_lease", lambda *_: lease)
+    assert samebits.rewind(store.url, 7) == 5
+
+
 def test_nor_does_an_until_pin_a_saved_step_under_it(tmp_path, monkeypatch):
     job, store = small_job(), Store(str(tmp_path))
     samebits.train_reference(job, tmp_path, until=3, overrides={"checkpoint.every": 2})

@@ -119,16 +119,19 @@ class Store:
             raise Refused(f"{self.url} needs an extra: pip install 'samebits[s3]'.") from None
         return Bucket(self.url, self.timeout)
 
-    def create(self, name: str, parts: Sequence[Buffer], private: bool = False) -> bool:
+    def create(
+        self, name: str, parts: Sequence[Buffer], private: bool = False, beside: str = ""
+    ) -> bool:
         """Makes the file, whole and durable, unless it exists. Returns whether it made it.
 
         After a lost reply the file that exists is the caller's own, so on False read it.
-        Only its owner can read a `private` file in a directory.
+        Only its owner can read a `private` file in a directory. One that must lie `beside` another
+        file counts only if that is there.
         """
         views = [as_bytes(part) for part in parts]
-        return self.retry("write", name, lambda: self.backend.create(name, views, private))
+        return self._write(name, beside, lambda: self.backend.create(name, views, private))
 
-    def claim(self, name: str, data: bytes) -> bytes:
+    def claim(self, name: str, data: bytes, beside: str = "") -> bytes:
         """Creates the file unless it exists, and returns what it holds, `data` or another's.
 
         It, and every file created before it, will then outlast a loss of power.
@@ -141,7 +144,7 @@ class Store:
                 raise OSError("It is said to exist, but can't be read")
             return found
 
-        return self.retry("write", name, attempt)
+        return self._write(name, beside, attempt)
 
     def ensure(self, name: str, data: bytes) -> None:
         """`claim` for a file that is named by its hash, so that any other bytes are damage."""
@@ -249,6 +252,21 @@ class Store:
             jittered = pause * random.SystemRandom().uniform(0.5, 1.5)
             time.sleep(min(jittered, max(deadline - time.monotonic(), 0)))
             pause = min(2 * pause, 2.0)
+
+    def _write(self, name: str, beside: str, write: Callable[[], Result]) -> Result:
+        """`retry`. A directory's disk may be unmounted before or during any attempt."""
+
+        def require_neighbour() -> None:
+            if beside and not self.backend.remote and self.backend.size(beside) is None:
+                raise OSError("The run's folder was restored, deleted or unmounted")
+
+        def attempt() -> Result:
+            require_neighbour()
+            result = write()
+            require_neighbour()
+            return result
+
+        return self.retry("write", name, attempt)
 
     def _never_worked(self, kind: Kind, error: OSError) -> bool:
         if isinstance(error, NoBucket):

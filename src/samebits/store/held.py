@@ -158,9 +158,11 @@ class HoldingStore(Store):
         self._accepted, self.timeout = store._accepted, store.timeout
         self._held, self._most = held, most
 
-    def create(self, name: str, parts: Sequence[Buffer], private: bool = False) -> bool:
+    def create(
+        self, name: str, parts: Sequence[Buffer], private: bool = False, beside: str = ""
+    ) -> bool:
         self._held.add_later(name, 0, parts, self._most)  # while the store has its turn
-        created = super().create(name, parts, private)
+        created = super().create(name, parts, private, beside)
         self._held.shed(name)
         return created
 

@@ -102,7 +102,10 @@ def _name(number: int) -> str:
 
 def require_no_other_release(store: Store, protocol: str) -> None:
     """Its hosts may not be able to read the entry, and would then end without a save."""
-    if read_lease(store).protocol != protocol and renewed_lease(store, store.timeout):
+    if read_lease(store).protocol == protocol:
+        return
+    lease = renewed_lease(store, store.timeout)  # It may have a new holder by now.
+    if lease and lease.protocol != protocol:
         raise Refused(
             f"Another release of samebits is training the run in {store.url}, so nothing was "
             "changed. Give the command with the hosts' release, or stop the job first."
