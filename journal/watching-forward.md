@@ -16,6 +16,7 @@ Comparing the graphs alone would miss a counter that acts at step 100. Following
 | a built-in Llama, now and then | a test library's callback of the garbage collector ran during the pass, and kept a time in a global | nothing is collected during the first pass |
 | GPT-2 from transformers | its code names `__dict__` and `warnings`, which counts changes to its filters | a library's module is followed only to its generators |
 | a model that logs through rich or tqdm | their counters and temporary names were taken for the model's | an installed package's globals count only if some layer comes from it, or a call into it returns something |
+| a model that updates a progress bar | the bar's own code names its count | names in tqdm and rich count only if the model asks the bar for something |
 | a model whose settings are in a dict that another thread writes to | the dict is compared whole | a change must repeat in a third pass, and not happen during a pause |
 
 **Limits.** State in C, more than 10 references deep, or past a container's first 1,000 items isn't seen. Under the user's own profiler, only the modules'

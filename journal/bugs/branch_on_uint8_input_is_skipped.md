@@ -1,7 +1,5 @@
 # A module's branch for uint8 was skipped
 
-**Open** if the type is in an attribute. Telling every function that asks would change casts such as `to(labels.dtype)`, and refuse them.
-
 **Found by:** a model tester of PyTorch's idioms (`branch_on_uint8_input_is_skipped`).
 
 **How it showed:** `if x.dtype == torch.uint8: x = x / 255` was left out in silence, so the module trained on 0 to 255.
@@ -11,8 +9,9 @@
 **Fix:** If a function of the user's names a small integer type, the check runs once with it told that a tensor has it, where its values fit.
 The job is refused if the results differ.
 
-**Test:** The last two of `tests/models/pytorch/test_unseen.py`, of which one is expected to fail.
+**Test:** The last three of `tests/models/pytorch/test_unseen.py`.
 
-**Cost:** Such a module is refused also if its data had 64 bits and small values. The function that asks must name the type, or a global that holds it.
+**Cost:** Such a module is refused also if its data had 64 bits and small values. The function that asks must reach the type or its name through
+the variables, attributes and functions that it names, or use `iinfo`. Telling every function would refuse a test for int64 that tells labels from scores.
 The first fix read only that line's text, which a model tester found too narrow. The second refused `arange(dtype=x.dtype)` beside a
 uint8 mask, so neither pass makes a tensor of the small type.

@@ -2,6 +2,7 @@
 
 import copy
 import gc
+import io
 import itertools
 import os
 import random
@@ -302,6 +303,30 @@ def test_an_installed_packages_own_counter_and_generator_are_not_the_models(monk
     exec("def count():\n show()\n return lines", vars(package))
     with pytest.raises(Refused, match="lines changes each time"):
         harness.trace(Model(lambda model: package.count()), BATCH)
+
+
+@pytest.mark.parametrize("interval", [0, 1000])
+def test_a_progress_bar_may_be_updated_but_not_read(interval):
+    with needs.module("tqdm").tqdm(total=99, file=io.StringIO(), mininterval=interval) as bar:
+
+        def show(model):
+            if bar:
+                bar.update()
+                bar.set_postfix(rows=len(BATCH))
+            return 0
+
+        harness.trace(Model(show), BATCH)
+        for read in (lambda m: show(m) + bar.n, lambda m: show(m) + bar.format_dict["n"]):
+            with pytest.raises(Refused, match="changes each time"):
+                harness.trace(Model(read), BATCH)
+
+
+def test_so_may_one_of_rich():
+    progress = needs.module("rich.progress").Progress()
+    task = progress.add_task("Training")
+    harness.trace(Model(lambda model: progress.advance(task) or 0), BATCH)
+    with pytest.raises(Refused, match="changes each time"):
+        harness.trace(Model(lambda m: progress.advance(task) or progress.tasks[0].completed), BATCH)
 
 
 def test_a_model_may_hold_any_subclass_of_dict():

@@ -51,6 +51,8 @@ _COUNTED_ONCE = (
     "as metrics."
 )
 _LIBRARIES = frozenset({"samebits", "torch", "numpy", *sys.stdlib_module_names})
+_PROGRESS_BARS = frozenset({"tqdm", "rich"})
+_DRAWING = ("update", "refresh", "display", "console", "__bool__")  # None gives a bar's count.
 _TORCH_DRAWS = re.compile(
     r"(rand|randn|randint|randperm|random|normal|uniform|bernoulli|multinomial|poisson|"
     r"exponential|r?sample)(_|_like)?"
@@ -106,8 +108,10 @@ class Watch:
     def _notice(self, frame: FrameType, event: str, called: object) -> None:
         if event == "return" and frame is self._called:
             self._called = None
-            if called is not None:  # The model may use the result, so that package is part of it.
-                self._packages |= {_package(frame.f_globals.get("__name__"))}
+            package = _package(frame.f_globals.get("__name__"))
+            only_draws = package in _PROGRESS_BARS and frame.f_code.co_name in _DRAWING
+            if called is not None and not only_draws:
+                self._packages |= {package}  # The model may use the result, so it is part of it.
         elif event == "call":
             if self._called is None and self._is_others(frame.f_globals):
                 self._called = frame
@@ -137,6 +141,10 @@ class Watch:
         """Whether these are the globals of an installed package that the model isn't made of."""
         installed = "-packages" in str(variables.get("__file__"))
         return installed and _package(variables.get("__name__")) not in self._packages
+
+    def _is_unread_bar(self, variables: Mapping[str, Any]) -> bool:
+        """A progress bar's counters are the model's only if other code names them or asks it."""
+        return _package(variables.get("__name__")) in _PROGRESS_BARS - self._packages
 
     def _note(self, code: CodeType, variables: dict[str, Any]) -> None:
         if not _is_library(variables.get("__name__")):
@@ -188,7 +196,8 @@ class Watch:
         }
 
     def _walk(self) -> _Walk:
-        names = {name for code in self._code for name in (code.co_name, *code.co_names)}
+        readers = [code for code, held in self._code.items() if not self._is_unread_bar(held)]
+        names = {name for code in readers for name in (code.co_name, *code.co_names)}
         walker = _Walker(names, self._any_growth or "len" in names, self._is_others)
         walker.seen.update((id(part), part) for _, part in self._parts)
         state: dict[str, _Value] = {}
@@ -260,31 +269,32 @@ class _Walker:
             yield from self.values(f"{place}({key})", key or name, item, depth - 1)
         # A library's module is followed only for its generators, as in `np.random.rand`.
         library = _is(value, ModuleType) and _is_library(vars(value).get("__name__"))
-        for key, item in self._attributes(value).items():
+        for key, item in stored_attributes(value, self._names).items():
             found = self.values(f"{place}.{key}", f"{name}.{key}", item, depth - 1)
             if not library or _is(item, ModuleType, MethodType, BuiltinMethodType):
                 yield from found
 
-    def _attributes(self, value: object) -> dict[str, object]:
-        """They are read where they are stored, so that no code of the value's own runs."""
-        kind = value if _is(value, type) else type(value)
-        stored: dict[str, Any] = {}
-        for base in reversed(kind.__mro__):  # type: ignore[attr-defined]
-            stored.update(vars(base))
-        if kind is not value:
+
+def stored_attributes(value: object, names: set[str]) -> dict[str, object]:
+    """They are read where they are stored, so that no code of the value's own runs."""
+    kind = value if _is(value, type) else type(value)
+    stored: dict[str, Any] = {}
+    for base in reversed(kind.__mro__):  # type: ignore[attr-defined]
+        stored.update(vars(base))
+    if kind is not value:
+        with suppress(AttributeError):
+            owner: Any = threading.local if _is(value, threading.local) else object
+            stored.update(owner.__getattribute__(value, "__dict__"))
+    found = {}
+    # PyTorch's own code names what its objects keep, such as a scheduler's count.
+    theirs = kind is not value and kind.__module__.startswith("torch.optim")
+    keys = vars(value) if theirs else names.intersection(stored) - {"__dict__"}
+    for key in sorted(keys):
+        found[key] = stored[key]
+        if type(stored[key]) is MemberDescriptorType and kind is not value:  # a slot
             with suppress(AttributeError):
-                owner: Any = threading.local if _is(value, threading.local) else object
-                stored.update(owner.__getattribute__(value, "__dict__"))
-        found = {}
-        # PyTorch's own code names what its objects keep, such as a scheduler's count.
-        theirs = kind is not value and kind.__module__.startswith("torch.optim")
-        names = vars(value) if theirs else self._names.intersection(stored) - {"__dict__"}
-        for key in sorted(names):
-            found[key] = stored[key]
-            if type(stored[key]) is MemberDescriptorType and kind is not value:  # a slot
-                with suppress(AttributeError):
-                    found[key] = stored[key].__get__(value)
-        return found
+                found[key] = stored[key].__get__(value)
+    return found
 
 
 def _is(value: object, *kinds: type) -> bool:

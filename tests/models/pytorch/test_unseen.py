@@ -373,14 +373,40 @@ def test_a_branch_on_a_type_that_the_data_may_have_had_is_refused():
     require_as_in_pytorch(job_of(Scaling()))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Its code names no such type.")
-def test_so_is_a_branch_on_a_type_that_an_attribute_holds():
-    class Holding(Net):
-        pixels = torch.uint8
+class Holding(Net):
+    pixels = torch.uint8
 
-        def output(self, x):
-            return super().output(x / 255 if x.dtype == self.pixels else x.float())
+    def __init__(self, scale):
+        super().__init__()
+        self.scale, self.up.kinds = scale, {"sound": [torch.int16], "name": "uint8"}
 
-    data = points() | {"x": torch.arange(48, dtype=torch.uint8).view(8, 6).numpy()}
-    with pytest.raises(Refused):
-        require_as_in_pytorch(job_of(Holding(), data))
+    def scale_of(self, dtype):
+        return 255 if dtype == self.pixels else 1
+
+    def output(self, x):
+        return super().output(x / self.scale(self, x))
+
+
+PIXELS = points() | {"x": np.arange(48, dtype=np.uint8).reshape(8, 6)}
+
+
+@pytest.mark.parametrize(
+    "scale",
+    [
+        lambda self, x: 255 if x.dtype == self.pixels else 1,
+        lambda self, x: 32768 if x.dtype in self.up.kinds["sound"] else 1,
+        lambda self, x: 255 if x.dtype == getattr(torch, self.up.kinds["name"]) else 1,
+        lambda self, x, kind=torch.uint8: 255 if x.dtype == kind else 1,
+        lambda self, x: self.scale_of(x.dtype),
+        lambda self, x: 255 if str(x.dtype) == "torch.uint8" else 1,
+        lambda self, x: float(torch.iinfo(x.dtype).max),
+    ],
+)
+def test_so_is_a_branch_on_a_type_that_is_held_elsewhere(scale):
+    with pytest.raises(Refused, match="integers as int64"):
+        require_as_in_pytorch(job_of(Holding(scale), PIXELS))
+
+
+def test_but_not_one_on_int64_in_a_module_that_holds_such_a_type():
+    module = Holding(lambda self, x: self.up.in_features if x.dtype == torch.int64 else 1)
+    require_as_in_pytorch(job_of(module, PIXELS))

@@ -2,13 +2,17 @@
 
 import inspect
 import traceback
+from itertools import islice
+from types import CodeType, FunctionType
 from typing import Any
 
 import torch
 
 from samebits.models.pytorch.origins import is_installed
+from samebits.nn.state import stored_attributes
 
 _SMALL = {name: getattr(torch, name) for name in ("uint8", "int8", "uint16", "int16")}
+_DEEPEST, _MOST_ITEMS, _MOST_VALUES = 6, 100, 2000
 
 
 def types_in_question(function: Any, args: Any) -> set[Any]:
@@ -20,11 +24,44 @@ def types_in_question(function: Any, args: Any) -> set[Any]:
     asker = next(x for x in outside if x.f_code.co_name != "__torch_function__")
     if is_installed(asker.f_code.co_filename):
         return set()
-    named = []
-    for name in asker.f_code.co_names:
-        value = asker.f_globals.get(name, _SMALL.get(name))
-        named += list(value) if isinstance(value, dict | list | tuple | set) else [value]
-    return {small for small in _SMALL.values() if any(x is small for x in named)}
+    named = _named_by(asker.f_code, asker.f_globals, list(asker.f_locals.values()))
+    texts = {str(x).removeprefix("torch.") for x in named if type(x) in (str, torch.dtype)}
+    if "iinfo" in texts:  # It names them all, and most data fits this one.
+        texts.add("int16")
+    return {_SMALL[name] for name in texts.intersection(_SMALL)}
+
+
+def _named_by(code: CodeType, variables: dict[str, Any], values: list[Any]) -> list[Any]:
+    """What the code reaches from these `values` and its globals, with the user's functions."""
+    names: set[str] = set()
+    found: dict[int, Any] = {}
+
+    def in_code(code: CodeType, variables: dict[str, Any]) -> list[Any]:
+        names.update(code.co_names)
+        return [*code.co_consts, *(variables.get(name, name) for name in code.co_names)]
+
+    values = values + in_code(code, variables)
+    for _ in range(_DEEPEST):
+        found |= {id(x): x for x in values}
+        values = []
+        for x in islice(found.values(), _MOST_VALUES):
+            if type(x) is FunctionType and not is_installed(x.__code__.co_filename):
+                values += in_code(x.__code__, x.__globals__)
+            elif type(x) not in (str, int, float):
+                values += _held_by(x, names)
+    return list(found.values())
+
+
+def _held_by(value: Any, names: set[str]) -> list[Any]:
+    kind = type(value)
+    if kind in (property, staticmethod, classmethod):
+        return [value.fget if kind is property else value.__func__]
+    held = list(stored_attributes(value, names).values())
+    if issubclass(kind, torch.nn.Module):
+        held += [part for name, part in value._modules.items() if name in names]
+    elif issubclass(kind, dict | list | tuple | set | frozenset) and len(value) <= _MOST_ITEMS:
+        held += [*dict.keys(value), *dict.values(value)] if issubclass(kind, dict) else value
+    return held
 
 
 class AsSmallIntegers(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
