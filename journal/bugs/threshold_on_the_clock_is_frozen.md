@@ -1,6 +1,6 @@
 # A threshold on the clock in `forward` is frozen
 
-**Open** for a branch on the time as text, on a clock that another package reads, or one that none of the tried times takes.
+**Open** for a branch on the time after it was put into longer text or parsed, on a clock that another package reads, or one that none of the tried times takes.
 
 **Found by:** a model that tested the fixes to models, as a lead with no script.
 
@@ -17,7 +17,8 @@ The model tester of these fixes found more forms (`some_branches_on_the_clock_st
 [refusals of mere logging](logging_the_time_is_refused.md).
 
 **What is left:** No number of later times shows every branch, and refusing every comparison with a reading would refuse rate-limited
-logging. `int()` and `float()` give plain numbers, whose comparisons can't be seen, so those get only the first time. Shifting text, or
+logging. `int()` and `float()` give plain numbers, whose comparisons can't be seen, so those get only the first time. Text from `strftime` and its like
+is a reading too, and so are its slices and pieces. But Python copies its characters into longer text without a call that could be seen. Shifting those, or
 other packages' clocks, would put false dates into every log.
 
 **Test:** `tests/nn/test_clocks.py`, of which one is expected to fail, and the last of `tests/models/pytorch/test_check.py`.

@@ -1,6 +1,7 @@
 """A forward pass may log the time, but not branch on it."""
 
 import datetime
+import json
 import marshal
 import math
 import pickle
@@ -185,10 +186,56 @@ def test_so_are_other_branches_on_the_calendar(condition):
     assert_refused(condition)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Text has the true time.")
-def test_so_is_a_branch_on_the_time_as_text():
-    deadline = f"{datetime.date.today() + datetime.timedelta(30)}"
-    assert_refused(lambda: time.strftime("%Y-%m-%d") > deadline)
+NEXT_MONTH = f"{datetime.date.today() + datetime.timedelta(30)}"
+TEXTS = [
+    lambda: time.strftime("%Y-%m-%d"),
+    lambda: time.strftime("%Y-%m-%d %H:%M %z", time.localtime()),
+    lambda: datetime.datetime.now().strftime("%Y-%m-%d"),
+    lambda: datetime.datetime.now().isoformat()[:10],
+    lambda: str(datetime.date.today()),
+    lambda: f"{datetime.datetime.now():%Y-%m-%d}",
+]
+
+
+@pytest.mark.parametrize("text", TEXTS)
+def test_so_is_a_branch_on_the_time_as_text(text):
+    assert_refused(lambda: text() > NEXT_MONTH)
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        lambda: int(time.strftime("%H")) == 3,
+        lambda: time.strftime("%w") in {"0", "6"},
+        lambda: time.ctime().lower().startswith("sun"),
+        lambda: "Jul" in time.asctime(),
+        lambda: time.ctime(time.time()).split()[1] == "Jul",
+    ],
+)
+def test_or_on_a_part_of_that_text(condition):
+    assert_refused(condition)
+
+
+@pytest.mark.parametrize("text", TEXTS)
+def test_text_that_is_logged_has_the_true_time(text, tmp_path):
+    first, kept, lines = text(), {}, queue.SimpleQueue()
+
+    def log():
+        kept[text()] = None
+        (tmp_path / text()).touch()
+        for line in (text() + "", f"{text():4}", "".join(text()), json.dumps(text())[1:-1]):
+            lines.put(line)
+
+    trace_logging(log)
+    logged = [lines.get() for _ in range(lines.qsize())] + [x.name for x in tmp_path.iterdir()]
+    assert all(first <= x <= text() for x in [*logged, *pickle.loads(pickle.dumps(kept))])
+    assert all(x in kept for x in kept)
+    assert len(kept) == len(set(map(str, kept)))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It has the true time.")
+def test_a_branch_on_longer_text_with_the_time_in_it_is_refused():
+    assert_refused(lambda: f"day {datetime.date.today()}" > f"day {NEXT_MONTH}")
 
 
 def test_only_one_later_time_is_tried_if_nothing_is_compared():

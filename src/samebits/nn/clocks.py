@@ -24,8 +24,17 @@ _SHIFTS = (
     *(turn * (15 * _DAY + _HOUR) for turn in range(1, 24)),  # every hour, weekday and month
 )
 _SECONDS = ("time", "monotonic", "perf_counter", "process_time", "thread_time", "clock_gettime")
-_CALENDARS = ("localtime", "gmtime", "fromtimestamp")  # which may be given a time
+# These may be given a time, as this argument.
+_CALENDARS = {
+    "localtime": 0,
+    "gmtime": 0,
+    "fromtimestamp": 0,
+    "ctime": 0,
+    "asctime": 0,
+    "strftime": 1,
+}
 _NAMES = {*_SECONDS, *(f"{name}_ns" for name in _SECONDS), *_CALENDARS, "now", "utcnow", "today"}
+_time, _localtime = time.time, time.localtime
 _Date, _DateTime = datetime.date, datetime.datetime
 Code = Mapping[CodeType, dict[str, Any]]  # with its globals
 
@@ -139,10 +148,13 @@ def _stand_in(shift: Shift, clock: Any) -> Any:
     def read(*args: Any, **kwargs: Any) -> Any:
         if not shift.applies():
             return clock(*args, **kwargs)
-        if clock.__name__ not in _CALENDARS or not (args or kwargs):
+        at = _CALENDARS.get(clock.__name__)
+        if clock.__name__ in ("ctime", "asctime", "strftime") and len(args) == at:
+            args = (*args, shift.reading(_time() if clock.__name__ == "ctime" else _localtime()))
+        if at is None or not (args or kwargs):
             return shift.reading(clock(*args, **kwargs))
-        if args and is_reading(args[0]):
-            return converted(clock, *args, **kwargs)
+        if len(args) > at and is_reading(args[at]):
+            return converted(partial(clock, *args[:at]), *args[at:], **kwargs)
         return clock(*args, **kwargs)
 
     return staticmethod(read)  # In a class it gets no `self`, like the built-in function.

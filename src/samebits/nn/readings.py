@@ -6,6 +6,7 @@ code logs is right, and so is one that it keeps, as a limit on the rate of its l
 
 import calendar
 import copy
+import dis
 import operator
 import sys
 import threading
@@ -13,21 +14,26 @@ import time
 from collections.abc import Callable, Container
 from datetime import date, datetime, timedelta
 from datetime import time as time_of_day
-from functools import cache
+from functools import cache, partial
 from types import CodeType
 from typing import Any
 
-_KINDS = (float, int, date, datetime, time_of_day, timedelta, time.struct_time)
+_KINDS = (float, int, str, date, datetime, time_of_day, timedelta, time.struct_time)
 # The methods that give another form of the same time, or a deadline, which the code may keep.
 _TIMES = "__add__ __radd__ date time timestamp replace astimezone"
 _NUMBERS = """__sub__ __rsub__ __mul__ __rmul__ __truediv__ __floordiv__ __mod__ __abs__ __floor__
     __ceil__ __round__ __getitem__ total_seconds toordinal weekday isoweekday"""
 _COMPARISONS = "__lt__ __le__ __gt__ __ge__ __eq__ __ne__ __bool__"
 _CASTS = "__int__ __float__"
+_WRITERS = "strftime isoformat ctime __str__ __format__"
+_EDITS = "__getitem__ __add__ __str__ replace lower upper strip lstrip rstrip split partition"
+_SEARCHES = "__contains__ startswith endswith"
 _PARTS = """year month day hour minute second days seconds
     tm_year tm_mon tm_mday tm_hour tm_min tm_sec tm_wday tm_yday"""
 # Unlike an int's own methods, these take a float too.
 _OPERATORS: dict[str, Any] = vars(operator) | {
+    "__int__": int,
+    "__float__": float,
     "__radd__": operator.add,
     "__rmul__": operator.mul,
     "__rsub__": lambda x, other: other - x,
@@ -79,13 +85,20 @@ def _after(now: Any, seconds: int) -> Any:
 
 def _reading(shift: Shift, held: Any, later: Callable[[], Any] | None) -> Any:
     """Without `later` it holds what was computed from the later time, and notes comparisons."""
+    if type(held) in (list, tuple) and later:  # the pieces of a text
+        pieces = (_reading(shift, x, partial(_piece, later, at)) for at, x in enumerate(held))
+        return type(held)(pieces)
     if not shift.seconds or is_reading(held) or type(held) not in _KINDS:
         return held
     kind = _reading_class(type(held))  # type: ignore[arg-type]
-    arguments = (held,) if isinstance(held, float | int | tuple) else held.__reduce_ex__(4)[1]
+    arguments = (held,) if isinstance(held, float | int | str | tuple) else held.__reduce_ex__(4)[1]
     reading = kind.__new__(kind, *arguments)
     vars(reading).update(_shift=shift, _held=held, _later=later)
     return reading
+
+
+def _piece(pieces: Callable[[], Any], at: int) -> Any:
+    return pieces()[at]
 
 
 def is_reading(value: object) -> bool:
@@ -146,6 +159,44 @@ def _method(name: str, apply: Any) -> Callable[..., Any]:
     return lambda *args, **kwargs: apply(function, *args, **kwargs)
 
 
+def _text_method(name: str, apply: Any) -> Callable[..., Any]:
+    shifted, plain = _method(name, apply), _method(name, operator.call)
+
+    def method(x: Any, *args: Any, **kwargs: Any) -> Any:
+        if x._shift.applies():
+            return shifted(x, *args, **kwargs)
+        return plain(*map(_held, (x, *args)), **kwargs)  # A library is writing it out.
+
+    return method
+
+
+def _callers_instruction() -> str:
+    """Of the caller of the function that asks."""
+    caller = sys._getframe(2)
+    return dis.opname[caller.f_code.co_code[caller.f_lasti]]
+
+
+def _text_hash(x: Any) -> int:
+    """`in` looks for the later text. A key is stored as the true one, which it will be again."""
+    if x._shift.applies() and _callers_instruction() == "CONTAINS_OP":
+        return int(_compared(hash, x))
+    return hash(x._held)
+
+
+def _text_equals(x: Any, other: Any) -> Any:
+    if x._shift.applies() and _callers_instruction() in ("CONTAINS_OP", "COMPARE_OP"):
+        return _compared(operator.eq, x, other)
+    return x._held == _held(other)
+
+
+def _text_members() -> dict[str, Any]:
+    members = {name: _text_method(name, converted) for name in _EDITS.split()}
+    for name in f"{_COMPARISONS} {_SEARCHES} {_CASTS}".split():
+        members[name] = _text_method(name, _compared)
+    del members["__bool__"]
+    return members | {"__hash__": _text_hash, "__eq__": _text_equals}
+
+
 def _part(name: str) -> property:
     def get(x: Any) -> Any:
         if not x._shift.applies():  # A library is writing it out.
@@ -168,4 +219,8 @@ def _reading_class(kind: type) -> Any:
         "__repr__": lambda x: repr(x._held),
         "__reduce_ex__": lambda x, _: (copy.copy, (x._held,)),
     }
+    if kind in (date, datetime, time_of_day):
+        members |= {x: _text_method(x, converted) for x in _WRITERS.split() if hasattr(kind, x)}
+    elif kind is str:
+        members = {x: members[x] for x in ("__repr__", "__reduce_ex__")} | _text_members()
     return StandIn(kind.__name__, (tuple if kind is time.struct_time else kind,), members)
