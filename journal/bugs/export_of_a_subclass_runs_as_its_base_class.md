@@ -1,7 +1,7 @@
 # The export of a subclass ran as its base class
 
-**Open** for a subclass whose tokens are in neither `inputs` nor `input_ids`, that changes its logits after its last layer
-and doesn't return them whole as `logits`, or that changes another head than its last (`more_subclasses_run_as_their_base`).
+**Open** for a subclass that changes its logits after its last layer, and neither returns them whole as `logits` nor gives them to
+`cross_entropy`. Nothing then shows where its logits end and its loss begins: a distillation divides them by a temperature too.
 
 **Found by:** a model tester of PyTorch's idioms (`export_of_a_subclass_runs_as_its_base_class`).
 
@@ -17,6 +17,10 @@ A model tester of this fix found that other arguments or outputs were marked, an
 run in one shape is now compared, if the logits can't be. Marking all that can't be compared is what had refused harmless ones.
 One that cuts its rows is compared on the cut ones, and an own model on `LlamaPreTrainedModel` or its like with the language model whose tensors it has.
 
-**Test:** The last five of `tests/exporting/test_wrapped.py`, of which two are expected to fail, and `tests/frozen/test_own_class.py`.
+The same tester found more (`more_subclasses_run_as_their_base`). So the tokens now go to whichever fields reach the embedding, and the base class gets
+what the subclass passed on. Each head is compared. Logits that aren't returned must reach the cross-entropy unchanged at some position.
+
+**Test:** The tests of subclasses in `tests/exporting/test_wrapped.py`, of which one case is expected to fail, and `tests/frozen/test_own_class.py`.
 
 **Cost:** Each `Job` of a subclass takes two more forward passes of one row. transformers' `AutoModel` ignores the key, and stored runs lack it.
+One that returns no logits, and scales them only for its cross-entropy, is marked too.

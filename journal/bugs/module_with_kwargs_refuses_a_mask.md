@@ -6,8 +6,9 @@
 
 **Cause.** [A fix](wrapped_transformer_ignores_padding_in_inference.md) assumes that such a `forward` passes the mask on.
 
-**Fix.** **Open.** No code was tried. To drop that assumption would bring back wrong answers for modules that do pass it on, which is worse than the refusal.
+**Fix.** For each of a tokenizer's three fields that the data lacks, a module with the user's code is exported once more, with a tensor that fails at any use.
+If that gives the same graph, the field isn't recorded as unfed. To drop the assumption would have brought back wrong answers.
 
-**Test.** `tests/inference/test_unread_masks.py`: one case of `test_a_module_may_hide_its_own_padding`, an expected failure.
+**Test.** `tests/inference/test_unread_masks.py`: `test_a_module_may_hide_its_own_padding`, and the next one.
 
-**Cost.** None.
+**Cost.** Up to three more exports for each `Job` of such a module. One that uses the field ends there.

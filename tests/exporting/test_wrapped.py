@@ -1,5 +1,6 @@
 """An export has a config.json only if transformers then loads the model that trained."""
 
+import inspect
 import json
 from contextlib import nullcontext
 
@@ -241,25 +242,98 @@ def test_nor_is_an_own_model_with_the_tensors_of_a_language_model(scale, head):
     assert ("needs_class" in keys) == ((scale, head) == (2, "lm_head"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its base takes no such argument.")
-def test_nor_is_a_subclass_whose_tokens_have_another_name():
-    plain = llama()
-
-    class Own(type(plain)):
-        def forward(self, ids):
-            return super().forward(ids, labels=ids)
-
-    CHANGES["activation"](module := Own(plain.config))
-    assert "needs_class" in job_of(module, {"ids": IDS}).sources["transformers"]
+def needs_class(plain, forward, data, change=lambda module: None):
+    module = type("Own", (type(plain),), {"forward": forward, "base": type(plain).forward})
+    change(module := module(plain.config))
+    module.load_state_dict(plain.state_dict())
+    return "needs_class" in job_of(module, data).sources["transformers"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only its layers are compared.")
-def test_nor_is_one_that_caps_its_logits_and_returns_a_tuple():
-    plain = llama()
+def entropy(logits, labels):
+    return torch.nn.functional.cross_entropy(logits.mT, labels)
 
-    class Own(type(plain)):
-        def forward(self, input_ids, labels):
-            logits = super().forward(input_ids).logits.tanh()
-            return torch.nn.functional.cross_entropy(logits.mT, labels), logits
 
-    assert "needs_class" in job_of(Own(plain.config), DATA).sources["transformers"]
+def with_other_names(self, ids, keep):
+    return self.base(ids, attention_mask=keep.bool(), labels=ids)
+
+
+def with_two_passes(self, chosen, rejected):
+    worse, better = self.base(rejected).logits, self.base(chosen).logits
+    return {"loss": (worse - better).mean(), "logits": better}
+
+
+def with_joined_rows(self, prompt, answer):
+    return self.base(ids := torch.cat([prompt, answer], 1), labels=ids)
+
+
+def with_cut_positions(self, input_ids, position_ids):
+    logits = self.base(input_ids[:, :-1], position_ids=position_ids[:, :-1].clone()).logits
+    return entropy(logits, input_ids[:, 1:])
+
+
+def with_later_positions(self, input_ids, position_ids):
+    return self.base(input_ids[:, 1:], position_ids=position_ids[:, 1:], labels=input_ids[:, 1:])
+
+
+@pytest.mark.parametrize(
+    "forward",
+    [with_other_names, with_two_passes, with_joined_rows, with_cut_positions, with_later_positions],
+)
+def test_a_subclass_is_compared_on_what_it_passes_to_its_base(forward):
+    def change(module):
+        module.transformer.h[0].mlp.act = torch.nn.ReLU()
+
+    data = dict.fromkeys(list(inspect.signature(forward).parameters)[1:], IDS)
+    assert not needs_class(small("gpt2"), forward, data)
+    assert needs_class(small("gpt2"), forward, data, change)
+
+
+def test_so_is_one_with_a_decoder():
+    def forward(self, source, target):
+        return self.base(source, labels=target)
+
+    def change(module):
+        module.model.encoder.layers[0].activation_fn = torch.nn.ReLU()
+
+    plain = small("bart", "Seq2SeqLM", decoder_layers=1, encoder_ffn_dim=8, decoder_ffn_dim=8)
+    assert not needs_class(plain, forward, {"source": IDS, "target": IDS})
+    assert needs_class(plain, forward, {"source": IDS, "target": IDS}, change)
+
+
+@pytest.mark.parametrize(
+    ("finish", "differs"),
+    [
+        (lambda x, y: (entropy(x.tanh(), y), x.tanh()), True),
+        (lambda x, y: entropy(x[:, :-1] / 2, y[:, 1:]), True),
+        (lambda x, y: entropy(x.masked_fill(torch.arange(VOCAB) == 1, -torch.inf), y), True),
+        (lambda x, y: (entropy(x / 2, y), x), False),
+        (lambda x, y: entropy(x / 2, y) + entropy(x, y), False),
+        (lambda x, y: entropy(x.log_softmax(-1) / 1.0, y), False),
+        (lambda x, y: entropy(x * (y != 0)[..., None], y), False),
+        (lambda x, y: entropy(x[..., :-1], y), False),
+        pytest.param(
+            lambda x, y: -x.tanh().log_softmax(-1).gather(-1, y[..., None]).mean(),
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be a loss."),
+        ),
+    ],
+)
+def test_logits_that_change_after_the_last_layer_count(finish, differs):
+    def forward(self, input_ids, labels):
+        return finish(self.base(input_ids).logits, labels)
+
+    assert needs_class(llama(), forward, DATA) == differs
+
+
+@pytest.mark.parametrize("finish", [lambda output: output, lambda output: output.loss])
+def test_so_does_each_of_several_heads(finish):
+    def forward(self, input_ids, labels):
+        output = self.base(input_ids)
+        loss = output.prediction_logits.mean((1, 2)) + output.seq_relationship_logits.mean(1)
+        return finish(type(output)(loss=loss.mean(), **output))
+
+    def change(module):
+        module.cls.predictions.transform.transform_act_fn = torch.nn.ReLU()
+
+    assert not needs_class(small("bert", "PreTraining"), forward, DATA)
+    assert needs_class(small("bert", "PreTraining"), forward, DATA, change)

@@ -1,5 +1,7 @@
 """A mask that training lacked is followed, or refused."""
 
+from contextlib import nullcontext, suppress
+
 import numpy as np
 import pytest
 
@@ -83,10 +85,7 @@ def test_but_not_one_that_it_ignored_in_training(tmp_path):
     assert len(samebits.predict(tmp_path, ROWS | {"unused": np.ones(4, int)}, ranks=1)) == 4
 
 
-MAY_PASS_IT_ON = pytest.mark.xfail(strict=True, raises=Refused, reason="It takes any argument.")
-
-
-@pytest.mark.parametrize("is_earlier", [True, pytest.param(False, marks=MAY_PASS_IT_ON)])
+@pytest.mark.parametrize("is_earlier", [True, False])
 def test_a_module_may_hide_its_own_padding(tmp_path, is_earlier):
     torch = needs.module("torch")
     functions = torch.nn.functional
@@ -108,6 +107,44 @@ def test_a_module_may_hide_its_own_padding(tmp_path, is_earlier):
         del job.sources["unfed_arguments"]
     samebits.train_reference(job, tmp_path)
     assert len(samebits.predict(tmp_path, data, ranks=1)) == 4
+
+
+def masked(h, attention_mask=None, **others):
+    return h if attention_mask is None else h * attention_mask[..., None]
+
+
+def masked_if_possible(h, **others):
+    with suppress(Exception):
+        return h * others["attention_mask"][..., None]
+    return h
+
+
+@pytest.mark.parametrize("has_a_config", [False, True])
+@pytest.mark.parametrize(
+    ("block", "read"),
+    [
+        (lambda h, **others: h * others.get("scale", 2), None),
+        (masked, "attention_mask"),
+        (masked_if_possible, "attention_mask"),
+        (lambda h, **others: h.tanh() if "position_ids" in others else h, "position_ids"),
+        (lambda h, **others: h.flip([2 if "position_ids" in others else 1]), "position_ids"),
+    ],
+)
+def test_of_its_kwargs_only_those_that_count_are_refused(tmp_path, block, read, has_a_config):
+    torch = needs.module("torch")
+
+    class Encoder(torch.nn.Embedding):
+        config = needs.module("transformers").PretrainedConfig() if has_a_config else None
+
+        def forward(self, input_ids, labels, **others):
+            h = block(super().forward(input_ids), **others)
+            return torch.nn.functional.cross_entropy(h.mean(1), labels)
+
+    model, weights = samebits.from_torch(Encoder(7, 4))
+    samebits.train_reference(Job(model, ROWS, Train(1, 4), weights=weights), tmp_path)
+    for name in ("attention_mask", "position_ids"):
+        with pytest.raises(Refused, match=name) if name == read else nullcontext():
+            samebits.predict(tmp_path, ROWS | {name: np.tri(4, dtype=int)}, ranks=1)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It recorded no arguments.")

@@ -49,7 +49,8 @@ def unread_fields(trained: Trained) -> Unread:
     if "targets" in graph.fields:  # `require_within_mask` checks it.
         names.discard("mask")
     if "transformers" in sources or trained.table:
-        names |= OF_TOKENIZERS
+        if UNFED not in sources or "own_code" not in sources or "inputs" in graph.fields:
+            names |= OF_TOKENIZERS
         if (sources.get("transformers", {}).get("type_vocab_size") or 0) <= 1:
             names.discard("token_type_ids")
         return Unread(names)

@@ -30,6 +30,8 @@ def as_weights(
         given, table = starting_arrays(models.resolve({"weights": fspath(given)}, Path.cwd()))
         if "weights_step" in table and mended():
             given = _or_by_earlier_names(given, table, model)
+        elif isinstance(model, Imported) and not isinstance(given, FromAdapter) and mended():
+            given = model.by_own_names(given)
         given.origin = given.origin | table
     elif not hasattr(given, "fitted"):
         raise Refused(

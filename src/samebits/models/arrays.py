@@ -125,6 +125,12 @@ class FromArrays:
         vars(twin).pop("index", None)
         return twin
 
+    def renamed(self, names: Mapping[str, str]) -> Self:
+        twin = self._copy()
+        twin._arrays = {names.get(name, name): x for name, x in self._arrays.items()}
+        twin._quantized = {names.get(name, name) for name in self._quantized}
+        return twin
+
     def meant_for(self, model: nn.Module) -> "FromArrays":
         meant = self._copy()
         if isinstance(model, Placed):

@@ -1,5 +1,6 @@
 """What the caller does around an import, in its modes and its threads, changes nothing."""
 
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -69,7 +70,6 @@ def test_so_may_published_models_be_loaded(tmp_path):
         assert list(pool.map(loaded, range(16))) == [alone] * 16
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PyTorch's flag is the process's.")
 def test_another_threads_model_does_not_take_itself_for_exported():
     """The package `kernels` asks, and then keeps the state of all threads in one variable."""
     seen = set()
@@ -80,3 +80,28 @@ def test_another_threads_model_does_not_take_itself_for_exported():
 
         job_of(Net(lambda _, h: ask() or h))
     assert seen == {False}
+
+
+def test_another_threads_pass_may_begin_before_a_capture_and_end_in_it():
+    other, module = small("llama"), small("llama")
+    began, capturing = threading.Event(), threading.Event()
+
+    def states():
+        return torch.stack(other(torch.tensor(IDS), output_hidden_states=True).hidden_states)
+
+    def wait(*_):
+        began.set()
+        capturing.wait(600)
+
+    def let_it_end(*_):
+        capturing.set()
+        found.exception()
+
+    wanted = states()
+    other.model.layers[0].self_attn.q_proj.register_forward_hook(wait)
+    module.model.layers[0].self_attn.q_proj.register_forward_hook(let_it_end)
+    with ThreadPoolExecutor(1) as pool:
+        found = pool.submit(states)
+        began.wait(600)
+        job_of(module, {"input_ids": IDS, "labels": IDS})
+    assert torch.equal(found.result(), wanted)

@@ -169,3 +169,14 @@ def test_a_head_of_another_size_is_refused_with_advice_that_works(tmp_path):
     kind = transformers.AutoModelForSequenceClassification
     module = kind.from_pretrained(tmp_path, num_labels=3, ignore_mismatched_sizes=True)
     assert samebits.from_torch(module)[1].new_tensors == {"classifier.weight", "classifier.bias"}
+
+
+def test_a_folder_with_transformers_earlier_names_serves_as_weights(tmp_path):
+    saved = small("vit", "ImageClassification", image_size=8, patch_size=4)
+    saved.save_pretrained(tmp_path)
+    data = {"pixel_values": np.ones((4, 3, 8, 8), "f4"), "labels": np.arange(4) % 2}
+    model, weights = samebits.from_torch(saved)
+    wanted = samebits.Job(model, data, samebits.Train(1, 4), weights=weights)
+    model, _ = samebits.from_torch(type(saved)(saved.config))
+    job = samebits.Job(model, data, samebits.Train(1, 4), weights=tmp_path)
+    assert job.weights.seal() == wanted.weights.seal()

@@ -25,6 +25,7 @@ from samebits.models.pytorch.calls import ONE_MODE, ROWS, Call
 from samebits.models.pytorch.folding import steady
 from samebits.models.pytorch.guards import HOOK, require_capturable, require_own_memory
 from samebits.models.pytorch.origins import is_installed, is_users
+from samebits.models.pytorch.other_threads import compiling_only_here
 from samebits.models.pytorch.reading import HIDDEN, Reader, by_name
 from samebits.models.pytorch.rewriting import as_called
 from samebits.models.pytorch.small_integers import types_in_question
@@ -269,7 +270,7 @@ def attributes_of(parts: Iterable[Any], others: object = None) -> Snapshot:
     return Snapshot([others, *map(vars, parts)])
 
 
-def _export(wrapped: Any, fields: Mapping[str, Field], rows: int) -> Any:
+def export(wrapped: Any, fields: Mapping[str, Field], rows: int) -> Any:
     batch = wrapped.tensors({k: np.zeros((rows, *f.shape), f.dtype) for k, f in fields.items()})
     before = attributes_of(wrapped.module.modules())
     # Nothing reads PyTorch's own stack traces, which take a sixth of an export.
@@ -277,7 +278,7 @@ def _export(wrapped: Any, fields: Mapping[str, Field], rows: int) -> Any:
     torch.fx.config.do_not_emit_stack_traces = True
     try:
         # Export makes many objects that all stay alive, so collecting only costs time.
-        with without_collections(), torch.fx.traceback.preserve_node_meta():
+        with without_collections(), compiling_only_here(), torch.fx.traceback.preserve_node_meta():
             return torch.export.export(wrapped, (batch,), strict=False)
     except Refused:
         raise
@@ -324,10 +325,15 @@ def _require_alike(small: Any, large: Any, real: Any, rows: int) -> None:
         if not _follows(first, second, third, rows):
             line = three[0].meta.get("custom", {}).get("line", "its end")
             raise Refused(f"The module depends on the size of the batch, at {line}. {advice}")
-    for name, value in small.constants.items():
-        others = (each.constants.get(name) for each in (large, real))
-        if not all(np.array_equal(as_array(value), as_array(x), equal_nan=True) for x in others):
-            raise Refused(f"The module makes a tensor from the size of the batch. {advice}")
+    if not all(_has_constants_of(small, each) for each in (large, real)):
+        raise Refused(f"The module makes a tensor from the size of the batch. {advice}")
+
+
+def _has_constants_of(first: Any, other: Any) -> bool:
+    return all(
+        np.array_equal(as_array(value), as_array(other.constants.get(name)), equal_nan=True)
+        for name, value in first.constants.items()
+    )
 
 
 def _steps(program: Any) -> list[tuple[str, str]]:
@@ -351,7 +357,7 @@ class Capture:
     def __init__(self, wrapped: WithLoss, fields: Mapping[str, Field]) -> None:
         module = wrapped.module
         require_capturable(module)
-        small, large = (_export(wrapped, fields, rows) for rows in (ROWS, ROWS + 1))
+        small, large = (export(wrapped, fields, rows) for rows in (ROWS, ROWS + 1))
         self._wrapped, self._programs, self._fields = wrapped, (small, large), fields
         first_names = {id(value): name for name, value in module.named_parameters()}
         held = dict(wrapped.named_buffers(remove_duplicate=False)) | small.constants
@@ -375,6 +381,12 @@ class Capture:
         names = [name.removeprefix("train/") for name in small.call_spec.out_spec.context[1:]]
         return loss, dict(zip(names, metrics, strict=True))
 
+    def has_steps_of(self, program: Any) -> bool:
+        """Whether another export for `ROWS` rows has the same operations and constants."""
+        own = self._programs[0]
+        graphs = [[str(x.graph) for x in each.graph_module.modules()] for each in (own, program)]
+        return graphs[0] == graphs[1] and _has_constants_of(own, program)
+
     def require_one_mode(self, training: Container[Any]) -> None:
         """Refuses the user's own branch on the mode, which real rows might not show.
 
@@ -387,7 +399,7 @@ class Capture:
             return
         for part in parts:
             part.training = part in training and part not in own
-        programs = self._programs[0], _export(self._wrapped, self._fields, ROWS)
+        programs = self._programs[0], export(self._wrapped, self._fields, ROWS)
         for (step, line), (other, place) in zip_longest(*map(_steps, programs), fillvalue=("", "")):
             if step != other:
                 lines = " and ".join(dict.fromkeys(filter(None, (line, place))))
@@ -404,5 +416,5 @@ class Capture:
         """Refuses a module that treats this batch otherwise than the two small ones suggest."""
         small, large = self._programs
         rows = max(batch, ROWS + 1)
-        real = large if rows == ROWS + 1 else _export(self._wrapped, self._fields, rows)
+        real = large if rows == ROWS + 1 else export(self._wrapped, self._fields, rows)
         _require_alike(small, large, real, rows)

@@ -53,6 +53,20 @@ def _drawn_head(task: Any) -> list[Any]:
     return head if name.endswith(_TASKS) and saved and name not in saved else []
 
 
+def names_by_saved_name(module: Any) -> dict[str, str]:
+    """transformers saves some models, such as ViT, with the names of its earlier releases."""
+    saving = sys.modules.get("transformers.modeling_utils")
+    if not saving or not isinstance(module, saving.PreTrainedModel):
+        return {}
+    state = {name: torch.empty_like(x, device="meta") for name, x in module.state_dict().items()}
+    names = {id(x): name for name, x in state.items()}
+    try:
+        saved = saving.revert_weight_conversion(module, state)
+    except Exception:  # It converts values too, and needs them.
+        return {}
+    return {key: names[id(x)] for key, x in saved.items() if id(x) in names}
+
+
 def _has_users_operations(calls: Sequence[Call], plain: Any) -> bool:
     """From a hook or a patch. Those of a loss come after the last layer, and outside any."""
     layers = [call for call in calls if call.op == "dense"]
@@ -69,7 +83,7 @@ def _built(kind: Any, config: Any) -> Any:
         return None
 
 
-def unlike_its_base(wrapped: WithLoss, fields: Mapping[str, Field]) -> bool:
+def unlike_its_base(wrapped: WithLoss, fields: Mapping[str, Field], calls: Sequence[Call]) -> bool:
     """Whether a user's subclass has other logits than the model that its config's type names."""
     module = wrapped.module
     bases = (x for x in type(module).__mro__ if x.__module__.startswith("transformers.models."))
@@ -78,7 +92,7 @@ def unlike_its_base(wrapped: WithLoss, fields: Mapping[str, Field]) -> bool:
         return False
     is_abstract = base.__name__.endswith("PreTrainedModel")
     plain = _language_model_in(module) if is_abstract else _built(base, module.config)
-    return plain is not None and computes_otherwise(plain, wrapped, fields)
+    return plain is not None and computes_otherwise(plain, wrapped, fields, calls)
 
 
 def _language_model_in(module: Any) -> Any:
@@ -114,7 +128,7 @@ def unlike_config(
     needed = {name: x.shape for name, x in plain.named_parameters() if _has_place(module, name)}
     if any(name not in own or own[name].shape != shape for name, shape in needed.items()):
         return True
-    return computes_otherwise(plain, wrapped, fields)
+    return computes_otherwise(plain, wrapped, fields, calls)
 
 
 def _has_other_layers(module: Any, plain: Any) -> bool:

@@ -3,7 +3,7 @@
 import copy
 import json
 import sys
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import replace
 from typing import Any
@@ -40,7 +40,7 @@ from samebits.models.pytorch.losses import BatchTotal
 from samebits.models.pytorch.moves import MOVES
 from samebits.models.pytorch.origins import is_users
 from samebits.models.pytorch.scope import Scope
-from samebits.models.pytorch.unfed import UNFED, unfed_arguments
+from samebits.models.pytorch.unfed import OF_TOKENIZERS, UNFED, unfed_arguments
 from samebits.models.pytorch.values import Value
 from samebits.nn import tape
 from samebits.nn.mending import mended
@@ -170,6 +170,18 @@ class Imported(Placed):
             self._let_freeze()
         return model
 
+    def by_own_names(self, weights: FromArrays) -> FromArrays:
+        """For weights from a file. They are renamed only if more parameters then have values."""
+        from samebits.models.pytorch.described import names_by_saved_name
+
+        def lacking(names: Iterable[str]) -> set[str]:
+            return self.names - {self.aliases.get(name, name) for name in names}
+
+        if not (before := lacking(weights.arrays())):
+            return weights
+        renamed = weights.renamed(names_by_saved_name(self._module))
+        return renamed if lacking(renamed.arrays()) < before else weights
+
     def _stale(self, weights: object) -> str | None:
         """Only for the first job: after it, a script may load what it trained into the module."""
         if not isinstance(weights, FromArrays) or weights.arrays() is not self.copied:
@@ -203,13 +215,31 @@ class Imported(Placed):
         self.read(train.batch)
         with self.eager.as_captured():
             self.sources = self._described(wrapped, fields)
-        self.sources[UNFED] = unfed_arguments(self._module, {*fields, *self._arguments})
+        self.sources[UNFED] = self._unfed(fields, adapted)
         if adapted and (layers := layers_that_do_more(self._calls)):
             self.sources["not_only_linear"] = layers
         if wrapped.own_lines:
             self.sources[OWN_LINES] = blake3(
                 "\n".join(sorted(wrapped.own_lines)).encode()
             ).hexdigest()
+
+    def _unfed(self, fields: Mapping[str, Field], adapted: bool) -> list[str]:
+        """Without those of a tokenizer's fields that the user's own code would ignore."""
+        from samebits.models.pytorch.capture import WithLoss
+        from samebits.models.pytorch.ignored import ignores
+
+        names = unfed_arguments(self._module, {*fields, *self._arguments})
+        if self.on_tokens or not mended() or not self._has_own_code():
+            return names
+        for name in sorted(OF_TOKENIZERS.intersection(names)):
+            wrapped = WithLoss(self._module, fields, self._arguments, adapted)
+            with self.eager.as_captured():
+                if ignores(name, wrapped, fields, self.capture):
+                    names.remove(name)
+        return names
+
+    def _has_own_code(self) -> bool:
+        return any(is_users(type(part).forward) for part in self._module.modules())
 
     def _described(self, wrapped: Any, fields: Mapping[str, Field]) -> Table:
         from samebits.models.pytorch.described import unlike_config, unlike_its_base
@@ -223,10 +253,9 @@ class Imported(Placed):
             "architectures": [type(self._module).__name__]
         }
         keys.pop(NEEDS_CLASS, None)
-        if unlike_its_base(wrapped, fields):
+        if unlike_its_base(wrapped, fields, self._calls):
             keys[NEEDS_CLASS] = type(self._module).__name__
-        forwards = (type(part).forward for part in self._module.modules())
-        own = {"own_code": True} if any(map(is_users, forwards)) else {}
+        own = {"own_code": True} if self._has_own_code() else {}
         read = {place.tensor for place in self.places.values()}
         unlike = (
             {"unlike_config": True} if unlike_config(wrapped, fields, read, self._calls) else {}

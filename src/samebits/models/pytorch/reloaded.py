@@ -4,8 +4,8 @@ Most other attributes are harmless, such as a layer's number after an earlier on
 """
 
 import inspect
-from collections.abc import Mapping
-from functools import partial
+from collections.abc import Container, Mapping, Sequence
+from contextlib import suppress
 from types import BuiltinFunctionType, FunctionType
 from typing import Any
 
@@ -13,15 +13,18 @@ import numpy as np
 import torch
 
 from samebits.graph.nodes import Field
+from samebits.models.pytorch.calls import Call, behind
 from samebits.models.pytorch.capture import WithLoss
+from samebits.models.pytorch.logits import ends_otherwise, results_of
+from samebits.models.pytorch.unfed import OF_TOKENIZERS
 
-_ROUNDING = 1e-5  # of the largest logit
 _TOKENS = ("input_ids", "decoder_input_ids")
-_LAST_LAYERS = 8
 _Named = dict[str, Any]
 
 
-def computes_otherwise(plain: Any, wrapped: WithLoss, fields: Mapping[str, Field]) -> bool:
+def computes_otherwise(
+    plain: Any, wrapped: WithLoss, fields: Mapping[str, Field], calls: Sequence[Call]
+) -> bool:
     """`plain` is on the meta device. The caller undoes the changes to the wrapped module."""
     module = wrapped.module
     is_subclass = type(plain) is not type(module)
@@ -30,20 +33,21 @@ def computes_otherwise(plain: Any, wrapped: WithLoss, fields: Mapping[str, Field
         is_alike = not is_subclass and _settings(plain) == _settings(module)
         if is_alike and _has_buffers_of(plain, module):
             return False
-        own_row, plain_row = _made_up_row(wrapped, fields)
-        embedded = _noting_tokens(module) if is_subclass and "input_ids" in plain_row else []
-        found = _results(module, own_row)
-        if len(embedded) == 1 and embedded[0].numel() < plain_row["input_ids"].numel():
-            plain_row = {"input_ids": embedded[0]}  # It has cut off its last target.
+        of_tokens = _token_fields(module, calls) if is_subclass else ()
+        own_row, plain_row = _made_up_row(wrapped, fields, of_tokens)
+        passed = _Passed(module)
+        found = results_of(module, own_row)
+        if is_subclass:
+            plain_row = passed.instead_of(plain_row)
     except Exception:  # Then nothing shows a difference.
         return False
     try:
         _share_weights(plain, module)
         accepted = inspect.signature(plain.forward).parameters if is_subclass else plain_row
-        wanted = _results(plain, {k: x for k, x in plain_row.items() if k in accepted})
+        wanted = results_of(plain, {k: x for k, x in plain_row.items() if k in accepted})
     except Exception:  # A subclass may take other arguments than its base.
         return not is_subclass
-    return _ends_otherwise(found, wanted)
+    return ends_otherwise(found, wanted)
 
 
 def _unsaved_buffers(module: Any) -> dict[str, Any]:
@@ -109,18 +113,41 @@ def _share_weights(plain: Any, module: Any) -> None:
             _put(plain, name, torch.nn.Parameter(zeros))
 
 
-def _made_up_row(wrapped: WithLoss, fields: Mapping[str, Field]) -> tuple[_Named, _Named]:
-    """By the names of the module's own arguments, and by transformers' names."""
-    draws, row, names = np.random.default_rng(0), {}, {}
+def _token_fields(module: Any, calls: Sequence[Call]) -> set[str]:
+    """Those whose values reach its embedding as they are, or cut or joined."""
+
+    def sources(call: Call) -> set[str]:
+        call = behind(call, "slice", "select", "reshape", "permute", "cast", "masked_fill")
+        if call.op == "cat":
+            return {name for part in call.inputs() for name in sources(part)}
+        return {call["name"]} if call.op == "input" else set()
+
+    lookups = [x for x in calls if x.op == "embedding" and x[0].op == "parameter"]
+    table = module.get_input_embeddings().weight if lookups else None
+    names = {name for name, x in module.named_parameters() if x is table}
+    return {name for x in lookups if x[0]["name"] in names for name in sources(x[1])}
+
+
+def _made_up_row(
+    wrapped: WithLoss, fields: Mapping[str, Field], of_tokens: Container[str]
+) -> tuple[_Named, _Named]:
+    """By the names of the module's own arguments, and by transformers' names.
+
+    All its fields have the same tokens, so any of the module's passes can be compared.
+    """
+    row, names = {}, {}
     for argument, name in (wrapped.arguments or {"input_ids": "inputs"}).items():
         shape, dtype = (1, *fields[name].shape), np.dtype(fields[name].dtype)
+        draws = np.random.default_rng(0)
         is_renamed = name in ("inputs", "input_ids") and argument not in (*_TOKENS, "labels")
         names[argument] = "input_ids" if is_renamed else argument
-        if names[argument] in _TOKENS:
+        if names[argument] in _TOKENS or name in of_tokens:
             config = wrapped.module.config.get_text_config()
             padding = [0, getattr(config, "pad_token_id", None) or 0]
             tokens = np.setdiff1d(np.arange(config.vocab_size), padding)
             row[argument] = draws.choice(tokens, shape).astype(dtype)
+        elif argument == "position_ids":
+            row[argument] = np.indices(shape, dtype)[-1]
         elif dtype.kind == "f" and "mask" not in argument:
             row[argument] = draws.random(shape).astype(dtype)
         else:
@@ -129,36 +156,39 @@ def _made_up_row(wrapped: WithLoss, fields: Mapping[str, Field]) -> tuple[_Named
     return own, {names[argument]: x for argument, x in own.items()}
 
 
-def _noting_tokens(module: Any) -> list[Any]:
-    """A list that gets the tokens of each call of its embedding."""
-    tokens: list[Any] = []
-    embedding = module.get_input_embeddings()
-    embedding.register_forward_pre_hook(lambda _, inputs: tokens.extend(inputs[:1]))
-    return tokens
+class _Passed:
+    """Notes what a subclass passes on, which it may have renamed or cut."""
 
+    def __init__(self, module: Any) -> None:
+        self._module = module
+        self._tokens: list[Any] = []  # of each call of its embedding
+        self._arguments: list[_Named] = []  # of each call of a model inside it
+        with suppress(NotImplementedError, AttributeError):  # It takes no tokens.
+            table = module.get_input_embeddings().weight
+            for part in module.modules():
+                if isinstance(part, torch.nn.Embedding) and part.weight is table:
+                    part.register_forward_pre_hook(lambda _, args: self._tokens.extend(args[:1]))
+                elif part is not module and hasattr(part, "main_input_name"):
+                    part.register_forward_pre_hook(self._note, with_kwargs=True)
 
-def _results(module: Any, arguments: _Named) -> _Named:
-    """What its last linear layers gave, in their order. The name "" has the logits it returns."""
-    results: _Named = {}
+    def _note(self, part: Any, args: Any, kwargs: _Named) -> None:
+        names = inspect.signature(part.forward).parameters
+        self._arguments.append(dict(zip(names, args, strict=False)) | kwargs)
 
-    def note(name: str, layer: Any, inputs: Any, output: Any) -> None:
-        results.setdefault(name, output.clone())
-        if len(results) > _LAST_LAYERS:
-            del results[next(iter(results))]
-
-    for name, part in module.named_modules():
-        part.training = False
-        if isinstance(part, torch.nn.Linear):
-            part.register_forward_hook(partial(note, name))
-    with torch.no_grad():
-        output = module(**arguments)
-    logits = output.get("logits") if isinstance(output, Mapping) else None
-    return results | ({"": logits} if isinstance(logits, torch.Tensor) else {})
-
-
-def _ends_otherwise(found: _Named, wanted: _Named) -> bool:
-    """By the last result that both have in one shape. A subclass may return only its loss."""
-    for name, y in reversed(wanted.items()):
-        if name in found and found[name].shape == y.shape:
-            return bool((found[name].float() - y).abs().max() > _ROUNDING * y.abs().max())
-    return False
+    def instead_of(self, row: _Named) -> _Named:
+        """Only what a caller of its base could have as data: not its own positions or attention."""
+        if not self._tokens or self._module.main_input_name != "input_ids":
+            return row
+        is_pair = self._module.config.is_encoder_decoder
+        tokens = dict(zip(_TOKENS[: 1 + is_pair], self._tokens, strict=False))
+        if "input_ids" in row:
+            is_cut = tokens["input_ids"].numel() < row["input_ids"].numel()
+            if not is_cut or len(self._tokens) > len(tokens):
+                return row
+        others = {name: x for name, x in row.items() if name == "pixel_values"}
+        for name, x in self._arguments[0].items() if self._arguments else ():
+            if name in OF_TOKENIZERS and getattr(x, "shape", None) == tokens["input_ids"].shape:
+                is_from_the_row = name in row and torch.isin(x, row[name]).all()
+                if is_from_the_row or name == "attention_mask":
+                    others[name] = x
+        return tokens | others
