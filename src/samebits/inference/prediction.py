@@ -5,13 +5,14 @@ from collections.abc import Mapping
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from samebits import data as datasets
 from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
 from samebits.graph.graph import Graph, needed_nodes
-from samebits.graph.nodes import Field
+from samebits.graph.nodes import Field, Node
 from samebits.inference.masks import Unread, require_plain, unread_fields
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, StrPath, runner_for
@@ -40,10 +41,10 @@ def predict(
     if graph.output is None:
         raise Refused(f"{trained.name} predicts nothing: no nn.output(x) leads to its loss.")
     require_trained_output(graph)
-    for node in map(graph.nodes.__getitem__, needed_nodes(graph.nodes, [graph.output])):
-        if node.op == "input" and dataset.fields.get(node.name) != graph.fields[node.name]:
+    for name in _fields_behind(graph, graph.output):
+        if dataset.fields.get(name) != graph.fields[name]:
             raise Refused(
-                f"{trained.name} reads {node.name}, as {graph.fields[node.name]}, but the data has "
+                f"{trained.name} reads {name}, as {graph.fields[name]}, but the data has "
                 f"{dict(dataset.fields)}."
             )
     row_bytes = 4 * graph.types[graph.output].size // graph.batch
@@ -54,6 +55,20 @@ def predict(
     if trained.captured_for:  # A capture loses the axis of rows of one token.
         return outputs.reshape(len(dataset), -1, outputs.shape[-1])
     return outputs
+
+
+def _fields_behind(graph: Graph, output: int) -> list[str]:
+    """Those whose values count. `expand_as` takes only a shape, by a choice between equals."""
+
+    def is_no_choice(node: Node) -> bool:
+        branches = [graph.nodes[i] for i in node.inputs[1:]]
+        if node.op != "where" or any(x.op != "constant" for x in branches):
+            return False
+        first, second = (graph.constants[x.ints[0]] for x in branches)
+        return first == second
+
+    nodes = [replace(node, inputs=()) if is_no_choice(node) else node for node in graph.nodes]
+    return [nodes[i].name for i in needed_nodes(nodes, [output]) if nodes[i].op == "input"]
 
 
 def _as_in_training(trained: Trained, fields: Mapping[str, Field]) -> Mapping[str, Field]:
@@ -78,7 +93,11 @@ def _outputs(
     size = math.ceil(rows.size / graph.leaf_rows) * graph.leaf_rows
     make = partial(Forward, graph, [node], size, rank.group, rank.weights)
     forward = rank.programs.get(("predict", id(graph), size), make)
-    (output,) = forward.run(dataset.read(np.arange(rows.lo, rows.lo + size).clip(max=rows.hi - 1)))
+    batch = dataset.read(np.arange(rows.lo, rows.lo + size).clip(max=rows.hi - 1))
+    for name, field in graph.fields.items():
+        if dataset.fields.get(name) != field:  # At most its shape is needed.
+            batch[name] = np.zeros((size, *field.shape), field.dtype)
+    (output,) = forward.run(batch)
     if rank.group.index:  # The group's first rank has the same.
         return np.empty(0, np.float32)
     return output[: rows.size * len(output) // size].copy()

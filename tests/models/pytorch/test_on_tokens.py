@@ -60,6 +60,16 @@ def test_so_is_one_that_a_hook_adds():
         require_as_in_pytorch(job_of(module, DATA))
 
 
+@pytest.mark.parametrize("options", [{}, {"label_smoothing": 0.1}, {"ignore_index": IDS[7, 3]}])
+def test_its_labels_may_be_shifted_by_its_caller(options):
+    class Own(needs.module("transformers").LlamaForCausalLM):
+        def loss_function(self, logits, labels, **_):
+            return F.cross_entropy(logits.mT, labels, **options)
+
+    with pytest.raises(samebits.Refused, match="a loss of its own") if options else nullcontext():
+        require_as_in_pytorch(job_of(Own(small("llama").config), DATA))
+
+
 def written_out(logits, labels):
     logits = logits[:, :-1]
     return (logits.logsumexp(-1) - logits.gather(-1, labels[:, 1:, None])[..., 0]).mean()

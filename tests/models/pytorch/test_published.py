@@ -171,6 +171,17 @@ def test_a_head_of_another_size_is_refused_with_advice_that_works(tmp_path):
     assert samebits.from_torch(module)[1].new_tensors == {"classifier.weight", "classifier.bias"}
 
 
+def test_a_model_with_a_class_token_predicts_without_labels(tmp_path):
+    model, weights = samebits.from_torch(small("vit", "ImageClassification", image_size=16))
+    images = {"pixel_values": np.random.default_rng(0).random((4, 3, 16, 16), "f4")}
+    data = images | {"labels": np.arange(4) % 2}
+    job = samebits.Job(model, data, samebits.Train(1, 4), weights=weights)
+    samebits.train_reference(job, tmp_path)
+    assert np.array_equal(*(samebits.predict(tmp_path, x, ranks=1) for x in (images, data)))
+    with pytest.raises(samebits.Refused, match="reads pixel_values"):
+        samebits.predict(tmp_path, {"labels": data["labels"]}, ranks=1)
+
+
 def test_a_folder_with_transformers_earlier_names_serves_as_weights(tmp_path):
     saved = small("vit", "ImageClassification", image_size=8, patch_size=4)
     saved.save_pretrained(tmp_path)

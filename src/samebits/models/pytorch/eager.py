@@ -199,6 +199,11 @@ class Eager:
         self._trains = {
             p: trains.get(name, p.requires_grad) for name, p in wrapped.module.named_parameters()
         }
+        self.keeps_cache = True  # Otherwise transformers' `use_cache` is off, as in release 0.3.0.
+
+    def configs_with_a_cache(self) -> list[Any]:
+        configs = [getattr(part, "config", None) for part in self._parts]
+        return [config for config in configs if getattr(config, "use_cache", None) is True]
 
     @contextmanager
     def _undoing_changes(self) -> Iterator[None]:
@@ -221,10 +226,9 @@ class Eager:
             self._attributes.restore()
             for part in () if mended() else self._parts:
                 _copy_containers(part)
-                config = getattr(part, "config", None)
-                if getattr(config, "use_cache", None) is True:
-                    undo.callback(setattr, config, "use_cache", True)
-                    config.use_cache = False  # type: ignore[union-attr]
+            for config in () if mended() and self.keeps_cache else self.configs_with_a_cache():
+                undo.callback(setattr, config, "use_cache", True)
+                config.use_cache = False
             for p, trains in self._trains.items():
                 p.grad, p.requires_grad = None, trains
             yield

@@ -4,9 +4,9 @@ import copy
 import json
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from blake3 import blake3
@@ -46,10 +46,17 @@ from samebits.nn import tape
 from samebits.nn.mending import mended
 from samebits.nn.metrics import metric_of_terms
 
+if TYPE_CHECKING:
+    from samebits.models.pytorch.capture import Capture
+
 OWN_LINES = "own_lines"  # in the sources: a hash of the user's lines that call PyTorch
 _RULES = {**MOVES, **LAYERS}
 _KNOWN = {*_RULES, *ELEMENTWISE, *LOSSES, "input", "parameter", "constant", "arange"}
 _RANDOM = ("rand", "bernoulli", "normal", "uniform", "multinomial")
+_NO_CACHE = (
+    "It works without transformers' cache, which needs the layers numbered in their order. Set "
+    "module.config.use_cache = False."
+)
 
 
 def from_torch(
@@ -198,7 +205,7 @@ class Imported(Placed):
     def _capture(
         self, fields: Mapping[str, Field], train: Train, weights: object, adapted: bool
     ) -> None:
-        from samebits.models.pytorch.capture import Capture, WithLoss
+        from samebits.models.pytorch.capture import WithLoss
         from samebits.models.pytorch.described import layers_that_do_more
         from samebits.models.pytorch.eager import Eager
 
@@ -210,8 +217,7 @@ class Imported(Placed):
         arrays = weights.arrays() if isinstance(weights, FromArrays) and mended() else {}
         with with_buffers(self._module, arrays) as self._own_buffers:
             self.eager = Eager(wrapped, self._wanted)
-        with self.eager.as_captured():
-            self.capture = Capture(wrapped, fields)
+        self.capture = self._exported(wrapped, fields)
         self.read(train.batch)
         with self.eager.as_captured():
             self.sources = self._described(wrapped, fields)
@@ -222,6 +228,21 @@ class Imported(Placed):
             self.sources[OWN_LINES] = blake3(
                 "\n".join(sorted(wrapped.own_lines)).encode()
             ).hexdigest()
+
+    def _exported(self, wrapped: Any, fields: Mapping[str, Field]) -> "Capture":
+        """Release 0.3.0 turned transformers' cache off, and its run's module may need that."""
+        from samebits.models.pytorch.capture import Capture
+
+        try:
+            with self.eager.as_captured():
+                return Capture(wrapped, fields)
+        except Refused as error:
+            if mended() and self.eager.configs_with_a_cache():
+                self.eager.keeps_cache = False
+                self.flaw = self.flaw or f"{error} {_NO_CACHE}"
+                with suppress(Refused), self.eager.as_captured():
+                    return Capture(wrapped, fields)
+            raise
 
     def _unfed(self, fields: Mapping[str, Field], adapted: bool) -> list[str]:
         """Without those of a tokenizer's fields that the user's own code would ignore."""

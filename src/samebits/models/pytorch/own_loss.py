@@ -70,7 +70,9 @@ def require_plain_loss(
 
     `targets` says for each of so many tokens whether the data may have it as a target.
     """
-    name, loss = type(module).__name__, _OwnLoss(module, run, batch)
+    name = type(module).__name__
+    loss_on = partial(_OwnLoss, module, run, shifts=_shifts_labels(module, run, batch))
+    loss = loss_on(batch)
     watch = Watch(list(module.named_modules(prefix=name)), any_growth=False)
     try:
         with watch.first_pass():
@@ -95,14 +97,24 @@ def require_plain_loss(
     if flaw:
         raise Refused(flaw)
     suspects, vocab = loss.suspects()
-    is_special = cache(partial(_is_special, module, run, batch))
+    is_special = cache(partial(_is_special, loss_on, batch))
     if not any(map(is_special, suspects.among(np.ones(vocab, bool)))):
         return  # without reading the data
     for token in filter(is_special, suspects.among(targets(vocab))):
         raise Refused(f"{name} has a loss of its own for the token {token}. {_ADVICE}")
 
 
-def _is_special(module: Any, run: Callable[..., Any], batch: Mapping[str, Any], token: int) -> bool:
+def _shifts_labels(module: Any, run: Callable[..., Any], batch: Mapping[str, Any]) -> bool:
+    """As transformers' models do, unlike a port whose data loader has done it."""
+    if "targets" in inspect.signature(module.forward).parameters:
+        return False
+    with suppress(Exception):  # The caller reports it.
+        if _OwnLoss(module, run, batch, shifts=True).has_other_value():
+            return _OwnLoss(module, run, batch, shifts=False).has_other_value()
+    return True
+
+
+def _is_special(loss_on: Callable[..., "_OwnLoss"], batch: Mapping[str, Any], token: int) -> bool:
     """Whether the loss is another on rows in which every second target is this token."""
     rows = {name: x.clone() for name, x in batch.items()}
     rows["inputs"][:, 1::2] = token
@@ -110,20 +122,23 @@ def _is_special(module: Any, run: Callable[..., Any], batch: Mapping[str, Any], 
     if "mask" in rows:
         rows["mask"][..., ::2] = 1
     try:
-        return _OwnLoss(module, run, rows).has_other_value()
+        return loss_on(rows).has_other_value()
     except Exception:  # as for the token that stands for an image
         return False
 
 
 class _OwnLoss:
-    """The loss that a module makes of `targets`, or else of `labels`, which it shifts itself."""
+    """The loss that a module makes of `targets`, or else of `labels`."""
 
-    def __init__(self, module: Any, run: Callable[..., Any], batch: Mapping[str, Any]) -> None:
+    def __init__(
+        self, module: Any, run: Callable[..., Any], batch: Mapping[str, Any], shifts: bool
+    ) -> None:
+        """If it `shifts` them itself, it gets its inputs as labels."""
         self._module, ids = module, batch["inputs"]
         accepted = inspect.signature(module.forward).parameters
         self._argument = "targets" if "targets" in accepted else "labels"
         self.is_declared = self._argument in accepted
-        self._first = int(self._argument == "labels")
+        self._first = int(shifts)
         self._labels = ids if self._first else batch["targets"]
         self._ignoring = self._labels.clone()
         counted = _counted(batch)[:, : ids.shape[1] - self._first]
