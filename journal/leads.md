@@ -9,6 +9,3 @@ Model testers saw each of these once, or only read it in the code, while they tr
 
 **Models**
 
-- A progress bar that `forward` updates may be refused as a counter. 0.3.0 accepted it.
-- The export of a harmless subclass that cuts both `input_ids` and `position_ids` is marked as needing its class.
-- A ViT's folder is refused as `weights`, since its tensors have other names than the module's.
