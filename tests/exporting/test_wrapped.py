@@ -337,3 +337,18 @@ def test_so_does_each_of_several_heads(finish):
 
     assert not needs_class(small("bert", "PreTraining"), forward, DATA)
     assert needs_class(small("bert", "PreTraining"), forward, DATA, change)
+
+
+@pytest.mark.parametrize("family", ["llama", "gpt2"])
+def test_a_pass_under_no_grad_leaves_an_adapter_exportable(tmp_path, family):
+    class Distilling(torch.nn.ModuleList):
+        def forward(self, input_ids):
+            with torch.no_grad():
+                target = self[0](input_ids.flip(1)).logits
+            return torch.nn.functional.mse_loss(self[0](input_ids).logits, target)
+
+    model, weights = samebits.from_torch(Distilling([small(family)]))
+    job = samebits.Job(model, DATA, samebits.Train(1, 8), weights=weights, lora=samebits.LoRA())
+    samebits.train_reference(job, tmp_path / "run")
+    samebits.export(tmp_path / "run", tmp_path / "out", adapter=True)
+    assert (tmp_path / "out/adapter_config.json").exists()

@@ -15,7 +15,7 @@ from samebits.models.pytorch.capture import WithLoss
 from samebits.models.pytorch.origins import is_known
 from samebits.models.pytorch.reloaded import computes_otherwise, is_rounded
 
-_LINEAR = ("dense", "parameter", "constant", "reshape", "permute", "cast")
+_LINEAR = ("dense", "parameter", "constant", "reshape", "permute", "cast", "detach")
 _LOADED = "_is_hf_initialized"  # on each parameter that transformers has read from a file
 _TASKS = ("Classification", "QuestionAnswering", "MultipleChoice")
 _LIBRARIES = ("torch.", "transformers.")
