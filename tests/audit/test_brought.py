@@ -111,6 +111,23 @@ def test_a_base_that_only_a_forks_config_named_is_not_vouched_for():
     assert "parent's weights" in said
 
 
+def test_nothing_of_a_forks_line_accuses_it():
+    train(A, 1, run="parent")
+    samebits.amend("parent", faster := {"optimizer.lr": 0.01})
+    train(A, 2, run="parent")
+    samebits.fork("parent", "job.toml", "run", overrides=B | faster)
+    train(B | faster, 4)
+    for audit in (
+        lambda: replay(A | faster),
+        lambda: samebits.replay("run", overrides=A, plain=True),
+        lambda: samebits.replay("run", 1, 2, overrides=B, plain=True),
+        lambda: samebits.rows("run", overrides=A),
+    ):
+        with pytest.raises(Refused, match="other steps"):
+            audit()
+    assert not samebits.replay("run", overrides={"data.files": "old/c.npy"}, plain=True).ok
+
+
 def test_a_parents_config_accuses_no_fork():
     train(A, 2, run="parent")
     samebits.fork("parent", "job.toml", "run", overrides=(own := A | {"train.steps": 4}))

@@ -1,15 +1,18 @@
-"""Whether a wrong result was found under a state that a fork or a rewind had taken out of a run."""
+"""A fork's ancestors, and the wrong results under a state that a fork or a rewind took out."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from itertools import dropwhile
 
 from samebits.audit.history import step_record
-from samebits.errors import Damaged, Refused
+from samebits.audit.status import Run
+from samebits.audit.stretches import open_parent
+from samebits.errors import Damaged, Refused, SamebitsError
 from samebits.store import Checkpoint, Rewound, RunLog, RunState
 from samebits.store.entries import Descent
 from samebits.store.faults import Fault
 from samebits.store.folders import checkpoint_in, is_marked_wrong, list_folders
+from samebits.store.log import last_good_state
 from samebits.store.void_notes import has_fault, lost_faults, noted_faults
 
 
@@ -62,17 +65,14 @@ def _was_redone(log: RunLog, origin: Checkpoint, fault: Fault) -> bool:
 
 
 def voided_origins(url: str, state: RunState) -> Iterator[str]:
-    """What a fork's parent, and that one's in turn, have found against the state that it took.
-
-    A run may come from anyone, so it can't make its reader call a store other than its own.
-    """
+    """What a fork's parent, and that one's in turn, have found against the state that it took."""
     heads = set()
     while state.start and state.start.parent and state.origin:
         parent = state.start.parent
         if parent.head in heads:  # Another run has taken the parent's place.
             return
         heads.add(parent.head)
-        if "\0" in parent.url or _bucket_of(parent.url) != _bucket_of(url):
+        if not _is_in_the_same_store(parent.url, url):
             raise Refused(f"{parent.url} is in another store.")
         log = RunLog.open(parent.url)
         fault = fault_under(log, parent.head, state.origin)
@@ -83,6 +83,24 @@ def voided_origins(url: str, state: RunState) -> Iterator[str]:
                 f"has voided there: {fault.text} Fork again, from a checkpoint that it has now."
             )
         state = log.state
+
+
+def ancestors_of(log: RunLog, parents: Sequence[Run]) -> Iterator[tuple[RunLog, RunState]]:
+    """Those that can be read, nearest first, each with its state when it was forked."""
+    while (start := log.state.start) and start.parent and start.origin:
+        if not (parents or _is_in_the_same_store(start.parent.url, log.store.url)):
+            return
+        try:
+            log, history = open_parent(start.parent, start.origin.digest, parents)
+        except SamebitsError:
+            return
+        yield log, last_good_state(history)
+        parents = parents[1:]
+
+
+def _is_in_the_same_store(parent: str, url: str) -> bool:
+    """A run may come from anyone, so it can't make its reader call a store other than its own."""
+    return "\0" not in parent and _bucket_of(parent) == _bucket_of(url)
 
 
 def _bucket_of(url: str) -> list[str]:

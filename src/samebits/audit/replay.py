@@ -17,6 +17,7 @@ from samebits import job as jobs
 from samebits.audit.computers import Computers
 from samebits.audit.inputs import Inputs, Mismatch, compare_specs
 from samebits.audit.old_skips import was_followed
+from samebits.audit.origins import ancestors_of
 from samebits.audit.receipts import Replay, spans
 from samebits.audit.recomputing import Recomputer, stages_on_the_way
 from samebits.audit.scratch import Request, agree_on_head
@@ -32,7 +33,7 @@ from samebits.cluster.events import Notice, Started
 from samebits.cluster.host.launch import require_counts
 from samebits.data.recorded import names_files
 from samebits.data.table import tokenizes
-from samebits.errors import Refused
+from samebits.errors import Damaged, Refused
 from samebits.job.amended import has_spec
 from samebits.job.callers_rows import as_the_runs_read, with_the_runs_rows
 from samebits.job.finding import Stage, stage_after, stages_of
@@ -127,7 +128,13 @@ def replay(
     difference = None
     try:
         bring = partial(
-            brought_inputs, log, job=job, data=data, overrides=computers.overrides, on_event=tell
+            brought_inputs,
+            log,
+            job=job,
+            data=data,
+            overrides=computers.overrides,
+            on_event=tell,
+            parents=parents,
         )
         try:
             inputs = bring(stages)
@@ -216,11 +223,39 @@ def brought_inputs(
     overrides: config.Overrides,
     on_event: Callable[[Notice], None] = _ignore,
     memo: datasets.Memo | None = None,
+    parents: Sequence[Run] = (),
 ) -> Inputs:
     """What the caller brought, which must be of some of these `stages`.
 
-    Raises `Mismatch` if it is not the run's at all.
+    Raises `Mismatch` if it is not the run's at all, nor that of a run that it was forked from.
     """
+    try:
+        return _inputs_for(log, stages, job, data, overrides, on_event, memo)
+    except Mismatch as mismatch:
+        line: list[Stage] = []
+        for ancestor, then in ancestors_of(log, parents):
+            line = [*stages_of(ancestor, then.all_amendments), *line]
+        if not line:
+            raise
+        try:
+            _inputs_for(log, [*line, *stages_of(log)], job, data, overrides, _ignore, memo)
+        except (Mismatch, Refused, Damaged):
+            raise mismatch from None
+    raise Refused(
+        "What you brought is of this run or one that it was forked from, but for other steps. Give "
+        "only that of the steps that you named, or of the stretches that were drawn."
+    )
+
+
+def _inputs_for(
+    log: RunLog,
+    stages: Sequence[Stage],
+    job: jobs.Job | str | PathLike[str] | None,
+    data: Any,
+    overrides: config.Overrides,
+    on_event: Callable[[Notice], None],
+    memo: datasets.Memo | None,
+) -> Inputs:
     logs = [stage.log for stage in stages]
     if job is None:
         rows = None if data is None else as_the_runs_read(datasets.as_dataset(data), logs)

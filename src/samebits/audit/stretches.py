@@ -121,7 +121,7 @@ def stretches_of(
 ) -> Iterator[Stretch]:
     start, origin = log.state.start, log.state.origin
     if start and start.parent and origin and first <= origin.step:
-        parent, history = _open_parent(start.parent, origin.digest, parents)
+        parent, history = open_parent(start.parent, origin.digest, parents)
         yield from stretches_of(parent, history, first, min(last, origin.step), parents[1:])
     if last > log.state.first_step:
         steps = {record.step: record for record in committed(records)}
@@ -138,10 +138,10 @@ def require_parents(log: RunLog, parents: Sequence[Run]) -> None:
         start, origin = log.state.start, log.state.origin
         if not (start and start.parent and origin):
             raise Refused(f"{log.store.url} is no fork, so leave out --parent {place}.")
-        log, _ = _open_parent(start.parent, origin.digest, [place])
+        log, _ = open_parent(start.parent, origin.digest, [place])
 
 
-def _open_parent(parent: Parent, digest: str, moved: Sequence[Run]) -> tuple[RunLog, list[Record]]:
+def open_parent(parent: Parent, digest: str, moved: Sequence[Run]) -> tuple[RunLog, list[Record]]:
     """A fork's parent, and its history as it was then, whatever was rewound since."""
     try:
         log = RunLog.open(moved[0] if moved else parent.url)
