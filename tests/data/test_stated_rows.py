@@ -2,6 +2,7 @@
 
 import threading
 from functools import cached_property, partial
+from unittest.mock import Mock
 
 import pytest
 from threadpoolctl import ThreadpoolController, threadpool_limits
@@ -153,3 +154,31 @@ def test_so_it_does_if_no_rank_can_get_the_dataset(tmp_path, monkeypatch):
     with pytest.raises(samebits.Refused, match=r"step 1 .*other rows"):
         samebits.fork(run, job(2, locked), tmp_path / "fork")
     samebits.fork(run, job(1, locked), tmp_path / "fork")
+
+
+@pytest.fixture
+def earlier_run(tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(callers_rows, "checked_row_samples", lambda *_: {})
+        samebits.train_reference(job(1), tmp_path / "run", until=2)
+    return tmp_path / "run"
+
+
+@pytest.mark.parametrize(
+    ("fault", "outcome"),
+    [
+        (samebits.SamebitsError("Rank 0 was killed by SIGKILL."), "other rows"),
+        (samebits.Unavailable("The store is down."), "is down"),
+    ],
+)
+def test_a_passing_fault_does_not_turn_the_check_off(earlier_run, monkeypatch, fault, outcome):
+    monkeypatch.setattr("samebits.audit.computers.run_steps", Mock(side_effect=fault))
+    with pytest.raises(samebits.SamebitsError, match=outcome):
+        samebits.train(job(2), earlier_run, ranks=1)
+
+
+def test_a_step_that_does_not_fit_this_machine_is_not_computed(earlier_run, monkeypatch, tmp_path):
+    refusal = samebits.Refused("The job needs more memory.")
+    monkeypatch.setattr("samebits.audit.computers.choose_layout", Mock(side_effect=refusal))
+    with pytest.warns(UserWarning, match="stay unchecked"):
+        samebits.fork(earlier_run, job(1), tmp_path / "fork")

@@ -80,6 +80,41 @@ def test_a_module_refuses_a_field_that_it_takes_but_trained_without(tmp_path, ca
                 use(tmp_path, ROWS | {name: np.tri(4, dtype=int)}, ranks=1)
 
 
+def test_an_earlier_runs_held_out_rows_show_that_it_trained_with_their_fields(tmp_path):
+    torch = needs.module("torch")
+
+    class Encoder(torch.nn.Embedding):
+        def forward(self, input_ids, labels):
+            h = super().forward(input_ids)[:, None]
+            h = torch.nn.functional.scaled_dot_product_attention(h, h, h)
+            return torch.nn.functional.cross_entropy(h[:, 0, 0], labels)
+
+    model, weights = samebits.from_torch(Encoder(7, 4))
+    data, kept = (ROWS | {"attention_mask": np.tri(4, k=k, dtype=int)} for k in (0, 1))
+    job = Job(model, data, Train(1, 4), weights=weights, held_out=kept)
+    del job.sources["unfed_arguments"]
+    samebits.train_reference(job, tmp_path)
+    (step,) = samebits.committed_steps(tmp_path)
+    assert samebits.evaluate(tmp_path, kept, ranks=1).loss == step.eval_loss
+    assert len(samebits.predict(tmp_path, kept, ranks=1)) == 4
+
+
+def test_a_causal_import_with_no_attention_takes_rows_that_are_padded_at_their_end(tmp_path):
+    transformers = needs.module("transformers")
+    config = transformers.RwkvConfig(vocab_size=7, hidden_size=8, num_hidden_layers=2)
+    model, weights = samebits.from_torch(transformers.RwkvForCausalLM(config))
+
+    def padded(mask):
+        ids = ROWS["input_ids"]
+        return {"input_ids": ids, "attention_mask": mask, "labels": np.where(mask, ids, -100)}
+
+    mask = np.tri(4, k=1, dtype=int)
+    samebits.train_reference(Job(model, padded(mask | 1), Train(1, 4), weights=weights), tmp_path)
+    assert samebits.evaluate(tmp_path, padded(mask), ranks=1).tokens == mask[:, 1:].sum()
+    with pytest.raises(Refused, match="attention_mask"):
+        samebits.evaluate(tmp_path, padded(mask[:, ::-1]), ranks=1)
+
+
 def test_but_not_one_that_it_ignored_in_training(tmp_path):
     samebits.train_reference(wrapped_job(False, ROWS | {"unused": np.arange(4)}), tmp_path)
     assert len(samebits.predict(tmp_path, ROWS | {"unused": np.ones(4, int)}, ranks=1)) == 4

@@ -12,15 +12,16 @@ from functools import partial
 from samebits.audit.computers import Computers
 from samebits.audit.inputs import Inputs, Mismatch
 from samebits.audit.recomputing import Recomputer
-from samebits.audit.stretches import stretches_of
+from samebits.audit.stretches import Stretch, stretches_of
 from samebits.cluster.events import Notice
 from samebits.data.chunks import fingerprint_of
-from samebits.errors import Refused, SamebitsError
+from samebits.errors import Refused, SamebitsError, Unavailable
 from samebits.job import Job
 from samebits.job.finding import memo_of, stages_of
 from samebits.job.row_samples import OTHER_ROWS_ADVICE, ROW_SAMPLES
 from samebits.store import RunLog
 from samebits.store.once import check_once
+from samebits.system.processes import Unpicklable
 
 Tell = Callable[[Notice], None]
 _UNCHECKED = "The dataset's rows stay unchecked."
@@ -43,10 +44,7 @@ def require_the_parents_rows(log: RunLog, job: Job, last: int) -> None:
     """For a fork after step `last`. It writes nothing to the parent."""
     if _unrecorded(log, job):
         with _refusing_other_rows(log, lambda notice: warnings.warn(notice.text, stacklevel=1)):
-            try:
-                _redo_steps(log, job, last, False, lambda _: None)
-            except Refused:  # Ranks can't get a dataset that doesn't pickle.
-                _redo_steps(log, job, last, True, lambda _: None)
+            _redo_steps(log, job, last, False, lambda _: None)
 
 
 def _unrecorded(log: RunLog, job: Job) -> set[str]:
@@ -67,12 +65,13 @@ def _refusing_other_rows(log: RunLog, tell: Tell) -> Iterator[None]:
             f"{found.difference.step} comes out otherwise with it. So it has other rows, unless "
             f"that step was computed wrongly and needs a rewind. {OTHER_ROWS_ADVICE}"
         ) from None
+    except Unavailable:
+        raise
     except SamebitsError as problem:
         tell(Notice(f"{_UNCHECKED} {problem}"))
 
 
 def _redo_steps(log: RunLog, job: Job, last: int, alone: bool, tell: Tell) -> None:
-    computers = Computers((), 1, None, None, 1, None, None, None, None, plain=alone)
     inputs = Inputs(job.data, job.weights, memo=memo_of(log))
     nearest = (_steps_to(fingerprint, log, last) for fingerprint in _unrecorded(log, job))
     for steps in sorted(set(filter(None, nearest)), key=len):
@@ -81,7 +80,18 @@ def _redo_steps(log: RunLog, job: Job, last: int, alone: bool, tell: Tell) -> No
             raise SamebitsError(f"No checkpoint is near a step that read them. Replay step {step}.")
         tell(Notice(f"An earlier release recorded no rows of this dataset. Redoing step {step}."))
         (stretch,) = stretches_of(log, list(log.history()), step, step, ())
+        _recompute(stretch, inputs, alone, tell)
+
+
+def _recompute(stretch: Stretch, inputs: Inputs, plain: bool, tell: Tell) -> None:
+    """This process takes over from a rank that fails, or that can't get the dataset."""
+    computers = Computers((), 1, None, None, 1, None, None, None, None, plain=plain)
+    try:
         Recomputer(inputs, computers.compute, lambda _: None, tell).recompute(stretch)
+    except SamebitsError as problem:
+        if plain or type(problem) not in (SamebitsError, Unpicklable):
+            raise
+        _recompute(stretch, inputs, True, tell)
 
 
 def _steps_to(fingerprint: str, log: RunLog, last: int) -> range | None:

@@ -24,7 +24,13 @@ from samebits.data.prepare import prepare
 from samebits.data.table import held_out_files, held_out_rows
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
-from samebits.inference.masks import Unread, require_plain, require_within_mask, unread_fields
+from samebits.inference.masks import (
+    Unread,
+    is_the_runs,
+    require_plain,
+    require_within_mask,
+    unread_fields,
+)
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, runner_for
 from samebits.results import held_out, metrics
@@ -122,10 +128,10 @@ def _score(
     dataset = runner.as_read(to_score(dataset))
     # The run's own data is read as the run read it.
     as_trained = dataset.seal() == runner.trained.data or own
-    unread = unread_fields(runner.trained)
+    unread = unread_fields(runner.trained, dataset)
     fields = dict(dataset.fields)
     unused = "documents" in fields and "documents" not in runner.trained.graph.fields
-    if unused and (own or _is_the_runs(dataset, runner.trained)):
+    if unused and (own or is_the_runs(dataset, runner.trained)):
         del fields["documents"]
     graph = runner.graph_for(fields)
     rows = len(dataset) if rows is None else min(rows, len(dataset))
@@ -141,11 +147,6 @@ def _score(
     reported = {key: metrics.if_finite(x) for key, x in metrics.means(graph, sums, "").items()}
     mean = held_out.mean_loss(graph, loss, sums)
     return Score(mean, perplexity, loss.targets, rows, runner.trained.step, name, reported)
-
-
-def _is_the_runs(dataset: datasets.Dataset, trained: Trained) -> bool:
-    held_out = trained.held_out
-    return dataset.seal() in (trained.data, held_out.fingerprint, *held_out.sets.values())
 
 
 def _totals(

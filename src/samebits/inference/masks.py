@@ -41,9 +41,15 @@ class Unread(NamedTuple):
 
     names: set[str]
     may_pool: bool = False  # whether its output may be a mean over the tokens that aren't padding
+    is_causal_lm: bool = False  # by its class in transformers
 
 
-def unread_fields(trained: Trained) -> Unread:
+def is_the_runs(dataset: Dataset, trained: Trained) -> bool:
+    held_out = trained.held_out
+    return dataset.seal() in (trained.data, held_out.fingerprint, *held_out.sets.values())
+
+
+def unread_fields(trained: Trained, dataset: Dataset) -> Unread:
     sources, graph = trained.sources, trained.graph
     names = set(sources.get(UNFED, ())) - _TOKENS
     if "targets" in graph.fields:  # `require_within_mask` checks it.
@@ -53,11 +59,13 @@ def unread_fields(trained: Trained) -> Unread:
             names |= OF_TOKENIZERS
         if (sources.get("transformers", {}).get("type_vocab_size") or 0) <= 1:
             names.discard("token_type_ids")
-        return Unread(names)
+        kind = "".join(sources.get("transformers", {}).get("architectures") or ())
+        return Unread(names, is_causal_lm=kind.endswith("ForCausalLM"))
     attentions = [node for node in graph.nodes if node.op == "attention"]
     has_a_mask = any(graph.types[i].dtype == "bool" for node in attentions for i in node.inputs)
     is_unrecorded = trained.imported and UNFED not in sources  # as in a run of release 0.3.0
-    if is_unrecorded and attentions and not has_a_mask:
+    # A run's held-out data has the fields that it trained with.
+    if is_unrecorded and attentions and not has_a_mask and not is_the_runs(dataset, trained):
         names.add("attention_mask")
     shape = () if graph.output is None else graph.types[graph.output].shape
     return Unread(names, may_pool=math.prod(shape[:-1]) <= graph.batch)
@@ -71,7 +79,7 @@ def require_plain(
     In a causal model no token sees the padding at a row's end, which must not be `scored`.
     """
     attentions = [Settings(*node.ints).causal for node in graph.nodes if node.op == "attention"]
-    causal = all(attentions) if attentions else "inputs" in graph.fields
+    causal = all(attentions) if attentions else fields.is_causal_lm or "inputs" in graph.fields
     unread = fields.names & (data.fields.keys() - graph.fields.keys())
     for batch in _batches(data, rows) if unread else ():
         for name in sorted(unread - OF_TOKENIZERS):

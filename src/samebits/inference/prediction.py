@@ -50,7 +50,7 @@ def predict(
     row_bytes = 4 * graph.types[graph.output].size // graph.batch
     shared.require_memory(3 * row_bytes * len(dataset), "Predicting so many rows at once")
     dataset.seal()
-    work = partial(_outputs, graph, graph.output, dataset, unread_fields(trained))
+    work = partial(_outputs, graph, graph.output, dataset, unread_fields(trained, dataset))
     outputs = np.concatenate(runner.over_rows(graph, len(dataset), work))
     if trained.captured_for:  # A capture loses the axis of rows of one token.
         return outputs.reshape(len(dataset), -1, outputs.shape[-1])

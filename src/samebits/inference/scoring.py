@@ -84,7 +84,8 @@ def score(
     total, graph = sum(len(numbers) for _, numbers in groups), runner.trained.graph
     layout = runner.arrange(graph, math.ceil(total / graph.leaf_rows))
     batches = [each for data, own in groups for each in _batches(runner, data, own, total, layout)]
-    work = partial(_work, _divided(batches, layout.replicas), unread_fields(runner.trained))
+    unread = unread_fields(runner.trained, groups[0][0])
+    work = partial(_work, _divided(batches, layout.replicas), unread)
     parts = runner.run(graph, layout, work, counting(on_progress, total))
     found = {number: each for part in parts for number, each in part.items()}
     for number, row in enumerate(rows):

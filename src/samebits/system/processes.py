@@ -186,6 +186,10 @@ def fork(
     return Child(pid, ours)
 
 
+class Unpicklable(Refused):
+    """Work that a new interpreter can't get."""
+
+
 def spawn(
     name: str,
     main: Callable[[socket.socket], object],
@@ -203,7 +207,7 @@ def spawn(
             cloudpickle.dump(main, work)
         except (pickle.PicklingError, TypeError) as error:
             ours.close()
-            raise Refused(
+            raise Unpicklable(
                 f"The job can't be handed to its processes: {error}. "
                 "Open files and connections for each read, or leave them out in __getstate__."
             ) from None

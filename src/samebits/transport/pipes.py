@@ -18,9 +18,9 @@ from typing import Any, TypeVar
 
 import cloudpickle
 
-from samebits.errors import Refused, SamebitsError, Unavailable
+from samebits.errors import SamebitsError, Unavailable
 from samebits.system.loop import Callback, Loop
-from samebits.system.processes import Guard, Tell, portable, spawn
+from samebits.system.processes import Guard, Tell, Unpicklable, portable, spawn
 from samebits.system.signals import STOP_SIGNALS, stop_signals_blocked
 from samebits.transport.frames import Header, Tag
 from samebits.transport.link import Link, views
@@ -127,7 +127,7 @@ def _refuse_job(error: Exception, sock: socket.socket) -> None:
     def refuse(_: Tell) -> None:
         if isinstance(error, SamebitsError | OSError | MemoryError):
             raise error
-        raise Refused(
+        raise Unpicklable(
             "The job can't be handed to its processes, which fail to unpickle it. They must be "
             "able to import its classes, and a __getattr__ must raise AttributeError for names "
             f"that begin with two underscores.\n{portable(error)}"
