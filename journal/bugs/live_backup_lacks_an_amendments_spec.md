@@ -13,8 +13,8 @@ the file. The copies lie beside the entry and not in it, so no state repeats the
 take its folders in any order too.
 
 **Open** for an amendment that 0.3.0 made. If it changed the data, such a backup has no record of the new files, so nothing can make its
-`sources` again. The message gives the repair: a new run with the same amendments. To rebuild other amendments' specs from
-the entry's prose was not tried, since that repair loses nothing.
+`sources` again. The message gives the repair: a new run of 0.3.0 with the same amendments. Of any other amendment, the entry has only
+prose for people. To parse that back into a spec was not tried, since that repair loses nothing.
 
 **Test:** `tests/store/test_backup_order.py`, with an expected failure for 0.3.0, and `tests/frozen/test_enclosed_files.py`.
 

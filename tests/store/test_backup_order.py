@@ -1,6 +1,7 @@
 """A tool may copy a live run's folders in any order."""
 
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -48,3 +49,14 @@ def test_so_does_one_whose_amendment_an_earlier_release_made(monkeypatch):
     monkeypatch.setattr("samebits.store.log.enclosures_for", lambda *_: {})
     backup_across(lambda: samebits.amend("run", {"data.files": "b.txt"}), ["specs", "sources"])
     require_same_end()
+
+
+def test_its_repair_asks_for_that_release(monkeypatch):
+    monkeypatch.setattr("samebits.store.log.enclosures_for", lambda *_: {})
+    configure('kind = "text", files = "a.txt"')
+    train(2)
+    before = set(Path("run/specs").iterdir())
+    samebits.amend("run", {"optimizer.lr": 0.1})
+    (added,) = set(Path("run/specs").iterdir()) - before
+    added.unlink()
+    assert "the release that" in samebits.verify("run").problems[0]

@@ -8,8 +8,8 @@ import pytest
 
 import samebits
 from samebits.cluster.events import Saved
-from samebits.errors import Damaged, Refused
-from samebits.store import RunLog, open_store, write_shards
+from samebits.errors import Damaged, Refused, Unavailable
+from samebits.store import Generation, Host, RunLog, open_store, write_shards
 from samebits.store.contents import CheckpointReader
 from tests.jobs import small_job
 from tests.store.writer import flip
@@ -454,6 +454,33 @@ def test_an_amendment_waits_for_that(backup_by_an_earlier_release, prepare):
 def test_but_not_if_that_had_an_amendment(backup_by_an_earlier_release, train):
     with pytest.raises(Damaged, match="samebits fork"):
         train(backup_by_an_earlier_release({"optimizer.lr": 0.5}))
+
+
+@pytest.mark.parametrize("failed_generations", [1, 3, 4])
+@pytest.mark.parametrize("amendment", [None, {"optimizer.lr": 0.5}])
+def test_failed_starts_neither_replace_that_proof_nor_prevent_it(
+    backup_by_an_earlier_release, prepare, failed_generations, amendment
+):
+    log = RunLog.open(backup := backup_by_an_earlier_release(amendment))
+    for number in range(2, 2 + failed_generations):
+        log.append(Generation(number, "a", (Host("a", 1),), log.state.latest))
+    if amendment:
+        with pytest.raises(Damaged, match="samebits fork"):
+            prepare(backup)
+    else:
+        prepare(backup)
+        assert state_of(backup).current.checkpoint.step == 10
+
+
+def test_a_passing_fault_in_that_proof_is_no_damage(
+    backup_by_an_earlier_release, prepare, monkeypatch
+):
+    def killed(*_):
+        raise samebits.SamebitsError("Rank 0 was killed by SIGKILL.")
+
+    monkeypatch.setattr("samebits.audit.old_checkpoints.Computers.compute", killed)
+    with pytest.raises(Unavailable, match="killed"):
+        prepare(backup_by_an_earlier_release())
 
 
 def test_nor_if_specs_shows_one_that_changed_no_bit_yet(backup_by_an_earlier_release, train, run):

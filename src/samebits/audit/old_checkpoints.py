@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from samebits.audit.computers import Computers
 from samebits.cluster.events import Notice
-from samebits.errors import SamebitsError
+from samebits.errors import Damaged, Diverged, NonFinite, Refused, SamebitsError, Unavailable
 from samebits.job import Job
 from samebits.results.record import StepRecord
 from samebits.store import Store
@@ -30,9 +30,14 @@ def prove_and_catch_up(store: Store, job: Job, tell: Callable[[Notice], object])
     tell(Notice(f"The log is older than the checkpoint of step {step}. Computing its steps again."))
     try:
         digests = _digests_up_to(job, step)
-    except SamebitsError as problem:
+    except (_TooLong, Refused, Damaged, Diverged, NonFinite) as problem:
         tell(Notice(f"The checkpoint of step {step} stays unproven. {problem}"))
         return
+    except SamebitsError as problem:  # A rank was killed, or the data is away.
+        raise Unavailable(
+            f"{problem} So the checkpoint of step {step} is not proven yet. Start again, or "
+            f"fork {store.path(found.folder)}."
+        ) from None
     if digests[-1] != found.digest:
         tell(Notice(f"Step {step} comes out otherwise, so the log seems to lack an amendment."))
     elif caught_up := catch_up(store, job.spec, proven=digests):

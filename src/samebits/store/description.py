@@ -116,5 +116,6 @@ def read_by_hash(store: Store, folder: str, hash: str, later: bool = False) -> b
         f"{store.path(name)} is {'missing' if data is None else 'damaged'}. Copy that file from a "
         "backup. With none, start a new run of the same config and inputs, or for a fork, make "
         "the same fork again. Then give it the same amendments, at the same steps, and copy all "
-        f"that its {folder} folder holds."
+        f"that its {folder} folder holds. Do each of those with the release that did it then, "
+        "since another may store other bytes."
     )

@@ -9,7 +9,7 @@ import math
 import shlex
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from itertools import islice, product
+from itertools import dropwhile, islice, product
 
 from blake3 import blake3
 from msgspec.structs import replace
@@ -178,14 +178,14 @@ def unproven_checkpoint(store: Store, spec: Spec) -> Checkpoint | None:
         if any(has_all_files(store, each) for each in state.checkpoints):
             return None
         found, manifest = next((x for x in later if _is_whole(store, spec, x[0])), (None, None))
-        if manifest and manifest.amendments is None and manifest.generation > _last_logged(state):
+        if manifest and manifest.amendments is None and not _has_the_logs_amendments(log, manifest):
             return None if has_unlogged_spec(log) else found
     return None
 
 
 def _lost_amendment(log: RunLog, checkpoint: Checkpoint, manifest: Manifest) -> str | None:
     if manifest.amendments is None:
-        if _has_steps_of(log.state, manifest.generation) or not has_unlogged_spec(log):
+        if _state_of_its_saver(log, manifest) or not has_unlogged_spec(log):
             return None
         return (
             f"The log in {log.store.url} ends at step {log.state.step}, and lacks an amendment "
@@ -205,10 +205,14 @@ def _last_logged(state: RunState) -> int:
     return state.current.number if state.current else 0
 
 
-def _has_steps_of(state: RunState, generation: int) -> bool:
-    """Of its last one. A failed start of release 0.3.0 may have the number of a lost generation."""
-    start = state.current.checkpoint if state.current else None
-    return generation == _last_logged(state) and state.position > (start.step if start else 0)
+def _state_of_its_saver(log: RunLog, manifest: Manifest) -> RunState | None:
+    """If that generation committed the log's last steps.
+
+    A later one may be a failed start, which took the number of a lost generation.
+    """
+    records = dropwhile(lambda record: not isinstance(record.entry, Steps), log.newest_first())
+    then = next((record.state for record in records if record.state), None)
+    return then if then and _last_logged(then) == manifest.generation else None
 
 
 def _names(store: Store, state: RunState, manifest: Manifest) -> bool:
@@ -312,8 +316,8 @@ def _has_the_logs_amendments(log: RunLog, manifest: Manifest) -> bool:
     store, state = log.store, log.state
     if manifest.amendments is not None:
         return _names(store, state, manifest)
-    followed = len(state.amendments_before(manifest.step)) <= state.followed
-    return manifest.generation == _last_logged(state) and followed
+    then = _state_of_its_saver(log, manifest)
+    return then is not None and len(state.amendments_before(manifest.step)) <= then.followed
 
 
 def _is_whole(store: Store, spec: Spec, checkpoint: Checkpoint) -> bool:
