@@ -10,7 +10,7 @@ import samebits
 from samebits.audit import scratch
 from samebits.audit.facts import gather
 from samebits.audit.page import render
-from samebits.cluster.events import Saved
+from samebits.cluster.events import Notice, Saved
 from samebits.cluster.protocol.messages import Finding, Outcome
 from samebits.cluster.protocol.wrong_hosts import advice_for_redo, void_for_finding
 from samebits.store import Generation, Host, Record, RunLog, Steps, collect_garbage
@@ -200,6 +200,21 @@ def test_a_replay_accuses_the_run_only_if_two_tries_agree(
         with pytest.raises(samebits.Diverged, match="says nothing about the run"):
             samebits.replay(log.store.url, job=job, ranks=3, hosts=3)
     assert not left
+
+
+def test_a_host_waits_in_no_try_that_the_others_have_left(log, job, monkeypatch):
+    right = log.steps()
+    other = [*right[:5], *(replace(record, digest="0" * 64) for record in right[5:8])]
+
+    def hosts(job, settings, store, ranks, on_event, **_):
+        own = RunLog(store)
+        own.start(job.spec.encode())
+        go_on(own, "abc", other, cleared=6)
+        on_event(Notice("Waiting for more hosts: 1 of the 3 that the job needs are here."))
+        pytest.fail("It waits for ever.")
+
+    monkeypatch.setattr(scratch, "run_hosts", hosts)
+    assert samebits.replay(log.store.url, job=job, ranks=3, hosts=3).difference.step == 6
 
 
 def test_the_advised_replay_begins_at_the_first_step_that_nothing_has_checked(job, tmp_path):

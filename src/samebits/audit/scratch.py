@@ -211,9 +211,9 @@ class Hosts:
                     report(event)
                 elif event.step > tried.done and not held:
                     catch_up()
-            elif isinstance(event, Saved) and held:
-                catch_up()
-            elif isinstance(event, Started | Notice) and self.on_event:
+            elif isinstance(event, Notice) or (isinstance(event, Saved) and held):
+                catch_up()  # A host that waits for others may be in a try that they have left.
+            if isinstance(event, Started | Notice) and self.on_event:
                 self.on_event(event)
 
         try:
