@@ -129,6 +129,13 @@ def test_what_changes_from_pass_to_pass_is_refused_before_it_shows(number, messa
         harness.trace(Model(number), BATCH)
 
 
+def test_a_list_may_grow_beside_a_len_of_something_else():
+    harness.trace(Model(lambda model: model.history.append(0) or len(model.notes)), BATCH)
+    with pytest.raises(Refused, match="history changes"):
+        harness.trace(Model(lambda model: model.history.append(0) or len(model.history[:])), BATCH)
+    assert "len" not in globals()
+
+
 def by_key(holder, key):
     holder[key] += 1
     return holder[key]

@@ -17,7 +17,7 @@ import traceback
 import zlib
 from collections import ChainMap, UserDict, UserList, deque
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from contextvars import ContextVar
 from functools import partial
 from itertools import count, islice, repeat
@@ -67,6 +67,7 @@ class _Value(NamedTuple):
     name: str  # for a message
     summary: object  # plain data that changes if the value does
     draws: bool = False
+    is_length: bool = False
 
 
 class _Walk(NamedTuple):
@@ -77,7 +78,7 @@ class _Walk(NamedTuple):
 class Watch:
     """Watches the `parts` of a model, by their names in messages.
 
-    A list that grows is a counter if the code takes a `len`, or always with `any_growth`.
+    A list that grows is a counter if a `len` of the code's changes, or always with `any_growth`.
     """
 
     def __init__(self, parts: list[tuple[str, object]], any_growth: bool) -> None:
@@ -163,16 +164,44 @@ class Watch:
         """
         if self._unseeded:
             return _DRAWN_ONCE.format("a generator without a seed")
-        if not (changed := self._changed_by(another_pass)):
+        lengths: list[list[int]] = []
+
+        def measured_pass() -> None:
+            lengths.append(self._lengths_in(another_pass))
+
+        if not (changed := self._changed_by(measured_pass)):
             return None
         start = time.monotonic()
-        again = self._changed_by(another_pass)
+        again = self._changed_by(measured_pass)
+        if lengths[0] == lengths[1] and not self._any_growth:
+            again = {place: value for place, value in again.items() if not value.is_length}
         pause = 2 * (time.monotonic() - start) + _LEAST_PAUSE
         anyway = self._changed_by(partial(time.sleep, pause))
         for place, value in changed.items():
             if place in again and place not in anyway:
                 return (_DRAWN_ONCE if value.draws else _COUNTED_ONCE).format(value.name)
         return None
+
+    def _lengths_in(self, another_pass: Callable[[], object]) -> list[int]:
+        """What each `len` gives to the model's code."""
+        lengths, thread = [], threading.get_ident()
+
+        def noting(sized: Any) -> int:
+            if threading.get_ident() == thread and sys._getframe(1).f_code in self._code:
+                lengths.append(len(sized))
+            return len(sized)
+
+        with ExitStack() as undo:
+            for code, variables in () if self._any_growth else self._code.items():
+                if (
+                    "len" in code.co_names
+                    and "len" not in variables
+                    and not self._is_others(variables)
+                ):
+                    undo.callback(variables.pop, "len")
+                    variables["len"] = noting
+            another_pass()
+        return lengths
 
     def clock_flaw(
         self, outcome: Callable[[], Any], same: Callable[[Any, Any], bool] = eq
@@ -262,7 +291,7 @@ class _Walker:
         self.seen[id(value)] = value
         items = _items(value)
         if self._lengths and items is not None:
-            yield place, _Value(name, len(items))
+            yield place, _Value(name, len(items), is_length=True)
         for number, item in enumerate(list(islice(items or (), _MOST_ITEMS))):
             yield from self.values(f"{place}[{number}]", name, item, depth - 1)
         for key, item in _enclosed(value).items():

@@ -1,0 +1,13 @@
+# A list of outputs was refused beside any `len`
+
+**Found by:** a model tester of researchers' workflows (`collected_outputs_are_refused_beside_any_len`).
+
+**How it showed:** An `nn` model that appended its hidden states to a list had a counter, if it also wrote `range(len(self.layers))`. No release had this.
+
+**Cause:** Growth counted wherever the code named `len`.
+
+**Fix:** It counts only if what `len` gives to the model's code differs between two passes.
+
+**Test:** `test_a_list_may_grow_beside_a_len_of_something_else` in `tests/nn/test_state.py`.
+
+**Cost:** None.
