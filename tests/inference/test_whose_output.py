@@ -227,3 +227,30 @@ def test_a_teachers_tokens_are_not_the_targets_that_are_scored(tmp_path):
     samebits.train_reference(Job(Own(loss), UNMASKED, Train(1, 8)), tmp_path)
     scores = [each.log_likelihood for each in samebits.score(tmp_path, UNMASKED, ranks=1)]
     np.testing.assert_allclose(scores, -policys_losses(tmp_path).sum(1), rtol=1e-5)
+
+
+def test_a_distillations_temperature_does_not_reach_generation(tmp_path):
+    functions = needs.module("torch").nn.functional
+
+    def loss(model, batch):
+        z, t = (x.head(x.embed(batch["inputs"])) for x in (model.policy, model.reference))
+        soft = functions.cross_entropy(z.flatten(0, 1) / 4, (t.flatten(0, 1) / 4).softmax(-1))
+        return soft + functions.cross_entropy(z.flatten(0, 1), batch["targets"].flatten())
+
+    def job():
+        model, weights = imported(loss)
+        return Job(model, UNMASKED, Train(2, 8), weights=weights)
+
+    samebits.train_reference(job(), run := tmp_path / "new")
+    weights = samebits.state_dict(run)
+    wanted = weights["policy.head.weight"] @ weights["policy.embed.weight"][5]
+    (completion,) = samebits.generate(run, [[5]], max_tokens=1, logits=True, ranks=1)
+    np.testing.assert_allclose(completion.logits[0], wanted, atol=1e-5)
+
+    with unmended():
+        earlier = job()
+    earlier.unchecked.model = None
+    samebits.train_reference(earlier, run := tmp_path / "stored", until=1)
+    samebits.train_reference(job(), run)
+    with pytest.raises(Refused, match="not the logits of its cross-entropy"):
+        samebits.generate(run, [[5]], max_tokens=1, ranks=1)

@@ -204,17 +204,34 @@ def _require_logits(graph: Graph, output: int) -> None:
             (i for i in needed_nodes(nodes, [index]) if nodes[i].op in PRODUCTS), default=None
         )
 
+    def viewed(index: int) -> int:
+        is_a_view = nodes[index].op in ("reshape", "transpose", "slice")
+        return viewed(nodes[index].inputs[0]) if is_a_view else index
+
     entropies = (i for i in needed_nodes(nodes, [graph.loss]) if nodes[i].op == "cross_entropy")
     tables = {types[node.inputs[1]].parameter for node in nodes if node.op == "embedding"}
     tokens = {info.rows for info in graph.parameters if info.name in tables}
-    logits = (nodes[i].inputs[0] for i in entropies if types[i].size > graph.batch)
+    logits = [nodes[i].inputs[0] for i in entropies if types[i].size > graph.batch]
     fits = types[output].shape[-1] in tokens  # Then a head with other classes says nothing.
     layers = [last_product(i) for i in logits if types[i].shape[-1] in tokens or not fits]
+    scored = set(map(viewed, logits))
+    unscaled = None if viewed(output) in scored else _unscaled(graph, viewed(output))
+    has_a_temperature = unscaled is not None and viewed(unscaled) in scored
     require(
-        not layers or last_product(output) in layers,
+        not has_a_temperature and (not layers or last_product(output) in layers),
         "This model can't generate, because what it gives to its first loss function is not the "
         "logits of its cross-entropy. Export it, or train it with the cross-entropy first.",
     )
+
+
+def _unscaled(graph: Graph, index: int) -> int | None:
+    """The node that this one multiplies or divides by a constant other than 1, if any."""
+    node = graph.nodes[index]
+    if node.op not in ("multiply", "divide"):
+        return None
+    factor = graph.nodes[node.inputs[1]]
+    scales = factor.op == "constant" and (graph.constants[factor.ints[0]].array() != 1).any()
+    return node.inputs[0] if scales else None
 
 
 def _by_position(graph: Graph, index: int, tokens: tuple[int, ...]) -> bool:

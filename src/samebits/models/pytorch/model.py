@@ -29,6 +29,7 @@ from samebits.models.pytorch.calls import (
     behind,
     depending_on_parameters,
     in_order,
+    number,
     unforeseen,
     with_gradient,
 )
@@ -394,7 +395,7 @@ class Imported(Placed):
         return loss
 
     def _predicting(self) -> list[Call]:
-        """The loss functions, without a frozen reference's if there are others."""
+        """The loss functions, if possible without a frozen reference's or a distillation's."""
         functions = [call for call in self._calls if call.op in (*LOSSES, "cross_entropy_loss")]
         thawed, reached = tape.current().thawed, with_gradient(self._calls[-1])
         training = thawed or {name for name, x in self._parameters.items() if x.requires_grad}
@@ -403,7 +404,8 @@ class Imported(Placed):
             sources = with_gradient(function) if function in reached else ()
             return any(call.op == "parameter" and call["name"] in training for call in sources)
 
-        return (mended() and list(filter(trains, functions))) or functions
+        trained = list(filter(trains, functions)) if mended() else []
+        return [x for x in trained if not _has_a_temperature(x, trained)] or functions
 
     def _mark_output(self, scope: Scope, call: Call) -> int | None:
         """Marks what the model gives to a loss function: rows first, then PyTorch's axes."""
@@ -479,6 +481,16 @@ class Imported(Placed):
         spread = replace(call, shape=whole.shape, batch=whole.batch)
         each = scope.each(spread, LOSSES[call.op])
         return losses.finished(call, *each)
+
+
+def _has_a_temperature(function: Call, functions: list[Call]) -> bool:
+    """Whether it has no labels, and scales the logits that a cross-entropy with labels gets."""
+    views = "reshape", "permute", "cast"
+    labelled = [x for x in functions if x.op == "cross_entropy_loss" and x[1].dtype != "float32"]
+    scaled = behind(function[0], *views)
+    if function in labelled or scaled.op not in ("div", "mul") or number(scaled[1]) is None:
+        return False
+    return behind(scaled[0], *views, "slice") in [behind(x[0], *views, "slice") for x in labelled]
 
 
 def _unreached_window(module: Any, call: Call) -> int | None:
