@@ -2,7 +2,7 @@
 
 **Found by** a model tester of the fixes to models, as a lead with no script.
 
-**How it showed.** With a dataset whose `__getattr__` delegates to an attribute, `train` ended with "exited with code 1".
+**How it showed.** With a dataset whose `__getattr__` delegates to an attribute, `train` ended with "exited with code 1". A model that tested as a researcher got the same from an `lru_cache` in a script (`dataset_with_lru_cache_ends_in_a_traceback`).
 
 **Cause.** Unpickling asks the empty object for `__setstate__`, which recurses. The new interpreter failed before it could report anything.
 

@@ -63,6 +63,16 @@ def test_new_files_have_none_of_the_tokens_that_the_hosts_hold_out(held_out, new
     samebits.amend("run", {"data.files": "old/other.npy"})
 
 
+def test_held_out_files_that_no_key_names_keep_their_token_type():
+    for name, dtype in ("a", "u4"), ("test", "u4"), ("b", "u2"), ("other", "u2"):
+        np.load(f"old/{name}.npy").astype(dtype).tofile(f"{name}.bin")
+    train({"data.files": "a.bin", "data.dtype": "uint32", "data.held_out": "test.bin"}, 2)
+    change = {"data.files": "b.bin", "data.dtype": "uint16"}
+    with pytest.raises(Refused, match=r"test\.bin"):
+        samebits.amend("run", change)
+    samebits.amend("run", change | {"data.held_out": "other.bin"})
+
+
 def arrays(seed):
     x = np.random.default_rng(seed).normal(size=(20, 2))
     return samebits.Arrays(x=x, y=x[:, :1])

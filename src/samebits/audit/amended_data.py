@@ -72,6 +72,7 @@ def with_data(
         raise Refused(flaw)
     read_whole = _seal(stage, data, keys)
     new = replace(job.seal(), weights=old.weights)
+    _require_same_token_type(measured, job, keys)
     if new.data != old.data:
         require_other_tokens(data, _hosts_sets(measured, vocab_of(new)))
     if new.mixture and not old.mixture and all(share.data != old.data for share in new.mixture):
@@ -178,6 +179,19 @@ def _require_apart_from(measured: HeldOut, data: datasets.Dataset) -> None:
             _require_apart(data, files_of(table))
         except Refused as problem:
             raise Refused(f"In held_out.{name}: {problem}") from None
+
+
+def _require_same_token_type(measured: HeldOut, job: Job, keys: Table) -> None:
+    """`data.dtype` is that of bare held-out files too."""
+    if "dtype" not in keys or "held_out" in keys or measured.own or not measured.table:
+        return
+    if job.held_out is None or measured.fingerprint in (job.held_out_fingerprint, None):
+        return
+    if len(held_out_files(measured.table, vocab_of(job.spec))) != len(job.held_out):
+        raise Refused(
+            f"With that data.dtype, {first_few(measured.table['held_out'], 3)} would be read as "
+            "other tokens. Set data.held_out too, to files of that type."
+        )
 
 
 def _hosts_sets(measured: HeldOut, vocab: int) -> list[datasets.Dataset]:

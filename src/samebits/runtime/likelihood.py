@@ -57,11 +57,33 @@ def read_by(graph: Graph, index: int, op: str) -> dict[str, int]:
 
 def likelihood(graph: Graph) -> Masked | None:
     """The first cross-entropy of the model's output, unless its targets aren't the loss's."""
-    nodes, types = graph.nodes, graph.types
+    entropies = entropies_of_the_output(graph)
+    return with_its_masks(graph, entropies[0]) if entropies else None
+
+
+def entropies_of_the_output(graph: Graph) -> list[int]:
+    """The first whose targets are given, and then the others of the same logits."""
+    nodes = graph.nodes
+
+    def logits_of(entropy: int) -> int:
+        index = nodes[entropy].inputs[0]
+        while nodes[index].op in ("reshape", "slice", "transpose"):
+            index = nodes[index].inputs[0]
+        return index
+
     every = (i for i, node in enumerate(nodes) if node.op == "cross_entropy")
-    own = (i for i in every if graph.output in needed_nodes(nodes, nodes[i].inputs[:1]))
-    index = next((i for i in own if _has_given_targets(graph, i)), None)
-    if index is None or has_frozen_output(graph) or _is_a_chunk(graph, index):
+    given = [i for i in every if _has_given_targets(graph, i)]
+    own = (i for i in given if graph.output in needed_nodes(nodes, nodes[i].inputs[:1]))
+    if (first := next(own, None)) is None:
+        return []
+    others = set(learning_nodes(nodes, graph.types, graph.loss)) - {first}
+    return [first, *(i for i in given if i in others and logits_of(i) == logits_of(first))]
+
+
+def with_its_masks(graph: Graph, index: int) -> Masked | None:
+    """A cross-entropy as a likelihood, if it can be one."""
+    nodes, types = graph.nodes, graph.types
+    if has_frozen_output(graph) or _is_a_chunk(graph, index):
         return None
     if (masks := _later_masks(graph, index)) is None:
         return None

@@ -9,8 +9,9 @@ from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
 from samebits.calls.group import Group
 from samebits.graph.graph import Graph
-from samebits.runtime.likelihood import Mask, Masked, likelihood
+from samebits.runtime.likelihood import Mask, Masked
 from samebits.runtime.program import Forward
+from samebits.runtime.targets import main_likelihood
 
 
 class Scorer:
@@ -31,7 +32,7 @@ class Scorer:
     ) -> None:
         self._rows = rows
         self._losses = [Masked(graph.loss, [Mask(graph.mask)])]
-        if entropy and (found := likelihood(graph)):
+        if entropy and (found := main_likelihood(graph)):
             self._losses.append(found)
         wanted = []
         for loss in self._losses:

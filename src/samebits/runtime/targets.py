@@ -7,8 +7,15 @@ import numpy as np
 
 from samebits.arithmetic.floats import Array
 from samebits.calls.group import Alone
+from samebits.errors import Refused
 from samebits.graph.graph import Graph, needed_nodes
-from samebits.runtime.likelihood import likelihood
+from samebits.runtime.likelihood import (
+    Masked,
+    entropies_of_the_output,
+    likelihood,
+    read_by,
+    with_its_masks,
+)
 from samebits.runtime.program import Forward
 
 
@@ -27,8 +34,55 @@ def counted_targets(graph: Graph, rows: int) -> Callable[[Mapping[str, Array]], 
 
     None if the model has no cross-entropy of them all, or if the data alone doesn't say.
     """
+    return _counted_by(graph, likelihood(graph), rows)
+
+
+def main_likelihood(graph: Graph) -> Masked | None:
+    """A loss may have more cross-entropies of its logits, as of prompts or of tokens further on.
+
+    The main one follows the batch's `targets` and `mask` best. A model that shifts its own targets
+    leaves out at most one of each row.
+    """
+    entropies = entropies_of_the_output(graph)
+    if len(entropies) < 2:
+        return likelihood(graph)
+
+    def fit(index: int) -> tuple[int, bool]:
+        fields = read_by(graph, graph.nodes[index].inputs[1], "input").values()
+        most = max((graph.types[i].size for i in fields), default=0)
+        return _targets_followed(graph, index), graph.types[index].size >= most - graph.batch
+
+    return with_its_masks(graph, max(entropies, key=fit))
+
+
+def _targets_followed(graph: Graph, entropy: int) -> int:
+    """How many targets of a made-up batch it takes or leaves out as that says, if most. Else 0."""
+    rows, targets = graph.leaf_rows, graph.nodes[entropy].inputs[1]
+    counted = _counted_by(graph, with_its_masks(graph, entropy), rows)
+    if not counted or is_learned(graph, targets):
+        return 0
+    if "targets" not in read_by(graph, targets, "input"):
+        return 0
+    batch = {name: np.ones((rows, *x.shape), x.dtype) for name, x in graph.fields.items()}
+    given = batch["targets"].reshape(-1)
+    given[:] = np.arange(given.size) % graph.types[graph.nodes[entropy].inputs[0]].shape[-1]
+    is_kept = np.ones(given.size, bool)
+    if "mask" in batch and batch["mask"].size == given.size:
+        is_kept[::3] = False
+        batch["mask"].reshape(-1)[:] = is_kept
+    try:
+        (taken,) = Forward(graph, [targets], rows, Alone(), {}).run(batch)
+        taken = np.where(counted(batch), taken.reshape(-1), -1)
+    except Refused:  # as for an index that is out of range
+        return 0
+    followed = int(np.count_nonzero(taken == np.where(is_kept, given, -1)))
+    return followed if 2 * followed > given.size else 0
+
+
+def _counted_by(
+    graph: Graph, found: Masked | None, rows: int
+) -> Callable[[Mapping[str, Array]], Array] | None:
     size = math.prod(graph.fields["targets"].shape) if "targets" in graph.fields else 0
-    found = likelihood(graph)
     if found is None or graph.types[found.node].size != size * graph.batch:
         return None
     masks = [each._replace(node=before_broadcast(graph, each.node)) for each in found.masks]

@@ -129,7 +129,8 @@ def _refuse_job(error: Exception, sock: socket.socket) -> None:
             raise error
         raise Unpicklable(
             "The job can't be handed to its processes, which fail to unpickle it. They must be "
-            "able to import its classes, and a __getattr__ must raise AttributeError for names "
+            "able to import its modules. A function with lru_cache must be in one of those, not in "
+            "the script, and a __getattr__ must raise AttributeError for names "
             f"that begin with two underscores.\n{portable(error)}"
         )
 
