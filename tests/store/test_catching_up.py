@@ -49,6 +49,15 @@ def test_those_of_keep_every_are_taken_up_too(restored, prepare):
     assert samebits.rewind(restored, 8) == 6
 
 
+def test_the_one_before_stands_in_if_it_is_damaged_later(prepare, train, job, run, tmp_path):
+    backup = backup_at(job, run, 2, tmp_path / "backup", until=10)
+    replace_folder(backup, run, "log")
+    prepare(run, 10)
+    spoil(run, 10)
+    train(run)
+    assert state_of(run).current.checkpoint.step == 8 and samebits.verify(run).ok
+
+
 @pytest.mark.parametrize("trouble", ["killed", "overtaken by a host that is then killed"])
 def test_a_start_finishes_what_another_began(restored, prepare, monkeypatch, trouble):
     append = RunLog.append

@@ -14,9 +14,9 @@ from samebits.store.log import RunLog
 class Spares(Struct, frozen=True):
     """Checkpoints that have their files, though the log has retired or voided them, or lacks them.
 
-    The `proven` ones have the digest that the log has for their step. `later` is the path of the
-    newest one past the log's last step, for which nothing vouches. `too_late` is the step of the
-    first proven one that would leave the job no step to take.
+    The `proven` ones have the digest that the log has for their step, or led to one that the log
+    took up. `later` is the path of the newest one past the log's last step, for which nothing
+    vouches. `too_late` is the step of the first proven one that leaves the job no step to take.
     """
 
     proven: tuple[Checkpoint, ...] = ()
@@ -36,7 +36,15 @@ def find_spares(log: RunLog, before: int = 2**48) -> Spares:
     found.sort(key=lambda checkpoint: checkpoint.step)
     within = [c for c in found if state.first_step < c.step <= state.step]
     logged = log.steps_after(within[0].step - 1) if within else {}
-    proven = [c for c in within if c.step in logged and logged[c.step].digest == c.digest]
+
+    def is_proven(spare: Checkpoint) -> bool:
+        if spare.step in logged:
+            return logged[spare.step].digest == spare.digest
+        kept = (c for c in state.checkpoints if c.step > spare.step)
+        led_there = any(c.generation == spare.generation for c in kept)
+        return led_there and not state.lost and not is_voided(log.store, spare.folder)
+
+    proven = list(filter(is_proven, within))
     later = [c for c in found if c.step > state.step and not is_voided(log.store, c.folder)]
     return Spares(
         tuple(c for c in proven if c.step < before),
