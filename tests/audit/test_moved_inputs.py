@@ -416,3 +416,17 @@ def test_but_no_other_files_are_taken_in_their_place(found_by_a_move):
     shutil.copy("old/other.npy", "new/c.npy")
     with pytest.raises(Refused, match="If it has moved"):
         train({}, config=None)
+
+
+def test_a_stored_job_has_the_runs_held_out_data_if_that_is_there():
+    train(A | {"data.held_out": "old/test.npy", "held_out.web.files": "old/c.npy"}, 2)
+    train({"eval.every": 1, "eval.batches": 100}, 3, config=samebits.stored_job("run"))
+    assert logged(3) == held_out_loss("old/test.npy", 3)
+    assert "eval/web/loss" in samebits.committed_steps("run")[-1].metrics
+    without = samebits.stored_job("run", held_out_sets={})
+    assert without.held_out is None
+    assert samebits.replay("run", job=without, plain=True).ok
+    Path("old/test.npy").unlink()
+    with pytest.warns(UserWarning, match="no held-out data"):
+        job = samebits.stored_job("run")
+    assert train({}, config=job).step == 8

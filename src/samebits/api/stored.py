@@ -1,5 +1,6 @@
 """A run's own job, from its stored graph and the inputs that it recorded."""
 
+import warnings
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from os import PathLike
@@ -58,6 +59,14 @@ def stored_job(
         if weights is not None and not stored_weights(log.store, stage.spec.weights):
             require_fingerprint(weights, {stage.spec.weights}, memo)
         job = _job(stage, data, starting_weights(stage, weights, memo))
+    if held_out is None and held_out_sets is None and "data" in stage.sources:
+        try:
+            _hold_out_as_last_time(job, stage, {}, {}, {})
+            return job
+        except Refused as problem:
+            warnings.warn(
+                f"The job has no held-out data, unless you pass it. {problem}", stacklevel=2
+            )
     if held_out is not None:
         held_out = as_the_runs_scored(to_score(held_out), [log])
     sets = (held_out_sets or {}).items()

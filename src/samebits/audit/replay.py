@@ -290,7 +290,7 @@ def _compare_held_out(
     """Files that `keys` name must be the run's. A config's own may be meant for its next start."""
     job.seal()
     own = HeldOut.of(job.sources)
-    sets = {f"held_out.{name}.files": own.sets[name] for name in own.tables}
+    sets = {f"held_out.{name}.files": own.sets[name] for name in own.tables if name in own.sets}
     if own.table and own.fingerprint:
         sets["data.held_out"] = own.fingerprint
     logs = list(dict.fromkeys(logs))

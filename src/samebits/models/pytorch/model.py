@@ -39,7 +39,7 @@ from samebits.models.pytorch.freezing import Freezable, Freezing
 from samebits.models.pytorch.layers import LAYERS
 from samebits.models.pytorch.losses import BatchTotal
 from samebits.models.pytorch.moves import MOVES
-from samebits.models.pytorch.origins import is_users
+from samebits.models.pytorch.origins import has_users_attention, is_users
 from samebits.models.pytorch.scope import Scope
 from samebits.models.pytorch.unfed import OF_TOKENIZERS, UNFED, unfed_arguments
 from samebits.models.pytorch.values import Value
@@ -261,7 +261,8 @@ class Imported(Placed):
         return names
 
     def _has_own_code(self) -> bool:
-        return any(is_users(type(part).forward) for part in self._module.modules())
+        parts = self._module.modules()
+        return any(is_users(type(part).forward) or has_users_attention(part) for part in parts)
 
     def _described(self, wrapped: Any, fields: Mapping[str, Field]) -> Table:
         from samebits.models.pytorch.described import unlike_config, unlike_its_base

@@ -10,6 +10,10 @@ from typing import Any
 
 # transformers and those that wrap its layers. Its configs describe what their code computes.
 _KNOWN = ("torch", "transformers", "peft", "kernels", "accelerate")
+_REGISTRIES = {
+    "transformers.modeling_utils": "ALL_ATTENTION_FUNCTIONS",
+    "transformers.masking_utils": "ALL_MASK_ATTENTION_FUNCTIONS",
+}
 
 
 def is_known(path: str) -> bool:
@@ -30,3 +34,10 @@ def is_users(function: Any, is_librarys: Callable[[str], bool] = is_known) -> bo
         return code is not None and not is_librarys(code.co_filename)
 
     return has_users_code(inspect.unwrap(function, stop=has_users_code))
+
+
+def has_users_attention(module: Any) -> bool:
+    """Whether its config names a function that the user has registered with transformers."""
+    name = getattr(vars(module).get("config"), "_attn_implementation", None)
+    registries = (getattr(sys.modules.get(home), each, {}) for home, each in _REGISTRIES.items())
+    return isinstance(name, str) and any(is_users(each.get(name)) for each in registries)
