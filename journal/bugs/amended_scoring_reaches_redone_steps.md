@@ -13,4 +13,4 @@ last generation's, which the new generation records in its turn. Releases 0.1.0 
 
 **Test:** `tests/cluster/test_redone_scores.py`.
 
-**Cost:** A restart can't bring an amended `eval` value forward. Amend it again, with `--withdraw`.
+**Cost:** A generation that redoes steps keeps the old value for its new steps too, up to the amendment. Keeping it in every generation overrode a config's own value (`configs_own_eval_value_is_ignored`).

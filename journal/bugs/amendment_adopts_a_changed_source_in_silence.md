@@ -6,7 +6,8 @@
 
 **Cause.** Every source got a new fingerprint, and none was compared with its old one.
 
-**Fix.** If a source's fingerprint changes and no key names its files, mask, kind or tokenizer, it is read by its old table too, and must have the old fingerprint.
+**Fix.** If a source's fingerprint changes and no key names its files, kind or tokenizer, it is read by its old table too, and must have the old fingerprint.
+So must held-out files, as a model tester of the fix found (`amendment_adopts_other_changed_files`). Tokens can't be compared once their old mask or tokenizer is replaced, since one fingerprint covers both.
 
 **Test.** `tests/audit/test_amended_data.py`: the first two tests.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The first cross-entropy of the output was taken.
 
-**Fix.** Of several with the same logits, the one is taken that best follows the targets and the mask of a made-up batch. If the model shifts its own targets, it is the first that leaves out at most one of each row.
-Without a `targets` field, nothing tells terms of one size apart, so the first stays.
+**Fix.** Of several with the same logits, the first gives way if it has only a part of each row, or if it goes against the targets or the mask of a made-up batch while another follows them.
+Taking the one that followed best failed: it chose a later term for prompts that another field marks (`score_takes_the_prompts_term_though_it_is_second`). What such a field means isn't known, so the first term stays, as documented.
 
 **Test.** `tests/inference/test_auxiliary_terms.py`.
 

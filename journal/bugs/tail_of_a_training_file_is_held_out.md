@@ -10,4 +10,4 @@
 
 **Test.** `tests/audit/test_held_out_apart.py`: `test_nor_is_its_tail`.
 
-**Cost.** A first start with held-out files reads the last 64 tokens of each training file too.
+**Cost.** A first start with held-out files reads the last row of each training file too. Pairing files by only 64 tokens paired all that end in padding (`padded_shards_slow_the_first_start`).

@@ -73,6 +73,38 @@ def test_held_out_files_that_no_key_names_keep_their_token_type():
     samebits.amend("run", change | {"data.held_out": "other.bin"})
 
 
+def test_so_they_do_in_a_mixture():
+    for name, dtype in ("a", "u4"), ("test", "u4"), ("b", "u2"):
+        np.load(f"old/{name}.npy").astype(dtype).tofile(f"{name}.bin")
+    files, dtype = "data.sources.a.files", "data.sources.a.dtype"
+    train(MIXED | {files: "a.bin", dtype: "uint32", "data.held_out": "test.bin"}, 2)
+    with pytest.raises(Refused, match=r"test\.bin"):
+        samebits.amend("run", {files: "b.bin", dtype: "uint16"})
+
+
+def test_and_their_content():
+    train(A | (held_out := {"data.held_out": "old/test.npy"}), 2)
+    shutil.copy("old/other.npy", "old/test.npy")
+    with pytest.raises(Refused, match=r"test\.npy has changed"):
+        samebits.amend("run", {"data.files": "old/b.npy"})
+    samebits.amend("run", {"data.files": "old/b.npy"} | held_out)
+
+
+@pytest.mark.parametrize("fate", ["kept", "deleted", "overwritten"])
+def test_a_new_mask_brings_no_other_tokens(fate):
+    tokens = np.load("old/a.npy")
+    np.save("first", tokens > 9), np.save("second", tokens > 30)
+    train(A | {"data.mask": "first.npy"}, 2)
+    np.save("old/a", tokens // 2)
+    with pytest.raises(Refused, match="has changed"):
+        samebits.amend("run", {"data.mask": "second.npy"}, reshuffle=True)
+    np.save("old/a", tokens)
+    if fate == "deleted":
+        Path("first.npy").unlink()
+    mask = shutil.copy("second.npy", "first.npy") if fate == "overwritten" else "second.npy"
+    samebits.amend("run", {"data.mask": mask}, reshuffle=True)
+
+
 def arrays(seed):
     x = np.random.default_rng(seed).normal(size=(20, 2))
     return samebits.Arrays(x=x, y=x[:, :1])

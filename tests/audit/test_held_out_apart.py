@@ -175,6 +175,14 @@ def test_nor_is_its_tail(held, name, restart):
         samebits.train_reference(path, "run", overrides={"data.held_out": held})
 
 
+def test_files_are_not_compared_because_they_end_in_padding(monkeypatch):
+    for name in "ab":
+        np.save(name, np.pad(np.load(f"{name}.npy").reshape(20, 20), [(0, 0), (0, 81)]))
+    monkeypatch.delattr("samebits.data.apart._shared_tokens")
+    training, kept = (samebits.Tokens(f"{name}.npy", seq=100, vocab=256) for name in "ab")
+    assert samebits.train_reference(job(training, held_out=kept), "run", until=1).step == 1
+
+
 def test_unless_that_tail_is_split_off():
     np.save("tail.npy", np.load("a.npy")[-101:])
     training, _ = samebits.hold_out(tokens("a.npy"), 12)

@@ -52,3 +52,12 @@ def test_a_hosts_other_value_holds_until_the_amendment(train, tmp_path):
     losses(train, run := tmp_path / "run", 1, 1)
     samebits.amend(run, {"eval.batches": 2}, step=3)
     assert losses(train, run, 2, 3) == wanted[1:]
+
+
+def test_so_does_its_own_value_to_which_a_later_amendment_goes_back(tmp_path):
+    train = partial(losses, samebits.train_reference)
+    train(run := tmp_path / "run", 1, 1)
+    for step, batches in (5, 2), (6, 1):
+        samebits.amend(run, {"eval.batches": batches}, step=step)
+    train(run, 2, 3)
+    assert train(run, 3, 1) == train(tmp_path / "other", 3, 1)[2:]

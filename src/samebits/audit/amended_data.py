@@ -72,7 +72,7 @@ def with_data(
         raise Refused(flaw)
     read_whole = _seal(stage, data, keys)
     new = replace(job.seal(), weights=old.weights)
-    _require_same_token_type(measured, job, keys)
+    _require_same_held_out(measured, job, keys)
     if new.data != old.data:
         require_other_tokens(data, _hosts_sets(measured, vocab_of(new)))
     if new.mixture and not old.mixture and all(share.data != old.data for share in new.mixture):
@@ -181,16 +181,26 @@ def _require_apart_from(measured: HeldOut, data: datasets.Dataset) -> None:
             raise Refused(f"In held_out.{name}: {problem}") from None
 
 
-def _require_same_token_type(measured: HeldOut, job: Job, keys: Table) -> None:
-    """`data.dtype` is that of bare held-out files too."""
-    if "dtype" not in keys or "held_out" in keys or measured.own or not measured.table:
+def _require_same_held_out(measured: HeldOut, job: Job, keys: Table) -> None:
+    """Files that no key names keep their content, and their token type, which others may set."""
+    table = measured.table
+    if table is None or measured.own or job.held_out is None or keys.keys() & _HELD_OUT:
         return
-    if job.held_out is None or measured.fingerprint in (job.held_out_fingerprint, None):
+    if measured.fingerprint in (job.held_out_fingerprint, None):
         return
-    if len(held_out_files(measured.table, vocab_of(job.spec))) != len(job.held_out):
+    is_text = table.get("kind") == "text"
+    if is_text and "tokenizer" in keys:
+        return
+    before, names = held_out_files(table, vocab_of(job.spec)), first_few(table["held_out"], 3)
+    if before.seal() != measured.fingerprint:
         raise Refused(
-            f"With that data.dtype, {first_few(measured.table['held_out'], 3)} would be read as "
-            "other tokens. Set data.held_out too, to files of that type."
+            f"The held-out data in {names} has changed. Restore it, or to take it as it is, "
+            "name it with --set data.held_out=PATH."
+        )
+    if not is_text and len(before) != len(job.held_out):
+        raise Refused(
+            f"With that dtype, {names} would be read as other tokens. Set data.held_out too, to "
+            "files of that type. In a mixture, data.dtype gives them a type of their own."
         )
 
 
@@ -232,16 +242,24 @@ def _seal(stage: Stage, data: datasets.Dataset, keys: Table) -> dict[str | None,
             found = confirmed(source.seal, stage.fingerprints, memo_for(memo, name))
         for recorded, own_name in stage.fingerprints.items():
             if own_name == name and recorded != found:
-                _require_same_files(stage, name, recorded, keys)
+                _require_same_files(stage, name, recorded, keys, source)
     return read_whole
 
 
-def _require_same_files(stage: Stage, name: str | None, recorded: str, keys: Table) -> None:
+def _require_same_files(
+    stage: Stage, name: str | None, recorded: str, keys: Table, new: datasets.Dataset
+) -> None:
     """Keys may cut a source into other rows, but give it other tokens only by naming files."""
     source = RecordedSource(stage.sources["data"], name, {})
     settings = {setting for each, setting in map(addressed, keys) if each in (name, None)}
-    if settings & {"files", "mask", "kind"}:
+    if settings & {"files", "kind"}:
         return
+    if "mask" in settings:  # The old one is part of the fingerprint, and may be gone or replaced.
+        masks = {str(mask) for _, mask in new.masks}
+        old = source.own.get("mask") or ()
+        left = [x for x in files_of({"files": old}) if x.exists() and str(x) not in masks]
+        if len(left) < len(old):
+            return
     if "tokenizer" in settings and tokenizes(source.own):
         return
     if (found := source.open(vocab_of(stage.spec)).seal()) != recorded:

@@ -183,11 +183,13 @@ def _whole_files(dataset: Dataset, backwards: bool) -> Iterator[_File]:
     for whole, rows in ranges_of(dataset):
         if not isinstance(whole, Tokens | InMemoryTokens):
             continue
+        # Any row may end in padding.
+        width = max(_OPENING, whole.fields["inputs"].shape[0]) if backwards else _OPENING
         # A stream's first token is no target, and its last ones may fill no row.
-        files = [x for x in whole.targets(*rows) if x.start <= 1 and x.stop >= _OPENING + _EDGE]
+        files = [x for x in whole.targets(*rows) if x.start <= 1 and x.stop >= width + _EDGE]
         lengths = {each.file: each.stop for each in whole.targets(0, len(whole) + 1)}
-        places = [(x.file, lengths[x.file] - _OPENING if backwards else 0) for x in files]
-        for each, opening in zip(files, whole.stretches(places, _OPENING), strict=True):
+        places = [(x.file, lengths[x.file] - width if backwards else 0) for x in files]
+        for each, opening in zip(files, whole.stretches(places, width), strict=True):
             length = lengths[each.file]
             span = Span(length - each.stop, length) if backwards else Span(0, each.stop)
             yield _File(whole, each.file, length, span, opening.tobytes())

@@ -40,43 +40,51 @@ def counted_targets(graph: Graph, rows: int) -> Callable[[Mapping[str, Array]], 
 def main_likelihood(graph: Graph) -> Masked | None:
     """A loss may have more cross-entropies of its logits, as of prompts or of tokens further on.
 
-    The main one follows the batch's `targets` and `mask` best. A model that shifts its own targets
-    leaves out at most one of each row.
+    The first is the main one, unless it takes only a part of each row, or goes against the batch's
+    `targets` or `mask` while another follows them.
     """
     entropies = entropies_of_the_output(graph)
-    if len(entropies) < 2:
+    whole = [index for index in entropies if _takes_whole_rows(graph, index)]
+    if len(entropies) < 2 or not whole:
         return likelihood(graph)
-
-    def fit(index: int) -> tuple[int, bool]:
-        fields = read_by(graph, graph.nodes[index].inputs[1], "input").values()
-        most = max((graph.types[i].size for i in fields), default=0)
-        return _targets_followed(graph, index), graph.types[index].size >= most - graph.batch
-
-    return with_its_masks(graph, max(entropies, key=fit))
+    main = whole[0]
+    if _follows_the_batch(graph, main) is False:
+        main = next((index for index in whole[1:] if _follows_the_batch(graph, index)), main)
+    return with_its_masks(graph, main)
 
 
-def _targets_followed(graph: Graph, entropy: int) -> int:
-    """How many targets of a made-up batch it takes or leaves out as that says, if most. Else 0."""
+def _takes_whole_rows(graph: Graph, entropy: int) -> bool:
+    """But for one token, if the model shifts its own targets."""
+    fields = read_by(graph, graph.nodes[entropy].inputs[1], "input").values()
+    return all(graph.types[entropy].size >= graph.types[i].size - graph.batch for i in fields)
+
+
+def _follows_the_batch(graph: Graph, entropy: int) -> bool | None:
+    """Whether it counts only targets of a made-up batch, within its mask. None if unknown."""
     rows, targets = graph.leaf_rows, graph.nodes[entropy].inputs[1]
-    counted = _counted_by(graph, with_its_masks(graph, entropy), rows)
-    if not counted or is_learned(graph, targets):
-        return 0
-    if "targets" not in read_by(graph, targets, "input"):
-        return 0
+    found = with_its_masks(graph, entropy)
+    if not found or "targets" not in graph.fields or is_learned(graph, targets):
+        return None
+    masked_by = {name for each in found.masks for name in read_by(graph, each.node, "input")}
+    is_understood = masked_by <= {"inputs", "targets", "mask"}
+    if graph.types[entropy].size < graph.batch * math.prod(graph.fields["targets"].shape):
+        return False if is_understood else None
+    if not (counted := _counted_by(graph, found, rows)):
+        return None
     batch = {name: np.ones((rows, *x.shape), x.dtype) for name, x in graph.fields.items()}
     given = batch["targets"].reshape(-1)
     given[:] = np.arange(given.size) % graph.types[graph.nodes[entropy].inputs[0]].shape[-1]
-    is_kept = np.ones(given.size, bool)
-    if "mask" in batch and batch["mask"].size == given.size:
-        is_kept[::3] = False
-        batch["mask"].reshape(-1)[:] = is_kept
+    wanted = given.copy()
+    has_a_mask = "mask" in batch and batch["mask"].size == given.size
+    if has_a_mask and is_understood:
+        batch["mask"].reshape(-1)[::3] = 0
+        wanted[::3] = -1
     try:
         (taken,) = Forward(graph, [targets], rows, Alone(), {}).run(batch)
-        taken = np.where(counted(batch), taken.reshape(-1), -1)
+        agree = (taken.reshape(-1) == wanted)[counted(batch)]
     except Refused:  # as for an index that is out of range
-        return 0
-    followed = int(np.count_nonzero(taken == np.where(is_kept, given, -1)))
-    return followed if 2 * followed > given.size else 0
+        return None
+    return bool(agree.all()) if agree.size else None
 
 
 def _counted_by(

@@ -60,7 +60,7 @@ def amended_settings(state: RunState, checkpoint: Checkpoint | None) -> dict[str
 def unamended_scoring(state: RunState, given: Mapping[str, Any]) -> dict[str, Any]:
     """The last generation's value of each `eval` key for which hosts have `given` an amended one.
 
-    That one holds only from its amendment's step on.
+    That one must not reach earlier steps that are redone, now or after a rewind.
     """
     current = state.current
     if not state.amendments or current is None:
@@ -70,7 +70,9 @@ def unamended_scoring(state: RunState, given: Mapping[str, Any]) -> dict[str, An
     defaults = flatten(Settings())
     own, last = defaults | dict(given), defaults | current.settings
     amended = (pair for each in state.amendments for pair in each.settings.items())
-    return {key: last[key] for key, new in amended if key.startswith("eval.") and own[key] == new}
+    copied = {key for key, new in amended if key.startswith("eval.") and own[key] == new}
+    redoes = state.saved < state.step
+    return {key: last[key] for key in sorted(copied) if redoes or key in state.settings}
 
 
 def conflicts(
