@@ -12,13 +12,7 @@ Its steps are voided, their checkpoints are set aside, and it is barred. Otherwi
 **What failed:** The first fix asked for neither, and deleted the checkpoints. A model that tried it showed that a bad build on all hosts barred them, that a newcomer voided another's steps,
 and that a whole run under `layout.isa = "numpy"` was voided. Steps of other kernels no longer count.
 
-**Open:** If the install goes bad on all hosts of a live job, the first to report is barred, and the job may wait for `min_hosts`. A model tester showed that with `all_fail_the_self_test_mid_job_bars_one_and_hangs`. Release 0.3.0 had no such bar.
-Asking that another host pass afterwards was not tried: where the job needs the bad host, none gets that far, so its wrong steps would stay.
-
-**Open** too: a failed self-test still voids nothing if spot checks are off, in `reference`, or when no host has passed. The run can finish on wrong weights, with those steps listed as not cleared.
-A model tester of the fix showed the first with `self_test_failure_without_spot_checks_voids_nothing`, and saw the second once. With spot checks off the log names no machines, so it can't say whose steps to void.
-No fix was coded for those two. The first fix voided in the third case, but took a bad build for a bad machine, and nothing else was tried.
-`test_its_steps_are_voided_with_no_spot_checks` is expected to fail, and passes with spot checks. The other two cases have no expected failure of their own.
+That fix [barred sound hosts](bad_install_on_a_live_job_bars_sound_hosts.md) and [missed three cases](unwitnessed_self_test_leaves_wrong_steps.md). One rule has replaced it.
 
 **Test:** `tests/cluster/protocol/test_failed_self_test.py` and `tests/cluster/test_self_test.py`.
 

@@ -2,16 +2,14 @@
 
 **Found by:** the model tester of the clients' record, in two storms with a planted bad core.
 
-**How it showed:** A user rewound while the job was redoing the steps before a void. The search ended, and an older wrong step stayed listed as cleared.
+**How it showed:** A user rewound while the job was redoing the steps before a void. The search ended, and an older wrong step stayed listed as cleared. The run finished on wrong weights.
 
-**Cause:** A rewind past a void gives up the tries that the search compares. It has to, since that is how a person settles one. But it left the cleared steps as they were.
+**Cause:** The search was on only while the run stood exactly at the last void's step.
 
-**Fix:** Such a rewind leaves no step cleared, like any search that stops unsettled. Those of earlier releases fold as before.
-The search itself still ends there. Logging the rewind as one of its voids would keep it going, but then no `fork --step` could undo that rewind.
+**Fix:** It is on until the run is past that step. If a rewind lands on a checkpoint, the next step is compared with its first try, unless the log shows that the search had ended before.
 
-**Open:** The run can still finish on wrong weights after such a rewind. No fix that keeps the search going was coded: the one above was only reasoned about.
-`test_the_search_goes_on_after_a_users_rewind` is expected to fail, and passes without its rewind.
+**What failed:** The first fix only left no step cleared after such a rewind, and the wrong weights stayed. It also made a later differing redo void only to its own checkpoint. It is gone.
 
-**Test:** `tests/cluster/protocol/test_search.py`: `test_a_rewind_that_ends_the_search_leaves_no_step_cleared`.
+**Test:** `tests/cluster/protocol/test_search.py`: `test_the_search_goes_on_after_a_users_rewind`, and 50 random schedules with rewinds.
 
-**Cost:** Sound steps may then be listed as not cleared. `replay` checks them.
+**Cost:** A rewind to a checkpoint just before the first wrong step meets that step's first try. The job then goes further back, or on one machine ends with code 4. So the advice now names two steps before.

@@ -3,11 +3,17 @@
 import os
 import subprocess
 import sys
+from functools import partial
+
+import pytest
 
 import samebits
+from samebits.arithmetic import selftest
+from samebits.reference.trainer import Reference
 from samebits.store import RunLog
 from samebits.store.faults import Gap
 from tests import jobs
+from tests.cluster.test_reference_search import DELAYED
 
 FAILING = """
 import sys
@@ -29,3 +35,54 @@ def test_they_are_kept_but_no_later_sweep_can_clear_them(tmp_path):
     assert RunLog.open(tmp_path).state.saved == 2
     samebits.train(None, tmp_path, ranks=1, until=3)
     assert RunLog.open(tmp_path).state.checks.gaps == (Gap(1, 2),)
+
+
+def fail_in_the_reference(job, run):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setitem(selftest.KNOWN, "rows", "")
+        with pytest.raises(samebits.Diverged, match="self-test got wrong bits"):
+            samebits.train_reference(job, run)
+
+
+trainers = pytest.mark.parametrize(
+    "train", [samebits.train_reference, partial(samebits.train, ranks=2)], ids=["one", "ranks"]
+)
+
+
+@trainers
+def test_nothing_builds_on_the_wrong_steps_of_a_reference_that_failed(train, tmp_path):
+    def gradients(self, step):
+        loss, count, found = real(self, step)
+        return loss, count, {name: -each if step > 1 else each for name, each in found.items()}
+
+    job, real = jobs.small_job(), Reference.gradients
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Reference, "gradients", gradients)
+        samebits.train_reference(job, tmp_path, until=3)
+    fail_in_the_reference(job, tmp_path)
+    for _ in range(2):
+        with pytest.raises(samebits.Diverged, match=r"failed a self-test\. Step 2 was redone"):
+            train(job, tmp_path)
+    samebits.rewind(tmp_path, 1)
+    assert train(job, tmp_path).reason == "finished" and samebits.replay(tmp_path).ok
+
+
+@trainers
+@pytest.mark.parametrize("spec", [{}, DELAYED], ids=["plain", "delayed"])
+def test_a_bad_install_costs_the_reference_no_checkpoint(train, spec, tmp_path):
+    job, events = jobs.small_job(**spec), []
+    samebits.train_reference(job, tmp_path, until=1)
+    samebits.amend(tmp_path, {"optimizer.lr": 0.0123})
+    samebits.train_reference(job, tmp_path, until=3)
+    samebits.amend(tmp_path, {"optimizer.lr": 0.0234})
+    kept = RunLog.open(tmp_path).state.latest
+    fail_in_the_reference(job, tmp_path)
+    assert train(job, tmp_path, on_event=events.append).reason == "finished"
+    assert "to recheck steps 2 to 3" in str(events)
+    assert kept in RunLog.open(tmp_path).state.checkpoints
+    assert samebits.verify(tmp_path).ok and samebits.replay(tmp_path).ok
+
+
+def test_a_failure_before_the_run_has_begun_writes_nothing(tmp_path):
+    fail_in_the_reference(jobs.small_job(), tmp_path / "run")
+    assert not (tmp_path / "run").exists()

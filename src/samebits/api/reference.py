@@ -18,7 +18,8 @@ from samebits.cluster.host.launch import (
     Stopped,
     require_counts,
 )
-from samebits.cluster.protocol import backtracking
+from samebits.cluster.protocol import backtracking, self_tests
+from samebits.cluster.protocol.messages import Finding
 from samebits.cluster.protocol.terms import (
     amended_settings,
     not_default,
@@ -33,6 +34,7 @@ from samebits.reference.trainer import Reference
 from samebits.results.record import StepRecord, redo_difference
 from samebits.spec import Spec, differences
 from samebits.store.endings import pin, sweep_finished
+from samebits.store.faults import Suspect, hostname_of
 from samebits.store.folders import last_generation
 from samebits.store.heartbeat import Heartbeat
 from samebits.store.held_out import with_held_out
@@ -71,7 +73,7 @@ def train_reference(
     require_idle(place, settings.cluster.timeout)
     job = job_for(place, job, settings, on_event, alone=True)
     kernels.configure(settings.layout.isa, threads or settings.layout.threads or 1)
-    selftest.check()
+    _test_kernels(place, settings.layout.isa)
     if caught_up := catch_up(place, job.spec):
         deliver(events.Notice(caught_up))
     stop = _Stop()
@@ -164,6 +166,9 @@ class _Generation:
 
         steps = range(reference.steps + 1, last + 1)
         try:
+            self._recheck_after_failed_tests(stop, tell)
+            if stop.asked and self._log.state.self_tests.failed:  # It may have been cut short.
+                steps = range(0)
             self._require_voided_try_to_agree(tell)
             for part in take_steps(reference.job, steps, take_step, reference.evaluate, evaluation):
                 record, now = part.record, time.monotonic()
@@ -204,17 +209,20 @@ class _Generation:
         state = self._log.state
         _require_trusted(state)
         retention = store.retention_for(state, self._settings.checkpoint, last)
+        isa = self._settings.layout.isa
         entry = store.Generation(
             self._number,
             host.name,
             (host,),
             self._checkpoint,
+            layout={"isa": isa} if isa else {},
             cause=cause,
             retention=retention,
             settings=not_default(self._unamended),
             skipped=self._number - state.generation - 1,
             revived=self._checkpoint is not None and self._checkpoint not in state.checkpoints,
             marks=state.checks.marks_before(state.step),
+            workers=(_hostname(),),
         )
         self._append(with_held_out(self._log.store, entry, held_out_record(self.reference.job)))
         if damaged := tuple(c for c in self._damaged if c in state.checkpoints):
@@ -222,6 +230,46 @@ class _Generation:
         store.collect_garbage(self._log.store, self._log.state)
         tell(events.Started(self._number, self.reference.steps, last, "one process", cause))
         return store.in_force(self._settings.checkpoint, retention)
+
+    def _recheck_after_failed_tests(self, stop: _Stop, tell: OnEvent) -> None:
+        """A machine that failed a self-test may have spoiled the checkpoint. See `self_tests`."""
+        log, done, damaged = self._log, set[int](), set(self._damaged)
+        while not stop.asked and (recheck := self_tests.recheck_due(log.state, done, damaged)):
+            tell(events.Notice(f"Going back {recheck.cause}."))
+            try:
+                finding = self._first_difference(recheck, stop)
+            except Damaged:
+                if not recheck.checkpoint:
+                    raise
+                damaged.add(recheck.checkpoint)
+                continue
+            except Refused as error:
+                if not recheck.has_an_old_spec(log.state):
+                    raise
+                finding = None
+                tell(events.Notice(recheck.not_done(str(error))))
+            if finding:
+                failure = recheck.failure(finding, log.state)
+                ending = failure.text, failure.exit_code, finding.step
+                self._append(store.Ended(self._number, "failed", *ending))
+                raise failure.error()
+            done.add(recheck.last)
+
+    def _first_difference(self, recheck: self_tests.Recheck, stop: _Stop) -> Finding | None:
+        log = self._log
+        trial = self._reference_for(log.state.amendments_through(recheck.start))
+        if recheck.checkpoint:
+            trial.load(log.store, store.read_manifest(log.store, recheck.checkpoint))
+        logged = log.steps_after(recheck.start)
+        while trial.steps < recheck.last and not stop.asked:
+            step = trial.steps + 1
+            try:
+                record = trial.step()
+            except NonFinite:
+                return Finding(self._number, step, (), f"Step {step} was redone and is not finite.")
+            if step in logged and (text := redo_difference(record, logged[step])):
+                return Finding(self._number, step, (), text)
+        return None
 
     def _require_voided_try_to_agree(self, tell: OnEvent) -> None:
         """A void that leaves no step to redo may have left wrong ones. See `backtracking`."""
@@ -313,6 +361,24 @@ def _digest_at(reference: Reference, tried: backtracking.VoidedTry) -> str:
     while reference.steps < tried.step:
         reference.step()
     return reference.digest()
+
+
+def _hostname() -> str:
+    return hostname_of(machine.name(), None)
+
+
+def _test_kernels(place: store.Store, isa: str | None) -> None:
+    """The log is told of a failure, if these are the kernels that the run last trained with."""
+    try:
+        selftest.check()
+    except selftest.WrongAnswer as error:
+        log, host = store.RunLog(place), Suspect(socket.gethostname(), _hostname(), False)
+        while (current := log.state.current) and current.layout.get("isa") == isa:
+            entry = self_tests.entry_for(host, current.number, str(error), log.state)
+            if not entry or log.append(entry):
+                break
+            log.refresh()
+        raise
 
 
 def _require_trusted(state: store.RunState) -> None:

@@ -11,6 +11,7 @@ from samebits.errors import Diverged
 from samebits.results.record import StepRecord
 from samebits.store.faults import Checks, Fault, Passed
 from samebits.store.loading import Loading
+from samebits.store.self_tests import FailedTest, SelfTests
 
 Number = Annotated[int, Meta(ge=0, lt=2**48)]
 Hash = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
@@ -138,6 +139,7 @@ class Generation(Struct, frozen=True, tag="generation"):
     held_out: Hash | None = None  # of a file, if its hosts brought other than the run's first
     marks: dict[str, Number] = {}
     cores: dict[str, tuple[str, ...]] = {}
+    workers: tuple[str, ...] = ()  # the hostnames of those with ranks, spot-checked or not
 
     @property
     def hostnames(self) -> dict[str, None]:
@@ -168,13 +170,15 @@ class Saved(Struct, frozen=True, tag="saved"):
 class Retired(Struct, frozen=True, tag="retired"):
     """Allows checkpoints to be deleted. With `damage` they are set aside, and files stay.
 
-    It also retires the suspicion of the `readmitted` hostnames, and keeps the `pinned` steps.
+    It also retires the suspicion of the `readmitted` hostnames, keeps the `pinned` steps, and
+    records a `failed` self-test.
     """
 
     checkpoints: tuple[Checkpoint, ...]
     damage: str = ""
     readmitted: tuple[str, ...] = ()
     pinned: tuple[Number, ...] = ()
+    failed: FailedTest | None = None
 
 
 class Ended(Struct, frozen=True, tag="ended"):
@@ -261,6 +265,7 @@ class RunState(Struct, frozen=True):
     checks: Checks = Checks()
     amendments: tuple[Amended, ...] = ()
     followed: Number = 0  # how many of them the last generation began with
+    self_tests: SelfTests = SelfTests()
 
     @property
     def all_amendments(self) -> tuple[Amended, ...]:

@@ -6,7 +6,7 @@ honours a void, which to it is a rewind.
 
 import re
 import shlex
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator
 from itertools import islice
 from typing import Annotated
 
@@ -129,17 +129,6 @@ class Fault(Struct, frozen=True):
         return f"Go on with at least three {needed}, or on other machines, or after {command}."
 
 
-def search_depth(faults: Sequence[Fault], step: int) -> int:
-    """How many voids the search for a bad host's first wrong step has made, in a run at `step`."""
-    for count, fault in enumerate(reversed(faults), 1):
-        if fault.kept != step:
-            break
-        if fault.hosts:
-            return count
-        step = fault.last
-    return 0
-
-
 class Checks(Struct, frozen=True, omit_defaults=True):
     """The one record of which steps are checked: those up to `cleared`, but for the `gaps`.
 
@@ -164,7 +153,7 @@ class Checks(Struct, frozen=True, omit_defaults=True):
         """The steps from `after` + 1 to `last` that are not cleared on all of their hosts."""
         gaps = (*self._all_gaps(), Gap(self.cleared + 1, last))
         spans = (Gap(max(gap.first, after + 1), min(gap.last, last)) for gap in gaps)
-        return tuple((gap.first, gap.last) for gap in _joined(spans))
+        return tuple((gap.first, gap.last) for gap in joined(spans))
 
     def marks(self) -> dict[str, int]:
         """The step after which each machine answers for the run, if it is found wrong now.
@@ -197,7 +186,7 @@ class Checks(Struct, frozen=True, omit_defaults=True):
         return self.with_none_cleared() if self.is_checked(step) else self
 
     def with_none_cleared(self) -> "Checks":
-        return replace(self, gaps=_joined((*self.gaps, Gap(1, self.cleared))))
+        return replace(self, gaps=joined((*self.gaps, Gap(1, self.cleared))))
 
     def after_thinning(self, hostnames: Collection[str], last: int) -> "Checks":
         """These machines have lost cores that did their work, which no later sweep checks."""
@@ -206,7 +195,7 @@ class Checks(Struct, frozen=True, omit_defaults=True):
         away = self.machines.keys() - self.since if self.since else set()  # They have their gaps.
         left = (Gap(self._unswept_from(name), last) for name in hostnames if name not in away)
         gaps = (replace(gap, machine="") if gap.machine in hostnames else gap for gap in self.gaps)
-        return replace(self, gaps=_joined((*gaps, *left)))
+        return replace(self, gaps=joined((*gaps, *left)))
 
     def after_start(self, hostnames: Collection[str], step: int, last: int) -> "Checks":
         """A generation begins at `step`, of a run that has got to `last`.
@@ -228,7 +217,7 @@ class Checks(Struct, frozen=True, omit_defaults=True):
             cleared=cleared,
             machines=dict.fromkeys(hostnames, max(step, cleared)) | self.machines,
             since={name: min(self.since.get(name, step), step) for name in hostnames},
-            gaps=_joined((*gaps, *left)),
+            gaps=joined((*gaps, *left)),
             turns=self.turns_at(step),
         )
 
@@ -254,7 +243,7 @@ class Checks(Struct, frozen=True, omit_defaults=True):
         checks = replace(self, passed=self.passed + passed.pieces, turns=self.turns | passed.turns)
         if passed.lapsed:
             unchecked = Gap(self.cleared + 1, passed.lapsed)
-            checks = replace(checks, gaps=_joined((*self.gaps, unchecked)))
+            checks = replace(checks, gaps=joined((*self.gaps, unchecked)))
         if (mark := passed.cleared) is None:
             return checks
         cleared = max(self.cleared, mark)
@@ -264,7 +253,7 @@ class Checks(Struct, frozen=True, omit_defaults=True):
             for name, step in self.machines.items()
             if name in hostnames or step >= cleared - STEPS_REMEMBERED
         }
-        gaps = _joined(
+        gaps = joined(
             Gap(max(gap.first, mark + 1), gap.last, gap.machine)
             if gap.machine in swept
             else Gap(gap.first, gap.last, gap.machine if gap.machine in machines else "")
@@ -281,7 +270,7 @@ class Checks(Struct, frozen=True, omit_defaults=True):
             self,
             cleared=min(self.cleared, step),
             machines={name: min(step, last) for name, last in self.machines.items()},
-            gaps=_joined(replace(gap, last=min(gap.last, step)) for gap in known.gaps),
+            gaps=joined(replace(gap, last=min(gap.last, step)) for gap in known.gaps),
             earlier={name: mark for name, mark in self.earlier.items() if mark < step},
         )
         if fault is None:
@@ -329,7 +318,7 @@ class Checks(Struct, frozen=True, omit_defaults=True):
         return list(self.gaps) if self.since else [Gap(1, self.cleared), *self.gaps]
 
 
-def _joined(gaps: Iterable[Gap]) -> tuple[Gap, ...]:
+def joined(gaps: Iterable[Gap]) -> tuple[Gap, ...]:
     """Without the empty ones, and with those of one machine joined where they touch."""
     by_machine: dict[str, list[Gap]] = {}
     for gap in sorted(gap for gap in gaps if gap.first <= gap.last):

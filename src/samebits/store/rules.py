@@ -21,7 +21,7 @@ from samebits.store.entries import (
     Steps,
     settled,
 )
-from samebits.store.faults import Fault, search_depth
+from samebits.store.faults import Fault
 
 
 def fold(state: RunState, entry: Entry) -> RunState:
@@ -44,6 +44,8 @@ def fold(state: RunState, entry: Entry) -> RunState:
             damaged = state.damaged + (entry.checkpoints if entry.damage else ())
             checks = state.checks.after_readmitting(entry.readmitted)
             state = _pin(state, entry.pinned)
+            if entry.failed:
+                state = replace(state, self_tests=state.self_tests.after_failure(entry.failed))
             return replace(_retire(state, entry.checkpoints), damaged=damaged, checks=checks)
         case Ended():
             _require_live(state, entry.generation)
@@ -55,10 +57,9 @@ def fold(state: RunState, entry: Entry) -> RunState:
             if entry.repeats and entry.fault:
                 state = _before_lost_void(state, entry.fault)
             checks = state.checks.after_rewind(entry.step, entry.fault)
-            if _gives_up_search(state, entry):
-                checks = checks.with_none_cleared()
+            tests = state.self_tests.after_rewind(entry.step, entry.fault)
             state = settled(_rewind(settled(state) if entry.settles else state, entry))
-            state = replace(state, lost=state.lost + entry.lost, checks=checks)
+            state = replace(state, lost=state.lost + entry.lost, checks=checks, self_tests=tests)
             return _go_forward(state, entry.found) if entry.found else state
         case Amended():
             return _amend(state, entry)
@@ -87,6 +88,9 @@ def _begin(state: RunState, entry: Generation) -> RunState:
     checks = checks.after_start(entry.hostnames, position, state.step)
     state = replace(state, checks=replace(checks, earlier=checks.earlier | entry.marks))
     state = replace(state, followed=len(state.amendments_through(position)))
+    if state.current and state.current.layout.get("isa") != entry.layout.get("isa"):
+        # A self-test says nothing of what other kernels computed.
+        state = replace(state, self_tests=replace(state.self_tests, saved=()))
     return replace(
         state, generation=entry.number, current=entry, live=True, ended=None, position=position
     )
@@ -104,6 +108,8 @@ def _advance(state: RunState, entry: Steps) -> RunState:
     if (passed := entry.passed) and state.current:
         _require((passed.cleared or 0) < position, f"step {passed.cleared} can't be cleared yet")
         state = replace(state, checks=state.checks.after_pass(passed, state.current.hostnames))
+    if state.self_tests.failed:
+        state = replace(state, self_tests=replace(state.self_tests, failed=()))
     checks = state.checks.after_step(position)
     return replace(state, position=position, step=max(state.step, position), checks=checks)
 
@@ -117,6 +123,10 @@ def _save(state: RunState, checkpoint: Checkpoint) -> RunState:
         ),
         f"generation {state.generation} has already saved step {checkpoint.step} or a later one",
     )
+    if (current := state.current) and current.workers:
+        loaded = current.checkpoint.step if current.checkpoint else 0
+        tests = state.self_tests.after_save(current.workers, loaded, checkpoint.step)
+        state = replace(state, self_tests=tests)
     return replace(state, checkpoints=(*state.checkpoints, checkpoint))
 
 
@@ -152,16 +162,6 @@ def _rewind(state: RunState, entry: Rewound) -> RunState:
     return replace(
         state, live=False, ended=None, step=step, position=step, checkpoints=kept, voided=voided
     )
-
-
-def _gives_up_search(state: RunState, entry: Rewound) -> bool:
-    """Whether a user rewinds before any redo has shown where a bad host's wrong steps began.
-
-    The states that releases up to 0.3.0 stored took no note of that.
-    """
-    if entry.fault or not entry.settles or entry.step == state.step:
-        return False
-    return search_depth(state.checks.faults, state.step) > 0
 
 
 def _before_lost_void(state: RunState, fault: Fault) -> RunState:

@@ -5,7 +5,7 @@ import pytest
 from samebits.arithmetic.selftest import WrongAnswer
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged
-from samebits.store import RunLog
+from samebits.store import Rewound, RunLog
 from tests.cluster.protocol.test_after_a_void import kill_all
 from tests.cluster.protocol.test_search import err_unseen
 from tests.cluster.protocol.test_voiding import run_to
@@ -14,6 +14,7 @@ from tests.cluster.simulation.amendments import amend
 from tests.cluster.simulation.scenes import (
     ENDLESS,
     TIMEOUT,
+    errors,
     goes_on_undisturbed,
     last_hosts,
     members,
@@ -137,18 +138,17 @@ def test_a_newcomer_after_a_crash_never_answers_for_the_steps_that_were_to_be_re
     assert not world.promises.faults and world.promises.step > 100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The others have yet to report.")
-def test_a_build_that_goes_bad_on_all_hosts_of_a_live_job_ends_it():
-    world = checked(3, cluster=Cluster(min_hosts=3))
+@pytest.mark.parametrize("needed", [1, 3])
+def test_a_build_that_goes_bad_on_all_hosts_of_a_live_job_ends_it(needed):
+    world = checked(3, cluster=Cluster(min_hosts=needed))
     for host in world.hosts:
         host.illness, host.excused = ILLNESS, True
     amend(world)
     assert world.run(TIMEOUT, lambda: len(world.promises.generations) > 1)
     world.wrong = dict.fromkeys(world.listening, 0)
-    assert world.run(10 * TIMEOUT, lambda: not world.listening) and not world.promises.barred
+    assert world.run(10 * TIMEOUT, lambda: not world.listening) and not world.promises.faults
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Its machine has no mark.")
 def test_its_steps_are_voided_with_no_spot_checks():
     world = World(0, ENDLESS, Checkpoints(every=10, keep=50), Cluster(spot_checks=0))
     world.launch(4, joining=True)
@@ -159,5 +159,54 @@ def test_its_steps_are_voided_with_no_spot_checks():
     members(world)[-1].terminate()
     world.run(4 * TIMEOUT)
     assert bad.name not in last_hosts(world) and world.promises.step > 40
-    if world.promises.wrong_steps:
-        pytest.fail(f"The run trains on top of the wrong step {world.promises.wrong_steps[0]}.")
+    assert not world.promises.wrong_steps
+
+
+def failed_alone(spot_checks, spoils, successor=False):
+    """A lone host stops, and fails when it is started again. Another may train in between."""
+    world = World(0, ENDLESS, Checkpoints(every=10, keep=50), Cluster(spot_checks=spot_checks))
+    world.sweep = SWEEP if spot_checks else 0
+    (host,) = world.launch(1, joining=True)
+    err_unseen(world, host, 25 if spoils else ENDLESS)
+    run_to(world, 37)
+    host.terminate()
+    world.finish()
+    if successor:
+        Host(world, joining=True, until=200)
+        world.finish()
+    again = Host(world, address=host.address, joining=True)
+    again.illness = ILLNESS
+    world.finish()
+    assert "self-test" in again.result.text
+    return world
+
+
+@pytest.mark.parametrize("spot_checks", [0, 0.01])
+@pytest.mark.parametrize("successor", [False, True])
+@pytest.mark.parametrize("hosts", [1, 3])
+def test_nothing_builds_on_its_wrong_steps_though_no_host_passed(spot_checks, successor, hosts):
+    world = failed_alone(spot_checks, True, successor)
+    for step in 30, 25:  # The first rewind is too short.
+        last = RunLog(world.store).state.step
+        others = world.launch(hosts, joining=True)
+        world.finish(4 * TIMEOUT)
+        ((kind, text),) = errors(others)
+        assert kind is Diverged and "Step 26 was redone" in text
+        assert RunLog(world.store).state.step == last
+        assert RunLog(world.store).append(Rewound(step, settles=True))
+    world.launch(hosts, joining=True)
+    assert world.run(10 * TIMEOUT, lambda: world.promises.step > 200)
+    assert goes_on_undisturbed(world, TIMEOUT) and not world.promises.wrong_steps
+
+
+@pytest.mark.parametrize("spot_checks", [0, 0.01])
+@pytest.mark.parametrize("is_amended", [False, True])
+def test_sound_steps_are_rechecked_once_and_kept(spot_checks, is_amended):
+    world = failed_alone(spot_checks, False)
+    if is_amended:
+        amend(world, 0)
+    for _ in range(2):
+        world.launch(1, joining=True)
+        world.run(2 * TIMEOUT)
+    assert sum(each.cause.startswith("to recheck") for each in world.promises.generations) == 1
+    assert goes_on_undisturbed(world, TIMEOUT) and not world.promises.faults

@@ -26,7 +26,10 @@ from tests.cluster.simulation.world import Host, World
 SCHEDULES, CHUNK = 300, 50
 
 
-@pytest.mark.parametrize("first", [*range(0, SCHEDULES, CHUNK), search.FIRST_AMENDED_AMONG_SKIPS])
+@pytest.mark.parametrize(
+    "first",
+    [*range(0, SCHEDULES, CHUNK), search.FIRST_AMENDED_AMONG_SKIPS, search.FIRST_WITH_REWINDS],
+)
 def test_the_rules_hold_and_sound_hosts_finish_the_run(first):
     seen = Counter()
     for seed in range(first, first + CHUNK):
@@ -169,15 +172,15 @@ def test_a_later_rewind_past_the_void_gives_up_the_voided_try(back, is_compared)
 
 
 @pytest.mark.parametrize("is_settled", [False, True])
-def test_a_rewind_that_ends_the_search_leaves_no_step_cleared(is_settled):
-    world = checked(seconds=30, checkpoint=Checkpoints(every=10))
+def test_a_rewind_to_a_checkpoint_compares_the_next_step_only_during_a_search(is_settled):
+    world = checked(seconds=30, checkpoint=Checkpoints(every=10, keep=50))
     fault = caught(world, members(world)[0])
     if is_settled:
         assert world.run(TIMEOUT, lambda: RunLog(world.store).state.step > fault.kept)
     log = RunLog(world.store)
-    assert log.state.checks.is_checked(1)
-    assert log.append(Rewound(fault.kept - 1, settles=True))
-    assert log.state.checks.is_checked(1) == is_settled
+    assert log.append(Rewound(20, settles=True))
+    tried = backtracking.first_try_after(log.state.latest, log.state, log.newest_first())
+    assert (tried and tried.step) == (None if is_settled else 21)
 
 
 def test_it_waits_for_no_spot_checks_under_numpy():
@@ -331,16 +334,18 @@ def test_the_voids_of_a_finished_search_are_not_held_against_the_next_redo():
     assert hosts[1].address in world.promises.barred and not world.promises.wrong_steps
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The rewind ends the search.")
-def test_the_search_goes_on_after_a_users_rewind():
+@pytest.mark.parametrize("steps", [[None], [60], [59, 40], [26], [25], [20], [0]], ids=str)
+def test_the_search_goes_on_after_a_users_rewind(steps):
     world = checked(4, seconds=2, checkpoint=Checkpoints(every=20, keep=50))
     err_unseen(world, bad := members(world)[0], 25)
     run_to(world, 90)
     fault = caught(world, bad)
     kill_all(world)
-    assert RunLog(world.store).append(Rewound(fault.kept - 1, settles=True))
+    for step in steps:
+        entry = Rewound(fault.kept - 1 if step is None else step, settles=True)
+        assert RunLog(world.store).append(entry)
+    is_sound = not world.promises.wrong_steps
     world.launch(3, joining=True)
     world.run(10 * TIMEOUT)
-    assert goes_on_undisturbed(world, TIMEOUT)
-    if world.promises.wrong_steps:
-        pytest.fail(f"The run trains on top of the wrong step {world.promises.wrong_steps[0]}.")
+    assert goes_on_undisturbed(world, TIMEOUT) and not world.promises.wrong_steps
+    assert (world.promises.faults == [fault]) == is_sound

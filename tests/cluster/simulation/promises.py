@@ -144,6 +144,7 @@ class Promises:
         require(entry.generation > self.rewound, "steps were committed past a rewind")
         ranks = list(self.world.generations[entry.generation].values())
         loaded = self.generations[-1].checkpoint
+        require(ranks[0].plan.checkpoint == loaded, "a recheck committed steps")
         inherited = loaded and loaded.digest != self.reference(loaded.step)[1]
         for record in entry.records:
             applied = sum(host.step >= record.step for host in ranks)
@@ -185,7 +186,8 @@ class Promises:
         require(plan.generation <= len(self.generations), "ranks ran before they were in the log")
         entry = self.generations[plan.generation - 1]
         same = [host.name for host in entry.hosts] == [host.name for host in plan.hosts]
-        require(same and entry.checkpoint == plan.checkpoint, "ranks ran an unlogged plan")
+        is_logged = entry.checkpoint == plan.checkpoint or entry.cause.startswith("to recheck")
+        require(same and is_logged, "ranks ran an unlogged plan")
 
     def on_show(self, news):
         if isinstance(news, m.Committed):

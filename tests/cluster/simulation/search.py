@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from samebits.cluster.protocol import messages as m
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged, Refused
-from samebits.store import RunLog
+from samebits.store import Rewound, RunLog
 from tests.cluster.simulation import schedules, wrong
 from tests.cluster.simulation.amendments import amend
 from tests.cluster.simulation.promises import Promises, require
@@ -23,6 +23,7 @@ from tests.cluster.simulation.world import Host, World
 
 FIRST_WITH_SKIPS = 200  # of the seeds
 FIRST_AMENDED_AMONG_SKIPS = 10_000
+FIRST_WITH_REWINDS = 20_000
 
 
 class Searching(Promises):
@@ -33,6 +34,7 @@ class Searching(Promises):
         self.spoiled = set()  # the steps that it got wrong, and that were committed
         self.standing = set()  # those of them that no void has taken
         self.is_searching = False
+        self.last_kept = 0  # by the last void or rewind
 
     def sabotage(self, ranks, step):
         if step not in self.world.skip and (bit := self.unseen.get(ranks.host.address)):
@@ -44,7 +46,7 @@ class Searching(Promises):
         super()._on_steps(entry)
         last = entry.records[-1].step
         if self.is_searching:
-            kept = self.faults[-1].kept  # A skipped step that is only redone adds nothing.
+            kept = self.last_kept  # A skipped step that is only redone adds nothing.
             built = [r.step for r in entry.records if not r.skipped or r.step > kept]
             is_sound = all(max(built, default=0) < step for step in self.standing)
             require(is_sound, "it trained on from a wrong step")
@@ -54,6 +56,12 @@ class Searching(Promises):
                 found = {r.step for r in entry.records if r.step in ranks.erred}
                 self.spoiled |= found
                 self.standing |= found
+
+    def on_create(self, name):
+        super().on_create(name)
+        if name.startswith("log/") and isinstance(entry := self.entries[-1], Rewound):
+            self.last_kept = entry.step
+            self.standing = {step for step in self.standing if step <= entry.step}
 
     def _on_void(self, fault):
         self.faults.append(fault)
@@ -65,7 +73,6 @@ class Searching(Promises):
             cut_short = any(each.step == each.plan.until for each in ranks)
             require(cut_short, "it went back for a second host's fault")
         self.is_searching |= self.first_bad in confirmed
-        self.standing = {step for step in self.standing if step <= fault.kept}
 
 
 def make_world(seed):
@@ -85,6 +92,11 @@ def make_world(seed):
 def amend_the_run(world, host):
     with suppress(Refused):
         amend(world, world.rng.choice([None, 0, 0, 1, 3]))
+
+
+def rewind(world, host):
+    log = RunLog(world.store)
+    log.append(Rewound(max(0, log.state.step - world.rng.choice([1, 1, 2, 5])), settles=True))
 
 
 def join_a_bad_host(world, host):
@@ -137,6 +149,8 @@ def run(world):
     require(world.run(9 * TIMEOUT, lambda: promises.barred), "the host was not barred")
     for _ in range(rng.randint(0, 4)):
         world.after(rng.choice([0, 6]) * rng.random(), strike, world, rng.choice(TROUBLES))
+    for _ in range(rng.randint(1, 2) if world.seed >= FIRST_WITH_REWINDS else 0):
+        world.after(rng.choice([0, 6]) * rng.random(), strike, world, rewind)
     world.run(6)
     if rng.random() < 0.15:
         restart_with_no_spot_checks(world, bad)

@@ -5,11 +5,12 @@ nothing. If there are no others, the first voided step that was applied stands i
 The search keeps four rules, which the simulator checks:
 
 1. No step is committed on top of one that the host spoiled, if it spoiled all from that one on.
-   So the search goes on until a redo agrees, through amendments, other voids and restarts.
+   So the search goes on until a redo agrees, through amendments, voids, rewinds and restarts.
 2. The run goes further back only for a fault of the first try. So the second must pass the spot
    checks, and come out the same again with every host in another place. Only a redo that was too
-   short for the checks goes back without that, which gives them room. It always takes two
-   machines, not all of them suspects: one alone may be the wrong one, and pass its own checks.
+   short for the checks goes back without that, which gives them room, and a job with no checks
+   only repeats it. It always takes two machines, not all of them suspects: one alone may be the
+   wrong one, and pass its own checks.
 3. No step counts as cleared unless the cores that computed it have passed since. A search that
    stops unsettled leaves none cleared.
 4. It ends. Each of its voids goes further back, and a redo with no witness is repeated only once
@@ -26,7 +27,7 @@ from samebits.cluster.protocol.messages import Failure, GenerationPlan, Peer
 from samebits.errors import Diverged
 from samebits.results.record import StepRecord
 from samebits.store.entries import Amended, Checkpoint, Rewound, RunState, Steps
-from samebits.store.faults import Fault, machine_of, search_depth, share_cores
+from samebits.store.faults import Fault, machine_of, share_cores
 from samebits.store.records import Record
 from samebits.text import first_few
 
@@ -86,16 +87,26 @@ class Redo(NamedTuple):
 def depth(state: RunState) -> int:
     """How many voids this search has made. It is 0 while the run is past the last one's step.
 
-    A rewind to just that step takes the search up again, which only repeats its last comparison.
+    A rewind doesn't end it, since the steps that are left may be as wrong as those it gave up.
     """
-    return search_depth(state.checks.faults, state.step)
+    return _depth_at(state.checks.faults, state.step)
+
+
+def _depth_at(faults: Sequence[Fault], step: int) -> int:
+    for count, fault in enumerate(reversed(faults), 1):
+        if fault.kept < step:
+            break
+        if fault.hosts:
+            return count
+        step = fault.last
+    return 0
 
 
 def unexplained(state: RunState) -> int:
     """How many of the latest voids in a row named no host, and were not of a search for one's."""
     faults = state.checks.faults
     for count, fault in enumerate(reversed(faults)):
-        if fault.hosts or search_depth(faults[: -count - 1], fault.last):
+        if fault.hosts or _depth_at(faults[: -count - 1], fault.last):
             return count
     return len(faults)
 
@@ -122,7 +133,7 @@ def lack_of_a_witness(state: RunState, step: int) -> Failure:
         f" or more, one of them other than {first_few(sorted(_suspected(state)), 3)}, and they"
         " will find out. Give `join` --min-hosts 3, so that they wait for each other."
         f" Or run `samebits replay RUN --to {state.step}` on a machine that you"
-        " trust, and go on after `samebits rewind` to the step before the first that differs, or"
+        " trust, and go on after `samebits rewind` to two steps before the first that differs, or"
         f" to step {state.step - 1} if none does.",
         Diverged.exit_code,
     )
@@ -152,16 +163,16 @@ def goes_back_unchecked(state: RunState, start: int, differing: int, reached: in
     If a voided step stood in, the log has no step that a person could replay instead. If an
     amendment ended the try, going back makes room for the sweeps, so it can't go far unchecked.
     """
-    if differing > state.step:
+    if differing > state.step or not checks_second_try(state):
         return True
-    return checks_second_try(state) and reached == state.boundary(start)
+    return reached == state.boundary(start)
 
 
 def may_compare_voided_step(state: RunState, start: int) -> bool:
     """For a generation from `start`. Only the log's entries say whether it has steps to compare."""
     if not depth(state) or start == state.first_step:
         return False
-    here = takewhile(lambda fault: fault.kept == state.step, reversed(state.checks.faults))
+    here = takewhile(lambda fault: fault.kept >= state.step, reversed(state.checks.faults))
     return any(fault.last > state.step for fault in here)
 
 
@@ -216,11 +227,15 @@ def _voided_since(
     for record in newest_first:
         entry, then = record.entry, record.state
         if isinstance(entry, Rewound):
-            # A user gave up the tries before it. After the fault, only by going further back.
-            if entry.fault is None and entry.step <= checkpoint.step - is_later:
+            # A user gave up the tries before it. During a search, only by going further back.
+            faults = then.checks.faults[-1:] if then else ()
+            is_searching = is_later or any(each.kept > entry.step for each in faults)
+            if entry.fault is None and entry.step <= checkpoint.step - is_searching:
                 return
             is_later = is_later and entry.fault != fault
         if isinstance(entry, Steps):
+            if is_later and checkpoint.step < fault.kept < entry.records[-1].step:
+                return  # The search had ended before a user went back here.
             is_applied |= any(r.step == checkpoint.step and not r.skipped for r in entry.records)
         if is_later:
             continue

@@ -28,7 +28,7 @@ class Follower:
         self._plan: m.GenerationPlan | None = None
         self._finding: m.Finding | None = None
         self._greeted = False
-        self._has_loaded = False
+        self._first_generation = 0
         self._probe_at = 0.0
         self.leaving = False
         self.step = 0
@@ -111,7 +111,6 @@ class Follower:
             self.tell(event)
         elif not isinstance(event, m.Trouble):
             self._reports += 1
-            self._has_loaded = True
             self._probe_later()
             self.tell(event)
         elif self._trouble is None or event.order < self._trouble.order:
@@ -173,8 +172,7 @@ class Follower:
     def _begin(self, plan: m.GenerationPlan) -> None:
         self.halt()
         self._running = self._context.generation = plan.generation
-        if self._plan and self._plan.layout.get("isa") != plan.layout.get("isa"):
-            self._has_loaded = False
+        self._first_generation = self._first_generation or plan.generation
         self._plan, self._reports, self._trouble = plan, 0, None
         self._orders = m.Orders(plan.step)
         self._probe_later()
@@ -207,7 +205,7 @@ class Follower:
                 None if self._ping.spec == setup.spec_hash else setup.spec,
                 waited=self._waited,
                 finding=self._finding,
-                has_loaded=self._has_loaded,
+                first_generation=self._first_generation,
                 store_hangs=self._context.waited("lease") > self._probe_seconds,
             )
         )

@@ -8,21 +8,21 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from samebits.cluster.protocol import backtracking, requests, wrong_hosts
+from samebits.cluster.protocol import backtracking, requests, self_tests, wrong_hosts
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.admission import Admission
 from samebits.cluster.protocol.backtracking import VoidedTry
 from samebits.cluster.protocol.commit_tracker import CommitTracker, SaveCost
 from samebits.cluster.protocol.context import Context, Setup
 from samebits.cluster.protocol.ending import Ending
-from samebits.cluster.protocol.failure_policy import FailurePolicy
+from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
 from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.monitor import AMENDED, GenerationMonitor
-from samebits.cluster.protocol.placement import Placement, choose, next_generation
+from samebits.cluster.protocol.placement import Placement, as_recheck, choose, next_generation
 from samebits.cluster.protocol.redos import Redos, Repeat, Stop, Void, VoidFor, difference_behind
 from samebits.cluster.protocol.terms import amended_settings
-from samebits.errors import Diverged
+from samebits.errors import Diverged, Refused
 from samebits.results.record import StepRecord
 from samebits.results.times import Times
 from samebits.store import entries as log
@@ -58,6 +58,9 @@ class Leader:
         self._redos = Redos(context, self.membership, self._policy)
         self._compared: log.Checkpoint | None = None  # with a voided try, in a trial
         self._miscomputed: set[str] = set()  # hostnames, until a generation has logged that
+        self._failures_heard: set[tuple[str, int]] = set()  # of self-tests: host and generation
+        self._recheck: self_tests.Recheck | None = None  # what the newest generation is for
+        self._rechecked: set[int] = set()
         self._steps_down = False
         self._fruitless = 0
         self._start_at = self._log_at = self._look_at = 0.0
@@ -130,18 +133,17 @@ class Leader:
             return
         self._admission.review(self._log.state.amended_keys)
         pongs = [member.pong for member in membership.members.values()]
-        for host, trouble in wrong_hosts.miscomputed(pongs).items():
+        for host, trouble in self_tests.miscomputed(pongs).items():
             if trouble.generation == self._log.state.generation:
                 self._miscomputed.add(host.hostname)
         self._policy.take_back_readmitted(self._log.state)
         may_write = not (self._log.busy or self.result)
-        if may_write and (finding := wrong_hosts.unrecorded(pongs, self._log.state)):
-            self._void(partial(wrong_hosts.void_for_finding, finding))
+        if may_write and self._log_wrong_results(pongs):
             return
         membership.beat(*(monitor.heartbeat if monitor else m.HALT))
         if monitor and monitor.running:
             monitor.advance(self._log.state)
-        if monitor and monitor.tracker.ready and not self._has_loaded:
+        if monitor and monitor.tracker.ready and not (self._has_loaded or self._recheck):
             self._has_loaded = True
             self._log.collect_later(all_retired=True)
         self._log.collect_if_due(self._on_collected)
@@ -211,6 +213,9 @@ class Leader:
             self._on_difference(tracker.differing, tracker)
             return
         verdict = monitor.verdict(state)
+        if self._recheck and (tracker.stopped or verdict.end):
+            self._on_rechecked(self._recheck, verdict, tracker)
+            return
         if tracker.only_compares and (tracker.stopped or verdict.end):
             self._on_compared(tracker.plan, verdict.end)
             return
@@ -283,7 +288,9 @@ class Leader:
         else:
             membership.losses.clear()
             place = partial(self._place, pongs, resizing)
-            if checkpoint and backtracking.may_compare_voided_step(state, checkpoint.step):
+            self._recheck = self_tests.recheck_due(state, self._rechecked, self._policy.damaged)
+            compares = checkpoint and backtracking.may_compare_voided_step(state, checkpoint.step)
+            if checkpoint and compares and not self._recheck:
                 self._log.ask(requests.FindVoidedTry(checkpoint), place)
             else:
                 place(None)
@@ -297,6 +304,8 @@ class Leader:
         context.amendments = state.amendments_through(checkpoint.step if checkpoint else 0)
         if tried:
             context.amendments = tried.amendments
+        if self._recheck:
+            context.amendments = state.amendments_through(self._recheck.start)
         # An amended layout holds for hosts that keep their line, as far as it fits them.
         lenient = resizing or any(key.startswith("layout.") for key in state.settings)
         lineups = self._policy.lineups([pong.host for pong in pongs])
@@ -397,7 +406,9 @@ class Leader:
         if tried and tried.needs_a_trial(plan.step):
             cause = f"to compare step {tried.step} with its voided try, under that try's spec"
             plan = replace(plan, amendments=tried.amendments, until=tried.step, cause=cause)
-            entry = replace(entry, cause=cause)
+        if self._recheck:
+            plan = as_recheck(plan, self._recheck, state)
+        entry = replace(entry, cause=plan.cause)
         begin = m.Begin(plan, self._admission.given(state), amended_settings(state, checkpoint))
         self._log.ask(
             requests.ReadDigests(plan.step),
@@ -419,9 +430,10 @@ class Leader:
             return
         streaks = self._log.state.current.streaks if self._log.state.current else ()
         now, steps = self._context.now, self._setup.steps
-        checked = backtracking.checks_second_try(self._log.state)
+        checked = backtracking.checks_second_try(self._log.state) and not self._recheck
         logged = {tried.step: tried.record} if tried else logged
-        search = checked, self._redos.pending, bool(tried and tried.needs_a_trial(plan.step))
+        only_compares = bool(self._recheck or (tried and tried.needs_a_trial(plan.step)))
+        search = checked, self._redos.pending, only_compares
         tracker = CommitTracker(plan, logged, self._save_costs, now, streaks, times, steps, *search)
         self._monitor = GenerationMonitor(self._context, self.membership, self._policy, tracker)
         self._log.collect_later()
@@ -447,6 +459,51 @@ class Leader:
     def _is_barred(self, host: m.Peer | log.Host) -> bool:
         return bool(self._log.state.checks.against(host.name, host.hostname, confirmed=True))
 
+    def _log_wrong_results(self, pongs: list[m.Pong]) -> bool:
+        """Returns whether there was one that the log lacks."""
+        state, monitor = self._log.state, self._monitor
+        finding = wrong_hosts.unrecorded(pongs, state)
+        if monitor and not finding:
+            tracker = monitor.tracker
+            finding = self_tests.witnessed(pongs, tracker.plan, tracker.loaded, state)
+        if finding:
+            self._void(partial(wrong_hosts.void_for_finding, finding))
+        else:
+            self._log_failed_test(pongs)
+        return self._log.busy
+
+    def _log_failed_test(self, pongs: list[m.Pong]) -> None:
+        state, troubles = self._log.state, self_tests.miscomputed(pongs)
+        for host, trouble in troubles.items():
+            if (heard := (host.name, trouble.generation)) in self._failures_heard:
+                continue
+            others = (pong.host for pong in pongs if pong.host not in troubles)
+            suspect = wrong_hosts.suspect_of(host, others, confirmed=False)
+            entry = self_tests.entry_for(suspect, trouble.generation, trouble.failure.text, state)
+            if not entry:
+                self._failures_heard.add(heard)
+                continue
+            if self._monitor and self._monitor.tracker.plan.generation > trouble.generation:
+                self._monitor = None  # It began without this news, and must commit no more.
+                self.membership.ping(*m.HALT)
+            self._log.propose(entry, partial(self._failures_heard.add, heard), afresh=self.advance)
+            return
+
+    def _on_rechecked(
+        self, recheck: self_tests.Recheck, verdict: Verdict, tracker: CommitTracker
+    ) -> None:
+        state, failure = self._log.state, verdict.end
+        if stop := difference_behind(verdict, tracker, state):
+            self._ending.fail(stop.failure, stop.step)
+            return
+        if failure:
+            if failure.exit_code != Refused.exit_code or not recheck.has_an_old_spec(state):
+                self._ending.fail(failure)
+                return
+            self.membership.tell_all(m.Notice(recheck.not_done(failure.text)))
+        self._rechecked.add(recheck.last)
+        self._cause = "resumed" if failure else "the rechecked steps agree with the log"
+
     def _on_compared(self, plan: m.GenerationPlan, failure: m.Failure | None) -> None:
         """The old spec's data may be gone, and that must not end a job which needs it no more."""
         self._compared, self._cause = plan.checkpoint, AMENDED
@@ -455,6 +512,9 @@ class Leader:
             self.membership.tell_all(m.Notice(text))
 
     def _on_difference(self, finding: m.Finding, tracker: CommitTracker) -> None:
+        if self._recheck:
+            self._ending.fail(self._recheck.failure(finding, self._log.state), finding.step)
+            return
         match self._redos.judge(finding, tracker, self._log.state):
             case Void(entry_for):
                 self._void(entry_for)
@@ -524,6 +584,7 @@ class Leader:
     def _on_steps(self, tracker: CommitTracker, entry: log.Steps) -> None:
         tracker.committed = entry.records[-1].step
         self._redos.on_committed(tracker.committed)
+        self._rechecked.clear()
         news = m.Committed(
             entry.generation, tracker.orders, entry.records, None, self._log.state.entries
         )

@@ -275,7 +275,7 @@ class Pong(Struct, frozen=True, tag=True):
     waited: float = 0.0
     finding: Finding | None = None
     store_hangs: bool = False
-    has_loaded: bool = False  # whether its ranks have ever started well with these kernels
+    first_generation: int = 0  # that it has been in
 
 
 class Begin(Struct, frozen=True, tag=True):

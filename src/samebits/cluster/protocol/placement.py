@@ -5,8 +5,11 @@ from collections.abc import Collection, Sequence
 from itertools import compress
 from typing import Any, NamedTuple
 
+from msgspec.structs import replace
+
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Setup
+from samebits.cluster.protocol.self_tests import Recheck
 from samebits.cluster.protocol.terms import not_default
 from samebits.cluster.protocol.wrong_hosts import JUDGES, doubt_among, has_worked_before
 from samebits.errors import Diverged, Refused
@@ -120,6 +123,19 @@ def next_generation(
         thinned=tuple(sorted(thinned)),
         marks={name: mark for name, mark in marks.items() if name in thinned or not checked},
         cores=earlier | cores,
+        workers=tuple(dict.fromkeys(host.hostname for host in plan.working_hosts)),
+    )
+
+
+def as_recheck(plan: m.GenerationPlan, recheck: Recheck, state: RunState) -> m.GenerationPlan:
+    """It commits nothing, so its log entry still names the checkpoint that the run is at."""
+    return replace(
+        plan,
+        checkpoint=recheck.checkpoint,
+        until=recheck.last,
+        cause=recheck.cause,
+        turns=_turns_in_use(state.checks, recheck.start),
+        amendments=state.amendments_through(recheck.start),
     )
 
 

@@ -38,7 +38,7 @@ def finding_of(plan: m.GenerationPlan, difference: Difference) -> m.Finding:
         elif len(peers) > 1:
             text += " There are too few hosts to tell which is wrong."
     others = [host for host in plan.hosts if host not in peers]
-    suspects = tuple(_suspect(peer, others, confirmed=wrong is not None) for peer in peers)
+    suspects = tuple(suspect_of(peer, others, confirmed=wrong is not None) for peer in peers)
     return m.Finding(plan.generation, difference.step, suspects, text)
 
 
@@ -46,36 +46,10 @@ def unrecorded(pongs: Sequence[m.Pong], state: RunState) -> m.Finding | None:
     """Hosts repeat a finding in every pong, so that it outlives a leader."""
     recorded = {(f.generation, f.step) for f in state.checks.faults if f.hosts}
     findings = (pong.finding for pong in pongs if pong.finding)
-    new = next((f for f in findings if (f.generation, f.step) not in recorded), None)
-    return new or failed_self_test(pongs, state)
+    return next((f for f in findings if (f.generation, f.step) not in recorded), None)
 
 
-def failed_self_test(pongs: Sequence[m.Pong], state: RunState) -> m.Finding | None:
-    """For a host that got a known answer wrong, if it is in doubt or may have spoiled a checkpoint.
-
-    Until some host has passed with these kernels, it may be a bad build, which computed no step.
-    With no other host to go on, the job ends, and this one is only in doubt.
-    """
-    troubles = miscomputed(pongs)
-    is_build_sound = any(pong.has_loaded for pong in pongs)
-    for host, trouble in troubles.items():
-        since = (f for f in state.checks.faults if f.generation >= trouble.generation)
-        if any(suspect.name == host.name for fault in since for suspect in fault.hosts):
-            continue
-        may_have_spoiled = is_build_sound and has_worked_before(host.hostname, trouble.step, state)
-        if may_have_spoiled or in_doubt([host], state):
-            others = [pong.host for pong in pongs if pong.host not in troubles]
-            suspect = _suspect(host, others, confirmed=bool(others))
-            text = f"Host {host.name} computes wrongly. {trouble.failure.text}"
-            return m.Finding(trouble.generation, state.step + 1, (suspect,), text, at_start=True)
-    return None
-
-
-def miscomputed(pongs: Iterable[m.Pong]) -> dict[m.Peer, m.Trouble]:
-    return {pong.host: pong.trouble for pong in pongs if pong.trouble and pong.trouble.miscomputed}
-
-
-def _suspect(peer: m.Peer, others: Iterable[m.Peer], *, confirmed: bool) -> Suspect:
+def suspect_of(peer: m.Peer, others: Iterable[m.Peer], *, confirmed: bool) -> Suspect:
     beside = tuple(other.name for other in others if other.hostname == peer.hostname)
     return Suspect(peer.name, peer.hostname, confirmed, beside)
 
@@ -142,11 +116,12 @@ def advice_for_redo(finding: m.Finding, state: RunState) -> m.Failure:
     step = finding.step
     checks = state.checks.after_difference(backtracking.step_in_doubt(state, step))
     (first, _), *_ = checks.unchecked(state.first_step, step)
+    before = "two steps" if backtracking.depth(state) else "the step"
     return m.Failure(
         f"{finding.text} That means bad hardware or a bug, and the error may be older. Run"
         f" `samebits replay RUN --from {first} --to {step}` on a machine that you trust: it begins"
         " at the first step that nothing has checked. If it finds a step that differs, go on after"
-        " `samebits rewind` to the step before that one. If it finds none, go on on other"
+        f" `samebits rewind` to {before} before that one. If it finds none, go on on other"
         " machines.",
         Diverged.exit_code,
     )
