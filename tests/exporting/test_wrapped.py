@@ -115,6 +115,10 @@ def without_its_first_layer(module):
     module.config.update({"num_hidden_layers": 1, "use_cache": False})
 
 
+def hooked(hook):
+    return lambda m: m.model.layers[0].register_forward_hook(lambda _, x, y: hook(x[0], y))
+
+
 CHANGES = {
     "activation": lambda m: setattr(m.model.layers[0].mlp, "act_fn", torch.nn.ReLU()),
     "own activation": lambda m: setattr(m.model.layers[0].mlp.act_fn, "forward", lambda x: x * x),
@@ -125,8 +129,15 @@ CHANGES = {
     "scale": lambda m: setattr(m.model.layers[0].self_attn, "scaling", 1 / 8),
     "typed hook": lambda m: m.lm_head.register_forward_hook(typed("lambda _, x, y: y / 3")),
     "function": lambda m: vars(m.model.layers[0].mlp).update(act_fn=torch.relu),
+    "skipped layer": hooked(lambda x, y: x),
+    "detached scale": hooked(lambda x, y: y + y.detach()),
+    "detached clamp": hooked(lambda x, y: y + (y.clamp(-99, 99) - y).detach()),
 }
 HARMLESS = {
+    "some tokens' gradient": lambda m: m.model.embed_tokens.register_forward_hook(
+        lambda _, ids, y: torch.where(ids[0][..., None] > 30, y, y.detach())
+    ),
+    "scaled gradient": hooked(lambda x, y: 0.25 * y + 0.75 * y.detach()),
     "equal activation": lambda m: setattr(m.model.layers[0].mlp, "act_fn", torch.nn.SiLU()),
     "dropout": lambda m: setattr(m.model.layers[0].self_attn, "attention_dropout", 0.1),
     "padding": lambda m: setattr(m.config, "pad_token_id", 2),

@@ -10,12 +10,15 @@ import torch
 from torch.nn.utils.parametrize import type_before_parametrizations
 
 from samebits.graph.nodes import Field
-from samebits.models.pytorch.calls import Call, in_order
+from samebits.models.pytorch.calls import Call, depending_on_parameters, in_order
 from samebits.models.pytorch.capture import WithLoss
 from samebits.models.pytorch.origins import is_known
+from samebits.models.pytorch.patches import unpatched
 from samebits.models.pytorch.reloaded import computes_otherwise, is_rounded
 
 _LINEAR = ("dense", "parameter", "constant", "reshape", "permute", "cast", "detach")
+# What masks or scales a gradient. They are linear, so one row shows whether they change a value.
+_AROUND_DETACH = {"detach", "add", "sub", "mul", "div", "neg", "where", "reshape", "cast"}
 _LOADED = "_is_hf_initialized"  # on each parameter that transformers has read from a file
 _TASKS = ("Classification", "QuestionAnswering", "MultipleChoice")
 _LIBRARIES = ("torch.", "transformers.")
@@ -67,12 +70,12 @@ def names_by_saved_name(module: Any) -> dict[str, str]:
     return {key: names[id(x)] for key, x in saved.items() if id(x) in names}
 
 
-def _has_users_operations(calls: Sequence[Call], plain: Any) -> bool:
+def _users_operations(calls: Sequence[Call], plain: Any) -> set[Call]:
     """From a hook or a patch. Those of a loss come after the last layer, and outside any."""
     layers = [call for call in calls if call.op == "dense"]
     parts = {name for name, _ in plain.named_modules() if name}
     found = [*(in_order(layers[-1]) if layers else ()), *(x for x in calls if x.layer in parts)]
-    return any(call.line and not is_known(call.line.partition(" (`")[0]) for call in found)
+    return {x for x in found if x.line and not is_known(x.line.partition(" (`")[0])}
 
 
 def _built(kind: Any, config: Any) -> Any:
@@ -84,21 +87,33 @@ def _built(kind: Any, config: Any) -> Any:
 
 
 def unlike_its_base(wrapped: WithLoss, fields: Mapping[str, Field], calls: Sequence[Call]) -> bool:
-    """Whether a user's subclass has other logits than the model that its config's type names."""
+    """Whether a user's class has other logits than the model that its config's type names."""
     module = wrapped.module
-    bases = (x for x in type(module).__mro__ if x.__module__.startswith("transformers.models."))
-    base = next(bases, type(module))
+    kinds = type(module).__mro__
+    if not any(x.__module__ == "transformers.modeling_utils" for x in kinds):
+        return False
+    base = next((x for x in kinds if x.__module__.startswith("transformers.models.")), None)
     if base is type(module):
         return False
-    is_abstract = base.__name__.endswith("PreTrainedModel")
-    plain = _language_model_in(module) if is_abstract else _built(base, module.config)
-    return plain is not None and computes_otherwise(plain, wrapped, fields, calls)
+    is_abstract = base is None or base.__name__.endswith("PreTrainedModel")
+    plain = _loaded_instead_of(module) if is_abstract else _built(base, module.config)
+    return plain is not None and computes_otherwise(plain, wrapped, fields, calls, in_doubt=False)
 
 
-def _language_model_in(module: Any) -> Any:
-    """That of its config, if the module has all its tensors, so that an export would load as it."""
-    kind = sys.modules["transformers"].MODEL_FOR_CAUSAL_LM_MAPPING.get(type(module.config), None)
-    if not kind or (plain := _built(kind, module.config)) is None:
+def _loaded_instead_of(module: Any) -> Any:
+    """transformers' model of that name, or else its language model, if the tensors fit."""
+    transformers = sys.modules["transformers"]
+    try:  # The config's class may be a copy too.
+        config = transformers.CONFIG_MAPPING[module.config.model_type].from_dict(
+            module.config.to_dict()
+        )
+    except Exception:  # Then no loader takes its export.
+        return None
+    kind = getattr(transformers, type(module).__name__, None)
+    if getattr(kind, "config_class", None) is not type(config):
+        kind = transformers.MODEL_FOR_CAUSAL_LM_MAPPING.get(type(config), None)
+    config._attn_implementation = module.config._attn_implementation
+    if not kind or kind is type(module) or (plain := _built(kind, config)) is None:
         return None
     shapes = {name: x.shape for name, x in module.named_parameters(remove_duplicate=False)}
     fits = all(shapes.get(name) == x.shape for name, x in plain.named_parameters())
@@ -117,7 +132,10 @@ def unlike_config(
         return False
     if (plain := _built(type(module), module.config)) is None:
         return True
-    if _has_users_operations(calls, plain) or _has_other_layers(module, plain):
+    operations = _users_operations(calls, plain)
+    kinds = {call.op for call in operations & depending_on_parameters(calls)}
+    may_be_for_gradients = "detach" in kinds and kinds <= _AROUND_DETACH
+    if (operations and not may_be_for_gradients) or _has_other_layers(module, plain):
         return True
     if any(map(_has_other_frequencies, module.modules())):
         return True
@@ -128,7 +146,9 @@ def unlike_config(
     needed = {name: x.shape for name, x in plain.named_parameters() if _has_place(module, name)}
     if any(name not in own or own[name].shape != shape for name, shape in needed.items()):
         return True
-    return computes_otherwise(plain, wrapped, fields, calls)
+    if (kind := unpatched(type(module))) is not type(module):
+        plain = _built(kind, module.config) or plain
+    return computes_otherwise(plain, wrapped, fields, calls, in_doubt=bool(operations))
 
 
 def _has_other_layers(module: Any, plain: Any) -> bool:

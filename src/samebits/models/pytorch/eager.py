@@ -206,6 +206,14 @@ class Eager:
         return [config for config in configs if getattr(config, "use_cache", None) is True]
 
     @contextmanager
+    def _without_cache(self) -> Iterator[None]:
+        with ExitStack() as undo:
+            for config in self.configs_with_a_cache():
+                undo.callback(setattr, config, "use_cache", True)
+                config.use_cache = False
+            yield
+
+    @contextmanager
     def _undoing_changes(self) -> Iterator[None]:
         before = attributes_of(self._parts, self._attributes.containers)
         tensors = [(p, p.data, p.grad, p.requires_grad) for p in self._trains]
@@ -226,9 +234,8 @@ class Eager:
             self._attributes.restore()
             for part in () if mended() else self._parts:
                 _copy_containers(part)
-            for config in () if mended() and self.keeps_cache else self.configs_with_a_cache():
-                undo.callback(setattr, config, "use_cache", True)
-                config.use_cache = False
+            if not (mended() and self.keeps_cache):
+                undo.enter_context(self._without_cache())
             for p, trains in self._trains.items():
                 p.grad, p.requires_grad = None, trains
             yield
@@ -253,6 +260,16 @@ class Eager:
                 module.train(training)  # for what it changed outside the module's own attributes
 
     def require_one_mode(self, capture: Capture) -> None:
+        try:
+            self._require_one_mode(capture)
+        except Refused:
+            if not self.configs_with_a_cache():
+                raise
+            # Gradient checkpointing turns the cache off in one mode alone.
+            with self.as_captured(), self._without_cache():
+                self._require_one_mode(capture.again())
+
+    def _require_one_mode(self, capture: Capture) -> None:
         """Other weights may make up for other operations, which only real rows can then show."""
         training = {part for part in self._parts if part.training}
         with self._after_eval() as computed:

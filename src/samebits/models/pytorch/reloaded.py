@@ -23,15 +23,23 @@ _Named = dict[str, Any]
 
 
 def computes_otherwise(
-    plain: Any, wrapped: WithLoss, fields: Mapping[str, Field], calls: Sequence[Call]
+    plain: Any,
+    wrapped: WithLoss,
+    fields: Mapping[str, Field],
+    calls: Sequence[Call],
+    in_doubt: bool,
 ) -> bool:
     """`plain` is on the meta device. The caller undoes the changes to the wrapped module."""
     module = wrapped.module
     is_subclass = type(plain) is not type(module)
     try:
         _compute_buffers(plain, module)
-        is_alike = not is_subclass and _settings(plain) == _settings(module)
-        if is_alike and _has_buffers_of(plain, module):
+        is_alike = not (is_subclass or in_doubt) and _settings(plain) == _settings(module)
+        if (
+            is_alike
+            and not any(map(_is_hooked, module.modules()))
+            and _has_buffers_of(plain, module)
+        ):
             return False
         of_tokens = _token_fields(module, calls) if is_subclass else ()
         own_row, plain_row = _made_up_row(wrapped, fields, of_tokens)
@@ -39,8 +47,8 @@ def computes_otherwise(
         found = results_of(module, own_row)
         if is_subclass:
             plain_row = passed.instead_of(plain_row)
-    except Exception:  # Then nothing shows a difference.
-        return False
+    except Exception:  # Then nothing shows whether they differ.
+        return in_doubt
     try:
         _share_weights(plain, module)
         accepted = inspect.signature(plain.forward).parameters if is_subclass else plain_row
@@ -48,6 +56,10 @@ def computes_otherwise(
     except Exception:  # A subclass may take other arguments than its base.
         return not is_subclass
     return ends_otherwise(found, wanted)
+
+
+def _is_hooked(part: Any) -> bool:
+    return bool(part._forward_hooks or part._forward_pre_hooks or "forward" in vars(part))
 
 
 def _unsaved_buffers(module: Any) -> dict[str, Any]:

@@ -1,0 +1,13 @@
+# An export's config hid a patch that leaves no operation
+
+**Found by:** a model tester of researchers' workflows (`export_config_hides_a_patched_rotary_or_a_removed_step`).
+
+**How it showed:** With interpolated positions, no rotary step, or a hook that skips a layer, transformers loaded another model. 0.3.0 had it too.
+
+**Cause:** [The check](export_config_hides_a_changed_activation_or_rotary.md) looked for the user's operations, and the model that it compared with had the patch too.
+
+**Fix:** If the model's file has the user's functions in it, it is run afresh, and the logits are compared with that copy's. So are those of any module with a hook.
+
+**Test:** The last of `tests/exporting/test_edited_code.py`, and "skipped layer" in `tests/exporting/test_wrapped.py`.
+
+**Cost:** Two more forward passes of one row for each such `Job`.

@@ -1,0 +1,13 @@
+# The export of an edited modeling file ran as a plain Llama
+
+**Found by:** a model tester of researchers' workflows (`export_of_an_edited_modeling_file_runs_as_plain_llama`).
+
+**How it showed:** `predict` of the export gave other logits than the run, in silence. 0.3.0 had it too.
+
+**Cause:** [The comparison](export_of_a_subclass_runs_as_its_base_class.md) needed a base class among transformers' models, and a copy has none.
+
+**Fix:** Any `PreTrainedModel` of the user's is compared with the model that its name and `model_type` would load.
+
+**Test:** The first of `tests/exporting/test_edited_code.py`.
+
+**Cost:** Two more forward passes of one row for each such `Job`.

@@ -1,0 +1,13 @@
+# A hook for gradients alone cost the export its config
+
+**Found by:** a model tester of researchers' workflows (`gradient_only_hook_costs_the_export_its_config`).
+
+**How it showed:** With a hook that masks gradients by `detach`, the export had no `config.json`. No release had this.
+
+**Cause:** Any operation of the user's inside a layer counted as another function.
+
+**Fix:** Linear operations around a `detach` are judged by the logits of one row. Others still count, since one row may not reach a clamp.
+
+**Test:** "scaled gradient" in `tests/exporting/test_wrapped.py`.
+
+**Cost:** None.
