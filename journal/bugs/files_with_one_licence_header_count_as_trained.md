@@ -12,5 +12,6 @@
 
 **Cost.** A longer or shorter copy of such a text under another name is no longer known, unless it is held out beside its original.
 
-A later lead, that small token files under one licence count as trained on, is no bug. They count only if the common part is over an eighth of each, which a held-out loss would show, and the
-recorded samples can't tell that from a file that was extended or edited, which must be known. `--reshuffle` trains on them (`test_token_files_share_too_much_only_from_an_eighth_of_their_length`).
+Small token files under one licence had the same fault. It was first dismissed, until a model tester showed that one such file in a large set barred every fork (`unchanged_fork_is_refused_for_a_licence`).
+A short file on disk that is under an eighth of its set now counts only with both ends (`test_a_small_part_of_a_set_counts_only_if_both_its_ends_are_known`).
+Others still count from a common part of over an eighth of each, since the recorded samples can't tell that from a file that was extended or edited.

@@ -6,7 +6,7 @@
 
 **Cause.** A generation records only the set that its hosts named, not [those that they found](moved_held_out_files_end_an_amended_job.md).
 
-**Fix.** Whoever reads a generation's record applies the same move, and takes the files there if they have the recorded fingerprint and the recorded place doesn't. That also mends `amend` of the training data.
+**Fix.** Whoever reads a generation's record applies the same move, and takes the files there if they have the recorded fingerprint and the recorded place doesn't. That also mends `amend` of the training data. Every place that the start or an amendment recorded is tried, since the files may move twice (`second_move_loses_amended_held_out_files`).
 
 **Test.** `tests/audit/test_moved_inputs.py`: `test_held_out_files_that_were_found_by_a_move_are_remembered`, and the next.
 

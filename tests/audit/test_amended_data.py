@@ -9,7 +9,7 @@ import pytest
 
 import samebits
 from samebits import Refused
-from tests.audit.test_moved_inputs import ADDED, MIXED, A, folder, train  # noqa: F401
+from tests.audit.test_moved_inputs import ADDED, LATER, MIXED, A, folder, train  # noqa: F401
 from tests.frozen.callers_rows import Line
 
 
@@ -132,7 +132,10 @@ def test_a_host_scores_no_part_of_a_source_that_got_a_weight(go_on):
     assert go_on(job(held_out=arrays(2), held_out_sets={"b": arrays(1)}), "run").step == 4
 
 
-def test_held_out_files_are_dropped_though_the_first_release_kept_no_fingerprint(monkeypatch):
+@pytest.mark.parametrize("config", [None, "job.toml"])
+def test_held_out_files_are_dropped_though_the_first_release_kept_no_fingerprint(
+    monkeypatch, config
+):
     def as_then(job):
         return {key: job.sources[key] for key in ("model", "data")}
 
@@ -140,5 +143,25 @@ def test_held_out_files_are_dropped_though_the_first_release_kept_no_fingerprint
         patch.setattr("samebits.api.training.with_samples", as_then)
         train(A | {"data.held_out": "old/test.npy"}, 2)
     samebits.amend("run", {"data.held_out": 0})
-    train({}, config=None)
+    train(A | {"data.held_out": "old/test.npy"} if config else {}, config=config)
     assert samebits.committed_steps("run")[-1].eval_loss is None
+
+
+def test_an_earlier_runs_sample_of_one_source_bars_no_other(monkeypatch):
+    np.save("sample", np.load("old/a.npy")[:100])
+    with monkeypatch.context() as patch:
+        patch.setattr("samebits.audit.overlap.require_other_tokens", lambda *_: None)
+        train(MIXED | {"held_out.seen.files": "sample.npy"}, 2)
+    assert samebits.amend("run", ADDED).changes
+
+
+def test_a_named_text_is_not_left_with_the_old_tokenizer():
+    for name in "first", "second":
+        shutil.copytree(LATER.with_name("fourth_rules") / "tokenizer", name)
+    Path("v.txt").write_text(" ".join(map(str, range(100))))
+    text = {"held_out.v.kind": "text", "held_out.v.files": "v.txt", "eval.batches": 1}
+    train(A | text | {"data.tokenizer": "./first", "model.vocab": 1024}, 1)
+    with pytest.raises(Refused, match=r"held_out\.v\.tokenizer"):
+        samebits.amend("run", {"data.tokenizer": "./second"})
+    train({"held_out.v.tokenizer": "./second"}, 2, config=None)
+    samebits.amend("run", {"data.tokenizer": "./second"})

@@ -3,6 +3,7 @@
 import shutil
 from pathlib import Path
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -108,6 +109,7 @@ def test_a_base_that_only_a_forks_config_named_is_not_vouched_for():
     command("replay run --plain --from 1 --set model.pretrained=unread", 4)
     command("replay run --plain --from 1 --set model.pretrained=base")
     assert "leave out" in command("replay run --plain --set model.pretrained=base", 2)
+    assert "--from 1" in command("replay run --plain --set model.pretrained=unread")
     assert "parent's weights" in said
 
 
@@ -165,3 +167,12 @@ def test_so_are_those_that_a_restart_of_an_earlier_release_may_have_brought(monk
         train(keys, 2)
     ok, said = replay(keys)
     assert ok and "no record of" in said
+
+
+def test_a_named_sets_foreign_mask_is_refused():
+    tokens = np.load("old/test.npy")
+    np.save("own", tokens > 9), np.save("foreign", tokens > 30)
+    keys = A | {"held_out.web.files": "old/test.npy"}
+    train(keys | {"held_out.web.mask": "own.npy"}, 1)
+    with pytest.raises(Refused, match="no record of"):
+        replay(keys | {"held_out.web.mask": "foreign.npy"})

@@ -197,6 +197,17 @@ def test_token_files_share_too_much_only_from_an_eighth_of_their_length(licence,
         samebits.fork("run", job(tokens("b.npy")), "fork")
 
 
+def test_a_small_part_of_a_set_counts_only_if_both_its_ends_are_known():
+    first, second = np.load("a.npy"), np.load("b.npy")
+    np.save("b", np.concatenate([first[:200], second[200:]]))
+    np.save("c", np.random.default_rng(9).integers(256, size=9000, dtype=np.uint16))
+    np.save("copy", first)
+    samebits.train_reference(job(tokens("a.npy")), "run", until=1)
+    with pytest.raises(Refused, match="has trained on"):
+        samebits.fork("run", job(tokens("c*.npy")), "fork")
+    samebits.fork("run", job(tokens("a.npy"), held_out=tokens("[bc].npy")), "fork")
+
+
 def test_a_set_that_the_hosts_no_longer_hold_out_may_be_trained_on():
     path = config('sources.a = {files = "a.npy", weight = 1}')
     samebits.train_reference(path, "run", until=2, overrides={"held_out.v.files": "b.npy"})

@@ -430,3 +430,19 @@ def test_a_stored_job_has_the_runs_held_out_data_if_that_is_there():
     with pytest.warns(UserWarning, match="no held-out data"):
         job = samebits.stored_job("run")
     assert train({}, config=job).step == 8
+
+
+def test_without_a_config_changed_held_out_files_must_be_named():
+    train(A | (held_out := {"data.held_out": "old/test.npy"}), 2)
+    shutil.copy("old/other.npy", "old/test.npy")
+    with pytest.raises(Refused, match="has changed"):
+        train({}, config=None)
+    train(held_out, 3, config=None)
+    assert train({}, config=None).step == 8
+
+
+def test_held_out_files_may_move_again_after_an_amendment_of_other_data(found_by_a_move):
+    samebits.amend("run", B)
+    Path("new").rename("third")
+    train(A | {"data.held_out": "third/test.npy"})
+    assert logged(8) == pytest.approx(held_out_loss("old/c.npy", 8), 1e-6)

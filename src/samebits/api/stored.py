@@ -180,6 +180,11 @@ def _hold_out_as_last_time(
         except Refused as problem:
             option = "--set data.held_out=PATH"
             raise Refused(f"{problem} If it has moved, say where with {option}.") from None
+        if not files and last.fingerprint not in (held_out.seal(), None):
+            raise Refused(
+                "The run's held-out data has changed since it was recorded. Restore it, or to "
+                "take it as it is, name it with --set data.held_out=PATH."
+            )
     tables = {name: own | tokenizer for name, own in last.tables.items()}
     try:
         opened, tables = named_sets(config.override(tables, sets), training, Path.cwd(), vocab)

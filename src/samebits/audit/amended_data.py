@@ -27,6 +27,7 @@ from samebits.data.mixture import checked_weights, require_a_weight
 from samebits.data.recorded import RecordedSource, addressed, names_held_out_files, sources_of
 from samebits.data.shares import with_a_weight
 from samebits.data.table import as_a_mixture, files_of, held_out_files, tokenizes
+from samebits.data.tokenizer import BYTES
 from samebits.data.tokens import unread_boundaries
 from samebits.errors import Refused
 from samebits.job import Job
@@ -58,6 +59,7 @@ def with_data(
     data, held_out = datasets.from_table(table, Path.cwd(), vocab_of(new))
     _require_read(new, data)
     _require_sets_cut_alike(measured, sources["data"].get("documents"), table.get("documents"))
+    _require_sets_tokenized_alike(measured, sources["data"], table)
     job = Job.stored(new, data, sealed=False)
     job.held_out = held_out
     job.sources = {key: sources[key] for key in sources if key != "held_out"} | {"data": table}
@@ -73,8 +75,11 @@ def with_data(
     read_whole = _seal(stage, data, keys)
     new = replace(job.seal(), weights=old.weights)
     _require_same_held_out(measured, job, keys)
-    if new.data != old.data:
-        require_other_tokens(data, _hosts_sets(measured, vocab_of(new)))
+    fingerprints = stage._replace(spec=new).fingerprints
+    added = [name for each, name in fingerprints.items() if each not in stage.fingerprints]
+    hosts_sets = _hosts_sets(measured, vocab_of(new)) if added else []
+    for name in added:
+        require_other_tokens(sources_of(data)[name], hosts_sets)
     if new.mixture and not old.mixture and all(share.data != old.data for share in new.mixture):
         raise Refused(
             "The run has no mixture yet, and its data must be one of the sources of the new one. "
@@ -167,6 +172,16 @@ def _require_sets_cut_alike(measured: HeldOut, old: object, new: object) -> None
             raise Refused(
                 f"The documents of the held-out set {name} would still end at token {old}. First "
                 f"start all hosts again with held_out.{name}.documents = {new}, or fork the run."
+            )
+
+
+def _require_sets_tokenized_alike(measured: HeldOut, old: Table, new: Table) -> None:
+    before, after = (table.get("tokenizer") or BYTES for table in (old, new))
+    for name, table in measured.tables.items():
+        if before != after and tokenizes(table) and (table.get("tokenizer") or BYTES) == before:
+            raise Refused(
+                f"The text of the held-out set {name} would keep the old tokenizer. First start "
+                f"all hosts again with held_out.{name}.tokenizer = {after!r}, or fork the run."
             )
 
 

@@ -49,6 +49,10 @@ from samebits.text import printable
 
 Resolve = Callable[[config.Table], jobs.Job]
 
+_UNREAD_BASE = (
+    "A fork reads no starting weights, so model.pretrained is only what its config named. To check "
+    "what the run began from, replay with --from 1."
+)
 _OTHER_OPERATIONS = " Those steps have other operations, so your code is not checked for them."
 
 
@@ -261,6 +265,8 @@ def _inputs_for(
         rows = None if data is None else as_the_runs_read(datasets.as_dataset(data), logs)
         inputs = Inputs(rows, None, overrides, memo)
         inputs.require_used(stages)
+        if "model" in config.override({}, overrides) and all(each.state.origin for each in logs):
+            on_event(Notice(_UNREAD_BASE))
         return inputs
     if data is not None:
         raise Refused("A job brings its own data. Pass `job` or `data`, not both.")
@@ -298,7 +304,8 @@ def _compare_held_out(
         if any(fingerprint in held_out_fingerprints(log) for log in logs):
             continue
         foreign = f"The run has no record of the files of {key}."
-        if keys.keys() & {key, f"{key}_mask"} and not any(map(may_lack_fingerprints, logs)):
+        mask = key.removesuffix("files") + "mask" if key.endswith(".files") else f"{key}_mask"
+        if keys.keys() & {key, mask} and not any(map(may_lack_fingerprints, logs)):
             raise Refused(
                 f"{foreign} Name its own, or leave them out, in the config too: no step needs them."
             )

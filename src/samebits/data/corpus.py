@@ -6,7 +6,7 @@ from contextlib import suppress
 from functools import partial
 from itertools import chain, pairwise
 from os import SEEK_END
-from os.path import isfile
+from os.path import getsize, isfile
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -105,12 +105,17 @@ def token_samples_of(dataset: Dataset, retyped: bool = False) -> dict[str, Sampl
 def marks_of(samples: Mapping[str, Samples]) -> set[str]:
     """What shows, among the `marks_in` another file's samples, that it has these files' data.
 
-    Any sample does. But short texts may share a licence, so one counts only whole.
+    Any sample does. But short texts may share a licence, so one counts only whole. Another short
+    file that is a small part of these counts only with both its ends.
     """
     marks: set[str] = set()
+    sizes = {name: getsize(name) for name in samples if isfile(name)}
+    small = min(_SHORT, sum(sizes.values()) // 8)
     for name, own in samples.items():
         if text := _short_text(name):
             own = ("".join(_hashes(text, text, len(text))[-2:]),)
+        elif sizes.get(name, small) < small:
+            own = tuple(map("".join, pairwise(own))) or own
         marks.update(marks_in(own))
     return marks
 

@@ -143,6 +143,8 @@ def for_the_run(job: Job, stages: Sequence[Stage]) -> HostJob:
     known = {each.fingerprint for each in recorded}
     if (rows := held_out_rows(job.data)) is not None:  # Release 0.1.0 recorded none.
         known.add(rows.seal())
+    if is_replaced := _has_replaced_files_of_the_first_release(job, recorded):
+        known.add(job.held_out_fingerprint)
     host.owns_held_out = job.held_out_fingerprint not in known or "data" not in first.sources
     _require_held_out_apart(host, stages)
     record = replace(host.held_out_record or HeldOut.of(job.sources), own=host.owns_held_out)
@@ -150,10 +152,21 @@ def for_the_run(job: Job, stages: Sequence[Stage]) -> HostJob:
         host.held_out_record = held_out_in(first.log.store, first.log.state.current)
     else:
         host.held_out_record = None if record == recorded[0] else record
-    if not host.owns_held_out:  # Hosts whose configs are of different stages must agree.
+    # Hosts whose configs are of different stages must agree.
+    if not host.owns_held_out and not is_replaced:
         host.held_out_fingerprint = recorded[0].fingerprint
     host._spec = first.spec
     return host
+
+
+def _has_replaced_files_of_the_first_release(job: Job, recorded: Sequence[HeldOut]) -> bool:
+    """Release 0.1.0 recorded only the paths of held-out files. An amendment may have others."""
+    first, *later = recorded
+    if first.table is None or first.fingerprint or job.held_out is None:
+        return False
+    paths = first.table["held_out"]
+    is_amended = any(not each.table or each.table["held_out"] != paths for each in later)
+    return is_amended and set(files_read(job.held_out)) == set(paths)
 
 
 def _describes(record: HeldOut, job: Job) -> bool:

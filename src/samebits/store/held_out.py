@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from itertools import chain
+from itertools import chain, product
 
 import msgspec
 from msgspec import Struct
@@ -75,10 +75,7 @@ def held_out_for(log: RunLog, sources: Table, generation: Generation | None) -> 
         return brought
     recorded = replace(recorded, tables=brought.tables, sets=brought.sets)
     files = brought.table["held_out"] if brought.table else []
-    moved = as_moved(log, recorded, brought.fingerprint, files)
-    if moved != recorded and not _is_there(log, recorded) and _is_there(log, moved):
-        return moved
-    return recorded
+    return as_moved(log, recorded, brought.fingerprint, files)
 
 
 def as_moved(log: RunLog, recorded: HeldOut, named: str | None, files: Sequence[str]) -> HeldOut:
@@ -88,13 +85,19 @@ def as_moved(log: RunLog, recorded: HeldOut, named: str | None, files: Sequence[
     """
     if recorded.table is None or not files:
         return recorded
-    for other in _of_each_stage(log):
-        if other.table and other.fingerprint == named:
-            move = Move.of(min(other.table["held_out"]), min(files))
-            keys = filter(recorded.table.get, ("held_out", "held_out_mask"))
-            moved = {key: list(map(move.applied, recorded.table[key])) for key in keys}
-            return replace(recorded, table=recorded.table | moved)
-    return recorded
+    every = [(each.fingerprint, each.table) for each in _of_each_stage(log) if each.table]
+    moves = {Move.of(min(table["held_out"]), min(files)) for key, table in every if key == named}
+    own = [table for key, table in every if key == recorded.fingerprint]
+    guesses: list[HeldOut] = []
+    for move, table in product(sorted(moves), [recorded.table, *own]):
+        keys = filter(table.get, ("held_out", "held_out_mask"))
+        paths = {key: list(map(move.applied, table[key])) for key in keys}
+        guess = replace(recorded, table=recorded.table | paths)
+        if guess not in (recorded, *guesses):
+            guesses.append(guess)
+    if not guesses or _is_there(log, recorded):
+        return recorded
+    return next((guess for guess in guesses if _is_there(log, guess)), recorded)
 
 
 def held_out_fingerprints(log: RunLog) -> Iterator[str | None]:
