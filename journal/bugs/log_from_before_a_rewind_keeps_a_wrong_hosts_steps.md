@@ -13,4 +13,4 @@ To go back as far as the note did was tried first, and voided sound steps. To re
 
 **Test:** `tests/store/test_lost_voids.py`: `test_but_that_of_a_host_of_its_steps_does`, and the tests on either side.
 
-**Cost:** A key, `apart`. No earlier step of that log counts as cleared, even if the host computed none. A generation without spot checks records no machines, so there the host is known by its system's hostname, and a new pod isn't known.
+**Cost:** A key, `apart`. No earlier step of that log counts as cleared, even if the host computed none. A generation of 0.3.0 without spot checks records no machines, so it counts as the host's.

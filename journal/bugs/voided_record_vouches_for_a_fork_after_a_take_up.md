@@ -9,6 +9,6 @@
 
 **Fix:** `step_record` looks for a take-up before each later generation. A fork records its place in the parent's history, and `verify` compares that with the notes of the parent's voids, which outlast a restore of the log.
 
-**Test:** The last four of `tests/store/test_lost_voids.py`.
+**Test:** `tests/store/test_lost_voids.py`: `test_a_parents_restore_clears_no_fork`, and the two before it.
 
 **Cost:** A key, `descent`. A fork by 0.3.0 lacks it, and is judged only while its parent's log has its head. If a restore loses a redo that agreed, and its checkpoint is gone, a fork from before the void fails again.

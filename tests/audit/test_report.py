@@ -3,6 +3,7 @@ import shutil
 from html.parser import HTMLParser
 
 import msgspec
+import numpy as np
 import pytest
 
 import samebits
@@ -118,3 +119,15 @@ def test_a_curve_needs_no_checkpoint(run, tmp_path):
     assert facts.verification.ok and len(facts.steps) == 12 and facts.kept == (4, 8, 12)
     assert "No checkpoint was read" in Page(tmp_path / "report.html").text
     assert not samebits.report(run, checkpoints=True).verification.ok
+
+
+def test_it_has_each_amendments_data(run, tmp_path):
+    files = [str(tmp_path / f"{'long' * 20}-{number}.npy") for number in range(2)]
+    for seed, file in enumerate(files):
+        np.save(file, np.random.default_rng(100 + seed).integers(50, size=4000, dtype=np.uint8))
+    amended = samebits.amend(run, {"data.files": files})
+    assert amended.changes[0].endswith("...")
+    assert command("report", run, cwd=tmp_path).returncode == 0
+    fingerprint = RunLog.open(run).spec_after([amended]).data
+    for shown in Page(tmp_path / "report.html").text, (tmp_path / "report.json").read_text():
+        assert fingerprint in shown and files[-1] in shown

@@ -298,3 +298,17 @@ def test_a_rotten_block_in_an_older_logs_checkpoint_lets_it_go_forward(prepare, 
     spoil(run, 1)
     prepare(run)
     assert state_of(run).current.checkpoint.step == 10
+
+
+def test_a_rewind_holds_though_it_can_mark_no_linked_checkpoint(prepare, run, tmp_path):
+    (tmp_path / "disk").mkdir()
+    run.mkdir()
+    (run / "checkpoints").symlink_to(tmp_path / "disk")
+    prepare(run, 1)
+    backup = shutil.copytree(run, tmp_path / "backup", symlinks=True)
+    prepare(run, 10)
+    shutil.rmtree(run)
+    backup.rename(run)
+    samebits.rewind(run, 0)
+    prepare(run, 2)
+    assert state_of(run).step == 2

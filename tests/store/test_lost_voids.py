@@ -6,7 +6,7 @@ import pytest
 
 import samebits
 from samebits.audit.history import step_record
-from samebits.store import Generation, Host, RunLog, Steps
+from samebits.store import Generation, Host, RunLog, Steps, open_store
 from samebits.store.faults import Suspect
 from tests.store.test_catching_up import BAD_HOSTS, void_after_step_4
 from tests.store.test_restores import (  # noqa: F401
@@ -102,12 +102,12 @@ def test_the_hosts_last_step_without_spot_checks_is_redone(
 ):
     prepare(run, 4)
     with monkeypatch.context() as patch:
-        patch.setattr("socket.gethostname", lambda: "bad")
+        patch.setenv("NODE_NAME", "bad")
         prepare(run, 8)
     backup = shutil.copytree(run, tmp_path / "backup")
     samebits.rewind(run, 4)
     prepare(run, 5)
-    void_after_step_4(run, (Suspect("bad-17-0a1f", "node", confirmed=True),))
+    void_after_step_4(run, BAD_HOSTS)
     prepare(run, 10)
     replace_folder(backup, run, "log")
     assert "It was wrong." in samebits.verify(run).problems[0]
@@ -234,3 +234,11 @@ def test_nor_does_it_accuse_one_of_the_redone_step(prepare, job, run, tmp_path):
     assert samebits.verify(tmp_path / "before").ok
     shutil.rmtree(run / redone)
     assert samebits.verify(tmp_path / "after").ok
+
+
+def test_another_run_in_the_parents_place_vouches_for_no_fork(prepare, job, run, tmp_path):
+    prepare(run, 2)
+    samebits.fork(run, job, tmp_path / "fork")
+    shutil.rmtree(run)
+    RunLog(open_store(run)).start(b"{}")
+    assert "Its parent was not checked" in " ".join(samebits.verify(tmp_path / "fork").notes)

@@ -165,7 +165,7 @@ def _draft(stage: Stage, after: int, tables: Table, reshuffle: bool) -> Amended:
         evaluation = with_given(_last_settings(log.state), settings).eval
         new, sources = with_data(stage, new, keys, after, reshuffle, evaluation)
         if _data_of(new, sources) != _data_of(old, stage.sources):
-            lines += [f"data.{key}: {value!s:.80}" for key, value in keys.items()]
+            lines += [f"data.{key}: {_in_short(str(value))}" for key, value in keys.items()]
     lines += [f"{key}: {settings[key]}" for key in settings if _is_news(key, settings, was)]
     if not lines and not dropped:
         moved = " To say where files have moved, name them to train or join." if keys else ""
@@ -176,6 +176,11 @@ def _draft(stage: Stage, after: int, tables: Table, reshuffle: bool) -> Amended:
     files = describe(log.store, new, sources)
     changes = tuple(map(printable, lines))
     return Amended(after, *files, new.train.steps, settings, changes, by=_by(old, new, after))
+
+
+def _in_short(value: str, most: int = 80) -> str:
+    """Every later state repeats it. The report has the whole."""
+    return value if len(value) <= most else f"{value[:most]}..."
 
 
 def _data_of(spec: Spec, sources: Table) -> tuple[object, ...]:

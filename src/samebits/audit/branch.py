@@ -51,7 +51,7 @@ from samebits.store.checkpoints import amendments_hash, manifest_name
 from samebits.store.contents import CheckpointReader
 from samebits.store.description import describe
 from samebits.store.entries import FOLDER_NAME, Descent
-from samebits.store.folders import is_whole, list_folders, was_retired_here
+from samebits.store.folders import is_whole, last_generation, list_folders, was_retired_here
 from samebits.store.links import claim_checkpoints
 from samebits.store.older_log import has_unlogged_spec, require_rows_known
 from samebits.store.reading import open_named, read_whole, was_retired, when_kept
@@ -80,7 +80,8 @@ def rewind(run: Run, step: int, reason: str = "") -> int:
             )
         if state.origin and all(checkpoint.step > step for checkpoint in state.checkpoints):
             raise Refused(f"This fork has no checkpoint left at or before step {step}.")
-        return Rewound(step, printable(reason), settles=True)
+        outdated = last_generation(run_log.store)
+        return Rewound(step, printable(reason), settles=True, outdates=outdated)
 
     latest = interject(open_store(run), entry)[0].latest
     return latest.step if latest else 0

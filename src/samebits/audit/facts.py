@@ -27,6 +27,7 @@ from samebits.store import (
     Saved,
     Start,
     Steps,
+    Store,
     open_store,
 )
 from samebits.store.description import read_sources, read_spec
@@ -46,6 +47,14 @@ class LoggedEvent(Struct, frozen=True):
     step: int
     kind: EventKind
     text: str
+
+
+class AmendedData(Struct, frozen=True):
+    """The data from `first_step` on, and its `[data]` table, unless it came from a script."""
+
+    first_step: int
+    fingerprint: str
+    table: dict[str, Any]
 
 
 class Report(Struct, frozen=True):
@@ -68,6 +77,7 @@ class Report(Struct, frozen=True):
     audits: Audits
     spot_checks: SpotCheckSummary
     amendments: tuple[Amended, ...] = ()
+    amended_data: tuple[AmendedData, ...] = ()
 
 
 def gather(
@@ -108,7 +118,23 @@ def gather(
         audits=check(receipts, records, state),
         spot_checks=summarize(records, state),
         amendments=state.amendments,
+        amended_data=tuple(_amended_data(store, start, state.all_amendments)),
     )
+
+
+def _amended_data(
+    store: Store, start: Start, amendments: Sequence[Amended]
+) -> Iterator[AmendedData]:
+    def data_of(entry: Start | Amended) -> tuple[str, dict[str, Any]]:
+        table = read_sources(store, entry).get("data", {})
+        return Spec.decode(read_spec(store, entry)).data, table
+
+    before: Start | Amended = start
+    for amendment in amendments:
+        with suppress(Damaged):  # The verification names it.
+            if (data := data_of(amendment)) != data_of(before):
+                yield AmendedData((amendment.after or 0) + 1, *data)
+        before = amendment
 
 
 def _events(records: Sequence[Record]) -> Iterator[LoggedEvent]:

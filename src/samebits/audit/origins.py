@@ -75,6 +75,8 @@ def voided_origins(url: str, state: RunState) -> Iterator[str]:
         if not _is_in_the_same_store(parent.url, url):
             raise Refused(f"{parent.url} is in another store.")
         log = RunLog.open(parent.url)
+        if log.state.start and log.state.start.spec != parent.spec:
+            raise Refused(f"{parent.url} holds another run now.")
         fault = fault_under(log, parent.head, state.origin)
         fault = fault or _lost_fault_under(log, parent.head, state.origin, state.start.descent)
         if fault:

@@ -294,9 +294,16 @@ def _fingerprints(facts: Report) -> _Html:
     }
     hashes = ((label, _tag("code", value)) for label, value in rows.items() if value)
     kept = [("kept checkpoints", ", ".join(map(str, facts.kept)) or "none")]
-    # A tokenizer's record can hold its whole vocabulary.
-    sources = _flatten({"data": facts.sources.get("data", {}) | {"tokenizer_built": None}})
+    sources: list[tuple[str, object]] = [*_data_rows(facts.sources.get("data", {}))]
+    for later in facts.amended_data:
+        sources.append((f"data from step {later.first_step}", _tag("code", later.fingerprint)))
+        sources += _data_rows(later.table)
     return _section("Fingerprints and data", _table([*hashes, *sources, *kept]))
+
+
+def _data_rows(table: dict[str, Any]) -> Iterator[tuple[str, str]]:
+    """A tokenizer's record can hold its whole vocabulary."""
+    return _flatten({"data": table | {"tokenizer_built": None}})
 
 
 def _machines(facts: Report) -> _Html:

@@ -203,6 +203,7 @@ class Rewound(Struct, frozen=True, tag="rewound"):
 
     A log that is older than its checkpoints then goes forward, to the one that it has `found`.
     It also `repeats` each void that it lacks, whose fault may have ended a later generation.
+    It finds none of the generations up to the one that a user's rewind `outdates`.
     """
 
     step: Number
@@ -212,6 +213,7 @@ class Rewound(Struct, frozen=True, tag="rewound"):
     settles: bool = False
     found: Checkpoint | None = None
     repeats: bool = False
+    outdates: Number = 0
 
 
 class Amended(Struct, frozen=True, tag="amended"):

@@ -370,6 +370,6 @@ def _first_to_count(log: RunLog) -> int:
             case Rewound(fault=Fault(apart=True) as fault):
                 if fault.kept < fault.last:
                     return _last_logged(record.state or log.state) + 1
-            case Rewound(lost=(), found=None):
-                return (record.state or log.state).generation + 1
+            case Rewound(lost=(), found=None, outdates=outdated):
+                return max((record.state or log.state).generation, outdated) + 1
     return 0

@@ -1,6 +1,5 @@
 """A note of each void, kept with the checkpoints, for a log that is restored from before it."""
 
-import re
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 
@@ -10,7 +9,15 @@ from msgspec.structs import replace
 
 from samebits.errors import Damaged
 from samebits.store.checkpoints import VOIDED
-from samebits.store.entries import Amended, Checkpoint, Descent, Retired, Rewound, RunState
+from samebits.store.entries import (
+    Amended,
+    Checkpoint,
+    Descent,
+    Generation,
+    Retired,
+    Rewound,
+    RunState,
+)
 from samebits.store.faults import STEPS_REMEMBERED, Fault, share_cores
 from samebits.store.files import Store
 from samebits.store.hashed import decode_hashed, encode_hashed
@@ -102,29 +109,29 @@ def _kept_apart(store: Store, state: RunState, fault: Fault) -> int:
 
     Work without spot checks leaves no mark. Its last step then goes, so that a redo is compared.
     """
-    marks = [
-        mark
-        for hostname, mark in state.checks.marks_before(state.step).items()
-        if any(share_cores(hostname, host.hostname) for host in fault.hosts)
-    ]
-    if marks:
-        return min(marks)
-    suspects = {_system_name(host.name) for host in fault.hosts}
+    marks = state.checks.marks_before(state.step)
+    if theirs := [mark for name, mark in marks.items() if _is_suspect(name, fault)]:
+        return min(theirs)
     last = state.step
     for record in _intact(store, state.elections[-_MOST_GENERATIONS:][::-1]):
         then = record.state
         if not (then and then.current) or last < state.step - STEPS_REMEMBERED:
             break
-        has_suspect = any(_system_name(host.name) in suspects for host in then.current.hosts)
-        if has_suspect and then.step < last and not then.current.hostnames:
+        if then.step < last and _may_have_worked_unchecked(then.current, fault):
             return last - 1
         last = min(last, then.step)
     return state.step
 
 
-def _system_name(host: str) -> str:
-    """A host's name without that of its process."""
-    return re.sub(r"-[0-9]+-[0-9a-f]{4}\Z", "", host)
+def _may_have_worked_unchecked(generation: Generation, fault: Fault) -> bool:
+    """Releases up to 0.3.0 recorded no workers."""
+    if generation.hostnames:
+        return False
+    return not generation.workers or any(_is_suspect(name, fault) for name in generation.workers)
+
+
+def _is_suspect(hostname: str, fault: Fault) -> bool:
+    return any(share_cores(hostname, host.hostname) for host in fault.hosts)
 
 
 def _own_step(store: Store, state: RunState) -> int:
@@ -153,8 +160,7 @@ def _note_for(fault: Fault, elections: Sequence[Record]) -> _Note:
 def _may_be_at_fault(then: RunState, fault: Fault) -> bool:
     """Whether the hosts of a state's generation may be."""
     names = then.current.hostnames if then.current else {}
-    has_suspect = any(share_cores(name, host.hostname) for name in names for host in fault.hosts)
-    return has_suspect or not fault.hosts
+    return any(_is_suspect(name, fault) for name in names) or not fault.hosts
 
 
 def _name(fault: Fault) -> str:
