@@ -7,6 +7,7 @@
 **Cause.** Such a source may be scored, and nothing checked that again when its weight changed.
 
 **Fix.** `amend` refuses a first weight for a source with the held-out set's fingerprint. It has no script's data, so it can't see that a set is part of a source. Hosts check that before the amendment's first step.
+A model tester of the fix found the reverse (`trained_source_is_held_out_once_its_weight_is_zero`), which a restart now refuses too.
 
 **Test.** `tests/audit/test_amended_data.py`: `test_the_held_out_set_gets_no_weight`, and the next.
 

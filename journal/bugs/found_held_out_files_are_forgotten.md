@@ -10,4 +10,4 @@
 
 **Test.** `tests/audit/test_moved_inputs.py`: `test_held_out_files_that_were_found_by_a_move_are_remembered`, and the next.
 
-**Cost.** After such a move, those files are hashed once more.
+**Cost.** After such a move, those files are hashed once more. A start that names its files skips the search, which at first ended it if a bucket was down (`bucket_that_is_down_bars_local_held_out_files`).

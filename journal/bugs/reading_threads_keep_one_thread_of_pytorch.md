@@ -6,8 +6,8 @@
 
 **Cause.** At its first use of PyTorch, a thread takes the last count that any thread set. That was the first read's limit, so there seemed to be nothing to restore.
 
-**Fix.** Such a thread gets the count from before that read. One that first uses PyTorch during a read, and reads nothing itself, still takes 1: no other thread can set its count.
+**Fix.** Such a thread gets the count from before that read, also when it only makes a dataset, whose first row is read with no limit (`reading_threads_still_keep_one_thread`). One that first uses PyTorch during a read, and reads nothing itself, still takes 1: no other thread can set its count.
 
-**Test.** `tests/data/test_threads.py`: the last test.
+**Test.** `tests/data/test_threads.py`: the last two tests.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Cause.** The first cross-entropy of the output was taken.
 
-**Fix.** Of several with the same logits, the first gives way if it has only a part of each row, or if it goes against the targets or the mask of a made-up batch while another follows them.
+**Fix.** Of several with the same logits, the first gives way if it looks past the next token, or if it goes against the targets or the mask of a made-up batch while another follows them.
 Taking the one that followed best failed: it chose a later term for prompts that another field marks (`score_takes_the_prompts_term_though_it_is_second`). What such a field means isn't known, so the first term stays, as documented.
 
 **Test.** `tests/inference/test_auxiliary_terms.py`.

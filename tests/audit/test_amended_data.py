@@ -165,3 +165,12 @@ def test_a_named_text_is_not_left_with_the_old_tokenizer():
         samebits.amend("run", {"data.tokenizer": "./second"})
     train({"held_out.v.tokenizer": "./second"}, 2, config=None)
     samebits.amend("run", {"data.tokenizer": "./second"})
+
+
+def test_a_trained_source_is_not_held_out_once_its_weight_is_gone():
+    data = samebits.Mixture(a=(arrays(0), 1), b=(arrays(1), 1))
+    samebits.train_reference(samebits.Job(Line(), data, samebits.Train(4, 2)), "run", until=2)
+    samebits.amend("run", {"data.sources.b.weight": 0})
+    with pytest.raises(Refused, match="has trained on"):
+        samebits.train_reference(job(held_out=arrays(1)), "run")
+    samebits.train_reference(job(held_out=arrays(2), held_out_sets={"b": arrays(1)}), "run")

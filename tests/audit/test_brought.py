@@ -172,7 +172,7 @@ def test_so_are_those_that_a_restart_of_an_earlier_release_may_have_brought(monk
 def test_a_named_sets_foreign_mask_is_refused():
     tokens = np.load("old/test.npy")
     np.save("own", tokens > 9), np.save("foreign", tokens > 30)
-    keys = A | {"held_out.web.files": "old/test.npy"}
-    train(keys | {"held_out.web.mask": "own.npy"}, 1)
+    Path("job.toml").write_text(CONFIG + 'held_out.web.files = "old/test.npy"')
+    train(A | {"held_out.web.mask": "own.npy"}, 1)
     with pytest.raises(Refused, match="no record of"):
-        replay(keys | {"held_out.web.mask": "foreign.npy"})
+        replay(A | {"held_out.web.mask": "foreign.npy"})

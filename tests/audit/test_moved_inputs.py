@@ -3,6 +3,7 @@
 import shutil
 from contextlib import nullcontext
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -446,3 +447,9 @@ def test_held_out_files_may_move_again_after_an_amendment_of_other_data(found_by
     Path("new").rename("third")
     train(A | {"data.held_out": "third/test.npy"})
     assert logged(8) == pytest.approx(held_out_loss("old/c.npy", 8), 1e-6)
+
+
+def test_held_out_files_that_are_named_are_not_looked_for_elsewhere(found_by_a_move, monkeypatch):
+    down = Mock(side_effect=samebits.Unavailable("The bucket is down."))
+    monkeypatch.setattr("samebits.store.held_out.held_out_files", down)
+    assert train({"data.held_out": "old/c.npy"}, config=None).step == 8

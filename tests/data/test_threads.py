@@ -4,6 +4,7 @@ from threading import Event
 import pytest
 from threadpoolctl import threadpool_limits
 
+from samebits.data import as_dataset
 from samebits.data.threads import one_thread
 from tests import needs
 from tests.frozen.callers_rows import Hashed
@@ -45,5 +46,24 @@ def test_a_thread_gets_its_count_of_pytorchs_back_after_a_read_beside_another(ow
                 assert pool.submit(read).result() == 1
             assert pool.submit(torch.get_num_threads).result() == (own or 3)
             assert torch.get_num_threads() == 3
+    finally:
+        torch.set_num_threads(before)
+
+
+def test_so_does_one_that_first_uses_it_for_a_new_datasets_first_row():
+    torch = needs.module("torch")
+
+    class Rows(list):
+        def __getitem__(self, index):
+            return {"x": [torch.get_num_threads()]}
+
+    before = torch.get_num_threads()
+    try:
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(threadpool_limits, 4, "openmp").result()
+            torch.set_num_threads(3)
+            with one_thread():
+                pool.submit(as_dataset, Rows([0])).result()
+            assert pool.submit(torch.get_num_threads).result() == 3
     finally:
         torch.set_num_threads(before)

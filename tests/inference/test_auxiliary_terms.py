@@ -17,6 +17,8 @@ TERMS = {
     "marked prompt": lambda z, b: (z, b["targets"], b["mask"] & b["is_prompt"]),
     "no marked prompt": lambda z, b: (z, b["targets"], b["mask"] & ~b["is_prompt"]),
     "no padding": lambda z, b: (z, b["targets"], b["mask"] & (b["targets"] > 1)),
+    "labels": lambda z, b: (z, b["labels"], b["labels"] > 0),
+    "last": lambda z, b: (z[:, -1:], b["targets"][:, -1:], b["mask"][:, -1:]),
     "own next": lambda z, b: (z[:, :-1], b["inputs"][:, 1:], b["mask"][:, 1:]),
     "own ahead": lambda z, b: (z[:, :-2], b["inputs"][:, 2:], b["mask"][:, 2:]),
 }
@@ -68,9 +70,11 @@ def test_the_order_of_the_terms_changes_no_score(tmp_path, terms, order, is_impo
     np.testing.assert_allclose(found, wanted, rtol=1e-5)
 
 
-@pytest.mark.parametrize("main", ["no marked prompt", "no padding"])
-def test_the_first_term_stays_unless_the_batch_contradicts_it(tmp_path, main):
-    data = DATA | {"is_prompt": np.tile(np.arange(6) < 2, (8, 1))}
-    samebits.train_reference(Job(Own([main, "marked prompt"]), data, Train(1, 8)), tmp_path)
+@pytest.mark.parametrize("other", ["marked prompt", "next"])
+@pytest.mark.parametrize("main", ["no marked prompt", "no padding", "labels", "last"])
+def test_the_first_term_stays_unless_the_batch_contradicts_it(tmp_path, main, other):
+    is_prompt = np.tile(np.arange(6) < 2, (8, 1))
+    data = DATA | {"is_prompt": is_prompt, "labels": DATA["targets"] * ~is_prompt}
+    samebits.train_reference(Job(Own([main, other]), data, Train(1, 8)), tmp_path)
     counts = [each.tokens for each in samebits.score(tmp_path, data, ranks=1)]
-    assert counts == TERMS[main](None, data)[2].sum(1).tolist()
+    assert counts == TERMS[main](is_prompt, data)[2].sum(1).tolist()

@@ -1,3 +1,4 @@
+import multiprocessing
 import os
 import signal
 import subprocess
@@ -62,11 +63,12 @@ def test_one_ranks_failure_ends_the_ranks_that_wait_for_it(fault, kind, text):
     assert pids and not any(map(alive, pids))
 
 
-def test_a_job_that_cant_be_pickled_is_refused_with_the_cause():
-    lock, over = threading.Lock(), threading.Event()
+@pytest.mark.parametrize("library", [threading, multiprocessing])
+def test_a_job_that_cant_be_pickled_is_refused_with_the_cause(library):
+    lock, over = library.Lock(), threading.Event()
     threading.Thread(target=over.wait).start()  # so that this process can't just fork
     try:
-        with pytest.raises(Refused, match=r"can't be handed to its processes: .*lock"):
+        with pytest.raises(Refused, match=r"can't be handed to its processes: .*[Ll]ock"):
             run_ranks([1], int, lambda *_: lock)
     finally:
         over.set()

@@ -170,7 +170,7 @@ def _hold_out_as_last_time(
 ) -> HeldOut:
     """`files` and `sets` are keys that name other held-out data, and `keys` the rest of [data]."""
     log, vocab, training = stage.log, vocab_of(stage.spec), stage.sources["data"]
-    last = held_out_for(log, stage.sources, log.state.current)
+    last = held_out_for(log, stage.sources, log.state.current, search="held_out" not in files)
     tokenizer = {"tokenizer": keys["tokenizer"]} if "tokenizer" in keys else {}
     table, held_out = None, held_out_rows(job.data)
     if last.table or files:

@@ -39,6 +39,7 @@ from samebits.data.documents import is_text
 from samebits.data.formats import require_bytes
 from samebits.data.masks import mispaired_masks
 from samebits.data.recorded import RecordedSource
+from samebits.data.shares import with_a_weight
 from samebits.data.table import held_out_rows
 from samebits.data.tokens import unread_boundaries
 from samebits.errors import Refused, SamebitsError
@@ -173,7 +174,13 @@ def require_untrained(job: Job, stages: Sequence[Stage]) -> None:
     step = log.state.step
     stages = stages[len(log.state.amendments_before(step)) :]
     trained = _trained(stages[0].spec, with_ancestors(log, stages[0].sources), step)
-    require_other_rows(trained, _corpora(stages[0].spec, stages[0].sources), new)
+    current = list(_corpora(stages[0].spec, stages[0].sources))
+    require_other_rows(trained, current, new)
+    # `require_split_off` passes a source with no weight, which may have had one.
+    shares = job.data.shares
+    idle = {share.data for share in shares if share.name not in with_a_weight(shares)}
+    in_use = [corpus for corpus in current if corpus.data not in idle]
+    require_other_rows(trained, in_use, [each for each in new if idle and each is job.held_out])
     if seen := _trained_files(trained, job, new):
         raise Refused(f"The run has trained on {min(seen)}. Hold out other data.")
     # Of the stages that go on from one step, only the last has any.
@@ -199,7 +206,7 @@ def _require_split_off(job: Job, sets: Iterable[Dataset]) -> None:
 def _new_held_out_sets(job: Job, stages: Sequence[Stage]) -> list[Dataset]:
     log = stages[0].log
     # An amendment is checked only against the named sets that the hosts last had.
-    last = held_out_for(log, stages[0].sources, log.state.current)
+    last = held_out_for(log, stages[0].sources, log.state.current, search=False)
     known = {HeldOut.of(stage.sources).fingerprint for stage in stages}
     known |= {last.fingerprint, *last.sets.values()}
     if job.held_out is not None and _may_be_the_first_releases(job, job.held_out, log.sources()):

@@ -207,6 +207,8 @@ class _MapStyle(Dataset):
         self._rows = self._items.rows
         if not self._rows:
             raise Refused(f"The dataset {self._name} has no rows.")
+        with one_thread():  # Or a thread that is new to PyTorch could keep another read's limit.
+            pass
         self.fields = _fields_of(self._row(0, checked=False))
         self._hashes: NDArray[np.uint64] | None = None
         self._when_pickled: str | None = None  # a `_sample`, until a read has compared it

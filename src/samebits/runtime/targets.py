@@ -40,43 +40,50 @@ def counted_targets(graph: Graph, rows: int) -> Callable[[Mapping[str, Array]], 
 def main_likelihood(graph: Graph) -> Masked | None:
     """A loss may have more cross-entropies of its logits, as of prompts or of tokens further on.
 
-    The first is the main one, unless it takes only a part of each row, or goes against the batch's
-    `targets` or `mask` while another follows them.
+    The first is the main one, unless it looks further ahead than the next token, or goes against
+    the batch's `targets` or `mask`, while another doesn't.
     """
     entropies = entropies_of_the_output(graph)
-    whole = [index for index in entropies if _takes_whole_rows(graph, index)]
-    if len(entropies) < 2 or not whole:
+    if len(entropies) < 2:
         return likelihood(graph)
-    main = whole[0]
+    if _tokens_ahead(graph, entropies[0]) > 1:
+        entropies = [index for index in entropies if _tokens_ahead(graph, index) == 1] or entropies
+    main, *others = entropies
     if _follows_the_batch(graph, main) is False:
-        main = next((index for index in whole[1:] if _follows_the_batch(graph, index)), main)
+        main = next((index for index in others if _follows_the_batch(graph, index)), main)
     return with_its_masks(graph, main)
 
 
-def _takes_whole_rows(graph: Graph, entropy: int) -> bool:
-    """But for one token, if the model shifts its own targets."""
-    fields = read_by(graph, graph.nodes[entropy].inputs[1], "input").values()
-    return all(graph.types[entropy].size >= graph.types[i].size - graph.batch for i in fields)
+def _tokens_ahead(graph: Graph, entropy: int) -> int:
+    """By the slices of its logits and its targets. A batch's `targets` are one ahead already."""
+
+    def start(index: int) -> int:
+        node = graph.nodes[index]
+        if node.op == "where":
+            return max(map(start, node.inputs[1:]))
+        if node.op in ("slice", "reshape", "transpose"):
+            return start(node.inputs[0]) + (node.ints[1] if node.op == "slice" else 0)
+        return int((node.op, node.name) == ("input", "targets"))
+
+    logits, targets = graph.nodes[entropy].inputs[:2]
+    return start(targets) - start(logits)
 
 
 def _follows_the_batch(graph: Graph, entropy: int) -> bool | None:
     """Whether it counts only targets of a made-up batch, within its mask. None if unknown."""
     rows, targets = graph.leaf_rows, graph.nodes[entropy].inputs[1]
     found = with_its_masks(graph, entropy)
-    if not found or "targets" not in graph.fields or is_learned(graph, targets):
+    counted = _counted_by(graph, found, rows)
+    if not found or not counted or is_learned(graph, targets):
         return None
-    masked_by = {name for each in found.masks for name in read_by(graph, each.node, "input")}
-    is_understood = masked_by <= {"inputs", "targets", "mask"}
-    if graph.types[entropy].size < graph.batch * math.prod(graph.fields["targets"].shape):
-        return False if is_understood else None
-    if not (counted := _counted_by(graph, found, rows)):
+    deciding = (targets, *(each.node for each in found.masks))
+    if any(read_by(graph, i, "input").keys() - {"inputs", "targets", "mask"} for i in deciding):
         return None
     batch = {name: np.ones((rows, *x.shape), x.dtype) for name, x in graph.fields.items()}
     given = batch["targets"].reshape(-1)
     given[:] = np.arange(given.size) % graph.types[graph.nodes[entropy].inputs[0]].shape[-1]
     wanted = given.copy()
-    has_a_mask = "mask" in batch and batch["mask"].size == given.size
-    if has_a_mask and is_understood:
+    if "mask" in batch and batch["mask"].size == given.size:
         batch["mask"].reshape(-1)[::3] = 0
         wanted[::3] = -1
     try:

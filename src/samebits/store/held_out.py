@@ -66,15 +66,20 @@ def held_out_at(log: RunLog, sources: Table, checkpoint: Checkpoint) -> HeldOut:
     return held_out_for(log, sources, own)
 
 
-def held_out_for(log: RunLog, sources: Table, generation: Generation | None) -> HeldOut:
-    """What the hosts of `generation` measure at steps with these `sources`."""
+def held_out_for(
+    log: RunLog, sources: Table, generation: Generation | None, search: bool = True
+) -> HeldOut:
+    """What the hosts of `generation` measure at steps with these `sources`.
+
+    A `search` for files that have moved reads them.
+    """
     recorded, brought = HeldOut.of(sources), held_out_in(log.store, generation)
     if brought is None:
         return recorded
     if brought.own or brought.fingerprint == recorded.fingerprint:
         return brought
     recorded = replace(recorded, tables=brought.tables, sets=brought.sets)
-    files = brought.table["held_out"] if brought.table else []
+    files = brought.table["held_out"] if brought.table and search else []
     return as_moved(log, recorded, brought.fingerprint, files)
 
 

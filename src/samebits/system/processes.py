@@ -205,7 +205,7 @@ def spawn(
         try:
             cloudpickle.dump(on_error, work)
             cloudpickle.dump(main, work)
-        except (pickle.PicklingError, TypeError) as error:
+        except (pickle.PicklingError, TypeError, RuntimeError, ValueError) as error:
             ours.close()
             raise Unpicklable(
                 f"The job can't be handed to its processes: {error}. "
