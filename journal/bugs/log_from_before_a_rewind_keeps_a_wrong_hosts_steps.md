@@ -13,4 +13,4 @@ To go back as far as the note did was tried first, and voided sound steps. To re
 
 **Test:** `tests/store/test_lost_voids.py`: `test_but_that_of_a_host_of_its_steps_does`, and the tests on either side.
 
-**Cost:** A key, `apart`. No earlier step of that log counts as cleared, even if the host computed none. A generation of 0.3.0 without spot checks records no machines, so it counts as the host's.
+**Cost:** A key, `apart`. No earlier step of that log counts as cleared, even if the host computed none. A generation of 0.3.0 without spot checks records no machines, so its steps stay. To count it as the host's was tried, and voided a sound stored run's.

@@ -117,17 +117,14 @@ def _kept_apart(store: Store, state: RunState, fault: Fault) -> int:
         then = record.state
         if not (then and then.current) or last < state.step - STEPS_REMEMBERED:
             break
-        if then.step < last and _may_have_worked_unchecked(then.current, fault):
+        if then.step < last and _worked_unchecked(then.current, fault):
             return last - 1
         last = min(last, then.step)
     return state.step
 
 
-def _may_have_worked_unchecked(generation: Generation, fault: Fault) -> bool:
-    """Releases up to 0.3.0 recorded no workers."""
-    if generation.hostnames:
-        return False
-    return not generation.workers or any(_is_suspect(name, fault) for name in generation.workers)
+def _worked_unchecked(generation: Generation, fault: Fault) -> bool:
+    return not generation.hostnames and any(_is_suspect(name, fault) for name in generation.workers)
 
 
 def _is_suspect(hostname: str, fault: Fault) -> bool:
