@@ -6,8 +6,8 @@
 
 **Cause:** A writer looked for the entry before its own once, and then retried the write for up to 30 seconds.
 
-**Fix:** In a directory, each attempt looks for that entry before and after it writes. If it is missing, the store is away.
+**Fix:** In a directory, each retry looks for that entry again, and no entry but the first makes `log/`. To look before and after every attempt was tried first, and took a leader too many store calls.
 
 **Test:** `tests/store/test_passing_faults.py`: `test_no_entry_is_committed_under_an_empty_mount_point`.
 
-**Cost:** A file is opened twice more for each entry.
+**Cost:** One `stat` for each entry.

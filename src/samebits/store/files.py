@@ -126,7 +126,7 @@ class Store:
 
         After a lost reply the file that exists is the caller's own, so on False read it.
         Only its owner can read a `private` file in a directory. One that must lie `beside` another
-        file counts only if that is there.
+        file is tried again only while that is there.
         """
         views = [as_bytes(part) for part in parts]
         return self._write(name, beside, lambda: self.backend.create(name, views, private))
@@ -254,19 +254,17 @@ class Store:
             pause = min(2 * pause, 2.0)
 
     def _write(self, name: str, beside: str, write: Callable[[], Result]) -> Result:
-        """`retry`. A directory's disk may be unmounted before or during any attempt."""
-
-        def require_neighbour() -> None:
-            if beside and not self.backend.remote and self.backend.size(beside) is None:
-                raise OSError("The run's folder was restored, deleted or unmounted")
+        """`retry`. Another folder may take a directory's place between two attempts."""
+        is_retry = False
 
         def attempt() -> Result:
-            require_neighbour()
-            result = write()
-            require_neighbour()
-            return result
+            nonlocal is_retry
+            if is_retry and self.backend.size(beside) is None:
+                raise OSError("The run's folder was restored, deleted or unmounted")
+            is_retry = True
+            return write()
 
-        return self.retry("write", name, attempt)
+        return self.retry("write", name, attempt if beside and not self.backend.remote else write)
 
     def _never_worked(self, kind: Kind, error: OSError) -> bool:
         if isinstance(error, NoBucket):
