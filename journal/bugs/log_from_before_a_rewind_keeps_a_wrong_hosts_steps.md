@@ -7,7 +7,10 @@
 **Cause:** A log that was past the last step that it shares with [a void's note](older_log_misses_a_void_that_a_later_checkpoint_shows.md) ignored all of it.
 
 **Fix:** Such a log takes the finding as its own. It bars the host, and goes back to that host's mark in this log. If the host worked without spot checks, only its last step goes,
-so that the search has a redo to compare. If it did no work here, no step goes. The log doesn't jump to the other history's checkpoints while its own is whole, which would skip the search.
+so that the search has a redo to compare. If it did no work here, no step goes. The log doesn't jump to the other history's checkpoints while any of its own is whole, which would skip the search.
+
+A model that reviewed the fix found three flaws in it, which are fixed. It knew a host by its pod's name (`older_log_keeps_the_wrong_steps_of_a_replaced_pod`), let a mark hide an earlier
+stay without checks (`later_stay_hides_a_wrong_hosts_unchecked_steps`), and jumped if only its last checkpoint was gone (`take_up_skips_the_search_of_a_void_found_apart`).
 
 To go back as far as the note did was tried first, and voided sound steps. To repeat only the bar isn't enough: a log that ends at a checkpoint then has nothing to compare.
 

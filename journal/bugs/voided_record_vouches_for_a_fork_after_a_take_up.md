@@ -8,6 +8,7 @@
 [spares any checkpoint past its end](fork_past_a_repeated_void_is_called_voided.md).
 
 **Fix:** `step_record` looks for a take-up before each later generation. A fork records its place in the parent's history, and `verify` compares that with the notes of the parent's voids, which outlast a restore of the log.
+At first, notes that couldn't be read cost 30 seconds and hid the earlier ancestors (`parents_purged_checkpoints_clear_a_voided_fork`). They now cost one second and a note.
 
 **Test:** `tests/store/test_lost_voids.py`: `test_a_parents_restore_clears_no_fork`, and the two before it.
 

@@ -96,9 +96,9 @@ def test_but_that_of_a_host_of_its_steps_does(prepare, run, tmp_path, rewound_to
     assert [fault.kept for fault in state_of(run).checks.faults] == [4]
 
 
-@pytest.mark.parametrize(("its_own_are_gone", "start"), [(False, 6), (True, 10)])
+@pytest.mark.parametrize(("gone", "start"), [((), 6), ((6,), 4), ((4, 6), 10)])
 def test_the_hosts_last_step_without_spot_checks_is_redone(
-    prepare, run, tmp_path, monkeypatch, its_own_are_gone, start
+    prepare, run, tmp_path, monkeypatch, gone, start
 ):
     prepare(run, 4)
     with monkeypatch.context() as patch:
@@ -111,12 +111,45 @@ def test_the_hosts_last_step_without_spot_checks_is_redone(
     prepare(run, 10)
     replace_folder(backup, run, "log")
     assert "It was wrong." in samebits.verify(run).problems[0]
-    if its_own_are_gone:
-        shutil.rmtree(run / RunLog.open(run).checkpoint(6).folder)
+    for step in gone:
+        shutil.rmtree(run / RunLog.open(run).checkpoint(step).folder)
     prepare(run)
     state = state_of(run)
     assert [fault.kept for fault in state.checks.faults] == [7]
     assert state.current.checkpoint.step == start and samebits.verify(run).ok
+
+
+def test_a_later_stay_hides_no_such_work(prepare, run, tmp_path, monkeypatch):
+    prepare(tmp_path / "plain", 10)
+    for until, machine in (4, "a"), (5, "bad"), (7, "bad"), (9, "a"):
+        monkeypatch.setenv("NODE_NAME", machine)
+        prepare(run, until)
+    log = RunLog.open(run)
+    log.append(Generation(5, "bad-1", (Host("bad-1", 1, hostname="bad"),), log.state.latest))
+    log.append(Steps(5, tuple(samebits.committed_steps(tmp_path / "plain")[9:])))
+    backup = shutil.copytree(run, tmp_path / "backup")
+    samebits.rewind(run, 4)
+    prepare(run, 5)
+    void_after_step_4(run, BAD_HOSTS)
+    replace_folder(backup, run, "log")
+    prepare(run)
+    assert [fault.kept for fault in state_of(run).checks.faults] == [6]
+
+
+@pytest.mark.parametrize("failed_generations", [1, 3])
+def test_failed_starts_make_it_forget_no_void(prepare, run, tmp_path, failed_generations):
+    for until in 4, 6:
+        prepare(run, until)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    void_after_step_4(run, BAD_HOSTS)
+    prepare(run, 8)
+    replace_folder(backup, run, "log")
+    log = RunLog.open(run)
+    for number in range(3, 3 + failed_generations):
+        log.append(Generation(number, "a", (Host("a", 1),), log.state.latest))
+    prepare(run)
+    assert state_of(run).checks.suspects == BAD_HOSTS
+    assert state_of(run).current.checkpoint.step == 8
 
 
 def test_a_log_from_before_the_rewound_steps_bars_the_host(prepare, run, tmp_path):
@@ -242,3 +275,13 @@ def test_another_run_in_the_parents_place_vouches_for_no_fork(prepare, job, run,
     shutil.rmtree(run)
     RunLog(open_store(run)).start(b"{}")
     assert "Its parent was not checked" in " ".join(samebits.verify(tmp_path / "fork").notes)
+
+
+def test_a_parents_lost_disk_hides_no_void_before_it(prepare, job, run, tmp_path):
+    prepare(run, 6)
+    samebits.fork(run, job, parent := tmp_path / "parent")
+    samebits.fork(parent, job, tmp_path / "fork")
+    void_after_step_4(run)
+    shutil.rmtree(parent / "checkpoints")
+    (parent / "checkpoints").symlink_to(tmp_path / "purged")
+    assert "It was wrong." in " ".join(samebits.verify(tmp_path / "fork").problems)

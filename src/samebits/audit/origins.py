@@ -15,6 +15,8 @@ from samebits.store.folders import checkpoint_in, is_marked_wrong, list_folders
 from samebits.store.log import last_good_state
 from samebits.store.void_notes import has_fault, lost_faults, noted_faults
 
+_NOTES_PATIENCE = 1.0
+
 
 def fault_under(log: RunLog, head: str, checkpoint: Checkpoint) -> Fault | None:
     """The fault that voided steps of a checkpoint which the log had at `head`.
@@ -67,10 +69,11 @@ def _was_redone(log: RunLog, origin: Checkpoint, fault: Fault) -> bool:
 def voided_origins(url: str, state: RunState) -> Iterator[str]:
     """What a fork's parent, and that one's in turn, have found against the state that it took."""
     heads = set()
+    unread: SamebitsError | None = None
     while state.start and state.start.parent and state.origin:
         parent = state.start.parent
         if parent.head in heads:  # Another run has taken the parent's place.
-            return
+            break
         heads.add(parent.head)
         if not _is_in_the_same_store(parent.url, url):
             raise Refused(f"{parent.url} is in another store.")
@@ -78,13 +81,19 @@ def voided_origins(url: str, state: RunState) -> Iterator[str]:
         if log.state.start and log.state.start.spec != parent.spec:
             raise Refused(f"{parent.url} holds another run now.")
         fault = fault_under(log, parent.head, state.origin)
-        fault = fault or _lost_fault_under(log, parent.head, state.origin, state.start.descent)
+        log.store = log.store.with_patience(_NOTES_PATIENCE)
+        try:
+            fault = fault or _lost_fault_under(log, parent.head, state.origin, state.start.descent)
+        except SamebitsError as error:  # The disk of its checkpoints may be gone.
+            unread = error
         if fault:
             yield (
                 f"This run goes on from step {parent.step} of {parent.url}, which a wrong result "
                 f"has voided there: {fault.text} Fork again, from a checkpoint that it has now."
             )
         state = log.state
+    if unread:
+        raise unread
 
 
 def ancestors_of(log: RunLog, parents: Sequence[Run]) -> Iterator[tuple[RunLog, RunState]]:

@@ -39,7 +39,8 @@ def repeat_void(log: RunLog, fault: Fault) -> str | None:
     reason = f"{_IS_OLDER}, and lacks a void of the steps after {fault.kept}: {fault.text}"
     if fault.apart:
         reason = f"{_found_apart(fault)} This log keeps its own steps up to {kept}."
-    if not log.append(Rewound(kept, reason, fault=here, settles=True, repeats=True)):
+    entry = Rewound(kept, reason, fault=here, settles=True, repeats=True, outdates=fault.ended)
+    if not log.append(entry):
         log.refresh()
         return None
     return f"{reason} {fault.advice}" if fault.hosts else reason

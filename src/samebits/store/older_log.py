@@ -97,6 +97,8 @@ def _take_up(log: RunLog, spec: Spec, proven: Sequence[str], last: float = math.
         return None
     if RunLog(store).head != log.head:
         return _again(store, spec, proven, last)
+    if _owes_a_search(state) and any(_is_whole(store, spec, c) for c in state.checkpoints[::-1]):
+        return None
     lost = _lost_amendment(log, *later[0])
     if lost and not has_taken_up and state.latest and has_all_files(store, state.latest):
         return f"{lost} The run goes on from step {state.saved} without that amendment."
@@ -142,9 +144,12 @@ def _is_catching_up(log: RunLog) -> bool:
 
 
 def _repeats_and_goes_back(entry: Rewound) -> bool:
-    """After a fault that was found apart, the log's own steps have yet to be searched."""
-    fault = entry.fault
-    return entry.repeats and fault is not None and fault.kept < fault.last and not fault.apart
+    return entry.repeats and entry.fault is not None and entry.fault.kept < entry.fault.last
+
+
+def _owes_a_search(state: RunState) -> bool:
+    """If a fault was found apart, nobody has looked for its host's wrong steps in this log."""
+    return any(each.apart and state.step == each.kept < each.last for each in state.checks.faults)
 
 
 def _last_rewinds(log: RunLog) -> Iterator[Rewound]:
@@ -352,7 +357,7 @@ def _past_the_end(log: RunLog, spec: Spec) -> Iterator[tuple[Checkpoint, Manifes
     for folder in sorted(later, key=lambda each: (each.generation, each.step), reverse=True):
         # A later generation saves an earlier step only if the run went back.
         given_up = any(f.generation > folder.generation and f.step <= folder.step for f in folders)
-        if given_up or folder.generation < since:
+        if given_up or folder.generation < since or state.checks.discarded(*folder):
             continue
         if not is_pending(store, folder.name) and not is_voided(store, folder.name):
             with suppress(Damaged):
@@ -370,6 +375,8 @@ def _first_to_count(log: RunLog) -> int:
             case Rewound(fault=Fault(apart=True) as fault):
                 if fault.kept < fault.last:
                     return _last_logged(record.state or log.state) + 1
+            case Rewound(repeats=True, outdates=outdated) if outdated:
+                return outdated + 1  # The log's later generations are failed starts.
             case Rewound(lost=(), found=None, outdates=outdated):
                 return max((record.state or log.state).generation, outdated) + 1
     return 0

@@ -69,17 +69,21 @@ def lost_faults(store: Store, state: RunState, needed: Checkpoint | None = None)
     files += (f"{NOTES}/{name}" for name in store.files(NOTES) if name not in logged)
     lost = {}
     for note in _read_notes(store, files):
-        fault, election = note.fault, _last_election(store, state)
-        if note.reaches(election, _own_step(store, state)):
+        fault, step = note.fault, _own_step(store, state)
+        shared = (each for each in _elections_since(store, state, step) if each in note.generations)
+        if (election := next(shared, None)) is None:
+            continue
+        if note.reaches(election, step):
             lost[_name(fault)] = fault
-        elif fault.hosts and election in note.generations:
+        elif fault.hosts:
             lost[_name(fault)] = replace(fault, kept=_kept_apart(store, state, fault), apart=True)
     faults = (fault for name, fault in lost.items() if name not in logged)
     return sorted(faults, key=lambda fault: (fault.ended, -fault.kept))
 
 
 def descent_of(store: Store, state: RunState, checkpoint: Checkpoint) -> Descent:
-    return Descent(_last_election(store, state), state.step, checkpoint.generation)
+    election = next(_elections_since(store, state, state.step), "")
+    return Descent(election, state.step, checkpoint.generation)
 
 
 def noted_faults(store: Store, descent: Descent, step: int) -> Iterator[Fault]:
@@ -100,27 +104,32 @@ def _read_notes(store: Store, files: Sequence[str]) -> Iterator[_Note]:
             yield decode_hashed(store.read(file), _Note, file)[0]
 
 
-def _last_election(store: Store, state: RunState) -> str:
-    return next((record.hash for record in _intact(store, state.elections[-1:])), "")
+def _elections_since(store: Store, state: RunState, step: int) -> Iterator[str]:
+    """Their hashes, back to the generation that computed `step`. The rest may be failed starts."""
+    for record in _intact(store, state.elections[::-1]):
+        yield record.hash
+        if not record.state or record.state.step < step:
+            return
 
 
 def _kept_apart(store: Store, state: RunState, fault: Fault) -> int:
     """Where a log that went another way goes back to: the marks of the fault's hosts.
 
-    Work without spot checks leaves no mark. Its last step then goes, so that a redo is compared.
+    Work without spot checks leaves no mark. Each stay's last step goes, to give a redo to compare.
     """
     marks = state.checks.marks_before(state.step)
-    if theirs := [mark for name, mark in marks.items() if _is_suspect(name, fault)]:
-        return min(theirs)
-    last = state.step
+    kept = [mark for name, mark in marks.items() if _is_suspect(name, fault)]
+    last, stays_on = state.step, False
     for record in _intact(store, state.elections[-_MOST_GENERATIONS:][::-1]):
         then = record.state
         if not (then and then.current) or last < state.step - STEPS_REMEMBERED:
             break
-        if then.step < last and _worked_unchecked(then.current, fault):
-            return last - 1
-        last = min(last, then.step)
-    return state.step
+        if then.step < last:
+            worked = _worked_unchecked(then.current, fault)
+            if worked and not stays_on:
+                kept.append(last - 1)
+            last, stays_on = then.step, worked
+    return min(kept, default=state.step)
 
 
 def _worked_unchecked(generation: Generation, fault: Fault) -> bool:
