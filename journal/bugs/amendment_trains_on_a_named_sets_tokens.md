@@ -6,7 +6,7 @@
 
 **Cause.** The sets that the hosts bring were compared only by path and as copies.
 
-**Fix.** `amend` opens those that it can, and compares their tokens with each new source's. Comparing old sources too barred a run of 0.3.0 that scores a sample of one (`old_runs_training_sample_bars_a_new_source`).
+**Fix.** `amend` opens those that it can, and compares their tokens with those of all new sources together (`named_set_is_trained_on_as_three_sources`). Comparing old sources too barred a run of 0.3.0 that scores a sample of one (`old_runs_training_sample_bars_a_new_source`).
 
 **Test.** `tests/audit/test_amended_data.py`: `test_new_files_have_none_of_the_tokens_that_the_hosts_hold_out`.
 

@@ -13,5 +13,5 @@
 **Cost.** A longer or shorter copy of such a text under another name is no longer known, unless it is held out beside its original.
 
 Small token files under one licence had the same fault. It was first dismissed, until a model tester showed that one such file in a large set barred every fork (`unchanged_fork_is_refused_for_a_licence`).
-A short file on disk that is under an eighth of its set now counts only with both ends (`test_a_small_part_of_a_set_counts_only_if_both_its_ends_are_known`).
+Short files on disk that together are under an eighth of their set now count only with both ends (`test_a_small_part_of_a_set_counts_only_if_both_its_ends_are_known`). Weighing each alone let many cut shards pass (`many_short_shards_that_were_cut_are_new_data`).
 Others still count from a common part of over an eighth of each, since the recorded samples can't tell that from a file that was extended or edited.

@@ -132,16 +132,18 @@ def test_a_host_scores_no_part_of_a_source_that_got_a_weight(go_on):
     assert go_on(job(held_out=arrays(2), held_out_sets={"b": arrays(1)}), "run").step == 4
 
 
-@pytest.mark.parametrize("config", [None, "job.toml"])
-def test_held_out_files_are_dropped_though_the_first_release_kept_no_fingerprint(
-    monkeypatch, config
-):
+def begin_as_the_first_release(keys):
     def as_then(job):
         return {key: job.sources[key] for key in ("model", "data")}
 
-    with monkeypatch.context() as patch:
+    with pytest.MonkeyPatch.context() as patch:
         patch.setattr("samebits.api.training.with_samples", as_then)
-        train(A | {"data.held_out": "old/test.npy"}, 2)
+        train(keys, 2)
+
+
+@pytest.mark.parametrize("config", [None, "job.toml"])
+def test_held_out_files_are_dropped_though_the_first_release_kept_no_fingerprint(config):
+    begin_as_the_first_release(A | {"data.held_out": "old/test.npy"})
     samebits.amend("run", {"data.held_out": 0})
     train(A | {"data.held_out": "old/test.npy"} if config else {}, config=config)
     assert samebits.committed_steps("run")[-1].eval_loss is None
@@ -174,3 +176,23 @@ def test_a_trained_source_is_not_held_out_once_its_weight_is_gone():
     with pytest.raises(Refused, match="has trained on"):
         samebits.train_reference(job(held_out=arrays(1)), "run")
     samebits.train_reference(job(held_out=arrays(2), held_out_sets={"b": arrays(1)}), "run")
+
+
+def test_the_first_releases_config_follows_an_amended_held_out_mask():
+    np.save("mask", np.load("old/test.npy") > 30)
+    begin_as_the_first_release(first := A | {"data.held_out": "old/test.npy"})
+    samebits.amend("run", {"data.held_out_mask": "mask.npy"})
+    train(first)
+    masked = samebits.evaluate("run", "old/test.npy", mask="mask.npy", ranks=1)
+    assert samebits.committed_steps("run")[-1].eval_loss == masked.loss
+
+
+def test_new_sources_are_compared_with_a_named_set_together():
+    change = {}
+    for name in "b", "c", "other":
+        np.save(f"head-{name}", np.load(f"old/{name}.npy")[:100])
+        change[f"data.sources.{name}.files"] = f"old/{name}.npy"
+        change[f"data.sources.{name}.weight"] = 1
+    train(MIXED | {"held_out.v.files": "head-*.npy"}, 1)
+    with pytest.raises(Refused, match="would be trained on"):
+        samebits.amend("run", change)

@@ -208,6 +208,15 @@ def test_a_small_part_of_a_set_counts_only_if_both_its_ends_are_known():
     samebits.fork("run", job(tokens("a.npy"), held_out=tokens("[bc].npy")), "fork")
 
 
+def test_but_many_short_files_are_no_small_part():
+    for seed in range(10):
+        values = np.random.default_rng(seed).integers(256, size=400, dtype=np.uint16)
+        np.save(f"whole{seed}", values), np.save(f"cut{seed}", values[:-10])
+    samebits.train_reference(job(tokens("whole*.npy")), "run", until=1)
+    with pytest.raises(Refused, match="has trained on"):
+        samebits.fork("run", job(tokens("a.npy"), held_out=tokens("cut*.npy")), "fork")
+
+
 def test_a_set_that_the_hosts_no_longer_hold_out_may_be_trained_on():
     path = config('sources.a = {files = "a.npy", weight = 1}')
     samebits.train_reference(path, "run", until=2, overrides={"held_out.v.files": "b.npy"})

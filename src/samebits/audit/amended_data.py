@@ -77,9 +77,11 @@ def with_data(
     _require_same_held_out(measured, job, keys)
     fingerprints = stage._replace(spec=new).fingerprints
     added = [name for each, name in fingerprints.items() if each not in stage.fingerprints]
-    hosts_sets = _hosts_sets(measured, vocab_of(new)) if added else []
-    for name in added:
-        require_other_tokens(sources_of(data)[name], hosts_sets)
+    if added:
+        together = datasets.Mixture(
+            **{name or "data": (sources_of(data)[name], 1) for name in added}
+        )
+        require_other_tokens(together, _hosts_sets(measured, vocab_of(new)))
     if new.mixture and not old.mixture and all(share.data != old.data for share in new.mixture):
         raise Refused(
             "The run has no mixture yet, and its data must be one of the sources of the new one. "

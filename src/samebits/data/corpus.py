@@ -105,16 +105,18 @@ def token_samples_of(dataset: Dataset, retyped: bool = False) -> dict[str, Sampl
 def marks_of(samples: Mapping[str, Samples]) -> set[str]:
     """What shows, among the `marks_in` another file's samples, that it has these files' data.
 
-    Any sample does. But short texts may share a licence, so one counts only whole. Another short
-    file that is a small part of these counts only with both its ends.
+    Any sample does. But short texts may share a licence, so one counts only whole. Other short
+    files count only with both their ends, if all of them are a small part of these.
     """
     marks: set[str] = set()
     sizes = {name: getsize(name) for name in samples if isfile(name)}
-    small = min(_SHORT, sum(sizes.values()) // 8)
+    eighth = sum(sizes.values()) // 8
+    short = {name: size for name, size in sizes.items() if size < min(_SHORT, eighth)}
+    are_few = sum(short.values()) < eighth
     for name, own in samples.items():
         if text := _short_text(name):
             own = ("".join(_hashes(text, text, len(text))[-2:]),)
-        elif sizes.get(name, small) < small:
+        elif are_few and name in short:
             own = tuple(map("".join, pairwise(own))) or own
         marks.update(marks_in(own))
     return marks

@@ -164,9 +164,12 @@ def _has_replaced_files_of_the_first_release(job: Job, recorded: Sequence[HeldOu
     first, *later = recorded
     if first.table is None or first.fingerprint or job.held_out is None:
         return False
-    paths = first.table["held_out"]
-    is_amended = any(not each.table or each.table["held_out"] != paths for each in later)
-    return is_amended and set(files_read(job.held_out)) == set(paths)
+    is_amended = any(
+        (each.table or {}).get(key) != first.table.get(key)
+        for each in later
+        for key in ("held_out", "held_out_mask")
+    )
+    return is_amended and set(files_read(job.held_out)) == set(first.table["held_out"])
 
 
 def _describes(record: HeldOut, job: Job) -> bool:
