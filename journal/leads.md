@@ -11,5 +11,8 @@ Model testers saw each of these once, or only read it in the code, while they tr
 
 - A host in doubt that keeps joining a sound job still costs a restart for each term of its quarantine.
 
-**Models**
+**Data**
 
+- An amendment that undoes a fork's change of weights at its first step begins a new phase, so the sources take their turns in another order than the parent's.
+- After a run became a mixture and its data moved, `replay --config` with the first config needs `data.files` for the first source, but its refusal advises `data.sources.NAME.files`.
+- If `data.dtype` is amended while the hosts bring their own held-out files, and they then go back to the first ones, `eval` and a start with no config call those changed.

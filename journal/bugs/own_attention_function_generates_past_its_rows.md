@@ -7,7 +7,7 @@
 **Cause.** Only a class's `forward` counted as the user's code.
 
 **Fix.** So does an attention or mask function that is registered with transformers and that the config names. `unlike_config` was not used, since it would also stop models that PEFT wraps.
-A run of 0.3.0 has no record of such a function, and its graph is that of the plain model, so nothing can show it there.
+**Open** for a run of 0.3.0. It has no record of such a function, and its graph is that of the plain model, so nothing can show it there.
 
 **Test.** `tests/inference/test_own_attention.py`.
 

@@ -4,8 +4,13 @@ import pytest
 import samebits
 from tests import needs
 
+UNRECORDED = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="It has no record."
+)
 
-def test_a_registered_attention_function_generates_no_further_than_its_rows(tmp_path):
+
+@pytest.mark.parametrize("is_earlier", [False, pytest.param(True, marks=UNRECORDED)])
+def test_a_registered_attention_function_generates_no_further_than_its_rows(tmp_path, is_earlier):
     torch, transformers = needs.module("torch"), needs.module("transformers")
 
     def local(module, q, k, v, mask, **rest):
@@ -20,6 +25,8 @@ def test_a_registered_attention_function_generates_no_further_than_its_rows(tmp_
     tokens = np.random.default_rng(0).integers(3, 9, (4, 5))
     data = {"inputs": tokens[:, :-1], "targets": tokens[:, 1:]}
     job = samebits.Job(model, data, samebits.Train(1, 4), weights=weights)
+    if is_earlier:
+        del job.sources["own_code"], job.sources["unlike_config"]
     samebits.train_reference(job, tmp_path)
     assert samebits.generate(tmp_path, [[3] * 3], max_tokens=1, ranks=1)
     with pytest.raises(samebits.Refused):
