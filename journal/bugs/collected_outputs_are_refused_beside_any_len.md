@@ -6,7 +6,8 @@
 
 **Cause:** Growth counted wherever the code named `len`.
 
-**Fix:** It counts only if what `len` gives to the model's code differs between two passes.
+**Fix:** It counts only if what `len` gives to the model's code differs between two passes, or the list is named after a `len`
+on one line, as in a slice that is still empty (`growing_list_counts_unseen_through_a_slice`).
 
 **Test:** `test_a_list_may_grow_beside_a_len_of_something_else` in `tests/nn/test_state.py`.
 

@@ -6,7 +6,8 @@
 
 **Cause:** The output was the operand of the first loss function that trains.
 
-**Fix:** A function without labels is passed over if it scales the logits that a cross-entropy with labels gets. A stored run keeps its
+**Fix:** If the first function takes another form of the logits that a cross-entropy with labels gets, the output is those logits. The first fix knew only a constant
+scale, and took whichever function came next (`other_soft_terms_still_generate_wrongly`, `student_with_a_hidden_term_now_predicts_hidden_states`). A stored run keeps its
 graph, so `generate` refuses it, as it does an `nn` model with such an output.
 
 **Test:** The last of `tests/inference/test_whose_output.py`.

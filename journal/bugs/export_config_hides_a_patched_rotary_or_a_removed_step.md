@@ -1,5 +1,8 @@
 # An export's config hid a patch that leaves no operation
 
+**Open** for such a patch of anything but the functions and layers of the model's own file, or `ROPE_INIT_FUNCTIONS`: of `ACT2FN`, say.
+A fresh copy of the file still shares the rest of transformers with the module.
+
 **Found by:** a model tester of researchers' workflows (`export_config_hides_a_patched_rotary_or_a_removed_step`).
 
 **How it showed:** With interpolated positions, no rotary step, or a hook that skips a layer, transformers loaded another model. 0.3.0 had it too.
@@ -7,7 +10,9 @@
 **Cause:** [The check](export_config_hides_a_changed_activation_or_rotary.md) looked for the user's operations, and the model that it compared with had the patch too.
 
 **Fix:** If the model's file has the user's functions in it, it is run afresh, and the logits are compared with that copy's. So are those of any module with a hook.
+A model tester of this fix found more forms (`other_patches_still_export_as_plain_llama`), and that the copy, under the file's own name, took its place in a table of
+transformers (`job_of_a_patched_model_empties_hidden_states`). It has another name now.
 
-**Test:** The last of `tests/exporting/test_edited_code.py`, and "skipped layer" in `tests/exporting/test_wrapped.py`.
+**Test:** The last three of `tests/exporting/test_edited_code.py`, of which one case is expected to fail, and "skipped layer" in `tests/exporting/test_wrapped.py`.
 
 **Cost:** Two more forward passes of one row for each such `Job`.

@@ -2,6 +2,8 @@
 
 **Open** for a subclass that changes its logits after its last layer, and neither returns them whole as `logits` nor gives them to
 `cross_entropy`. Nothing then shows where its logits end and its loss begins: a distillation divides them by a temperature too.
+It is also open for the positions and masks of one that joins rows or has fields of its own. Counting those was tried, and marked six harmless
+subclasses (`harmless_subclasses_now_need_their_class`): they can't be told from data.
 
 **Found by:** a model tester of PyTorch's idioms (`export_of_a_subclass_runs_as_its_base_class`).
 
@@ -19,8 +21,9 @@ One that cuts its rows is compared on the cut ones, and an own model on `LlamaPr
 
 The same tester found more (`more_subclasses_run_as_their_base`). So the tokens now go to whichever fields reach the embedding, and the base class gets
 what the subclass passed on. Each head is compared. Logits that aren't returned must reach the cross-entropy unchanged at some position.
+A token such as `[MASK]` that it puts in counts as data (`subclass_that_masks_its_own_rows_needs_its_class`).
 
-**Test:** The tests of subclasses in `tests/exporting/test_wrapped.py`, of which one case is expected to fail, and `tests/frozen/test_own_class.py`.
+**Test:** The tests of subclasses in `tests/exporting/test_wrapped.py`, of which two cases are expected to fail, and `tests/frozen/test_own_class.py`.
 
 **Cost:** Each `Job` of a subclass takes two more forward passes of one row. transformers' `AutoModel` ignores the key, and stored runs lack it.
 One that returns no logits, and scales them only for its cross-entropy, is marked too.

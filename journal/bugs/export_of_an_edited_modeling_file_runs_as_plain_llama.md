@@ -7,7 +7,9 @@
 **Cause:** [The comparison](export_of_a_subclass_runs_as_its_base_class.md) needed a base class among transformers' models, and a copy has none.
 
 **Fix:** Any `PreTrainedModel` of the user's is compared with the model that its name and `model_type` would load.
+A model tester of this fix found that a renamed classifier passed, and that weights of zero hid any edit (`more_edited_models_export_as_stock_ones`).
+The name's task counts now, and such weights are drawn for the comparison.
 
-**Test:** The first of `tests/exporting/test_edited_code.py`.
+**Test:** The first three of `tests/exporting/test_edited_code.py`.
 
 **Cost:** Two more forward passes of one row for each such `Job`.

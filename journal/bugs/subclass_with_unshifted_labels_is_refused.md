@@ -7,7 +7,8 @@
 **Cause:** The check assumed that a module shifts an argument named `labels`.
 
 **Fix:** If the loss is the plain one only with the targets as labels, all the checks use those.
+Not if the module shifts its inputs instead, which the first fix let pass (`model_that_shifts_its_inputs_trains_two_tokens_ahead`).
 
 **Test:** `test_its_labels_may_be_shifted_by_its_caller` in `tests/models/pytorch/test_on_tokens.py`.
 
-**Cost:** Two to four more forward passes in each check of a language model with the user's loss.
+**Cost:** Two to six more forward passes in each check of a language model with the user's loss.

@@ -3,12 +3,14 @@
 import importlib.util
 import inspect
 import sys
+from functools import partial
 
 import pytest
 
 from samebits.reference.imports import require_as_in_pytorch
 from tests import needs
 from tests.exporting.test_wrapped import DATA, IDS, llama
+from tests.models.pytorch.modules import torch
 from tests.models.pytorch.test_check import job_of
 
 LLAMA = needs.module("transformers.models.llama.modeling_llama")
@@ -42,6 +44,23 @@ def test_an_edited_copy_needs_its_class(copied, head, scale):
     assert ("needs_class" in job_of(module, data).sources["transformers"]) == (scale != 1)
 
 
+def test_also_under_another_name(copied):
+    code = copied(0.5)
+    kind = type("DeepForSequenceClassification", (code.LlamaForSequenceClassification,), {})
+    module = kind(llama().config)
+    module.model = code.LlamaModel(module.config)
+    assert "needs_class" in job_of(module, DATA | {"labels": IDS[:, 0] % 2}).sources["transformers"]
+
+
+def test_or_if_zeros_hide_the_edit_at_first(copied):
+    module = copied(0.5).LlamaForCausalLM(llama().config)
+    for layer in module.model.layers:
+        layer.self_attn.o_proj.weight.data.zero_()
+        layer.mlp.down_proj.weight.data.zero_()
+    assert "needs_class" in job_of(module, DATA).sources["transformers"]
+    assert not layer.mlp.down_proj.weight.any()
+
+
 def test_a_copy_may_use_gradient_checkpointing(copied):
     module = copied(1).LlamaForCausalLM(llama().config)
     module.gradient_checkpointing_enable()
@@ -67,3 +86,44 @@ def test_a_patch_that_leaves_no_operation_counts(monkeypatch, owner, name, patch
     module, plain = llama(), getattr(owner, name)
     monkeypatch.setattr(owner, name, lambda *args, **kwargs: patch(plain, *args, **kwargs))
     assert ("unlike_config" in job_of(module, DATA).sources) == differs
+    assert len(module(torch.tensor(IDS), output_hidden_states=True).hidden_states) == 3
+
+
+@pytest.mark.parametrize(
+    "place",
+    [
+        "static method",
+        "rotary table",
+        "partial",
+        pytest.param(
+            "activations",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Both have it."),
+        ),
+    ],
+)
+def test_so_does_one_in_another_form(monkeypatch, place):
+    rotary, name = LLAMA.LlamaRotaryEmbedding, "compute_default_rope_parameters"
+    default = getattr(rotary, name)
+
+    def slower(*args, **kwargs):
+        return default(*args, **kwargs)[0] / 4, 1.0
+
+    keys = {}
+    if place == "static method":
+        monkeypatch.setattr(rotary, name, staticmethod(slower))
+    elif place == "rotary table":
+        monkeypatch.setitem(LLAMA.ROPE_INIT_FUNCTIONS, "linear", slower)
+        keys["rope_parameters"] = {"rope_type": "linear", "factor": 2.0, "rope_theta": 1e4}
+    elif place == "partial":
+        monkeypatch.setattr(LLAMA, "apply_rotary_pos_emb", partial(lambda q, k, *_: (q, k)))
+    else:
+        monkeypatch.setattr(LLAMA, "ACT2FN", {"silu": torch.nn.ReLU()})
+    assert "unlike_config" in job_of(llama(**keys), DATA).sources
+
+
+def test_so_does_another_familys_function_even_for_a_subclass(monkeypatch):
+    cohere = needs.module("transformers.models.cohere.modeling_cohere")
+    monkeypatch.setattr(LLAMA, "rotate_half", cohere.rotate_half)
+    assert "unlike_config" in job_of(llama(), DATA).sources
+    module = type("Own", (LLAMA.LlamaForCausalLM,), {})(llama().config)
+    assert "needs_class" in job_of(module, DATA).sources["transformers"]

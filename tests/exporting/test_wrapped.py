@@ -119,6 +119,13 @@ def hooked(hook):
     return lambda m: m.model.layers[0].register_forward_hook(lambda _, x, y: hook(x[0], y))
 
 
+def on_padding(hook):
+    def on_embeddings(_, ids, y):
+        return hook(ids[0][..., None] == 0, y)
+
+    return lambda m: m.model.embed_tokens.register_forward_hook(on_embeddings)
+
+
 CHANGES = {
     "activation": lambda m: setattr(m.model.layers[0].mlp, "act_fn", torch.nn.ReLU()),
     "own activation": lambda m: setattr(m.model.layers[0].mlp.act_fn, "forward", lambda x: x * x),
@@ -129,14 +136,14 @@ CHANGES = {
     "scale": lambda m: setattr(m.model.layers[0].self_attn, "scaling", 1 / 8),
     "typed hook": lambda m: m.lm_head.register_forward_hook(typed("lambda _, x, y: y / 3")),
     "function": lambda m: vars(m.model.layers[0].mlp).update(act_fn=torch.relu),
+    "scaled padding": on_padding(lambda pads, y: torch.where(pads, 4 * y, y.detach())),
     "skipped layer": hooked(lambda x, y: x),
     "detached scale": hooked(lambda x, y: y + y.detach()),
     "detached clamp": hooked(lambda x, y: y + (y.clamp(-99, 99) - y).detach()),
 }
 HARMLESS = {
-    "some tokens' gradient": lambda m: m.model.embed_tokens.register_forward_hook(
-        lambda _, ids, y: torch.where(ids[0][..., None] > 30, y, y.detach())
-    ),
+    "chosen gradient": on_padding(lambda pads, y: torch.where(pads, y, y.detach())),
+    "masked gradient": on_padding(lambda pads, y: y * pads + y.detach() * (1 - pads.float())),
     "scaled gradient": hooked(lambda x, y: 0.25 * y + 0.75 * y.detach()),
     "equal activation": lambda m: setattr(m.model.layers[0].mlp, "act_fn", torch.nn.SiLU()),
     "dropout": lambda m: setattr(m.model.layers[0].self_attn, "attention_dropout", 0.1),
@@ -277,6 +284,29 @@ def with_joined_rows(self, prompt, answer):
     return self.base(ids := torch.cat([prompt, answer], 1), labels=ids)
 
 
+def with_a_start_token(self, input_ids):
+    ids = torch.cat([torch.ones_like(input_ids[:, :1]), input_ids], 1)
+    return entropy(self.base(ids).logits[:, :-1], input_ids)
+
+
+def with_joined_embeddings(self, prompt, answer):
+    both = torch.cat([self.transformer.wte(prompt), self.transformer.wte(answer)], 1)
+    return entropy(self.base(inputs_embeds=both).logits[:, 5:-1], answer)
+
+
+def with_renamed_positions(self, input_ids, places):
+    return self.base(input_ids, position_ids=places, labels=input_ids)
+
+
+def with_hidden_tokens(self, input_ids):
+    return self.base(input_ids.masked_fill(torch.arange(6) % 2 == 0, 2), labels=input_ids)
+
+
+def with_types(self, first, second):
+    types = torch.cat([torch.zeros_like(first), torch.ones_like(second)], 1)
+    return self.base(ids := torch.cat([first, second], 1), token_type_ids=types, labels=ids)
+
+
 def with_cut_positions(self, input_ids, position_ids):
     logits = self.base(input_ids[:, :-1], position_ids=position_ids[:, :-1].clone()).logits
     return entropy(logits, input_ids[:, 1:])
@@ -288,7 +318,18 @@ def with_later_positions(self, input_ids, position_ids):
 
 @pytest.mark.parametrize(
     "forward",
-    [with_other_names, with_two_passes, with_joined_rows, with_cut_positions, with_later_positions],
+    [
+        with_other_names,
+        with_two_passes,
+        with_joined_rows,
+        with_cut_positions,
+        with_later_positions,
+        with_a_start_token,
+        with_joined_embeddings,
+        with_renamed_positions,
+        with_types,
+        with_hidden_tokens,
+    ],
 )
 def test_a_subclass_is_compared_on_what_it_passes_to_its_base(forward):
     def change(module):
@@ -297,6 +338,23 @@ def test_a_subclass_is_compared_on_what_it_passes_to_its_base(forward):
     data = dict.fromkeys(list(inspect.signature(forward).parameters)[1:], IDS)
     assert not needs_class(small("gpt2"), forward, data)
     assert needs_class(small("gpt2"), forward, data, change)
+
+
+@pytest.mark.parametrize(
+    "times",
+    [
+        1,
+        pytest.param(
+            2, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Like data.")
+        ),
+    ],
+)
+def test_its_own_positions_count(times):
+    def forward(self, ids):
+        ids = torch.cat([ids] * times, 1)
+        return self.base(ids, position_ids=2 * torch.arange(6 * times)[None], labels=ids)
+
+    assert needs_class(small("gpt2"), forward, {"ids": IDS})
 
 
 def test_so_is_one_with_a_decoder():

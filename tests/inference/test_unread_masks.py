@@ -148,6 +148,14 @@ def masked(h, attention_mask=None, **others):
     return h if attention_mask is None else h * attention_mask[..., None]
 
 
+def masked_by_integers(h, attention_mask=None, **others):
+    return (
+        masked(h, attention_mask)
+        if isinstance(attention_mask, needs.module("torch").LongTensor)
+        else h
+    )
+
+
 def masked_if_possible(h, **others):
     with suppress(Exception):
         return h * others["attention_mask"][..., None]
@@ -160,6 +168,7 @@ def masked_if_possible(h, **others):
     [
         (lambda h, **others: h * others.get("scale", 2), None),
         (masked, "attention_mask"),
+        (masked_by_integers, "attention_mask"),
         (masked_if_possible, "attention_mask"),
         (lambda h, **others: h.tanh() if "position_ids" in others else h, "position_ids"),
         (lambda h, **others: h.flip([2 if "position_ids" in others else 1]), "position_ids"),
@@ -168,14 +177,14 @@ def masked_if_possible(h, **others):
 def test_of_its_kwargs_only_those_that_count_are_refused(tmp_path, block, read, has_a_config):
     torch = needs.module("torch")
 
-    class Encoder(torch.nn.Embedding):
+    class OwnForCausalLM(torch.nn.Embedding):
         config = needs.module("transformers").PretrainedConfig() if has_a_config else None
 
         def forward(self, input_ids, labels, **others):
             h = block(super().forward(input_ids), **others)
             return torch.nn.functional.cross_entropy(h.mean(1), labels)
 
-    model, weights = samebits.from_torch(Encoder(7, 4))
+    model, weights = samebits.from_torch(OwnForCausalLM(7, 4))
     samebits.train_reference(Job(model, ROWS, Train(1, 4), weights=weights), tmp_path)
     for name in ("attention_mask", "position_ids"):
         with pytest.raises(Refused, match=name) if name == read else nullcontext():

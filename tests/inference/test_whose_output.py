@@ -229,12 +229,16 @@ def test_a_teachers_tokens_are_not_the_targets_that_are_scored(tmp_path):
     np.testing.assert_allclose(scores, -policys_losses(tmp_path).sum(1), rtol=1e-5)
 
 
-def test_a_distillations_temperature_does_not_reach_generation(tmp_path):
+@pytest.mark.parametrize(
+    "soften", [lambda z: z / 4, lambda z: z.softmax(-1), lambda z: z / z.std(-1, keepdim=True)]
+)
+def test_a_distillations_soft_term_does_not_reach_generation(tmp_path, soften):
     functions = needs.module("torch").nn.functional
 
     def loss(model, batch):
         z, t = (x.head(x.embed(batch["inputs"])) for x in (model.policy, model.reference))
-        soft = functions.cross_entropy(z.flatten(0, 1) / 4, (t.flatten(0, 1) / 4).softmax(-1))
+        soft = functions.cross_entropy(soften(z.flatten(0, 1)), (t.flatten(0, 1) / 4).softmax(-1))
+        soft += functions.mse_loss(*(x.embed(batch["inputs"]) for x in model.children()))
         return soft + functions.cross_entropy(z.flatten(0, 1), batch["targets"].flatten())
 
     def job():

@@ -132,7 +132,9 @@ def test_what_changes_from_pass_to_pass_is_refused_before_it_shows(number, messa
 def test_a_list_may_grow_beside_a_len_of_something_else():
     harness.trace(Model(lambda model: model.history.append(0) or len(model.notes)), BATCH)
     with pytest.raises(Refused, match="history changes"):
-        harness.trace(Model(lambda model: model.history.append(0) or len(model.history[:])), BATCH)
+        harness.trace(Model(lambda model: model.history.append(0) or len(model.history[9:])), BATCH)
+    with pytest.raises(Refused, match="history changes"):
+        harness.trace(Model(lambda model: (seen := model.history).append(0) or len(seen)), BATCH)
     assert "len" not in globals()
 
 

@@ -60,7 +60,8 @@ def unread_fields(trained: Trained, dataset: Dataset) -> Unread:
         if (sources.get("transformers", {}).get("type_vocab_size") or 0) <= 1:
             names.discard("token_type_ids")
         kind = "".join(sources.get("transformers", {}).get("architectures") or ())
-        return Unread(names, is_causal_lm=kind.endswith("ForCausalLM"))
+        is_causal_lm = kind.endswith("ForCausalLM") and "own_code" not in sources
+        return Unread(names, is_causal_lm=is_causal_lm)
     attentions = [node for node in graph.nodes if node.op == "attention"]
     has_a_mask = any(graph.types[i].dtype == "bool" for node in attentions for i in node.inputs)
     is_unrecorded = trained.imported and UNFED not in sources  # as in a run of release 0.3.0

@@ -174,7 +174,12 @@ class Watch:
         start = time.monotonic()
         again = self._changed_by(measured_pass)
         if lengths[0] == lengths[1] and not self._any_growth:
-            again = {place: value for place, value in again.items() if not value.is_length}
+            names = {name for code in self._code for name in _names_after_len(code)}
+            again = {
+                place: value
+                for place, value in again.items()
+                if not value.is_length or value.name.rpartition(".")[2] in names
+            }
         pause = 2 * (time.monotonic() - start) + _LEAST_PAUSE
         anyway = self._changed_by(partial(time.sleep, pause))
         for place, value in changed.items():
@@ -324,6 +329,17 @@ def stored_attributes(value: object, names: set[str]) -> dict[str, object]:
             with suppress(AttributeError):
                 found[key] = stored[key].__get__(value)
     return found
+
+
+def _names_after_len(code: CodeType) -> Iterator[str]:
+    """On the same line, as in `len(self.history[100:])`, which changes only in later steps."""
+    line = None
+    for instruction in dis.get_instructions(code):
+        if instruction.positions and isinstance(instruction.argval, str):
+            if instruction.argval == "len":
+                line = instruction.positions.lineno
+            elif instruction.positions.lineno == line:
+                yield instruction.argval
 
 
 def _is(value: object, *kinds: type) -> bool:

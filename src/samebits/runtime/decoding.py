@@ -205,7 +205,9 @@ def _require_logits(graph: Graph, output: int) -> None:
         )
 
     def viewed(index: int) -> int:
-        is_a_view = nodes[index].op in ("reshape", "transpose", "slice")
+        is_a_view = nodes[index].op in ("reshape", "transpose", "slice") or _is_times_one(
+            graph, index
+        )
         return viewed(nodes[index].inputs[0]) if is_a_view else index
 
     entropies = (i for i in needed_nodes(nodes, [graph.loss]) if nodes[i].op == "cross_entropy")
@@ -215,23 +217,26 @@ def _require_logits(graph: Graph, output: int) -> None:
     fits = types[output].shape[-1] in tokens  # Then a head with other classes says nothing.
     layers = [last_product(i) for i in logits if types[i].shape[-1] in tokens or not fits]
     scored = set(map(viewed, logits))
-    unscaled = None if viewed(output) in scored else _unscaled(graph, viewed(output))
-    has_a_temperature = unscaled is not None and viewed(unscaled) in scored
+    # as by a temperature or a softmax, but not by an offset or a mask, which leave logits
+    is_bent = viewed(output) not in scored and nodes[viewed(output)].op not in (
+        "subtract",
+        "add",
+        "where",
+    )
+    is_softened = is_bent and not scored.isdisjoint(needed_nodes(nodes, [output]))
     require(
-        not has_a_temperature and (not layers or last_product(output) in layers),
+        not is_softened and (not layers or last_product(output) in layers),
         "This model can't generate, because what it gives to its first loss function is not the "
         "logits of its cross-entropy. Export it, or train it with the cross-entropy first.",
     )
 
 
-def _unscaled(graph: Graph, index: int) -> int | None:
-    """The node that this one multiplies or divides by a constant other than 1, if any."""
+def _is_times_one(graph: Graph, index: int) -> bool:
     node = graph.nodes[index]
     if node.op not in ("multiply", "divide"):
-        return None
+        return False
     factor = graph.nodes[node.inputs[1]]
-    scales = factor.op == "constant" and (graph.constants[factor.ints[0]].array() != 1).any()
-    return node.inputs[0] if scales else None
+    return factor.op == "constant" and bool((graph.constants[factor.ints[0]].array() == 1).all())
 
 
 def _by_position(graph: Graph, index: int, tokens: tuple[int, ...]) -> bool:

@@ -70,6 +70,16 @@ def test_its_labels_may_be_shifted_by_its_caller(options):
         require_as_in_pytorch(job_of(Own(small("llama").config), DATA))
 
 
+def test_but_not_if_it_shifts_its_inputs_instead():
+    class Own(needs.module("transformers").LlamaForCausalLM):
+        def forward(self, input_ids, labels=None):
+            output = super().forward(F.pad(input_ids[:, :-1], (1, 0), value=1))
+            return output if labels is None else F.cross_entropy(output.logits.mT, labels)
+
+    with pytest.raises(samebits.Refused, match="a loss of its own"):
+        require_as_in_pytorch(job_of(Own(small("llama").config), DATA))
+
+
 def written_out(logits, labels):
     logits = logits[:, :-1]
     return (logits.logsumexp(-1) - logits.gather(-1, labels[:, 1:, None])[..., 0]).mean()

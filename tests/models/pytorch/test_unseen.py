@@ -355,6 +355,15 @@ def test_a_run_goes_on_if_its_module_works_only_without_a_cache(tmp_path, kept):
     assert module.config.use_cache
 
 
+def test_attention_with_dropout_may_be_made_contiguous():
+    def attend(self, h):
+        heads = h.view(-1, 2, 2, 2).transpose(1, 2)
+        y = F.scaled_dot_product_attention(heads, heads, heads, dropout_p=0.1 * self.training)
+        return y.transpose(1, 2).contiguous().view(-1, 8)
+
+    require_as_in_pytorch(job_of(Net(attend)))
+
+
 class Scaling(Net):
     def output(self, x):
         return super().output(x / 255 if x.dtype == torch.uint8 else x.float())
@@ -427,4 +436,6 @@ def test_so_is_a_branch_on_a_type_that_is_held_elsewhere(scale):
 
 def test_but_not_one_on_int64_in_a_module_that_holds_such_a_type():
     module = Holding(lambda self, x: self.up.in_features if x.dtype == torch.int64 else 1)
+    require_as_in_pytorch(job_of(module, PIXELS))
+    module = Holding(lambda self, x: self.scale_of(None) + (x.dtype == torch.int64))
     require_as_in_pytorch(job_of(module, PIXELS))

@@ -39,7 +39,7 @@ _TRUE_GRADIENTS = ("torch.", "transformers.models.")
 _IGNORED = -100
 # Plain rows need neither of the last two, which job/padding.py checks.
 _NOT_PASSED = {"inputs", "targets", "mask", "labels", "attention_mask", "position_ids"}
-_NO_STEPS = ("dropout", "detach", "alias", "clone")
+_NO_STEPS = ("dropout", "detach", "alias", "clone", "contiguous")
 _ASKS_IF_TRACED = {"is_compiling", "is_exporting", "is_dynamo_compiling"}
 
 

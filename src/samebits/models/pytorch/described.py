@@ -10,15 +10,15 @@ import torch
 from torch.nn.utils.parametrize import type_before_parametrizations
 
 from samebits.graph.nodes import Field
-from samebits.models.pytorch.calls import Call, depending_on_parameters, in_order
+from samebits.models.pytorch.calls import Call, in_order
 from samebits.models.pytorch.capture import WithLoss
-from samebits.models.pytorch.origins import is_known
+from samebits.models.pytorch.gradient_hooks import shows_on_any_row
+from samebits.models.pytorch.origins import is_known, is_users
 from samebits.models.pytorch.patches import unpatched
 from samebits.models.pytorch.reloaded import computes_otherwise, is_rounded
+from samebits.nn.containers import contents
 
 _LINEAR = ("dense", "parameter", "constant", "reshape", "permute", "cast", "detach")
-# What masks or scales a gradient. They are linear, so one row shows whether they change a value.
-_AROUND_DETACH = {"detach", "add", "sub", "mul", "div", "neg", "where", "reshape", "cast"}
 _LOADED = "_is_hf_initialized"  # on each parameter that transformers has read from a file
 _TASKS = ("Classification", "QuestionAnswering", "MultipleChoice")
 _LIBRARIES = ("torch.", "transformers.")
@@ -96,12 +96,12 @@ def unlike_its_base(wrapped: WithLoss, fields: Mapping[str, Field], calls: Seque
     if base is type(module):
         return False
     is_abstract = base is None or base.__name__.endswith("PreTrainedModel")
-    plain = _loaded_instead_of(module) if is_abstract else _built(base, module.config)
+    plain = _loaded_instead_of(module) if is_abstract else _built(unpatched(base), module.config)
     return plain is not None and computes_otherwise(plain, wrapped, fields, calls, in_doubt=False)
 
 
 def _loaded_instead_of(module: Any) -> Any:
-    """transformers' model of that name, or else its language model, if the tensors fit."""
+    """transformers' model of that name or task, or else its language model, if the tensors fit."""
     transformers = sys.modules["transformers"]
     try:  # The config's class may be a copy too.
         config = transformers.CONFIG_MAPPING[module.config.model_type].from_dict(
@@ -111,7 +111,9 @@ def _loaded_instead_of(module: Any) -> Any:
         return None
     kind = getattr(transformers, type(module).__name__, None)
     if getattr(kind, "config_class", None) is not type(config):
-        kind = transformers.MODEL_FOR_CAUSAL_LM_MAPPING.get(type(config), None)
+        task = f"AutoModelFor{type(module).__name__.rpartition('For')[2]}"
+        loader = getattr(transformers, task, transformers.AutoModelForCausalLM)
+        kind = loader._model_mapping.get(type(config), None)
     config._attn_implementation = module.config._attn_implementation
     if not kind or kind is type(module) or (plain := _built(kind, config)) is None:
         return None
@@ -133,9 +135,7 @@ def unlike_config(
     if (plain := _built(type(module), module.config)) is None:
         return True
     operations = _users_operations(calls, plain)
-    kinds = {call.op for call in operations & depending_on_parameters(calls)}
-    may_be_for_gradients = "detach" in kinds and kinds <= _AROUND_DETACH
-    if (operations and not may_be_for_gradients) or _has_other_layers(module, plain):
+    if (operations and not shows_on_any_row(operations, calls)) or _has_other_layers(module, plain):
         return True
     if any(map(_has_other_frequencies, module.modules())):
         return True
@@ -185,6 +185,10 @@ def _has_other_frequencies(part: Any) -> bool:
     tables = {k: x for k, x in part.named_buffers(recurse=False) if k.endswith("inv_freq")}
     if not tables:
         return False
+    makers = getattr(sys.modules.get("transformers.modeling_rope_utils"), "ROPE_INIT_FUNCTIONS", {})
+    kinds = [x for x in contents(getattr(part, "rope_type", None)) if isinstance(x, str)]
+    if any(is_users(makers[kind]) for kind in kinds if kind in makers):
+        return True
     try:
         plain = type(part)(part.config)
         return not all(is_rounded(x, plain.get_buffer(name)) for name, x in tables.items())

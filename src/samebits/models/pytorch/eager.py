@@ -8,7 +8,7 @@ import tempfile
 import threading
 import warnings
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from functools import partial
 from typing import Any, NamedTuple
 from weakref import WeakSet
@@ -341,15 +341,18 @@ class Eager:
         return remembers(self._parts, trained, self._forward_only, batch)
 
     def require_any_integers(self, batch: Mapping[str, Array]) -> None:
+        def run(small: Any, told: Any) -> _Pass | None:
+            with suppress(Refused), AsSmallIntegers(small, told):  # It may refuse a type itself.
+                return self._forward_only(batch)
+            return None
+
         for small in sorted(self._wrapped.small_types, key=str):
-            try:
-                with AsSmallIntegers(small, told=False):
-                    wide = self._forward_only(batch)
-                with AsSmallIntegers(small, told=True):
-                    told = self._forward_only(batch)
-            except Refused:  # It may refuse that type itself.
+            found, wide = run(small, small), run(small, torch.int64)
+            if not found or not wide or found.is_like(wide):
                 continue
-            if not told.is_like(wide):
+            # A mere test for int64, which tells labels from scores, treats all others alike.
+            unnamed = run(small, torch.uint32)
+            if not unnamed or not found.is_like(unnamed):
                 raise Refused(
                     f"The module does something else if a tensor's type is {small}, but it gets "
                     "all the data's integers as int64. Keep only the branch that your data needs."

@@ -24,7 +24,7 @@ def ignores(name: str, wrapped: WithLoss, fields: Mapping[str, Field], capture: 
             uses.append(function)  # The module may catch the error.
             raise Refused(f"The module uses {name}.")
 
-    given = {name: torch.empty(0).as_subclass(Untouchable)}
+    given = {name: torch.empty(0, dtype=torch.int64).as_subclass(Untouchable)}
     wrapped.module.register_forward_pre_hook(
         lambda _, args, kwargs: (args, kwargs | given), with_kwargs=True, prepend=True
     )

@@ -29,7 +29,6 @@ from samebits.models.pytorch.calls import (
     behind,
     depending_on_parameters,
     in_order,
-    number,
     unforeseen,
     with_gradient,
 )
@@ -406,7 +405,7 @@ class Imported(Placed):
             return any(call.op == "parameter" and call["name"] in training for call in sources)
 
         trained = list(filter(trains, functions)) if mended() else []
-        return [x for x in trained if not _has_a_temperature(x, trained)] or functions
+        return [x for x in trained if _softens(trained[0], x)] or trained or functions
 
     def _mark_output(self, scope: Scope, call: Call) -> int | None:
         """Marks what the model gives to a loss function: rows first, then PyTorch's axes."""
@@ -484,14 +483,14 @@ class Imported(Placed):
         return losses.finished(call, *each)
 
 
-def _has_a_temperature(function: Call, functions: list[Call]) -> bool:
-    """Whether it has no labels, and scales the logits that a cross-entropy with labels gets."""
-    views = "reshape", "permute", "cast"
-    labelled = [x for x in functions if x.op == "cross_entropy_loss" and x[1].dtype != "float32"]
-    scaled = behind(function[0], *views)
-    if function in labelled or scaled.op not in ("div", "mul") or number(scaled[1]) is None:
+def _softens(first: Call, other: Call) -> bool:
+    """Whether a loss function takes the logits of an `other` with labels in another form."""
+    labelled = [x.op == "cross_entropy_loss" and x[1].dtype != "float32" for x in (first, other)]
+    if labelled != [False, True] or other[0].shape[1] not in first[0].shape[1:]:
         return False
-    return behind(scaled[0], *views, "slice") in [behind(x[0], *views, "slice") for x in labelled]
+    soft, logits = (behind(x[0], "reshape", "permute", "cast", "slice") for x in (first, other))
+    between = set(in_order(soft)).difference(in_order(logits))
+    return bool(between) and logits in in_order(soft) and all(x.op != "dense" for x in between)
 
 
 def _unreached_window(module: Any, call: Call) -> int | None:

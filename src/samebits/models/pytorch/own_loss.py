@@ -110,8 +110,17 @@ def _shifts_labels(module: Any, run: Callable[..., Any], batch: Mapping[str, Any
         return False
     with suppress(Exception):  # The caller reports it.
         if _OwnLoss(module, run, batch, shifts=True).has_other_value():
-            return _OwnLoss(module, run, batch, shifts=False).has_other_value()
+            unshifted = _OwnLoss(module, run, batch, shifts=False)
+            return unshifted.has_other_value() or _shifts_inputs(run, batch["inputs"])
     return True
+
+
+def _shifts_inputs(run: Callable[..., Any], ids: Any) -> bool:
+    """Then no logit depends on the last token."""
+    other = ids.clone()
+    other[:, -1] = (ids[:, -1] - 1).abs()
+    with torch.no_grad():
+        return bool(torch.equal(*(run(input_ids=x).logits[:, -1].clone() for x in (ids, other))))
 
 
 def _is_special(loss_on: Callable[..., "_OwnLoss"], batch: Mapping[str, Any], token: int) -> bool:

@@ -13,7 +13,7 @@ import numpy as np
 import torch
 
 from samebits.graph.nodes import Field
-from samebits.models.pytorch.calls import Call, behind
+from samebits.models.pytorch.calls import Call, behind, in_order
 from samebits.models.pytorch.capture import WithLoss
 from samebits.models.pytorch.logits import ends_otherwise, results_of
 from samebits.models.pytorch.unfed import OF_TOKENIZERS
@@ -43,10 +43,11 @@ def computes_otherwise(
             return False
         of_tokens = _token_fields(module, calls) if is_subclass else ()
         own_row, plain_row = _made_up_row(wrapped, fields, of_tokens)
+        _replace_zeros(module, calls)
         passed = _Passed(module)
         found = results_of(module, own_row)
         if is_subclass:
-            plain_row = passed.instead_of(plain_row)
+            plain_row = passed.instead_of(plain_row, _has_own_fields(plain, wrapped, calls))
     except Exception:  # Then nothing shows whether they differ.
         return in_doubt
     try:
@@ -56,6 +57,16 @@ def computes_otherwise(
     except Exception:  # A subclass may take other arguments than its base.
         return not is_subclass
     return ends_otherwise(found, wanted)
+
+
+def _replace_zeros(module: Any, calls: Sequence[Call]) -> None:
+    """They hide an edit until they have trained. A frozen matrix may get an adapter."""
+    read = {call["of"] or call["name"] for call in calls if call.op == "parameter"}
+    draws = torch.Generator().manual_seed(0)
+    for name, p in module.named_parameters():
+        may_train = name in read and (p.requires_grad or p.ndim > 1) and not p.is_inference()
+        if may_train and not p.any():
+            p.data = torch.empty_like(p).normal_(0, 0.02, generator=draws)
 
 
 def _is_hooked(part: Any) -> bool:
@@ -140,6 +151,15 @@ def _token_fields(module: Any, calls: Sequence[Call]) -> set[str]:
     return {name for x in lookups if x[0]["name"] in names for name in sources(x[1])}
 
 
+def _has_own_fields(plain: Any, wrapped: WithLoss, calls: Sequence[Call]) -> bool:
+    """Whether its layers read more than tokens by arguments that its base class lacks."""
+    layers = [call for call in calls if call.op == "dense"]
+    read = {x["name"] for last in layers[-1:] for x in in_order(last) if x.op == "input"}
+    read -= _token_fields(wrapped.module, calls) | {"inputs", "input_ids"}
+    known = {*inspect.signature(plain.forward).parameters, *OF_TOKENIZERS}
+    return any(name in read for key, name in (wrapped.arguments or {}).items() if key not in known)
+
+
 def _made_up_row(
     wrapped: WithLoss, fields: Mapping[str, Field], of_tokens: Container[str]
 ) -> tuple[_Named, _Named]:
@@ -168,6 +188,11 @@ def _made_up_row(
     return own, {names[argument]: x for argument, x in own.items()}
 
 
+def _hides_some(passed: Any, given: Any) -> bool:
+    """Whether one token, such as [MASK], stands in the place of some that were given."""
+    return passed.shape == given.shape and len(passed[passed != given].unique()) == 1
+
+
 class _Passed:
     """Notes what a subclass passes on, which it may have renamed or cut."""
 
@@ -187,20 +212,33 @@ class _Passed:
         names = inspect.signature(part.forward).parameters
         self._arguments.append(dict(zip(names, args, strict=False)) | kwargs)
 
-    def instead_of(self, row: _Named) -> _Named:
-        """Only what a caller of its base could have as data: not its own positions or attention."""
+    def instead_of(self, row: _Named, has_own_fields: bool) -> _Named:
+        """What a caller of its base class would have as data.
+
+        That is its positions and masks too, if it joins rows or may make them of its own fields.
+        """
         if not self._tokens or self._module.main_input_name != "input_ids":
             return row
         is_pair = self._module.config.is_encoder_decoder
-        tokens = dict(zip(_TOKENS[: 1 + is_pair], self._tokens, strict=False))
+        passed = dict(zip(_TOKENS[: 1 + is_pair], self._tokens, strict=False))
+        given = self._arguments[0] if self._arguments else {}
+        if (embedded := given.get("inputs_embeds")) is not None:
+            joined = torch.cat([x.flatten() for x in self._tokens])
+            if joined.numel() == embedded.shape[:-1].numel():
+                passed["input_ids"] = joined.view(embedded.shape[:-1])
+        tokens = passed["input_ids"]
+        sizes = [x.numel() for x in row.values() if not x.is_floating_point()]
+        arranges = has_own_fields or tokens.numel() > max(sizes)
         if "input_ids" in row:
-            is_cut = tokens["input_ids"].numel() < row["input_ids"].numel()
-            if not is_cut or len(self._tokens) > len(tokens):
+            arranges |= tokens.numel() > row["input_ids"].numel()
+            is_cut = tokens.numel() < row["input_ids"].numel() and len(self._tokens) == len(passed)
+            if not (arranges or is_cut or _hides_some(tokens, row["input_ids"])):
                 return row
-        others = {name: x for name, x in row.items() if name == "pixel_values"}
-        for name, x in self._arguments[0].items() if self._arguments else ():
-            if name in OF_TOKENIZERS and getattr(x, "shape", None) == tokens["input_ids"].shape:
-                is_from_the_row = name in row and torch.isin(x, row[name]).all()
-                if is_from_the_row or name == "attention_mask":
-                    others[name] = x
-        return tokens | others
+        for name, x in given.items():
+            if name in OF_TOKENIZERS and torch.is_tensor(x):
+                is_data = name == "attention_mask" or (
+                    name in row and torch.isin(x, row[name]).all()
+                )
+                if arranges or (is_data and x.shape == tokens.shape):
+                    passed[name] = x
+        return passed | {name: x for name, x in row.items() if name == "pixel_values"}

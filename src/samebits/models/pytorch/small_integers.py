@@ -65,12 +65,12 @@ def _held_by(value: Any, names: set[str]) -> list[Any]:
 
 
 class AsSmallIntegers(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
-    """Code that names the `small` type may be `told` that a tensor has it, if its values fit.
+    """Code that names the `small` type is `told` another for a tensor whose values fit it.
 
-    No tensor is made in that type, since one of `dtype=x.dtype` would wrap around.
+    No tensor is made in either type, since one of `dtype=x.dtype` would wrap around.
     """
 
-    def __init__(self, small: Any, told: bool) -> None:
+    def __init__(self, small: Any, told: Any) -> None:
         super().__init__()
         self._small = small
         self._told = told
@@ -78,11 +78,11 @@ class AsSmallIntegers(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     def __torch_function__(
         self, function: Any, types: Any, args: Any = (), kwargs: Any = None
     ) -> Any:
-        is_asked = self._told and self._small in types_in_question(function, args)
+        is_asked = self._small in types_in_question(function, args)
         if is_asked and torch.equal(args[0].to(self._small).long(), args[0]):
-            return self._small
+            return self._told
         options = {name: self._widened(x) for name, x in (kwargs or {}).items()}
         return function(*map(self._widened, args), **options)
 
     def _widened(self, argument: Any) -> Any:
-        return torch.int64 if argument is self._small else argument
+        return torch.int64 if argument is self._small or argument is self._told else argument
