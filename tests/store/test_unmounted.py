@@ -1,5 +1,6 @@
-"""`checkpoints/` is on a disk of its own, which leaves an empty mount point while it is away."""
+"""The disk of a run, or of its `checkpoints/`, leaves an empty mount point while it is away."""
 
+import errno
 import os
 import re
 import shutil
@@ -8,8 +9,9 @@ import pytest
 
 import samebits
 from samebits.errors import Unavailable
-from samebits.store import Store, directory
+from samebits.store import Rewound, RunLog, Store, directory
 from tests.jobs import small_job
+from tests.store.writer import Writer
 
 FOLDER = "checkpoints/step-000000001-gen-000001"
 
@@ -82,6 +84,40 @@ def test_and_so_does_a_command(mounted, tmp_path, repair):
     else:
         os.remove(re.search(r"delete (\S+)", str(outage.value))[1])
     assert samebits.verify(tmp_path).ok == (repair != "given up")
+
+
+@pytest.mark.parametrize("has_leftovers", [False, True])
+@pytest.mark.parametrize("moment", ["before the write", "in it", "after a failed try"])
+@pytest.mark.parametrize("what", ["entry", "manifest"])
+def test_nothing_is_committed_under_the_runs_own_mount_point(
+    tmp_path, monkeypatch, what, moment, has_leftovers
+):
+    run, disk = tmp_path / "run", tmp_path / "disk"
+    Writer(Store(str(run))).save(1, 2)
+    own = run.stat()
+    monkeypatch.setattr(directory, "is_mount_point", lambda p: os.path.samestat(os.stat(p), own))
+    log = RunLog(Store(str(run), patience=0.2))
+
+    def unmount():
+        if not disk.exists():
+            run.rename(disk)
+            (run / "log/000000" if has_leftovers else run).mkdir(parents=True)
+            if moment == "after a failed try":
+                raise OSError(errno.ESTALE, "Stale file handle")
+
+    def write():
+        if what == "entry":
+            return log.append(Rewound(1))
+        return log.store.claim("checkpoints/step-000000003-gen-000001/manifest.json", b"{}")
+
+    with monkeypatch.context() as patch, pytest.raises(Unavailable, match="unmounted"):
+        name = "create" if moment == "before the write" else "_make"
+        real = getattr(directory.Directory, name)
+        patch.setattr(directory.Directory, name, lambda *given: unmount() or real(*given))
+        write()
+    shutil.rmtree(run)
+    disk.rename(run)
+    assert write() and RunLog.open(run).head == log.head
 
 
 def test_a_plain_folder_that_was_moved_away_is_made_again(tmp_path):

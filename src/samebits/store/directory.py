@@ -8,11 +8,9 @@ import shutil
 import stat
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
-from fnmatch import fnmatch
 from pathlib import Path
 
 from samebits.errors import Refused
-from samebits.store.witnesses import FIRST_ENTRY
 
 MOST_BUFFERS = 1024  # IOV_MAX
 MOST_CACHED_BYTES = 1 << 20
@@ -29,17 +27,16 @@ class Directory:
 
     remote = False
 
-    def __init__(self, root: Path, mount: str | None = None) -> None:
-        """`checkpoints/` belonged on a `mount` of its own when the command began."""
+    def __init__(self, root: Path, mount: str | None = None, disk: str | None = None) -> None:
+        """When the command began, the run was on `disk`, and `checkpoints/` belonged on `mount`."""
         self._root = root
         self._durable: set[Path] = set()
         self._pinned: dict[str, Path] = {}  # where deletions find a folder of the root
         self._mount = mount
+        self._disk = disk
 
     def create(self, name: str, parts: Sequence[memoryview], private: bool) -> bool:
         self._require_mounted(name)
-        if fnmatch(name, "log/*/*") and name != FIRST_ENTRY:
-            self._require_log()
         path = self._root / name
         with self._hidden(path, 0o600 if private else 0o666) as (hidden, file):
             large = sum(map(len, parts)) > MOST_CACHED_BYTES
@@ -124,6 +121,8 @@ class Directory:
 
     def _require_mounted(self, name: str) -> None:
         """A disk that is away leaves another folder in its place, which it will hide again."""
+        if self._disk and not _is_mounted(self._disk):
+            raise OSError(f"{self._disk} was unmounted")
         if self._mount is None or name.partition("/")[0] != "checkpoints":
             return
         folder = self._root / "checkpoints"
@@ -172,11 +171,6 @@ class Directory:
         finally:
             os.close(file)
 
-    def _require_log(self) -> None:
-        """Only the first entry makes that folder. Any other would be under a mount point."""
-        if not (self._root / "log").is_dir():
-            raise OSError("The run's folder was restored, deleted or unmounted")
-
     def _make(self, folder: Path) -> None:
         """Makes `folder`, and syncs each directory on the way, even if another writer made it."""
         inside = self._root in folder.parents
@@ -211,6 +205,18 @@ def mount_at(folder: Path) -> str | None:
             if not parent.is_relative_to(path) and is_mount_point(str(path)):
                 return str(path)
     return None
+
+
+def disk_of(run: Path) -> str | None:
+    """The mount point at or above a run, which may not exist yet. The root can't be unmounted."""
+    with suppress(OSError, ValueError):
+        target = Path(os.path.realpath(run))
+        return next(filter(_is_mounted, map(str, (target, *target.parents[:-1]))), None)
+    return None
+
+
+def _is_mounted(path: str) -> bool:
+    return os.path.exists(f"{path}/.") and is_mount_point(path)  # The dot wakes an automounter.
 
 
 def expected_mount(run: Path) -> str | None:

@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 
 from samebits.errors import Damaged, Full, NoBucket, Refused, Rejected, Unavailable
 from samebits.store.backend import Backend
-from samebits.store.directory import Directory, expected_mount
+from samebits.store.directory import Directory, disk_of, expected_mount
 from samebits.store.witnesses import BAD_MEDIUM, DENIED, DESCRIPTION, LASTING, fails_alone
 from samebits.system.signals import interruptible
 
@@ -70,6 +70,7 @@ class Store:
 
     timeout = TIMEOUT
     _checkpoints_mount: str | None = None
+    _disk: str | None = None
 
     def __init__(self, url: str, patience: float = PATIENCE, backend: Backend | None = None):
         self.url = url
@@ -78,8 +79,9 @@ class Store:
         self._accepted: set[Kind | Literal["run"]] = set()
         if backend is not None:
             self.backend = backend
-        elif not url.startswith(_BUCKETS):  # A copy may open its backend while that disk is away.
+        elif not url.startswith(_BUCKETS):  # A copy may open its backend while a disk is away.
             self._checkpoints_mount = expected_mount(Path(url))
+            self._disk = disk_of(Path(url))
 
     def __getstate__(self) -> dict[str, Any]:
         """A copy opens a backend of its own."""
@@ -112,26 +114,23 @@ class Store:
     def backend(self) -> Backend:
         """Opened at first use, so that a process can hold a store and still fork."""
         if not self.url.startswith(_BUCKETS):
-            return Directory(Path(self.url), self._checkpoints_mount)
+            return Directory(Path(self.url), self._checkpoints_mount, self._disk)
         try:
             from samebits.cloud.bucket import Bucket
         except ModuleNotFoundError:
             raise Refused(f"{self.url} needs an extra: pip install 'samebits[s3]'.") from None
         return Bucket(self.url, self.timeout)
 
-    def create(
-        self, name: str, parts: Sequence[Buffer], private: bool = False, beside: str = ""
-    ) -> bool:
+    def create(self, name: str, parts: Sequence[Buffer], private: bool = False) -> bool:
         """Makes the file, whole and durable, unless it exists. Returns whether it made it.
 
         After a lost reply the file that exists is the caller's own, so on False read it.
-        Only its owner can read a `private` file in a directory. One that must lie `beside` another
-        file is tried again only while that is there.
+        Only its owner can read a `private` file in a directory.
         """
         views = [as_bytes(part) for part in parts]
-        return self._write(name, beside, lambda: self.backend.create(name, views, private))
+        return self.retry("write", name, lambda: self.backend.create(name, views, private))
 
-    def claim(self, name: str, data: bytes, beside: str = "") -> bytes:
+    def claim(self, name: str, data: bytes) -> bytes:
         """Creates the file unless it exists, and returns what it holds, `data` or another's.
 
         It, and every file created before it, will then outlast a loss of power.
@@ -144,7 +143,7 @@ class Store:
                 raise OSError("It is said to exist, but can't be read")
             return found
 
-        return self._write(name, beside, attempt)
+        return self.retry("write", name, attempt)
 
     def ensure(self, name: str, data: bytes) -> None:
         """`claim` for a file that is named by its hash, so that any other bytes are damage."""
@@ -252,19 +251,6 @@ class Store:
             jittered = pause * random.SystemRandom().uniform(0.5, 1.5)
             time.sleep(min(jittered, max(deadline - time.monotonic(), 0)))
             pause = min(2 * pause, 2.0)
-
-    def _write(self, name: str, beside: str, write: Callable[[], Result]) -> Result:
-        """`retry`. Another folder may take a directory's place between two attempts."""
-        is_retry = False
-
-        def attempt() -> Result:
-            nonlocal is_retry
-            if is_retry and self.backend.size(beside) is None:
-                raise OSError("The run's folder was restored, deleted or unmounted")
-            is_retry = True
-            return write()
-
-        return self.retry("write", name, attempt if beside and not self.backend.remote else write)
 
     def _never_worked(self, kind: Kind, error: OSError) -> bool:
         if isinstance(error, NoBucket):

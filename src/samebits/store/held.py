@@ -158,11 +158,9 @@ class HoldingStore(Store):
         self._accepted, self.timeout = store._accepted, store.timeout
         self._held, self._most = held, most
 
-    def create(
-        self, name: str, parts: Sequence[Buffer], private: bool = False, beside: str = ""
-    ) -> bool:
+    def create(self, name: str, parts: Sequence[Buffer], private: bool = False) -> bool:
         self._held.add_later(name, 0, parts, self._most)  # while the store has its turn
-        created = super().create(name, parts, private, beside)
+        created = super().create(name, parts, private)
         self._held.shed(name)
         return created
 

@@ -401,10 +401,9 @@ def _claim(
     if len(data) > MAX_DOCUMENT_BYTES:
         raise Refused(f"A log entry would have {len(data):,} bytes, and the limit is 64 MiB.")
     ours = parse(store, index, data)  # Never store what can't be read back.
-    previous = entry_name(index - 1) if head else ""
     # What a directory has just created is durable, and needs no reading back.
-    created = not store.backend.remote and store.create(entry_name(index), [data], beside=previous)
-    found = data if created else store.claim(entry_name(index), data, previous)
+    created = not store.backend.remote and store.create(entry_name(index), [data])
+    found = data if created else store.claim(entry_name(index), data)
     if found == data:
         return ours
     with _way_past(store):
