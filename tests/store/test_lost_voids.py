@@ -285,3 +285,22 @@ def test_a_parents_lost_disk_hides_no_void_before_it(prepare, job, run, tmp_path
     shutil.rmtree(parent / "checkpoints")
     (parent / "checkpoints").symlink_to(tmp_path / "purged")
     assert "It was wrong." in " ".join(samebits.verify(tmp_path / "fork").problems)
+
+
+def test_all_of_an_unchecked_stay_is_in_doubt_until_it_is_searched(
+    prepare, job, run, tmp_path, monkeypatch
+):
+    for until, machine in (4, "a"), (6, "bad"), (8, "bad"):
+        monkeypatch.setenv("NODE_NAME", machine)
+        prepare(run, until)
+        samebits.fork(run, job, tmp_path / f"fork of {until}")
+    monkeypatch.setenv("NODE_NAME", "a")
+    backup = shutil.copytree(run, tmp_path / "backup")
+    samebits.rewind(run, 4)
+    prepare(run, 5)
+    void_after_step_4(run, BAD_HOSTS)
+    replace_folder(backup, run, "log")
+    assert samebits.verify(run).checkpoints == (4,)
+    assert [samebits.verify(tmp_path / f"fork of {step}").ok for step in (4, 6)] == [True, False]
+    prepare(run)
+    assert samebits.verify(tmp_path / "fork of 6").ok

@@ -13,7 +13,7 @@ from samebits.store.entries import Descent
 from samebits.store.faults import Fault
 from samebits.store.folders import checkpoint_in, is_marked_wrong, list_folders
 from samebits.store.log import last_good_state
-from samebits.store.void_notes import has_fault, lost_faults, noted_faults
+from samebits.store.void_notes import has_fault, is_in_doubt, lost_faults, noted_faults
 
 _NOTES_PATIENCE = 1.0
 
@@ -43,7 +43,11 @@ def _lost_fault_under(
 ) -> Fault | None:
     """`fault_under` for a fork whose parent's log was restored, by the notes of its voids."""
     faults = list(noted_faults(log.store, descent, origin.step)) if descent else []
-    lost = [f for f in lost_faults(log.store, log.state) if f.kept < origin.step <= log.state.step]
+    lost = [
+        fault
+        for fault in lost_faults(log.store, log.state)
+        if fault.kept < origin.step or is_in_doubt(log.store, log.state, fault, origin.step)
+    ]
     if lost and any(record.hash == head for record in log.history()):
         faults += lost if _has_its_digest(log, origin) else []
     return next((fault for fault in faults if not _was_redone(log, origin, fault)), None)

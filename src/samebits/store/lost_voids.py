@@ -11,7 +11,7 @@ from samebits.store.faults import Fault
 from samebits.store.files import Store
 from samebits.store.folders import is_voided
 from samebits.store.log import RunLog
-from samebits.store.void_notes import lost_faults
+from samebits.store.void_notes import is_in_doubt, lost_faults
 
 _IS_OLDER = "The log is from an older backup"
 
@@ -60,13 +60,16 @@ def lost_rewind(log: RunLog) -> str | None:
 def require_no_fault(store: Store, state: RunState, kept: Checkpoint) -> None:
     """For a reader, which can't void it again."""
     for fault in reversed(lost_faults(store, state, kept)):
-        if (step := _last_sound(state, fault)) < kept.step:
+        step = _last_sound(state, fault)
+        if step < kept.step or is_in_doubt(store, state, fault, kept.step):
             problem = f"was voided by an entry that this log lacks: {fault.text}"
+            repair = f"goes back to step {step}"
             if fault.apart:
                 problem = f"may have a wrong host's work. {_found_apart(fault)}"
+                repair += ", and compares the steps before it"
             raise Damaged(
                 f"The checkpoint {store.path(kept.folder)} {problem} Restore a newer log, or "
-                f"train, which goes back to step {step}."
+                f"train, which {repair}."
             )
 
 

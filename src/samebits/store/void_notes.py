@@ -81,6 +81,13 @@ def lost_faults(store: Store, state: RunState, needed: Checkpoint | None = None)
     return sorted(faults, key=lambda fault: (fault.ended, -fault.kept))
 
 
+def is_in_doubt(store: Store, state: RunState, lost: Fault, step: int) -> bool:
+    """Whether the search that a `lost` fault is to start in this log may reach `step`."""
+    if not lost.apart or lost.kept == state.step:
+        return False
+    return _kept_apart(store, replace(state, step=step), lost) < step
+
+
 def descent_of(store: Store, state: RunState, checkpoint: Checkpoint) -> Descent:
     election = next(_elections_since(store, state, state.step), "")
     return Descent(election, state.step, checkpoint.generation)
