@@ -6,7 +6,7 @@
 
 **Cause:** A host read the steps that it had missed only at its next step or save, and alone it got none.
 
-**Fix:** It also reads them at each notice, such as that it waits.
+**Fix:** It also reads them at each notice, such as that it waits. That includes a repeated notice, which a first try missed (`replay_host_that_waited_first_still_waits_for_ever`).
 
 **Test:** `tests/audit/test_voids.py`: `test_a_host_waits_in_no_try_that_the_others_have_left`.
 

@@ -11,6 +11,7 @@ from samebits.audit import scratch
 from samebits.audit.facts import gather
 from samebits.audit.page import render
 from samebits.cluster.events import Notice, Saved
+from samebits.cluster.host.launch import News
 from samebits.cluster.protocol.messages import Finding, Outcome
 from samebits.cluster.protocol.wrong_hosts import advice_for_redo, void_for_finding
 from samebits.store import Generation, Host, Record, RunLog, Steps, collect_garbage
@@ -206,11 +207,12 @@ def test_a_host_waits_in_no_try_that_the_others_have_left(log, job, monkeypatch)
     right = log.steps()
     other = [*right[:5], *(replace(record, digest="0" * 64) for record in right[5:8])]
 
-    def hosts(job, settings, store, ranks, on_event, **_):
-        own = RunLog(store)
+    def hosts(job, settings, store, ranks, on_event, repeats_notices=False, **_):
+        own, news = RunLog(store), News(on_event, repeats_notices)
         own.start(job.spec.encode())
+        news.add(waiting := Notice("Waiting for more hosts."))
         go_on(own, "abc", other, cleared=6)
-        on_event(Notice("Waiting for more hosts: 1 of the 3 that the job needs are here."))
+        news.add(waiting)
         pytest.fail("It waits for ever.")
 
     monkeypatch.setattr(scratch, "run_hosts", hosts)

@@ -179,6 +179,7 @@ class Hosts:
     ) -> None:
         # A try goes on past a difference until sweeps have followed it, as they may void it.
         held: _Unconfirmed | None = None
+        told: list[Event] = []  # in this generation
 
         def report(record: StepRecord) -> None:
             nonlocal held
@@ -213,7 +214,10 @@ class Hosts:
                     catch_up()
             elif isinstance(event, Notice) or (isinstance(event, Saved) and held):
                 catch_up()  # A host that waits for others may be in a try that they have left.
-            if isinstance(event, Started | Notice) and self.on_event:
+            elif isinstance(event, Started):
+                told.clear()
+            if isinstance(event, Started | Notice) and self.on_event and event not in told:
+                told.append(event)
                 self.on_event(event)
 
         try:
@@ -227,6 +231,7 @@ class Hosts:
                     until=last,
                     address=self.address,
                     joining=self.scratch is not None,
+                    repeats_notices=True,
                     on_event=hear,
                 )
                 catch_up()

@@ -99,6 +99,7 @@ def run_hosts(
     joining: bool = False,
     named: frozenset[str] = frozenset(),
     inherits: bool = False,
+    repeats_notices: bool = False,
     on_event: Callable[[Event], None] = lambda _: None,
 ) -> Outcome:
     """Run an agent for each entry of `ranks_per_host`, until all have ended.
@@ -129,9 +130,8 @@ def run_hosts(
         damage_at_the_end(copy.copy(store), job.spec, until),  # The agents open their own client.
     )
     signals: set[int] = set()
-    end = run_clean(
-        partial(_run_agents, launch), on_event, pass_signals=True, on_signal=signals.add
-    )
+    run_agents = partial(_run_agents, launch, repeats_notices)
+    end = run_clean(run_agents, on_event, pass_signals=True, on_signal=signals.add)
     if isinstance(end, Interrupted):
         raise end
     outcome = end.outcome if isinstance(end, Stopped) else end
@@ -148,7 +148,7 @@ def run_hosts(
 
 
 def _run_agents(
-    launch: Launch, on_event: Callable[[Event], None]
+    launch: Launch, repeats_notices: bool, on_event: Callable[[Event], None]
 ) -> Outcome | Interrupted | Stopped:
     agents: list[Child] = []
     require_files(max(launch.ranks_per_host))
@@ -159,18 +159,24 @@ def _run_agents(
             agents.append(processes.fork(f"sb-agent-{index}", partial(run_agent, launch, index)))
             stack.enter_context(agents[-1].sock)
         loop = stack.enter_context(closing(Loop()))
-        return _Launcher(loop, agents, on_event, launch.settings.cluster.timeout).run()
+        timeout = launch.settings.cluster.timeout
+        return _Launcher(loop, agents, on_event, timeout, repeats_notices).run()
 
 
 class _Launcher:
     """An agent that dies is a host that is lost: the others go on without it."""
 
     def __init__(
-        self, loop: Loop, agents: list[Child], on_event: Callable[[Event], None], timeout: float
+        self,
+        loop: Loop,
+        agents: list[Child],
+        on_event: Callable[[Event], None],
+        timeout: float,
+        repeats_notices: bool = False,
     ) -> None:
         self._loop, self._agents, self._timeout = loop, agents, timeout
         self._guard = Guard(on_event, partial(self._pass_on, signal.SIGTERM))
-        self._news = News(self._guard)
+        self._news = News(self._guard, repeats_notices)
         self._results: dict[Child, Outcome | Failure] = {}
         self._backlog = Backlog(self._take, self._news.skips_steps, partial(loop.later, timeout))
         self._over = self._terminated = False
@@ -249,10 +255,14 @@ class _Launcher:
 
 
 class News:
-    """Turns what the agents show into events. They all show the same, so repeats are dropped."""
+    """Turns what the agents show into events. They all show the same, so repeats are dropped.
 
-    def __init__(self, on_event: Callable[[Event], None]) -> None:
+    With `repeats_notices`, a caller hears again and again that a lone host is waiting.
+    """
+
+    def __init__(self, on_event: Callable[[Event], None], repeats_notices: bool = False) -> None:
         self.step = self.saved = 0
+        self._repeats_notices = repeats_notices
         self._on_event = on_event
         self._generation = 0
         self._notices: set[str] = set()
@@ -282,6 +292,8 @@ class News:
                 self._notices.add(news.text)
                 if isinstance(news, Voided):
                     self.step, self.saved = news.step, news.saved
+                self._on_event(news)
+            case Notice() if self._repeats_notices:
                 self._on_event(news)
 
 
