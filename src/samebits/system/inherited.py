@@ -20,6 +20,13 @@ class _Descriptor(NamedTuple):
     inode: tuple[int, int]
     is_file: bool  # or else a connection: a socket, a pipe or an event queue
 
+    def is_open(self) -> bool:
+        """The collector may close it at any time, and something else then take its number."""
+        try:
+            return _inode(os.fstat(self.number)) == self.inode
+        except OSError:
+            return False
+
 
 class Inherited:
     """What this process has open for reading now. Whatever it opens later is left as it is."""
@@ -27,20 +34,19 @@ class Inherited:
     def __init__(self) -> None:
         self._descriptors = list(_readable())
 
-    def offsets(self) -> dict[int, int | None]:
+    def offsets(self) -> dict[_Descriptor, int | None]:
         """For the moment before a fork: where each file is, and None for each connection."""
-        found: dict[int, int | None] = {}
+        found: dict[_Descriptor, int | None] = {}
         for each in self._descriptors:
             with suppress(OSError):  # It has been closed since.
-                if _inode(os.fstat(each.number)) == each.inode:
-                    offset = os.lseek(each.number, 0, os.SEEK_CUR) if each.is_file else None
-                    found[each.number] = offset
+                found[each] = os.lseek(each.number, 0, os.SEEK_CUR) if each.is_file else None
         return found
 
 
-def separate(offsets: dict[int, int | None]) -> None:
+def separate(offsets: dict[_Descriptor, int | None]) -> None:
     """In a child: opens each file again at its offset, and makes any use of the rest an error."""
-    for number, offset in offsets.items():
+    still_open = {each.number: offset for each, offset in offsets.items() if each.is_open()}
+    for number, offset in still_open.items():
         own = None if offset is None else _opened_again(number, offset)
         if own is None:
             own = os.open("/", os.O_PATH)
@@ -65,13 +71,14 @@ def _readable() -> Iterator[_Descriptor]:
             statuses[number] = os.fstat(number)
     output = {_inode(statuses[number]) for number in (1, 2) if number in statuses}
     for number, status in statuses.items():
-        kind, flags = stat.S_IFMT(status.st_mode), fcntl.fcntl(number, fcntl.F_GETFL)
-        if flags & (os.O_WRONLY | os.O_PATH) or _inode(status) in output:
-            continue
-        if kind in (stat.S_IFREG, stat.S_IFBLK):
-            yield _Descriptor(number, _inode(status), is_file=True)
-        elif number > 2 and _is_connection(number, kind):
-            yield _Descriptor(number, _inode(status), is_file=False)
+        with suppress(OSError):  # It has been closed since.
+            kind, flags = stat.S_IFMT(status.st_mode), fcntl.fcntl(number, fcntl.F_GETFL)
+            if flags & (os.O_WRONLY | os.O_PATH) or _inode(status) in output:
+                continue
+            if kind in (stat.S_IFREG, stat.S_IFBLK):
+                yield _Descriptor(number, _inode(status), is_file=True)
+            elif number > 2 and _is_connection(number, kind):
+                yield _Descriptor(number, _inode(status), is_file=False)
 
 
 def _is_connection(number: int, kind: int) -> bool:

@@ -164,6 +164,13 @@ def test_a_host_in_doubt_does_not_hold_up_a_sound_one():
     assert world.run(2 * TIMEOUT, lambda: world.promises.barred == {bad.address})
 
 
+def test_the_end_of_its_term_restarts_the_ranks_only_if_it_can_be_judged():
+    world, _, doubted, _ = joined_by_a_host_in_doubt()
+    assert goes_on_undisturbed(world, 6 * TIMEOUT)
+    world.launch(2, joining=True)
+    assert world.run(10 * TIMEOUT, lambda: doubted.name in last_hosts(world))
+
+
 def test_a_newcomer_answers_only_for_its_own_steps():
     world = checked(3, checkpoint=Checkpoints(every=50), seconds=30)
     new = Host(world, joining=True)

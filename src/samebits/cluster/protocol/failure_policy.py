@@ -15,7 +15,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.membership import Membership, some
 from samebits.cluster.protocol.quarantine import Quarantine
-from samebits.cluster.protocol.wrong_hosts import in_doubt
+from samebits.cluster.protocol.wrong_hosts import doubt_among, in_doubt
 from samebits.errors import Diverged, NonFinite, Unavailable
 from samebits.store.entries import Checkpoint, RunState
 from samebits.store.spares import Spares, best_first
@@ -149,6 +149,12 @@ class FailurePolicy:
         for name in self._left_out_in_doubt():
             if not in_doubt([self._membership.members[name].pong.host], state):
                 self.quarantine.acquit([name])
+
+    def keep_out_in_doubt(self, name: str, state: RunState) -> None:
+        """Its term is over, but a new generation would only leave it out again."""
+        hosts = {each: member.pong.host for each, member in self._membership.members.items()}
+        if in_doubt([hosts[name]], state) and doubt_among(list(hosts.values()), state):
+            self._membership.tell(name, m.LeftOut(IN_DOUBT, self.quarantine.add(name, IN_DOUBT)))
 
     def _left_out_in_doubt(self) -> set[str]:
         held = self.quarantine.entries(self._membership.members)

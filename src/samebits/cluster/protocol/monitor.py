@@ -32,6 +32,7 @@ class GenerationMonitor:
         self._own_trouble: m.Trouble | None = None
         new = {name for name, member in membership.members.items() if not member.pong.veteran}
         self._joiners = new if set(tracker.workers) - new else set()
+        self._left_out = {name for name in membership.members if name in policy.quarantine}
         self._before_halt: dict[str, m.Trouble] = {}
         self._troubled_at: float | None = None
         self._stalls = Stalls(context, membership, tracker)
@@ -201,6 +202,8 @@ class GenerationMonitor:
             elif outcome := context.setup.release(state, member.pong.until, member.pong.leaving):
                 membership.dismiss(name, outcome)
                 continue
+            if name in self._left_out - planned and name not in self._policy.quarantine:
+                self._policy.keep_out_in_doubt(name, state)
             if name not in planned and name not in self._policy.quarantine:
                 joining.append(name)
         if leaving:
