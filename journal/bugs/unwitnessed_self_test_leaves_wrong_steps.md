@@ -10,6 +10,14 @@
 Otherwise the next hosts compute its last saved steps again before they commit anything, and end with code 4 if one differs.
 Voiding them unseen was ruled out: every bad install would have cost a sound checkpoint.
 
+**What failed:** A model tester of this fix found these flaws, which are fixed too:
+
+- With spot checks off, a bar voided sound steps unseen (`returning_bad_install_voids_a_sound_run_without_spot_checks`). It could also keep wrong ones (`void_without_spot_checks_compares_one_step_and_keeps_the_rest`). They are now rechecked first.
+- A recheck began anew at each restart (`long_recheck_never_ends_under_preemption`). It now saves its progress.
+- A recheck began after the machine's first uncleared step (`flaky_host_passes_its_retry_and_keeps_uncleared_wrong_steps`).
+- It left out the steps that an older log had taken up (`recheck_after_a_take_up_looks_at_the_old_steps`), and a machine's own in a run of 0.3.0 (`recheck_of_a_run_of_030_looks_at_the_successors_steps`).
+- `reference` logged no failure after an amended `layout.isa` (`amended_isa_hides_a_references_failed_self_test`).
+
 **Test:** `tests/cluster/protocol/test_failed_self_test.py`, `tests/cluster/test_self_test.py` and `tests/frozen/test_wrong_answer.py`.
 
-**Cost:** New keys in the log: `workers`, `failed` and `self_tests`. After a bad install, up to 100 steps are computed again, or those since the checkpoint before. A restart begins that anew.
+**Cost:** New keys in the log: `workers`, `failed`, `rechecked` and `self_tests`. After a bad install, the machine's uncleared steps are computed again, from the checkpoint before them.

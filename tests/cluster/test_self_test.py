@@ -1,6 +1,7 @@
 """A lone host that fails its self-test casts doubt on the steps that its machine last took."""
 
 import os
+import shutil
 import subprocess
 import sys
 from functools import partial
@@ -44,21 +45,55 @@ def fail_in_the_reference(job, run):
             samebits.train_reference(job, run)
 
 
+def stop_in_the_recheck(job, run):
+    def on_event(event):
+        if "to recheck" in str(event):
+            raise TimeoutError
+
+    with pytest.raises(TimeoutError):
+        samebits.train_reference(job, run, on_event=on_event)
+
+
 trainers = pytest.mark.parametrize(
     "train", [samebits.train_reference, partial(samebits.train, ranks=2)], ids=["one", "ranks"]
 )
 
 
-@trainers
-def test_nothing_builds_on_the_wrong_steps_of_a_reference_that_failed(train, tmp_path):
+def train_wrongly(job, run, until):
+    """From step 2 on."""
+
     def gradients(self, step):
         loss, count, found = real(self, step)
         return loss, count, {name: -each if step > 1 else each for name, each in found.items()}
 
-    job, real = jobs.small_job(), Reference.gradients
+    real = Reference.gradients
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(Reference, "gradients", gradients)
-        samebits.train_reference(job, tmp_path, until=3)
+        samebits.train_reference(job, run, until=until)
+
+
+@pytest.mark.parametrize("case", ["amended isa", "older log"])
+def test_nothing_hides_the_steps_to_recheck(case, tmp_path):
+    job, run = jobs.small_job(), tmp_path / "run"
+    samebits.train_reference(job, run, until=1)
+    if case == "amended isa":
+        samebits.amend(run, {"layout.isa": "numpy"})
+    shutil.copytree(run / "log", tmp_path / "log")
+    train_wrongly(job, run, until=3)
+    if case == "older log":
+        shutil.rmtree(run / RunLog.open(run).checkpoint(1).folder)
+        shutil.rmtree(run / "log")
+        shutil.copytree(tmp_path / "log", run / "log")
+        samebits.train_reference(job, run, until=3)
+    fail_in_the_reference(job, run)
+    with pytest.raises(samebits.Diverged, match=r"Step [23] was redone"):
+        samebits.train_reference(job, run)
+
+
+@trainers
+def test_nothing_builds_on_the_wrong_steps_of_a_reference_that_failed(train, tmp_path):
+    job = jobs.small_job()
+    train_wrongly(job, tmp_path, until=3)
     fail_in_the_reference(job, tmp_path)
     for _ in range(2):
         with pytest.raises(samebits.Diverged, match=r"failed a self-test\. Step 2 was redone"):
@@ -86,3 +121,13 @@ def test_a_bad_install_costs_the_reference_no_checkpoint(train, spec, tmp_path):
 def test_a_failure_before_the_run_has_begun_writes_nothing(tmp_path):
     fail_in_the_reference(jobs.small_job(), tmp_path / "run")
     assert not (tmp_path / "run").exists()
+
+
+def test_the_reference_keeps_the_progress_of_a_recheck_when_it_is_stopped(tmp_path):
+    job, events = jobs.small_job(), []
+    samebits.train_reference(job, tmp_path, until=3)
+    fail_in_the_reference(job, tmp_path)
+    stop_in_the_recheck(job, tmp_path)
+    assert samebits.train(job, tmp_path, ranks=2, on_event=events.append).reason == "finished"
+    assert "to recheck steps 2 to 3" in str(events)
+    assert not list(tmp_path.glob("checkpoints/step-000000001-*"))

@@ -7,6 +7,8 @@ from contextlib import closing, suppress
 from functools import partial
 from os import PathLike
 
+from msgspec.structs import replace
+
 from samebits import store
 from samebits.api.training import OnEvent, OnStep, job_for, listener, resolve_for
 from samebits.arithmetic import kernels, selftest
@@ -26,6 +28,7 @@ from samebits.cluster.protocol.terms import (
     unamended_scoring,
     with_given,
 )
+from samebits.cluster.protocol.wrong_hosts import advice_for_redo
 from samebits.config import Checkpoints, Overrides, Settings
 from samebits.errors import Damaged, Diverged, NonFinite, Refused
 from samebits.job import Job
@@ -33,6 +36,7 @@ from samebits.job.amended import change_for, held_out_record
 from samebits.reference.trainer import Reference
 from samebits.results.record import StepRecord, redo_difference
 from samebits.spec import Spec, differences
+from samebits.store.commit import write_manifest
 from samebits.store.endings import pin, sweep_finished
 from samebits.store.faults import Suspect, hostname_of
 from samebits.store.folders import last_generation
@@ -73,7 +77,7 @@ def train_reference(
     require_idle(place, settings.cluster.timeout)
     job = job_for(place, job, settings, on_event, alone=True)
     kernels.configure(settings.layout.isa, threads or settings.layout.threads or 1)
-    _test_kernels(place, settings.layout.isa)
+    _test_kernels(place)
     if caught_up := catch_up(place, job.spec):
         deliver(events.Notice(caught_up))
     stop = _Stop()
@@ -209,7 +213,7 @@ class _Generation:
         state = self._log.state
         _require_trusted(state)
         retention = store.retention_for(state, self._settings.checkpoint, last)
-        isa = self._settings.layout.isa
+        isa = self._unamended.layout.isa
         entry = store.Generation(
             self._number,
             host.name,
@@ -233,8 +237,8 @@ class _Generation:
 
     def _recheck_after_failed_tests(self, stop: _Stop, tell: OnEvent) -> None:
         """A machine that failed a self-test may have spoiled the checkpoint. See `self_tests`."""
-        log, done, damaged = self._log, set[int](), set(self._damaged)
-        while not stop.asked and (recheck := self_tests.recheck_due(log.state, done, damaged)):
+        log, gone, damaged = self._log, set[int](), set(self._damaged)
+        while not stop.asked and (recheck := self_tests.recheck_due(log.state, gone, damaged)):
             tell(events.Notice(f"Going back {recheck.cause}."))
             try:
                 finding = self._first_difference(recheck, stop)
@@ -247,29 +251,39 @@ class _Generation:
                 if not recheck.has_an_old_spec(log.state):
                     raise
                 finding = None
+                gone.add(recheck.last)
                 tell(events.Notice(recheck.not_done(str(error))))
             if finding:
-                failure = recheck.failure(finding, log.state)
+                failure = advice_for_redo(recheck.finding(finding, log.state), log.state)
                 ending = failure.text, failure.exit_code, finding.step
                 self._append(store.Ended(self._number, "failed", *ending))
                 raise failure.error()
-            done.add(recheck.last)
 
     def _first_difference(self, recheck: self_tests.Recheck, stop: _Stop) -> Finding | None:
+        """With none, it goes as far as the next save."""
         log = self._log
         trial = self._reference_for(log.state.amendments_through(recheck.start))
         if recheck.checkpoint:
             trial.load(log.store, store.read_manifest(log.store, recheck.checkpoint))
         logged = log.steps_after(recheck.start)
-        while trial.steps < recheck.last and not stop.asked:
+        save_at = time.monotonic() + (self._settings.checkpoint.seconds or _SAVE_SECONDS)
+        while True:
             step = trial.steps + 1
             try:
                 record = trial.step()
             except NonFinite:
                 return Finding(self._number, step, (), f"Step {step} was redone and is not finite.")
-            if step in logged and (text := redo_difference(record, logged[step])):
+            if step in logged:
+                text = redo_difference(record, logged[step])
+            else:
+                text = self_tests.difference_from_saved(record, log.state.checkpoints)
+            if text:
                 return Finding(self._number, step, (), text)
-        return None
+            if step == recheck.last or stop.asked or time.monotonic() >= save_at:
+                progress = write_manifest(log.store, self._write_shards(trial, record))
+                self._append(store.Retired((), rechecked=progress))
+                store.collect_garbage(log.store, log.state, ())
+                return None
 
     def _require_voided_try_to_agree(self, tell: OnEvent) -> None:
         """A void that leaves no step to redo may have left wrong ones. See `backtracking`."""
@@ -302,13 +316,15 @@ class _Generation:
         return [*records]
 
     def _save(self, record: StepRecord) -> events.Saved:
-        blocks = [(block.id, arrays) for block, arrays in self.reference.state()]
+        store.commit_checkpoint(self._log, self._write_shards(self.reference, record), self._append)
+        return events.Saved(record.step)
+
+    def _write_shards(self, reference: Reference, record: StepRecord) -> store.Manifest:
+        blocks = [(block.id, arrays) for block, arrays in reference.state()]
         name = record.step, self._number
         shards = store.write_shards(self._log.store, *name, 0, blocks)
-        self.reference.check()
-        manifest = store.Manifest(self.reference.spec.hash, *name, record.digest, shards)
-        store.commit_checkpoint(self._log, manifest, self._append)
-        return events.Saved(record.step)
+        reference.check()
+        return store.Manifest(reference.spec.hash, *name, record.digest, shards)
 
     def _reference_for(self, amendments: tuple[store.Amended, ...]) -> Reference:
         change = change_for(self._job, self._log, amendments)
@@ -345,7 +361,7 @@ class _Generation:
                 raise Refused(f"Something else is writing to {log.store.url}. Use another --run.")
             if isinstance(entry, store.Retired):
                 left = tuple(each for each in entry.checkpoints if each in log.state.checkpoints)
-                entry = store.Retired(left, entry.damage)
+                entry = replace(entry, checkpoints=left)
             if log.state.amendments == amendments:
                 continue
             self.amended = True
@@ -367,13 +383,13 @@ def _hostname() -> str:
     return hostname_of(machine.name(), None)
 
 
-def _test_kernels(place: store.Store, isa: str | None) -> None:
-    """The log is told of a failure, if these are the kernels that the run last trained with."""
+def _test_kernels(place: store.Store) -> None:
+    """The log is told of a failure, since this machine may have trained the run."""
     try:
         selftest.check()
     except selftest.WrongAnswer as error:
         log, host = store.RunLog(place), Suspect(socket.gethostname(), _hostname(), False)
-        while (current := log.state.current) and current.layout.get("isa") == isa:
+        while current := log.state.current:
             entry = self_tests.entry_for(host, current.number, str(error), log.state)
             if not entry or log.append(entry):
                 break

@@ -171,7 +171,7 @@ class Retired(Struct, frozen=True, tag="retired"):
     """Allows checkpoints to be deleted. With `damage` they are set aside, and files stay.
 
     It also retires the suspicion of the `readmitted` hostnames, keeps the `pinned` steps, and
-    records a `failed` self-test.
+    records a `failed` self-test, or how far the steps that it casts doubt on are `rechecked`.
     """
 
     checkpoints: tuple[Checkpoint, ...]
@@ -179,6 +179,7 @@ class Retired(Struct, frozen=True, tag="retired"):
     readmitted: tuple[str, ...] = ()
     pinned: tuple[Number, ...] = ()
     failed: FailedTest | None = None
+    rechecked: Checkpoint | None = None
 
 
 class Ended(Struct, frozen=True, tag="ended"):
@@ -268,6 +269,7 @@ class RunState(Struct, frozen=True):
     amendments: tuple[Amended, ...] = ()
     followed: Number = 0  # how many of them the last generation began with
     self_tests: SelfTests = SelfTests()
+    rechecked: Checkpoint | None = None  # from which a recheck goes on; nothing else uses it
 
     @property
     def all_amendments(self) -> tuple[Amended, ...]:

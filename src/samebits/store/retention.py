@@ -137,9 +137,11 @@ def is_garbage(state: RunState, step: int, generation: int) -> bool:
 
     Once true, this stays true, so a writer with a stale `state` can do no harm.
     """
-    if any((c.step, c.generation) == (step, generation) for c in state.stored):
+    rechecked = (state.rechecked,) if state.rechecked else ()
+    if any((c.step, c.generation) == (step, generation) for c in state.stored + rechecked):
         return False
     if any((step, generation) in fault.set_aside for fault in state.checks.faults):
         return False
-    overtaken = any(c.generation == generation and c.step > step for c in state.checkpoints)
+    saved = state.checkpoints + rechecked
+    overtaken = any(c.generation == generation and c.step > step for c in saved)
     return generation < state.generation or overtaken or state.checks.discarded(step, generation)

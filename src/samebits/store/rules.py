@@ -22,6 +22,7 @@ from samebits.store.entries import (
     settled,
 )
 from samebits.store.faults import Fault
+from samebits.store.self_tests import FailedTest
 
 
 def fold(state: RunState, entry: Entry) -> RunState:
@@ -45,7 +46,10 @@ def fold(state: RunState, entry: Entry) -> RunState:
             checks = state.checks.after_readmitting(entry.readmitted)
             state = _pin(state, entry.pinned)
             if entry.failed:
-                state = replace(state, self_tests=state.self_tests.after_failure(entry.failed))
+                state = _note_failure(state, entry.failed)
+            if entry.rechecked:
+                _require_live(state, entry.rechecked.generation)
+                state = replace(state, rechecked=entry.rechecked)
             return replace(_retire(state, entry.checkpoints), damaged=damaged, checks=checks)
         case Ended():
             _require_live(state, entry.generation)
@@ -59,7 +63,8 @@ def fold(state: RunState, entry: Entry) -> RunState:
             checks = state.checks.after_rewind(entry.step, entry.fault)
             tests = state.self_tests.after_rewind(entry.step, entry.fault)
             state = settled(_rewind(settled(state) if entry.settles else state, entry))
-            state = replace(state, lost=state.lost + entry.lost, checks=checks, self_tests=tests)
+            state = replace(state, lost=state.lost + entry.lost, checks=checks)
+            state = replace(state, self_tests=tests, rechecked=None)
             return _go_forward(state, entry.found) if entry.found else state
         case Amended():
             return _amend(state, entry)
@@ -109,7 +114,7 @@ def _advance(state: RunState, entry: Steps) -> RunState:
         _require((passed.cleared or 0) < position, f"step {passed.cleared} can't be cleared yet")
         state = replace(state, checks=state.checks.after_pass(passed, state.current.hostnames))
     if state.self_tests.failed:
-        state = replace(state, self_tests=replace(state.self_tests, failed=()))
+        state = replace(state, self_tests=replace(state.self_tests, failed=()), rechecked=None)
     checks = state.checks.after_step(position)
     return replace(state, position=position, step=max(state.step, position), checks=checks)
 
@@ -128,6 +133,13 @@ def _save(state: RunState, checkpoint: Checkpoint) -> RunState:
         tests = state.self_tests.after_save(current.workers, loaded, checkpoint.step)
         state = replace(state, self_tests=tests)
     return replace(state, checkpoints=(*state.checkpoints, checkpoint))
+
+
+def _note_failure(state: RunState, test: FailedTest) -> RunState:
+    """A recheck begins again, unless this machine has only failed once more."""
+    known = {(each.host.hostname, each.step) for each in state.self_tests.failed}
+    rechecked = state.rechecked if (test.host.hostname, test.step) in known else None
+    return replace(state, self_tests=state.self_tests.after_failure(test), rechecked=rechecked)
 
 
 def _pin(state: RunState, steps: tuple[int, ...]) -> RunState:

@@ -34,6 +34,13 @@ class SelfTests(Struct, frozen=True, omit_defaults=True):
     def last_saved_by(self, hostname: str) -> int:
         return max((s.last for s in self.saved if share_cores(s.machine, hostname)), default=0)
 
+    def last_unnamed(self, step: int) -> int:
+        """The last up to `step` with no machine, as 0.3.0 saved it or an older log took it up."""
+        for span in sorted(self.saved, key=lambda each: -each.last):
+            if span.first <= step <= span.last:
+                step = span.first - 1
+        return step
+
     def after_save(self, hostnames: Collection[str], loaded: int, step: int) -> "SelfTests":
         recent = (each for each in self.saved if each.last >= step - STEPS_REMEMBERED)
         new = (Gap(loaded + 1, step, name) for name in hostnames)
@@ -45,7 +52,11 @@ class SelfTests(Struct, frozen=True, omit_defaults=True):
 
     def after_rewind(self, step: int, fault: Fault | None) -> "SelfTests":
         barred = {host.hostname for host in fault.hosts if host.confirmed} if fault else set()
-        left = (each for each in self.failed if each.host.hostname not in barred)
+        left = (
+            each
+            for each in self.failed
+            if each.host.hostname not in barred or 0 < each.step <= step  # Its steps still stand.
+        )
         return SelfTests(
             joined(replace(each, last=min(each.last, step)) for each in self.saved),
             tuple(replace(each, step=min(each.step, step)) for each in left),

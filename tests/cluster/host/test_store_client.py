@@ -5,7 +5,15 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from samebits.cluster.host.store_client import StoreClient
-from samebits.cluster.protocol.requests import ReadLease, WriteLease
+from samebits.cluster.protocol.requests import (
+    ReadLease,
+    ReadLog,
+    StartRun,
+    TakeProofs,
+    WriteLease,
+    WriteProof,
+)
+from samebits.errors import Unavailable
 from samebits.store import open_store
 from samebits.store.lease import LEASES, Lease
 
@@ -58,3 +66,16 @@ def test_a_lease_that_is_listed_but_cant_be_read_is_free(ask, tmp_path):
     assert ask(ReadLease()) == Lease(8, released=True)
     for number in (9, 10, 11):
         assert ask(WriteLease(Lease(number, "a"))) == Lease(number, "a")
+
+
+def test_a_leader_whose_mount_is_away_does_not_say_that_a_proof_is_missing(tmp_path):
+    run = tmp_path / "run"
+    client = StoreClient(open_store(run).with_patience(0.1), b"{}", {})
+    for request in ReadLog(), StartRun(), WriteProof("a"):
+        assert not client.perform(request).failure
+    run.rename(tmp_path / "away")
+    run.mkdir()
+    reply = client.perform(TakeProofs(("a",)))
+    assert reply.failure and reply.failure.exit_code == Unavailable.exit_code
+    (tmp_path / "away").replace(run)
+    assert client.perform(TakeProofs(("a", "b"))).answer == ("a",)

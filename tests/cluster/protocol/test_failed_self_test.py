@@ -1,11 +1,14 @@
 """A fault may be so bad that the ranks' next start shows it before any spot check does."""
 
+from functools import partial
+
 import pytest
 
 from samebits.arithmetic.selftest import WrongAnswer
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged
 from samebits.store import Rewound, RunLog
+from samebits.store.folders import list_folders
 from tests.cluster.protocol.test_after_a_void import kill_all
 from tests.cluster.protocol.test_search import err_unseen
 from tests.cluster.protocol.test_voiding import run_to
@@ -210,3 +213,64 @@ def test_sound_steps_are_rechecked_once_and_kept(spot_checks, is_amended):
         world.run(2 * TIMEOUT)
     assert sum(each.cause.startswith("to recheck") for each in world.promises.generations) == 1
     assert goes_on_undisturbed(world, TIMEOUT) and not world.promises.faults
+
+
+@pytest.mark.parametrize("spoils", [False, True])
+def test_with_no_spot_checks_a_barred_machines_steps_go_only_if_they_differ(spoils):
+    world = World(0, ENDLESS, Checkpoints(every=10), Cluster(spot_checks=0))
+    world.launch(4, joining=True)
+    run_to(world, 20)
+    err_unseen(world, bad := members(world)[0], 25 if spoils else ENDLESS)
+    run_to(world, 27)
+    bad.terminate()
+    run_to(world, 100)
+    again = Host(world, address=bad.address, joining=True)
+    again.illness, world.wrong[bad.address] = ILLNESS, 0
+    world.run(6 * TIMEOUT)
+    assert world.promises.barred == {bad.address} and not world.promises.wrong_steps
+    assert [fault.kept for fault in world.promises.faults if fault.checkpoints] == [25] * spoils
+    assert goes_on_undisturbed(world, TIMEOUT)
+
+
+@pytest.mark.parametrize("is_amended", [False, True])
+def test_a_recheck_begins_before_the_first_step_that_is_not_cleared(is_amended):
+    def err_once(ranks, step):
+        if (ranks.plan.generation, step) == (1, 15):
+            ranks.blocks = {id: value ^ 4 for id, value in ranks.blocks.items()}
+            ranks.erred[step] = None
+
+    world = World(0, ENDLESS, Checkpoints(every=10))
+    world.sweep, world.sabotage = 500, err_once
+    world.excuses.add(Diverged)
+    world.launch(1, joining=True)
+    run_to(world, 30)
+    if is_amended:
+        amend(world)
+    run_to(world, 200)
+    started_again(world, list(world.listening))
+    world.finish()
+    (sound,) = world.launch(1, joining=True)
+    world.finish(4 * TIMEOUT)
+    assert "Step 15 was redone" in sound.result.text
+
+
+@pytest.mark.parametrize("end", [Host.terminate, Host.kill])
+def test_a_long_recheck_outlasts_preemptions_and_leaves_no_files(end):
+    world = World(0, ENDLESS, Checkpoints(every=20), Cluster(spot_checks=0))
+    world.excuses.add(Diverged)
+    first = Host(world, joining=True, until=300)
+    world.finish()
+    Host(world, joining=True, until=400)
+    world.finish()
+    Host(world, address=first.address, joining=True).illness = ILLNESS
+    world.finish()
+    for _ in range(15):
+        host = Host(world, joining=True)
+        assert world.run(3 * TIMEOUT, partial(getattr, host, "ranks"))
+        world.run(12)
+        end(host)
+        world.finish()
+    assert world.promises.step > 440 and not world.promises.faults
+    rechecks = {g.number for g in world.promises.generations if g.cause.startswith("to recheck")}
+    assert len(rechecks) > 2
+    assert not any(folder.generation in rechecks for folder in list_folders(world.store))

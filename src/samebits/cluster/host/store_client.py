@@ -65,6 +65,8 @@ class StoreClient:
                 self._store.create(f"{PROOFS}/{name}", [b"\n"])
             case requests.TakeProofs(names):
                 found = self._store.each(self._take_proof, names)
+                if not all(found):
+                    self._require_own_log()
                 return tuple(name for name, there in zip(names, found, strict=True) if there)
             case requests.ReadLog():
                 self._log = RunLog(self._store)
@@ -135,6 +137,17 @@ class StoreClient:
                 ):
                     return tuple(host.name for host in began.hosts)
         return ()
+
+    def _require_own_log(self) -> None:
+        """A file that is missing says nothing of its writer, while this host's mount is away."""
+
+        def look() -> None:
+            if self._store.backend.size(name) is None:
+                raise OSError("The run's folder was restored, deleted or unmounted")
+
+        if entries := self._log.state.entries:
+            name = entry_name(entries - 1)
+            self._store.retry("read", name, look)
 
     def _take_proof(self, name: str) -> bool:
         if there := self._store.read(f"{PROOFS}/{name}") is not None:

@@ -8,12 +8,13 @@ from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.backtracking import Redo
+from samebits.cluster.protocol.self_tests import difference_from_saved
 from samebits.errors import Diverged
 from samebits.results.digest import finish
 from samebits.results.held_out import is_due
 from samebits.results.record import StepRecord, redo_difference
 from samebits.results.times import Times
-from samebits.store.entries import Steps
+from samebits.store.entries import Checkpoint, Steps
 from samebits.store.faults import Passed
 from samebits.store.loading import Loading
 from samebits.store.retention import SHORTEST_INTERVAL, save_interval
@@ -36,6 +37,7 @@ class CommitTracker:
     A redone step that differs ends the generation. If it `checks_second_try`, the ranks first train
     on, with nothing committed, until the spot checks have cleared that step or have named a host.
     That is not needed if it repeats an `earlier` redo. One that `only_compares` commits nothing.
+    A step with no record is compared with the checkpoints that it `rechecks`.
     """
 
     def __init__(
@@ -50,6 +52,7 @@ class CommitTracker:
         checks_second_try: bool = False,
         earlier: Redo | None = None,
         only_compares: bool = False,
+        rechecks: tuple[Checkpoint, ...] = (),
     ) -> None:
         self.plan = plan
         self.workers = plan.workers
@@ -70,6 +73,7 @@ class CommitTracker:
         self.saving_since: float | None = None
         self.interval = plan.saving.seconds or SHORTEST_INTERVAL
         self._logged = logged
+        self._rechecks = rechecks
         self._times, self._last_step, self._began = times or Times(), last_step, now
         self._passed = Passed(0)  # with `steps`
         self._cleared, self._turns = 0, plan.turns
@@ -231,7 +235,11 @@ class CommitTracker:
         record = replace(parts[self.workers[0]].record, digest=digest)
         logged = self._logged.pop(record.step, None)
         checks = parts[self.workers[0]].spot_checks
-        if logged and not self.differing and (text := redo_difference(record, logged)):
+        if logged:
+            text = redo_difference(record, logged)
+        else:
+            text = difference_from_saved(record, self._rechecks)
+        if text and not self.differing:
             self.differing = m.Finding(self.plan.generation, record.step, (), text)
             self.redo = Redo(self.plan, record.step, text)
             if (earlier := self._earlier) and earlier.can_judge(self.plan):

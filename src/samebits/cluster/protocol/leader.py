@@ -15,7 +15,7 @@ from samebits.cluster.protocol.backtracking import VoidedTry
 from samebits.cluster.protocol.commit_tracker import CommitTracker, SaveCost
 from samebits.cluster.protocol.context import Context, Setup
 from samebits.cluster.protocol.ending import Ending
-from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
+from samebits.cluster.protocol.failure_policy import FailurePolicy
 from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.monitor import AMENDED, GenerationMonitor
@@ -60,7 +60,7 @@ class Leader:
         self._miscomputed: set[str] = set()  # hostnames, until a generation has logged that
         self._failures_heard: set[tuple[str, int]] = set()  # of self-tests: host and generation
         self._recheck: self_tests.Recheck | None = None  # what the newest generation is for
-        self._rechecked: set[int] = set()
+        self._not_rechecked: set[int] = set()  # the last steps of those whose data is gone
         self._steps_down = False
         self._fruitless = 0
         self._start_at = self._log_at = self._look_at = 0.0
@@ -213,8 +213,7 @@ class Leader:
             self._on_difference(tracker.differing, tracker)
             return
         verdict = monitor.verdict(state)
-        if self._recheck and (tracker.stopped or verdict.end):
-            self._on_rechecked(self._recheck, verdict, tracker)
+        if self._recheck and self._ends_recheck(self._recheck, verdict.end, tracker.saved):
             return
         if tracker.only_compares and (tracker.stopped or verdict.end):
             self._on_compared(tracker.plan, verdict.end)
@@ -288,7 +287,7 @@ class Leader:
         else:
             membership.losses.clear()
             place = partial(self._place, pongs, resizing)
-            self._recheck = self_tests.recheck_due(state, self._rechecked, self._policy.damaged)
+            self._recheck = self_tests.recheck_due(state, self._not_rechecked, self._policy.damaged)
             compares = checkpoint and backtracking.may_compare_voided_step(state, checkpoint.step)
             if checkpoint and compares and not self._recheck:
                 self._log.ask(requests.FindVoidedTry(checkpoint), place)
@@ -432,8 +431,9 @@ class Leader:
         now, steps = self._context.now, self._setup.steps
         checked = backtracking.checks_second_try(self._log.state) and not self._recheck
         logged = {tried.step: tried.record} if tried else logged
-        only_compares = bool(self._recheck or (tried and tried.needs_a_trial(plan.step)))
-        search = checked, self._redos.pending, only_compares
+        only_compares = bool(tried and tried.needs_a_trial(plan.step))
+        rechecks = self._log.state.checkpoints if self._recheck else ()
+        search = checked, self._redos.pending, only_compares, rechecks
         tracker = CommitTracker(plan, logged, self._save_costs, now, streaks, times, steps, *search)
         self._monitor = GenerationMonitor(self._context, self.membership, self._policy, tracker)
         self._log.collect_later()
@@ -489,20 +489,19 @@ class Leader:
             self._log.propose(entry, partial(self._failures_heard.add, heard), afresh=self.advance)
             return
 
-    def _on_rechecked(
-        self, recheck: self_tests.Recheck, verdict: Verdict, tracker: CommitTracker
-    ) -> None:
-        state, failure = self._log.state, verdict.end
-        if stop := difference_behind(verdict, tracker, state):
-            self._ending.fail(stop.failure, stop.step)
-            return
-        if failure:
-            if failure.exit_code != Refused.exit_code or not recheck.has_an_old_spec(state):
-                self._ending.fail(failure)
-                return
+    def _ends_recheck(
+        self, recheck: self_tests.Recheck, failure: m.Failure | None, saved: int
+    ) -> bool:
+        if saved == recheck.last:
+            self._cause = "the rechecked steps agree with the log"
+            return True
+        is_old = recheck.has_an_old_spec(self._log.state)
+        if failure and failure.exit_code == Refused.exit_code and is_old:
             self.membership.tell_all(m.Notice(recheck.not_done(failure.text)))
-        self._rechecked.add(recheck.last)
-        self._cause = "resumed" if failure else "the rechecked steps agree with the log"
+            self._not_rechecked.add(recheck.last)
+            self._cause = "resumed"
+            return True
+        return False
 
     def _on_compared(self, plan: m.GenerationPlan, failure: m.Failure | None) -> None:
         """The old spec's data may be gone, and that must not end a job which needs it no more."""
@@ -513,7 +512,12 @@ class Leader:
 
     def _on_difference(self, finding: m.Finding, tracker: CommitTracker) -> None:
         if self._recheck:
-            self._ending.fail(self._recheck.failure(finding, self._log.state), finding.step)
+            state = self._log.state
+            finding = self._recheck.finding(finding, state)
+            if finding.hosts:
+                self._void(partial(wrong_hosts.void_for_finding, finding))
+            else:
+                self._ending.fail(wrong_hosts.advice_for_redo(finding, state), finding.step)
             return
         match self._redos.judge(finding, tracker, self._log.state):
             case Void(entry_for):
@@ -556,6 +560,8 @@ class Leader:
         """Start the next write that is due, if there is one. What is whole outlives a halt."""
         tracker, now = monitor.tracker, self._context.now
         generation, interval = tracker.plan.generation, 2 * self._context.beat
+        if self._recheck and tracker.steps:  # The log has them already.
+            tracker.committed = tracker.take_steps().records[-1].step
         damaged = {
             c: text for c, text in self._policy.damaged.items() if c in self._log.state.checkpoints
         }
@@ -566,7 +572,8 @@ class Leader:
             self._log.propose(retired, collect, afresh=self.advance)
         elif parts := tracker.whole_checkpoint():
             step, shards = parts[0].step, tuple(shard for part in parts for shard in part.shards)
-            self._log.commit(
+            commit = self._log.keep_recheck if self._recheck else self._log.commit
+            commit(
                 Manifest(self._setup.spec_hash, step, generation, tracker.digests[step], shards),
                 saved=partial(self._on_saved, tracker, parts),
                 lost=partial(self._on_lost_save, monitor, step),
@@ -584,7 +591,6 @@ class Leader:
     def _on_steps(self, tracker: CommitTracker, entry: log.Steps) -> None:
         tracker.committed = entry.records[-1].step
         self._redos.on_committed(tracker.committed)
-        self._rechecked.clear()
         news = m.Committed(
             entry.generation, tracker.orders, entry.records, None, self._log.state.entries
         )
@@ -598,9 +604,8 @@ class Leader:
     def _on_saved(self, tracker: CommitTracker, parts: list[m.Written]) -> None:
         tracker.on_saved(parts, self._context.now)
         self._policy.on_saved(tracker.workers)
-        self.membership.tell_all(
-            m.Committed(tracker.plan.generation, tracker.orders, saved=tracker.saved)
-        )
+        saved = None if self._recheck else tracker.saved
+        self.membership.tell_all(m.Committed(tracker.plan.generation, tracker.orders, saved=saved))
 
     def _on_lost_save(self, monitor: GenerationMonitor, step: int, failure: m.Failure) -> None:
         monitor.on_lost_save(step, failure)

@@ -7,7 +7,7 @@ from samebits.cluster.protocol import requests
 from samebits.cluster.protocol.context import Context, Then
 from samebits.store.checkpoints import Manifest
 from samebits.store.commit import commit_protocol, retired_between
-from samebits.store.entries import Ended, Entry, RunState, Saved, Steps
+from samebits.store.entries import Checkpoint, Ended, Entry, Retired, RunState, Saved, Steps
 
 
 class LogWriter:
@@ -24,7 +24,7 @@ class LogWriter:
         self.collection_began = 0.0
         self._retired: frozenset[str] | None = frozenset()  # None stands for all there ever were
 
-    def append(self, entry: Steps | Saved | Ended, then: Callable[[], None]) -> None:
+    def append(self, entry: Steps | Saved | Retired | Ended, then: Callable[[], None]) -> None:
         """For entries that hold whichever older checkpoints are kept, and whoever is barred."""
         if isinstance(entry, Steps) and not self.state.may_commit(entry.records[-1].step):
             self._fenced()  # The ranks have run past an amendment's first step with the old spec.
@@ -74,6 +74,21 @@ class LogWriter:
                     self.propose(retired, go_on, afresh=go_on)
 
         proceed(None)
+
+    def keep_recheck(self, manifest: Manifest, saved: Callable[[], None], lost: Then) -> None:
+        """`commit` for a recheck's progress, which never becomes one of the run's checkpoints."""
+
+        def logged() -> None:
+            saved()
+            self.collect_later()
+
+        def written(result: Checkpoint | m.Failure) -> None:
+            if isinstance(result, m.Failure):
+                lost(result)
+            else:
+                self.append(Retired((), rechecked=result), logged)
+
+        self.ask(requests.WriteManifest(manifest), written)
 
     def collect_later(self, all_retired: bool = False) -> None:
         self.collection_due = True

@@ -3,32 +3,34 @@
 The failure is logged, and nothing more is committed until hosts that pass have judged it:
 
 - If one of them was in the job with the failed host, it is that machine which is bad. It is barred,
-  and its steps are voided, as after a spot check.
-- Otherwise they recheck its last steps: they compute them again, and compare them with the log.
-  If all agree the run goes on, and has lost nothing. If not, the job ends.
+  and the steps that await its spot checks are voided, as after any that it fails.
+- They recheck its last steps that still stand: they compute them again, and compare them with the
+  log. If all agree the run has lost nothing. If not, a barred machine's steps are voided, and with
+  none to blame the job ends.
 """
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
-from samebits.cluster.protocol.wrong_hosts import advice_for_redo, has_worked_before
+from samebits.cluster.protocol.wrong_hosts import has_worked_before
+from samebits.results.record import StepRecord, redo_difference
 from samebits.store.entries import Checkpoint, Retired, RunState
-from samebits.store.faults import Suspect
+from samebits.store.faults import STEPS_REMEMBERED, Suspect, share_cores
 from samebits.store.self_tests import FailedTest
 from samebits.text import step_range
 
-STEPS_RECHECKED = 100  # at most, unless the nearest checkpoint is further back
+STEPS_RECHECKED = 100  # as far as they have checkpoints, if no spot checks say where to begin
 
 
 class Recheck(NamedTuple):
-    """The steps after `checkpoint` up to `last`, the last that machine `hostname` saved."""
+    """The steps after `checkpoint` up to `last`, which a failed `test` casts doubt on."""
 
     checkpoint: Checkpoint | None
     last: int
-    hostname: str
+    test: FailedTest
 
     @property
     def start(self) -> int:
@@ -37,7 +39,7 @@ class Recheck(NamedTuple):
     @property
     def cause(self) -> str:
         steps = step_range(self.start + 1, self.last)
-        return f"to recheck {steps}, as {self.hostname} failed a self-test"
+        return f"to recheck {steps}, as {self.test.host.hostname} failed a self-test"
 
     def has_an_old_spec(self, state: RunState) -> bool:
         """Its data may then be gone, and that must not end a job which needs it no more."""
@@ -46,9 +48,12 @@ class Recheck(NamedTuple):
     def not_done(self, reason: str) -> str:
         return f"It was not possible {self.cause}: {reason}"
 
-    def failure(self, finding: m.Finding, state: RunState) -> m.Failure:
-        text = f"Machine {self.hostname} trained, and then failed a self-test. {finding.text}"
-        return advice_for_redo(replace(finding, text=text), state)
+    def finding(self, differing: m.Finding, state: RunState) -> m.Finding:
+        """It names the host only if that is barred."""
+        host = replace(self.test.host, confirmed=True)
+        is_barred = state.checks.against(host.name, host.hostname, confirmed=True)
+        text = f"Machine {host.hostname} trained, and then failed a self-test. {differing.text}"
+        return replace(differing, hosts=(host,) if is_barred else (), text=text, at_start=True)
 
 
 def miscomputed(pongs: Iterable[m.Pong]) -> dict[m.Peer, m.Trouble]:
@@ -58,19 +63,23 @@ def miscomputed(pongs: Iterable[m.Pong]) -> dict[m.Peer, m.Trouble]:
 def entry_for(host: Suspect, generation: int, text: str, state: RunState) -> Retired | None:
     """None if the log knows, or if the machine isn't in doubt and had no part in a checkpoint."""
     earlier = [test for test in state.self_tests.failed if test.host.hostname == host.hostname]
-    faults = (fault for fault in state.checks.faults if fault.generation >= generation)
-    is_judged = any(suspect.name == host.name for fault in faults for suspect in fault.hosts)
-    if is_judged or any(test.generation >= generation for test in earlier):
+    if _was_barred(host, generation, state) or any(t.generation >= generation for t in earlier):
         return None
     known = (test.step for test in earlier if not test.guessed)
     step = max([state.self_tests.last_saved_by(host.hostname), *known])
+    unnamed = state.self_tests.last_unnamed(state.saved)
     if not step and has_worked_before(host.hostname, state.saved, state):
-        step = state.saved  # Releases up to 0.3.0 didn't record who saved.
+        step = unnamed if unnamed > max(0, state.saved - STEPS_REMEMBERED) else state.saved
     if step or state.checks.against(host.name, host.hostname, confirmed=False):
         return Retired((), failed=FailedTest(host, generation, step, text))
-    if state.saved > state.first_step and not state.self_tests.saved:
+    if unnamed == state.saved > state.first_step:
         return Retired((), failed=FailedTest(host, generation, state.saved, text, guessed=True))
     return None
+
+
+def _was_barred(host: Suspect, generation: int, state: RunState) -> bool:
+    faults = (fault for fault in state.checks.faults if fault.generation >= generation)
+    return any(suspect.name == host.name for fault in faults for suspect in fault.hosts)
 
 
 def witnessed(
@@ -82,29 +91,51 @@ def witnessed(
         is_back = any(test.host.means(host.name, host.hostname) for host in plan.working_hosts)
         if test.guessed or (is_back and test.generation < plan.generation):
             continue
-        if any(first <= test.generation for first in joined):
-            is_spoiled = test.step and not state.checks.is_checked(test.step)
-            step = test.step if is_spoiled else state.step + 1
+        has_witness = any(first <= test.generation for first in joined)
+        if has_witness and not _was_barred(test.host, test.generation, state):
             text = f"Host {test.host.name} computes wrongly. {test.text}"
             hosts = (replace(test.host, confirmed=True),)
-            return m.Finding(test.generation, step, hosts, text, at_start=True)
+            return m.Finding(test.generation, state.step + 1, hosts, text, at_start=True)
+    return None
+
+
+def difference_from_saved(record: StepRecord, checkpoints: Iterable[Checkpoint]) -> str | None:
+    """A checkpoint that an older log took up is all that it knows of those steps."""
+    for saved in checkpoints:
+        if saved.step == record.step:
+            return redo_difference(record, replace(record, digest=saved.digest))
     return None
 
 
 def recheck_due(
-    state: RunState, done: Collection[int], damaged: Collection[Checkpoint]
+    state: RunState, skipped: Collection[int], damaged: Collection[Checkpoint]
 ) -> Recheck | None:
-    """`done` has the last step of each recheck that has agreed."""
+    """The earliest that is left. `skipped` has the last step of each that could not be done."""
     starts: dict[int, Checkpoint | None] = {} if state.origin else {0: None}
     starts |= {each.step: each for each in state.checkpoints if each not in damaged}
-    for test in state.self_tests.failed:
-        last = min(test.step, state.saved)  # Later steps are redone anyway.
-        if not (before := [step for step in starts if step < last]):
-            continue
-        near = (step for step in before if step >= last - STEPS_RECHECKED)
-        unamended = (step for step in near if (state.boundary(step) or last) >= last)
-        start = min(unamended, default=max(before))
-        last = min(last, state.boundary(start) or last)
-        if last not in done:
-            return Recheck(starts[start], last, test.host.hostname)
+    progress = None if state.rechecked in damaged else state.rechecked
+    agreed = progress.step if progress else 0
+    due = (each for test in state.self_tests.failed for each in _rechecks(test, starts, state))
+    for recheck in sorted(due, key=lambda each: each.start):
+        if recheck.last > agreed and recheck.last not in skipped:
+            return recheck._replace(checkpoint=progress) if recheck.start < agreed else recheck
     return None
+
+
+def _rechecks(
+    test: FailedTest, starts: dict[int, Checkpoint | None], state: RunState
+) -> Iterator[Recheck]:
+    """One for each spec that the steps in doubt had. Unsaved ones are redone anyway."""
+    own = min(test.step, state.saved)
+    if not own:
+        return
+    last = max(own, state.self_tests.last_unnamed(state.saved))
+    marks = state.checks.marks().items()
+    uncleared = (mark for name, mark in marks if share_cores(name, test.host.hostname))
+    near = (step for step in starts if step >= own - STEPS_RECHECKED)
+    after = max(min([own - 1, *uncleared, *near]), own - STEPS_REMEMBERED)
+    reached = max((step for step in starts if step <= after), default=0)
+    for start in sorted(starts):
+        if reached <= start < last:
+            reached = min(last, state.boundary(start) or last)
+            yield Recheck(starts[start], reached, test)
