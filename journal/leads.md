@@ -9,7 +9,7 @@ Model testers saw each of these once, or only read it in the code, while they tr
 
 **Spot checks**
 
-- A host in doubt that keeps joining a sound job still costs a restart for each term of its quarantine.
+- A host that gets SIGTERM just as a `rewind` lands prints the step from before the rewind.
 
 **Data**
 

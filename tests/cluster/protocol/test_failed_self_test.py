@@ -3,8 +3,10 @@
 from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
 from samebits.arithmetic.selftest import WrongAnswer
+from samebits.cluster.protocol import leader
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged
 from samebits.store import Rewound, RunLog
@@ -233,14 +235,16 @@ def test_with_no_spot_checks_a_barred_machines_steps_go_only_if_they_differ(spoi
 
 
 @pytest.mark.parametrize("is_amended", [False, True])
-def test_a_recheck_begins_before_the_first_step_that_is_not_cleared(is_amended):
+@pytest.mark.parametrize("spot_checks", [0, 0.01])
+def test_a_recheck_begins_before_the_first_step_that_is_not_cleared(is_amended, spot_checks):
     def err_once(ranks, step):
         if (ranks.plan.generation, step) == (1, 15):
             ranks.blocks = {id: value ^ 4 for id, value in ranks.blocks.items()}
             ranks.erred[step] = None
 
-    world = World(0, ENDLESS, Checkpoints(every=10))
-    world.sweep, world.sabotage = 500, err_once
+    world = World(0, ENDLESS, Checkpoints(every=10), Cluster(spot_checks=spot_checks))
+    world.sweep = 500 if spot_checks else 0
+    world.sabotage = err_once
     world.excuses.add(Diverged)
     world.launch(1, joining=True)
     run_to(world, 30)
@@ -274,3 +278,16 @@ def test_a_long_recheck_outlasts_preemptions_and_leaves_no_files(end):
     rechecks = {g.number for g in world.promises.generations if g.cause.startswith("to recheck")}
     assert len(rechecks) > 2
     assert not any(folder.generation in rechecks for folder in list_folders(world.store))
+
+
+def test_steps_with_no_spot_checks_are_rechecked_if_the_log_names_no_machine(monkeypatch):
+    def next_generation(*arguments):  # The first is as release 0.3.0 logged it.
+        plan, entry = real(*arguments)
+        return plan, replace(entry, workers=()) if entry.number == 1 else entry
+
+    real = leader.next_generation
+    monkeypatch.setattr(leader, "next_generation", next_generation)
+    world = failed_alone(0, spoils=True, successor=True)
+    (sound,) = world.launch(1, joining=True)
+    world.finish(4 * TIMEOUT)
+    assert "Step 26 was redone" in sound.result.text

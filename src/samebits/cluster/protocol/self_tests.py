@@ -22,8 +22,6 @@ from samebits.store.faults import STEPS_REMEMBERED, Suspect, share_cores
 from samebits.store.self_tests import FailedTest
 from samebits.text import step_range
 
-STEPS_RECHECKED = 100  # as far as they have checkpoints, if no spot checks say where to begin
-
 
 class Recheck(NamedTuple):
     """The steps after `checkpoint` up to `last`, which a failed `test` casts doubt on."""
@@ -72,8 +70,10 @@ def entry_for(host: Suspect, generation: int, text: str, state: RunState) -> Ret
         step = unnamed if unnamed > max(0, state.saved - STEPS_REMEMBERED) else state.saved
     if step or state.checks.against(host.name, host.hostname, confirmed=False):
         return Retired((), failed=FailedTest(host, generation, step, text))
-    if unnamed == state.saved > state.first_step:
-        return Retired((), failed=FailedTest(host, generation, state.saved, text, guessed=True))
+    oldest = max(state.first_step, state.saved - STEPS_REMEMBERED)
+    had_no_checks = state.checks.unchecked(oldest, unnamed) == ((oldest + 1, unnamed),)
+    if had_no_checks or unnamed == state.saved > state.first_step:
+        return Retired((), failed=FailedTest(host, generation, unnamed, text, guessed=True))
     return None
 
 
@@ -132,8 +132,10 @@ def _rechecks(
     last = max(own, state.self_tests.last_unnamed(state.saved))
     marks = state.checks.marks().items()
     uncleared = (mark for name, mark in marks if share_cores(name, test.host.hostname))
-    near = (step for step in starts if step >= own - STEPS_RECHECKED)
-    after = max(min([own - 1, *uncleared, *near]), own - STEPS_REMEMBERED)
+    stays = [s for s in state.self_tests.saved if share_cores(s.machine, test.host.hostname)]
+    began = min((stay.first for stay in stays), default=1)
+    unchecked = (first - 1 for first, _ in state.checks.unchecked(began - 1, own))
+    after = max(min([own - 1, *uncleared, *unchecked]), own - STEPS_REMEMBERED)
     reached = max((step for step in starts if step <= after), default=0)
     for start in sorted(starts):
         if reached <= start < last:
