@@ -6,9 +6,9 @@
 
 **Cause:** A writer looked for the entry before its own once, and then retried the write for up to 30 seconds. A model that reviewed the fix found the same for a manifest (`manifest_is_committed_under_an_empty_mount_point`).
 
-**Fix:** A command notes the mount point that the run is under, as it does [for `checkpoints/`](saves_go_under_the_empty_mount_point_of_checkpoints.md). While that is no mount point, every write, listing and miss is an outage.
+**Fix:** A command notes the mount point that the run is under, as it does [for `checkpoints/`](saves_go_under_the_empty_mount_point_of_checkpoints.md). While that is no mount point, every write, listing and miss is an outage. And since a plain folder can be swapped too, no entry but the first makes `log/`.
 
-Two first tries failed. To look for the previous entry around each write took a leader too many store calls. To require `log/` was fooled by a leftover one (`entry_is_committed_beside_a_leftover_log`).
+Two first tries failed. To look for the previous entry around each write took a leader too many store calls. To require only `log/` was fooled by a leftover one (`entry_is_committed_beside_a_leftover_log`).
 
 **Test:** `tests/store/test_unmounted.py`: `test_nothing_is_committed_under_the_runs_own_mount_point`.
 

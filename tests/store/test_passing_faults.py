@@ -3,6 +3,7 @@
 import errno
 import itertools
 import os
+import shutil
 import signal
 import threading
 import time
@@ -10,7 +11,7 @@ import time
 import pytest
 
 from samebits.errors import Damaged, Refused, Unavailable
-from samebits.store import RunLog, open_store, read_manifest
+from samebits.store import Rewound, RunLog, open_store, read_manifest
 from tests import needs
 from tests.store.servers import use_azure
 from tests.store.test_rejections import UNANSWERED, Handler, server  # noqa: F401
@@ -45,6 +46,35 @@ def test_a_store_that_looks_empty_for_a_while_has_lost_nothing(store, saved, ans
 def test_a_store_that_stays_empty_is_unavailable(store, saved):
     with pytest.raises(Unavailable, match="unmounted"):
         load(opened(store, lambda method, *_: NOTHING[method], 0.05), saved)
+
+
+@pytest.mark.parametrize("fails_first", [False, True])
+@pytest.mark.parametrize("comes_back", [False, True])
+def test_no_entry_is_committed_in_a_swapped_folder(tmp_path, fails_first, comes_back):
+    run, disk = tmp_path / "run", tmp_path / "disk"
+    Writer(open_store(run)).save(1, 2)
+    calls_since = []
+
+    def around(method, name, call):
+        if method == "create" and not calls_since:
+            calls_since.append(method)
+            run.rename(disk)
+            run.mkdir()
+            if fails_first:
+                raise OSError(errno.ESTALE, "Stale file handle")
+        elif calls_since:
+            calls_since.append(method)
+            if comes_back and len(calls_since) == 5:
+                shutil.rmtree(run)
+                disk.rename(run)
+        return call()
+
+    log = RunLog(spied(open_store(run), around, 30 if comes_back else 0.2))
+    if comes_back:
+        assert log.append(Rewound(1)) and RunLog.open(run).state.step == 1
+    else:
+        with pytest.raises(Unavailable, match="unmounted"):
+            log.append(Rewound(1))
 
 
 @pytest.mark.parametrize("number", [errno.EROFS, errno.EACCES, errno.EPERM])

@@ -8,9 +8,11 @@ import shutil
 import stat
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
+from fnmatch import fnmatch
 from pathlib import Path
 
 from samebits.errors import Refused
+from samebits.store.witnesses import FIRST_ENTRY
 
 MOST_BUFFERS = 1024  # IOV_MAX
 MOST_CACHED_BYTES = 1 << 20
@@ -37,6 +39,8 @@ class Directory:
 
     def create(self, name: str, parts: Sequence[memoryview], private: bool) -> bool:
         self._require_mounted(name)
+        if fnmatch(name, "log/*/*") and name != FIRST_ENTRY and not (self._root / "log").is_dir():
+            raise OSError("The run's folder was restored, deleted or unmounted")
         path = self._root / name
         with self._hidden(path, 0o600 if private else 0o666) as (hidden, file):
             large = sum(map(len, parts)) > MOST_CACHED_BYTES

@@ -12,6 +12,7 @@ DENIED = (errno.EACCES, errno.EPERM, errno.EROFS, errno.EEXIST)
 BAD_MEDIUM = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 DESCRIPTION = ("specs", "log")  # A run has files in these for as long as it exists.
 LASTING = (*DESCRIPTION, "sources", "checkpoints", "weights")
+FIRST_ENTRY = "log/000000/000000000.json"
 _MOST_FOLDERS = 4
 _MOST_BYTES = 64 << 20
 
@@ -46,7 +47,7 @@ def _witnesses(backend: Backend, name: str, hasty: bool) -> list[str]:
     if top not in (*LASTING, "log-packs") or (backend.remote and hasty):
         return []
     specs = (f"specs/{file}" for file in backend.list("specs", False))
-    return [file for file in (*specs, "log/000000/000000000.json") if file != name]
+    return [file for file in (*specs, FIRST_ENTRY) if file != name]
 
 
 def _in_other_checkpoints(backend: Backend, name: str) -> list[str]:
