@@ -304,3 +304,17 @@ def test_all_of_an_unchecked_stay_is_in_doubt_until_it_is_searched(
     assert [samebits.verify(tmp_path / f"fork of {step}").ok for step in (4, 6)] == [True, False]
     prepare(run)
     assert samebits.verify(tmp_path / "fork of 6").ok
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing is left of that void.")
+def test_a_void_whose_writer_was_killed_before_its_note(prepare, run, tmp_path, monkeypatch):
+    for until in 4, 6:
+        prepare(run, until)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    with monkeypatch.context() as patch:
+        for module in "log", "commit":
+            patch.setattr(f"samebits.store.{module}.mark_voided", lambda *_: None)
+        void_after_step_4(run, BAD_HOSTS)
+    replace_folder(backup, run, "log")
+    prepare(run)
+    assert state_of(run).current.checkpoint.step == 4
