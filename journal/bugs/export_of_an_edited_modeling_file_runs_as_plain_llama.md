@@ -8,7 +8,7 @@
 
 **Fix:** Any `PreTrainedModel` of the user's is compared with the model that its name and `model_type` would load.
 A model tester of this fix found that a renamed classifier passed, and that weights of zero hid any edit (`more_edited_models_export_as_stock_ones`).
-The name's task counts now, and such weights are drawn for the comparison.
+The name's task counts now if the family has it (`own_llama_for_pretraining_exports_as_plain_llama`), and such weights are drawn for the comparison.
 
 **Test:** The first three of `tests/exporting/test_edited_code.py`.
 

@@ -44,12 +44,16 @@ def test_an_edited_copy_needs_its_class(copied, head, scale):
     assert ("needs_class" in job_of(module, data).sources["transformers"]) == (scale != 1)
 
 
-def test_also_under_another_name(copied):
+@pytest.mark.parametrize(
+    ("task", "head"), [("SequenceClassification",) * 2, ("PreTraining", "CausalLM")]
+)
+def test_also_under_another_name(copied, task, head):
     code = copied(0.5)
-    kind = type("DeepForSequenceClassification", (code.LlamaForSequenceClassification,), {})
+    kind = type(f"DeepFor{task}", (getattr(code, f"LlamaFor{head}"),), {})
     module = kind(llama().config)
     module.model = code.LlamaModel(module.config)
-    assert "needs_class" in job_of(module, DATA | {"labels": IDS[:, 0] % 2}).sources["transformers"]
+    data = DATA if head == "CausalLM" else DATA | {"labels": IDS[:, 0] % 2}
+    assert "needs_class" in job_of(module, data).sources["transformers"]
 
 
 def test_or_if_zeros_hide_the_edit_at_first(copied):

@@ -144,6 +144,23 @@ def test_a_module_may_hide_its_own_padding(tmp_path, is_earlier):
     assert len(samebits.predict(tmp_path, data, ranks=1)) == 4
 
 
+@pytest.mark.xfail(strict=True, raises=Refused, reason="Its graph doesn't show that it is causal.")
+def test_a_subclass_whose_attention_is_written_out_takes_padding_at_the_end(tmp_path):
+    needs.module("torch")
+    from tests.models.pytorch.modules import small
+
+    plain = small("bloom")
+
+    class OwnForCausalLM(type(plain)):
+        def forward(self, input_ids, **others):
+            return super().forward(input_ids, **others)
+
+    model, weights = samebits.from_torch(OwnForCausalLM(plain.config))
+    data = dict.fromkeys(("input_ids", "labels"), ROWS["input_ids"])
+    samebits.train_reference(Job(model, data, Train(1, 4), weights=weights), tmp_path)
+    samebits.predict(tmp_path, data | {"attention_mask": np.tri(4, dtype=int)}, ranks=1)
+
+
 def masked(h, attention_mask=None, **others):
     return h if attention_mask is None else h * attention_mask[..., None]
 

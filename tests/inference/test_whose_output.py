@@ -258,3 +258,19 @@ def test_a_distillations_soft_term_does_not_reach_generation(tmp_path, soften):
     samebits.train_reference(job(), run)
     with pytest.raises(Refused, match="not the logits of its cross-entropy"):
         samebits.generate(run, [[5]], max_tokens=1, ranks=1)
+
+
+def test_nor_does_it_beside_nll_loss(tmp_path):
+    functions = needs.module("torch").nn.functional
+
+    def loss(model, batch):
+        t, z = (x.head(x.embed(batch["inputs"])).flatten(0, 1) for x in model.children())
+        soft = functions.cross_entropy(z / 4, t.softmax(-1))
+        return soft + functions.nll_loss(z.log_softmax(-1), batch["targets"].flatten())
+
+    model, weights = imported(loss)
+    samebits.train_reference(Job(model, UNMASKED, Train(1, 8), weights=weights), tmp_path)
+    weights = samebits.state_dict(tmp_path)
+    wanted = weights["policy.head.weight"] @ weights["policy.embed.weight"][5]
+    (completion,) = samebits.generate(tmp_path, [[5]], max_tokens=1, logits=True, ranks=1)
+    assert np.ptp(completion.logits[0] - wanted) < 1e-5

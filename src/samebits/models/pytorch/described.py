@@ -114,6 +114,7 @@ def _loaded_instead_of(module: Any) -> Any:
         task = f"AutoModelFor{type(module).__name__.rpartition('For')[2]}"
         loader = getattr(transformers, task, transformers.AutoModelForCausalLM)
         kind = loader._model_mapping.get(type(config), None)
+        kind = kind or transformers.MODEL_FOR_CAUSAL_LM_MAPPING.get(type(config), None)
     config._attn_implementation = module.config._attn_implementation
     if not kind or kind is type(module) or (plain := _built(kind, config)) is None:
         return None

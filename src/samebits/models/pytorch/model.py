@@ -488,7 +488,8 @@ def _softens(first: Call, other: Call) -> bool:
     labelled = [x.op == "cross_entropy_loss" and x[1].dtype != "float32" for x in (first, other)]
     if labelled != [False, True] or other[0].shape[1] not in first[0].shape[1:]:
         return False
-    soft, logits = (behind(x[0], "reshape", "permute", "cast", "slice") for x in (first, other))
+    same_logits = "reshape", "permute", "cast", "slice", "log_softmax"
+    soft, logits = (behind(x[0], *same_logits) for x in (first, other))
     between = set(in_order(soft)).difference(in_order(logits))
     return bool(between) and logits in in_order(soft) and all(x.op != "dense" for x in between)
 
