@@ -6,7 +6,7 @@
 
 **Cause.** Named sets are the hosts' own, and follow no amendment.
 
-**Fix.** `amend` refuses that, as it does for `data.documents`, until a restart has given the set its tokenizer.
+**Fix.** `amend` refuses that, as it does for `data.documents`, until a restart has given the set its tokenizer. It compares the set's tokens, since comparing paths refused a copy (`amend_refuses_a_moved_tokenizer`).
 
 **Test.** `tests/audit/test_amended_data.py`: `test_a_named_text_is_not_left_with_the_old_tokenizer`.
 

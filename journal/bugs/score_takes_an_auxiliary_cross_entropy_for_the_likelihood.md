@@ -8,6 +8,7 @@
 
 **Fix.** Of several with the same logits, the first gives way if it looks past the next token, or if it goes against the targets or the mask of a made-up batch while another follows them.
 Taking the one that followed best failed: it chose a later term for prompts that another field marks (`score_takes_the_prompts_term_though_it_is_second`). What such a field means isn't known, so the first term stays, as documented.
+So does one that reads no `mask`, since it may hide the same targets by their value (`score_leaves_a_first_term_that_ignores_padding`).
 
 **Test.** `tests/inference/test_auxiliary_terms.py`.
 

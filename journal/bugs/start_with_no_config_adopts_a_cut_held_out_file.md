@@ -6,7 +6,7 @@
 
 **Cause.** The recorded files were opened, and not compared.
 
-**Fix.** They must have the recorded fingerprint, unless they are named.
+**Fix.** They must have the recorded fingerprint, unless they are named. So must named sets (`start_with_no_config_adopts_a_cut_named_set`).
 
 **Test.** `tests/audit/test_moved_inputs.py`: `test_without_a_config_changed_held_out_files_must_be_named`.
 

@@ -162,11 +162,12 @@ def test_a_named_text_is_not_left_with_the_old_tokenizer():
         shutil.copytree(LATER.with_name("fourth_rules") / "tokenizer", name)
     Path("v.txt").write_text(" ".join(map(str, range(100))))
     text = {"held_out.v.kind": "text", "held_out.v.files": "v.txt", "eval.batches": 1}
-    train(A | text | {"data.tokenizer": "./first", "model.vocab": 1024}, 1)
+    train(A | text | {"model.vocab": 1024}, 1)
     with pytest.raises(Refused, match=r"held_out\.v\.tokenizer"):
-        samebits.amend("run", {"data.tokenizer": "./second"})
-    train({"held_out.v.tokenizer": "./second"}, 2, config=None)
-    samebits.amend("run", {"data.tokenizer": "./second"})
+        samebits.amend("run", {"data.tokenizer": "./first"})
+    train({"held_out.v.tokenizer": "./first"}, 2, config=None)
+    for place in "./first", "./second":  # The second has a copy.
+        samebits.amend("run", {"data.tokenizer": place})
 
 
 def test_a_trained_source_is_not_held_out_once_its_weight_is_gone():
@@ -196,3 +197,18 @@ def test_new_sources_are_compared_with_a_named_set_together():
     train(MIXED | {"held_out.v.files": "head-*.npy"}, 1)
     with pytest.raises(Refused, match="would be trained on"):
         samebits.amend("run", change)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only named sets are checked.")
+def test_the_hosts_own_held_out_files_are_not_left_with_the_old_end_token():
+    for until, name in (1, "test"), (2, "other"):
+        train(A | {"data.documents": 7, "data.held_out": f"old/{name}.npy"}, until)
+    with pytest.raises(Refused):
+        samebits.amend("run", {"data.documents": 9}, reshuffle=True)
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="They count as the hosts' own.")
+def test_the_first_releases_held_out_files_can_be_amended_after_a_resume():
+    begin_as_the_first_release(first := A | {"data.held_out": "old/test.npy"})
+    train(first, 3)
+    samebits.amend("run", {"data.held_out": "old/other.npy"})

@@ -433,8 +433,9 @@ def test_a_stored_job_has_the_runs_held_out_data_if_that_is_there():
     assert train({}, config=job).step == 8
 
 
-def test_without_a_config_changed_held_out_files_must_be_named():
-    train(A | (held_out := {"data.held_out": "old/test.npy"}), 2)
+@pytest.mark.parametrize("key", ["data.held_out", "held_out.web.files"])
+def test_without_a_config_changed_held_out_files_must_be_named(key):
+    train(A | (held_out := {key: "old/test.npy"}), 2)
     shutil.copy("old/other.npy", "old/test.npy")
     with pytest.raises(Refused, match="has changed"):
         train({}, config=None)

@@ -17,6 +17,7 @@ TERMS = {
     "marked prompt": lambda z, b: (z, b["targets"], b["mask"] & b["is_prompt"]),
     "no marked prompt": lambda z, b: (z, b["targets"], b["mask"] & ~b["is_prompt"]),
     "no padding": lambda z, b: (z, b["targets"], b["mask"] & (b["targets"] > 1)),
+    "ignores padding": lambda z, b: (z, b["targets"], b["targets"] > 0),
     "labels": lambda z, b: (z, b["labels"], b["labels"] > 0),
     "last": lambda z, b: (z[:, -1:], b["targets"][:, -1:], b["mask"][:, -1:]),
     "own next": lambda z, b: (z[:, :-1], b["inputs"][:, 1:], b["mask"][:, 1:]),
@@ -71,7 +72,9 @@ def test_the_order_of_the_terms_changes_no_score(tmp_path, terms, order, is_impo
 
 
 @pytest.mark.parametrize("other", ["marked prompt", "next"])
-@pytest.mark.parametrize("main", ["no marked prompt", "no padding", "labels", "last"])
+@pytest.mark.parametrize(
+    "main", ["no marked prompt", "no padding", "ignores padding", "labels", "last"]
+)
 def test_the_first_term_stays_unless_the_batch_contradicts_it(tmp_path, main, other):
     is_prompt = np.tile(np.arange(6) < 2, (8, 1))
     data = DATA | {"is_prompt": is_prompt, "labels": DATA["targets"] * ~is_prompt}

@@ -191,5 +191,12 @@ def _hold_out_as_last_time(
     except Refused as problem:
         option = "--set held_out.NAME.files=PATH"
         raise Refused(f"{problem} If it has moved, say where with {option}.") from None
+    for name, dataset in opened.items():
+        is_named = any(key.startswith(f"{name}.") for key in sets)
+        if not is_named and last.sets.get(name) not in (dataset.seal(), None):
+            raise Refused(
+                f"The held-out set {name} has changed since it was recorded. Restore it, or to "
+                f"take it as it is, name it with --set held_out.{name}.files=PATH."
+            )
     _hold_out(job, held_out, opened)
     return HeldOut(job.held_out_fingerprint, table, tables, job.sources["held_out_sets"])

@@ -11,6 +11,7 @@ from samebits import config
 from samebits import data as datasets
 from samebits.audit.overlap import checked_sources, with_ancestors
 from samebits.config import Evaluation, Table
+from samebits.data import document_starts
 from samebits.data.apart import (
     files_read,
     require_no_copies,
@@ -59,7 +60,7 @@ def with_data(
     data, held_out = datasets.from_table(table, Path.cwd(), vocab_of(new))
     _require_read(new, data)
     _require_sets_cut_alike(measured, sources["data"].get("documents"), table.get("documents"))
-    _require_sets_tokenized_alike(measured, sources["data"], table)
+    _require_sets_tokenized_alike(measured, sources["data"], table, vocab_of(new))
     job = Job.stored(new, data, sealed=False)
     job.held_out = held_out
     job.sources = {key: sources[key] for key in sources if key != "held_out"} | {"data": table}
@@ -177,10 +178,20 @@ def _require_sets_cut_alike(measured: HeldOut, old: object, new: object) -> None
             )
 
 
-def _require_sets_tokenized_alike(measured: HeldOut, old: Table, new: Table) -> None:
+def _require_sets_tokenized_alike(measured: HeldOut, old: Table, new: Table, vocab: int) -> None:
     before, after = (table.get("tokenizer") or BYTES for table in (old, new))
     for name, table in measured.tables.items():
-        if before != after and tokenizes(table) and (table.get("tokenizer") or BYTES) == before:
+        if before == after or not tokenizes(table) or (table.get("tokenizer") or BYTES) != before:
+            continue
+        keys = {key for key in table | new if key.startswith(("tokenizer", "commits"))}
+        keys.discard(document_starts.KEY)
+        retokenized = {key: table[key] for key in table.keys() - keys}
+        retokenized |= {key: new[key] for key in new.keys() & keys}
+        try:
+            found = _named_set(retokenized, vocab).seal()
+        except Refused:  # Only the hosts need to have it.
+            continue
+        if found != measured.sets.get(name):
             raise Refused(
                 f"The text of the held-out set {name} would keep the old tokenizer. First start "
                 f"all hosts again with held_out.{name}.tokenizer = {after!r}, or fork the run."

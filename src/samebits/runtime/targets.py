@@ -77,13 +77,14 @@ def _follows_the_batch(graph: Graph, entropy: int) -> bool | None:
     if not found or not counted or is_learned(graph, targets):
         return None
     deciding = (targets, *(each.node for each in found.masks))
-    if any(read_by(graph, i, "input").keys() - {"inputs", "targets", "mask"} for i in deciding):
+    fields = {name for i in deciding for name in read_by(graph, i, "input")}
+    if fields - {"inputs", "targets", "mask"}:
         return None
     batch = {name: np.ones((rows, *x.shape), x.dtype) for name, x in graph.fields.items()}
     given = batch["targets"].reshape(-1)
     given[:] = np.arange(given.size) % graph.types[graph.nodes[entropy].inputs[0]].shape[-1]
     wanted = given.copy()
-    if "mask" in batch and batch["mask"].size == given.size:
+    if "mask" in fields and batch["mask"].size == given.size:
         batch["mask"].reshape(-1)[::3] = 0
         wanted[::3] = -1
     try:
