@@ -8,7 +8,7 @@
 
 **Fix:** If the first function takes another form of the logits that a cross-entropy with labels gets, the output is those logits. The first fix knew only a constant
 scale, and took whichever function came next (`other_soft_terms_still_generate_wrongly`, `student_with_a_hidden_term_now_predicts_hidden_states`). The second missed `nll_loss` (`soft_term_before_nll_loss_generates_at_its_temperature`). A stored run keeps its
-graph, so `generate` refuses it, as it does an `nn` model with such an output.
+graph, so `generate` refuses it. Refusing `nn` models too was undone, since they choose with `nn.output` (`marked_output_is_refused_in_generation`).
 
 **Test:** The last two of `tests/inference/test_whose_output.py`.
 

@@ -2,6 +2,8 @@
 
 **Open** for such a patch of anything but the functions and layers of the model's own file, or `ROPE_INIT_FUNCTIONS`: of `ACT2FN`, say.
 A fresh copy of the file still shares the rest of transformers with the module.
+It is also open, with no fix tried, for a class of PyTorch's or a callable object as the patch, and for an own model over a patched file
+(`patches_in_the_modeling_file_still_export_as_llama`).
 
 **Found by:** a model tester of researchers' workflows (`export_config_hides_a_patched_rotary_or_a_removed_step`).
 
@@ -13,6 +15,6 @@ A fresh copy of the file still shares the rest of transformers with the module.
 A model tester of this fix found more forms (`other_patches_still_export_as_plain_llama`), and that the copy, under the file's own name, took its place in a table of
 transformers (`job_of_a_patched_model_empties_hidden_states`). It has another name now.
 
-**Test:** The last three of `tests/exporting/test_edited_code.py`, of which one case is expected to fail, and "skipped layer" in `tests/exporting/test_wrapped.py`.
+**Test:** The last three of `tests/exporting/test_edited_code.py`, of which two cases are expected to fail, and "skipped layer" in `tests/exporting/test_wrapped.py`.
 
 **Cost:** Two more forward passes of one row for each such `Job`.

@@ -1,5 +1,8 @@
 # The export of an edited modeling file ran as a plain Llama
 
+**Open** for an edit that changes nothing at the starting weights, such as a clamp or a norm that is used twice
+(`edits_hidden_by_starting_weights_export_as_llama`). Only zeros are drawn anew. Drawing all the weights wasn't tried, and no one draw reaches every clamp.
+
 **Found by:** a model tester of researchers' workflows (`export_of_an_edited_modeling_file_runs_as_plain_llama`).
 
 **How it showed:** `predict` of the export gave other logits than the run, in silence. 0.3.0 had it too.
@@ -10,6 +13,6 @@
 A model tester of this fix found that a renamed classifier passed, and that weights of zero hid any edit (`more_edited_models_export_as_stock_ones`).
 The name's task counts now if the family has it (`own_llama_for_pretraining_exports_as_plain_llama`), and such weights are drawn for the comparison.
 
-**Test:** The first three of `tests/exporting/test_edited_code.py`.
+**Test:** The first four of `tests/exporting/test_edited_code.py`, of which the last is expected to fail.
 
 **Cost:** Two more forward passes of one row for each such `Job`.

@@ -14,6 +14,7 @@ from tests.models.pytorch.modules import torch
 from tests.models.pytorch.test_check import job_of
 
 LLAMA = needs.module("transformers.models.llama.modeling_llama")
+BOTH_HAVE_IT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Both models have it.")
 
 
 @pytest.fixture
@@ -65,6 +66,12 @@ def test_or_if_zeros_hide_the_edit_at_first(copied):
     assert not layer.mlp.down_proj.weight.any()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The made-up row doesn't reach it.")
+def test_or_if_only_trained_weights_show_it(copied):
+    module = copied("hidden_states.clamp(-3, 3) + 0").LlamaForCausalLM(llama().config)
+    assert "needs_class" in job_of(module, DATA).sources["transformers"]
+
+
 def test_a_copy_may_use_gradient_checkpointing(copied):
     module = copied(1).LlamaForCausalLM(llama().config)
     module.gradient_checkpointing_enable()
@@ -99,10 +106,8 @@ def test_a_patch_that_leaves_no_operation_counts(monkeypatch, owner, name, patch
         "static method",
         "rotary table",
         "partial",
-        pytest.param(
-            "activations",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Both have it."),
-        ),
+        pytest.param("activations", marks=BOTH_HAVE_IT),
+        pytest.param("class", marks=BOTH_HAVE_IT),
     ],
 )
 def test_so_does_one_in_another_form(monkeypatch, place):
@@ -120,6 +125,8 @@ def test_so_does_one_in_another_form(monkeypatch, place):
         keys["rope_parameters"] = {"rope_type": "linear", "factor": 2.0, "rope_theta": 1e4}
     elif place == "partial":
         monkeypatch.setattr(LLAMA, "apply_rotary_pos_emb", partial(lambda q, k, *_: (q, k)))
+    elif place == "class":
+        monkeypatch.setattr(LLAMA, "LlamaRMSNorm", torch.nn.LayerNorm)
     else:
         monkeypatch.setattr(LLAMA, "ACT2FN", {"silu": torch.nn.ReLU()})
     assert "unlike_config" in job_of(llama(**keys), DATA).sources

@@ -216,6 +216,15 @@ def test_a_cross_entropy_of_other_targets_than_the_losss_gives_no_score(tmp_path
         samebits.score(tmp_path, UNMASKED, ranks=1)
 
 
+def test_a_marked_output_generates_whatever_a_cross_entropy_takes(tmp_path):
+    def loss(model, batch):
+        z = model.policy.head(model.policy.embed(batch["inputs"]))
+        return nn.output(z.tanh()).mean(-1).mean() + nn.cross_entropy(z, batch["targets"])
+
+    samebits.train_reference(Job(Own(loss), UNMASKED, Train(1, 8)), tmp_path)
+    assert len(samebits.generate(tmp_path, [[5]], max_tokens=2, ranks=1)[0].tokens) == 2
+
+
 def test_a_teachers_tokens_are_not_the_targets_that_are_scored(tmp_path):
     def loss(model, batch):
         teacher, student = (

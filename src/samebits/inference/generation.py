@@ -27,7 +27,7 @@ from samebits.inference.prompts import Prompt, encode, has_text, listed, require
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, StrPath, runner_for
 from samebits.inference.sampling import Sampling, choose
-from samebits.runtime.decoding import Decoder, position_limit, vocabulary
+from samebits.runtime.decoding import Decoder, position_limit, require_unsoftened, vocabulary
 from samebits.runtime.likelihood import require_trained_output
 from samebits.system import shared
 
@@ -112,6 +112,8 @@ def generate(
     graph = runner.trained.graph
     require_trained_output(graph)
     vocab = vocabulary(graph)
+    if runner.trained.imported:  # Any other model may have marked its output on purpose.
+        require_unsoftened(graph)
     stop_tokens, strings = _stops(stop, vocab)
     needs_text = strings or any(map(has_text, given))
     loaded = runner.tokenizer if needs_text else runner.known_tokenizer

@@ -24,6 +24,10 @@ from samebits.system import pages
 
 # Prompts go through in pieces. Each length of piece has its own program, so there are few.
 _LONGEST_PIECE = 512
+_OTHER_LOGITS = (
+    "This model can't generate, because what it gives to its first loss function is not the "
+    "logits of its cross-entropy. Export it, or train it with the cross-entropy first."
+)
 _NO_LANGUAGE_MODEL = "This model can't generate, because it is not a language model."
 
 
@@ -204,31 +208,29 @@ def _require_logits(graph: Graph, output: int) -> None:
             (i for i in needed_nodes(nodes, [index]) if nodes[i].op in PRODUCTS), default=None
         )
 
-    def viewed(index: int) -> int:
-        is_a_view = nodes[index].op in ("reshape", "transpose", "slice") or _is_times_one(
-            graph, index
-        )
-        return viewed(nodes[index].inputs[0]) if is_a_view else index
-
     entropies = (i for i in needed_nodes(nodes, [graph.loss]) if nodes[i].op == "cross_entropy")
     tables = {types[node.inputs[1]].parameter for node in nodes if node.op == "embedding"}
     tokens = {info.rows for info in graph.parameters if info.name in tables}
     logits = [nodes[i].inputs[0] for i in entropies if types[i].size > graph.batch]
     fits = types[output].shape[-1] in tokens  # Then a head with other classes says nothing.
     layers = [last_product(i) for i in logits if types[i].shape[-1] in tokens or not fits]
-    scored = set(map(viewed, logits))
-    # as by a temperature or a softmax, but not by an offset or a mask, which leave logits
-    is_bent = viewed(output) not in scored and nodes[viewed(output)].op not in (
-        "subtract",
-        "add",
-        "where",
-    )
-    is_softened = is_bent and not scored.isdisjoint(needed_nodes(nodes, [output]))
-    require(
-        not is_softened and (not layers or last_product(output) in layers),
-        "This model can't generate, because what it gives to its first loss function is not the "
-        "logits of its cross-entropy. Export it, or train it with the cross-entropy first.",
-    )
+    require(not layers or last_product(output) in layers, _OTHER_LOGITS)
+
+
+def require_unsoftened(graph: Graph) -> None:
+    """Refuses an output that a temperature or a softmax made of a cross-entropy's logits."""
+    nodes = graph.nodes
+
+    def viewed(index: int) -> int:
+        while nodes[index].op in ("reshape", "transpose", "slice") or _is_times_one(graph, index):
+            index = nodes[index].inputs[0]
+        return index
+
+    entropies = (i for i in needed_nodes(nodes, [graph.loss]) if nodes[i].op == "cross_entropy")
+    scored = {viewed(nodes[i].inputs[0]) for i in entropies if graph.types[i].size > graph.batch}
+    output = viewed(_logits(graph))
+    if output not in scored and nodes[output].op not in ("subtract", "add", "where"):
+        require(scored.isdisjoint(needed_nodes(nodes, [output])), _OTHER_LOGITS)
 
 
 def _is_times_one(graph: Graph, index: int) -> bool:

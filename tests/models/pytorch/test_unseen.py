@@ -425,6 +425,7 @@ PIXELS = points() | {"x": np.arange(48, dtype=np.uint8).reshape(8, 6)}
         lambda self, x: 255 if x.dtype == getattr(torch, self.up.kinds["name"]) else 1,
         lambda self, x, kind=torch.uint8: 255 if x.dtype == kind else 1,
         lambda self, x: self.scale_of(x.dtype),
+        lambda self, x: 255 if x.dtype in (torch.uint8, torch.uint32, torch.uint64) else 1,
         lambda self, x: 255 if str(x.dtype) == "torch.uint8" else 1,
         lambda self, x: float(torch.iinfo(x.dtype).max),
     ],

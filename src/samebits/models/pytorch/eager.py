@@ -351,7 +351,7 @@ class Eager:
             if not found or not wide or found.is_like(wide):
                 continue
             # A mere test for int64, which tells labels from scores, treats all others alike.
-            unnamed = run(small, torch.uint32)
+            unnamed = run(small, torch.int7)  # No data has this type.
             if not unnamed or not found.is_like(unnamed):
                 raise Refused(
                     f"The module does something else if a tensor's type is {small}, but it gets "
