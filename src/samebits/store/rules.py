@@ -61,7 +61,7 @@ def fold(state: RunState, entry: Entry) -> RunState:
             if entry.repeats and entry.fault:
                 state = _before_lost_void(state, entry.fault)
             checks = state.checks.after_rewind(entry.step, entry.fault)
-            tests = state.self_tests.after_rewind(entry.step, entry.fault)
+            tests = state.self_tests.after_rewind(entry.step)
             state = settled(_rewind(settled(state) if entry.settles else state, entry))
             state = replace(state, lost=state.lost + entry.lost, checks=checks)
             state = replace(state, self_tests=tests, rechecked=None)

@@ -5,7 +5,7 @@ from collections.abc import Collection
 from msgspec import Struct
 from msgspec.structs import replace
 
-from samebits.store.faults import STEPS_REMEMBERED, Count, Fault, Gap, Suspect, joined, share_cores
+from samebits.store.faults import STEPS_REMEMBERED, Count, Gap, Suspect, joined, share_cores
 
 
 class FailedTest(Struct, frozen=True):
@@ -50,14 +50,8 @@ class SelfTests(Struct, frozen=True, omit_defaults=True):
         others = (each for each in self.failed if each.host.hostname != test.host.hostname)
         return replace(self, failed=(*others, test))
 
-    def after_rewind(self, step: int, fault: Fault | None) -> "SelfTests":
-        barred = {host.hostname for host in fault.hosts if host.confirmed} if fault else set()
-        left = (
-            each
-            for each in self.failed
-            if each.host.hostname not in barred or 0 < each.step <= step  # Its steps still stand.
-        )
+    def after_rewind(self, step: int) -> "SelfTests":
         return SelfTests(
             joined(replace(each, last=min(each.last, step)) for each in self.saved),
-            tuple(replace(each, step=min(each.step, step)) for each in left),
+            tuple(replace(each, step=min(each.step, step)) for each in self.failed),
         )

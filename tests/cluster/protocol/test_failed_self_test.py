@@ -280,14 +280,54 @@ def test_a_long_recheck_outlasts_preemptions_and_leaves_no_files(end):
     assert not any(folder.generation in rechecks for folder in list_folders(world.store))
 
 
-def test_steps_with_no_spot_checks_are_rechecked_if_the_log_names_no_machine(monkeypatch):
+@pytest.fixture
+def upgraded(monkeypatch):
     def next_generation(*arguments):  # The first is as release 0.3.0 logged it.
         plan, entry = real(*arguments)
         return plan, replace(entry, workers=()) if entry.number == 1 else entry
 
     real = leader.next_generation
     monkeypatch.setattr(leader, "next_generation", next_generation)
+
+
+@pytest.mark.usefixtures("upgraded")
+def test_steps_with_no_spot_checks_are_rechecked_if_the_log_names_no_machine():
     world = failed_alone(0, spoils=True, successor=True)
     (sound,) = world.launch(1, joining=True)
     world.finish(4 * TIMEOUT)
     assert "Step 26 was redone" in sound.result.text
+
+
+def spoiled_with_no_spot_checks(hosts):
+    """The first host has got step 26 and a few more wrong, and is sound again."""
+    world = World(0, ENDLESS, Checkpoints(every=10, keep=50), Cluster(spot_checks=0))
+    err_unseen(world, world.launch(hosts, joining=True)[0], 25)
+    run_to(world, 28)
+    world.sabotage = lambda ranks, step: False
+    run_to(world, 60)
+    return world, world.hosts[0].address
+
+
+@pytest.mark.usefixtures("upgraded")
+def test_and_also_if_that_machine_has_saved_since():
+    world, bad = spoiled_with_no_spot_checks(1)
+    started_again(world, [])
+    run_to(world, 100)
+    started_again(world, [bad])
+    world.finish()
+    (sound,) = world.launch(1, joining=True)
+    world.finish(4 * TIMEOUT)
+    assert "Step 26 was redone" in sound.result.text
+
+
+def test_a_bar_leaves_the_steps_from_before_the_spot_checks_to_be_rechecked():
+    world, bad = spoiled_with_no_spot_checks(4)
+    world.settings = replace(world.settings, cluster=Cluster())
+    world.sweep = SWEEP
+    started_again(world, [])
+    run_to(world, 120)
+    started_again(world, [bad])
+    world.wrong[bad] = 0
+    world.run(6 * TIMEOUT)
+    assert world.promises.barred == {bad} and not world.promises.wrong_steps
+    assert goes_on_undisturbed(world, TIMEOUT)

@@ -133,9 +133,14 @@ def _rechecks(
     marks = state.checks.marks().items()
     uncleared = (mark for name, mark in marks if share_cores(name, test.host.hostname))
     stays = [s for s in state.self_tests.saved if share_cores(s.machine, test.host.hostname)]
-    began = min((stay.first for stay in stays), default=1)
-    unchecked = (first - 1 for first, _ in state.checks.unchecked(began - 1, own))
-    after = max(min([own - 1, *uncleared, *unchecked]), own - STEPS_REMEMBERED)
+    oldest = max(state.first_step, own - STEPS_REMEMBERED)
+    began = min((stay.first - 1 for stay in stays), default=own)
+    if state.self_tests.last_unnamed(own) > oldest:  # Those steps may be its own too.
+        began = oldest
+    unchecked = [first - 1 for first, _ in state.checks.unchecked(max(began, oldest), last)]
+    if not unchecked and _was_barred(test.host, test.generation, state):
+        return
+    after = max(min([own - 1, *uncleared, *unchecked]), oldest)
     reached = max((step for step in starts if step <= after), default=0)
     for start in sorted(starts):
         if reached <= start < last:
