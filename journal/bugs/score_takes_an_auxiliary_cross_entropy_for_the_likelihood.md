@@ -10,6 +10,8 @@
 Taking the one that followed best failed: it chose a later term for prompts that another field marks (`score_takes_the_prompts_term_though_it_is_second`). What such a field means isn't known, so the first term stays, as documented.
 So does one that reads no `mask`, since it may hide the same targets by their value (`score_leaves_a_first_term_that_ignores_padding`).
 
+**Open** is a first term for prompts that another field marks, or in a model that shifts its own targets (`score_takes_the_prompts_term_if_the_model_shifts`). Each wider rule above broke losses whose main term is first. The last test is expected to fail.
+
 **Test.** `tests/inference/test_auxiliary_terms.py`.
 
 **Cost.** None.

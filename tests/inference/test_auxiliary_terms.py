@@ -21,6 +21,7 @@ TERMS = {
     "labels": lambda z, b: (z, b["labels"], b["labels"] > 0),
     "last": lambda z, b: (z[:, -1:], b["targets"][:, -1:], b["mask"][:, -1:]),
     "own next": lambda z, b: (z[:, :-1], b["inputs"][:, 1:], b["mask"][:, 1:]),
+    "own prompt": lambda z, b: (z[:, :-1], b["inputs"][:, 1:], ~b["mask"][:, 1:]),
     "own ahead": lambda z, b: (z[:, :-2], b["inputs"][:, 2:], b["mask"][:, 2:]),
 }
 
@@ -81,3 +82,10 @@ def test_the_first_term_stays_unless_the_batch_contradicts_it(tmp_path, main, ot
     samebits.train_reference(Job(Own([main, other]), data, Train(1, 8)), tmp_path)
     counts = [each.tokens for each in samebits.score(tmp_path, data, ranks=1)]
     assert counts == TERMS[main](is_prompt, data)[2].sum(1).tolist()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No `targets` show the main one.")
+def test_a_model_that_shifts_its_own_targets_scores_no_prompts(tmp_path):
+    samebits.train_reference(Job(Own(["own prompt", "own next"]), DATA, Train(1, 8)), tmp_path)
+    counts = [each.tokens for each in samebits.score(tmp_path, DATA, ranks=1)]
+    assert counts == DATA["mask"][:, 1:].sum(1).tolist()
