@@ -138,3 +138,41 @@ def test_so_does_another_familys_function_even_for_a_subclass(monkeypatch):
     assert "unlike_config" in job_of(llama(), DATA).sources
     module = type("Own", (LLAMA.LlamaForCausalLM,), {})(llama().config)
     assert "needs_class" in job_of(module, DATA).sources["transformers"]
+
+
+def test_other_rounding_in_16_bits_is_no_edit(monkeypatch):
+    def fused(self, x):
+        return torch.nn.functional.rms_norm(x, x.shape[-1:], self.weight, self.variance_epsilon)
+
+    module = llama().bfloat16()
+    module.model.norm.register_forward_hook(lambda _, x, y: 0.1 * y + 0.9 * y.detach())
+    assert "unlike_config" not in job_of(module, DATA).sources
+    monkeypatch.setattr(LLAMA.LlamaRMSNorm, "forward", fused)
+    module.__class__ = type("Own", (type(module),), {})
+    assert "needs_class" not in job_of(module, DATA).sources["transformers"]
+    assert {x.dtype for x in (*module.parameters(), *module.buffers())} == {torch.bfloat16}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its slice comes before a layer.")
+def test_nor_is_a_patch_that_cuts_its_states_for_its_loss(monkeypatch):
+    def forward(self, input_ids, labels):
+        logits = self.lm_head(self.model(input_ids).last_hidden_state[:, :-1])
+        return torch.nn.functional.cross_entropy(logits.mT, labels[:, 1:])
+
+    monkeypatch.setattr(LLAMA.LlamaForCausalLM, "forward", forward)
+    assert "unlike_config" not in job_of(llama(), DATA).sources
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No comparison shows it.")
+@pytest.mark.parametrize("base", ["LlamaPreTrainedModel", "LlamaForSequenceClassification"])
+def test_a_classifier_that_pools_padding_needs_its_class(base):
+    class Reward(getattr(LLAMA, base)):
+        def forward(self, input_ids, labels):
+            logits = self.score(self.model(input_ids).last_hidden_state[:, -1])
+            return {"loss": torch.nn.functional.cross_entropy(logits, labels), "logits": logits}
+
+    plain = llama()
+    module = Reward(plain.config)
+    module.model = plain.model
+    module.score = torch.nn.Linear(32, 2, bias=False)
+    assert "needs_class" in job_of(module, DATA | {"labels": IDS[:, 0] % 2}).sources["transformers"]

@@ -1,0 +1,14 @@
+# Own classifiers export as stock ones
+
+**Found by:** a second model tester of the fixes to models (`own_classifiers_export_as_stock_ones`).
+
+**How it showed:** transformers loaded their exports with other logits, in silence.
+
+**Cause:** An own class is compared with a classifier only if its name has the task and it has all that one's tensors. The made-up row has no padding,
+so it doesn't show which token is pooled. And another helper of transformers in place of `create_causal_mask` isn't taken for a patch.
+
+**Fix:** **Open**, with no fix tried.
+
+**Test:** The last of `tests/exporting/test_edited_code.py`, which is expected to fail.
+
+**Cost:** None.

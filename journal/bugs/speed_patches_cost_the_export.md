@@ -1,0 +1,13 @@
+# Patches for speed cost an export its plain config
+
+**Found by:** a second model tester of the fixes to models (`speed_patches_cost_the_export`).
+
+**How it showed:** A subclass in bfloat16 with a fused norm got `needs_class`. A patched `forward` that cuts its states before the output layer lost `config.json`. No release had either.
+
+**Cause:** Logits were compared in 16 bits. And any operation of the user's before the last layer counts as an edit.
+
+**Fix:** They are compared in float32. The second is **open**, with no fix tried.
+
+**Test:** `test_other_rounding_in_16_bits_is_no_edit` in `tests/exporting/test_edited_code.py`, and the next one, which is expected to fail.
+
+**Cost:** The comparison holds a float32 copy of such weights.
