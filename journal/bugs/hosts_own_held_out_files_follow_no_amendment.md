@@ -6,8 +6,10 @@
 
 **Cause.** The hosts keep the table that they started with, and `amend` checks only named sets for that. Release 0.1.0 recorded no fingerprint, so its first files count as the hosts' own.
 
-**Fix.** **Open.** No code was tried, as it was found too near the release. The checks of named sets should cover these files too. No weight is affected.
+**Fix.** If their end token or tokenizer is that of other steps of the run, they are cut again with the step's own. A refusal would have stopped those who update their config.
 
-**Test.** `tests/audit/test_amended_data.py`: the two expected failures.
+**Open** is the run of 0.1.0. Its refusal says to restart with the new files, which works. No code was tried.
 
-**Cost.** None.
+**Test.** `tests/audit/test_amended_data.py`: `test_the_hosts_own_held_out_files_are_cut_as_amended`, and the expected failure.
+
+**Cost.** Until a restart records them in their new form, `eval` has no fingerprint of them, and says so.

@@ -199,12 +199,26 @@ def test_new_sources_are_compared_with_a_named_set_together():
         samebits.amend("run", change)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only named sets are checked.")
-def test_the_hosts_own_held_out_files_are_not_left_with_the_old_end_token():
-    for until, name in (1, "test"), (2, "other"):
-        train(A | {"data.documents": 7, "data.held_out": f"old/{name}.npy"}, until)
-    with pytest.raises(Refused):
-        samebits.amend("run", {"data.documents": 9}, reshuffle=True)
+@pytest.mark.parametrize("config", [None, "first", "amended"])
+@pytest.mark.parametrize("kind", ["npy", "txt"])
+def test_the_hosts_own_held_out_files_are_cut_as_amended(kind, config):
+    for name in "a", "test", "other":
+        Path(f"old/{name}.txt").write_text(" ".join(map(str, np.load(f"old/{name}.npy")[:30])))
+    first, change = {"data.documents": 7}, {"data.documents": 9}
+    if kind == "txt":
+        first = {"data.kind": "text", "model.vocab": 1024}
+        change = {"data.tokenizer": str(LATER.with_name("fourth_rules") / "tokenizer")}
+    first |= {"data.files": f"old/a.{kind}", "data.held_out": f"old/other.{kind}"}
+    losses = []
+    for run in "test", "other":  # The second has had those files from its start.
+        train(first | {"data.held_out": f"old/{run}.{kind}"}, 1, run)
+        train(first, 2, run)
+        samebits.amend(run, change, reshuffle=True, step=4)
+        keys = {None: {}, "first": first, "amended": first | change}[config]
+        train(keys, 4, run, config and "job.toml")
+        losses.append([step.eval_loss for step in samebits.committed_steps(run)[1:]])
+        assert samebits.evaluate(run, ranks=1).loss == losses[-1][-1]
+    assert losses[0] == losses[1]
 
 
 @pytest.mark.xfail(strict=True, raises=Refused, reason="They count as the hosts' own.")

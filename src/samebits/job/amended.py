@@ -21,7 +21,7 @@ from samebits.job.definition import Job
 from samebits.job.finding import DataFinder, Stage, memo_of, stage_after
 from samebits.spec import Spec, vocab_of
 from samebits.store import Amended, RunLog
-from samebits.store.held_out import HeldOut, as_moved, held_out_in
+from samebits.store.held_out import HeldOut, as_amended, as_moved, held_out_in
 
 
 class Brought(Struct, frozen=True):
@@ -92,6 +92,10 @@ def change_for(job: Job, log: RunLog, amendments: tuple[Amended, ...]) -> Change
             files = [] if host.held_out is None else files_read(host.held_out)
             moved = as_moved(log, recorded, host.brought.held_out, files)
             held_out = _held_out(moved, stage, training)
+    if host.owns_held_out and (own := host.held_out_record) and _describes(own, job):
+        amended = as_amended(log, own, stage.sources)
+        if amended is not own:
+            held_out = _held_out(amended, stage, training)
     if training is job.data and held_out is job.held_out:
         return Change(stage.spec)
     return Change(stage.spec, Datasets(training, held_out))

@@ -76,11 +76,33 @@ def held_out_for(
     recorded, brought = HeldOut.of(sources), held_out_in(log.store, generation)
     if brought is None:
         return recorded
+    if brought.own and search:
+        return as_amended(log, brought, sources)
     if brought.own or brought.fingerprint == recorded.fingerprint:
         return brought
     recorded = replace(recorded, tables=brought.tables, sets=brought.sets)
     files = brought.table["held_out"] if brought.table and search else []
     return as_moved(log, recorded, brought.fingerprint, files)
+
+
+def as_amended(log: RunLog, own: HeldOut, sources: Table) -> HeldOut:
+    """The hosts' files, cut as at steps with these `sources` if they were cut as at others."""
+    if not (table := own.table) or not (data := sources.get("data")):
+        return own
+    others = [each.get("data", {}) for each in _sources_of_each_stage(log)]
+
+    def is_another_stages(key: str) -> bool:
+        value = table.get(key)
+        return value != data.get(key) and any(value == other.get(key) for other in others)
+
+    keys = {"documents"} if is_another_stages("documents") else set()
+    if table.get("kind") == "text" and is_another_stages("tokenizer"):
+        keys |= {key for key in table | data if key.startswith(("tokenizer", "commits"))}
+    if not keys:
+        return own
+    kept = {key: value for key, value in table.items() if key not in keys}
+    amended = {key: value for key, value in data.items() if key in keys}
+    return replace(own, fingerprint=None, table=kept | amended)
 
 
 def as_moved(log: RunLog, recorded: HeldOut, named: str | None, files: Sequence[str]) -> HeldOut:
@@ -128,8 +150,12 @@ def _is_there(log: RunLog, held_out: HeldOut) -> bool:
 
 
 def _of_each_stage(log: RunLog) -> Iterator[HeldOut]:
+    return map(HeldOut.of, _sources_of_each_stage(log))
+
+
+def _sources_of_each_stage(log: RunLog) -> Iterator[Table]:
     amendments = log.state.all_amendments
-    return (HeldOut.of(log.sources(amendments[:count])) for count in range(len(amendments) + 1))
+    return (log.sources(amendments[:count]) for count in range(len(amendments) + 1))
 
 
 def _generations(log: RunLog) -> Iterator[Generation]:
