@@ -10,7 +10,8 @@
 **Fix:** `step_record` looks for a take-up before each later generation. A fork records its place in the parent's history, and `verify` compares that with the notes of the parent's voids, which outlast a restore of the log.
 At first, notes that couldn't be read cost 30 seconds and hid the earlier ancestors (`parents_purged_checkpoints_clear_a_voided_fork`). They now cost one second and a note.
 And a checkpoint from within a wrong host's stay without spot checks passed until the parent had searched it (`parents_restore_still_clears_a_wrong_fork`). It is now in doubt until the parent starts that search.
+A fork of rewound steps passed too (`restore_clears_a_fork_of_rewound_wrong_steps`). As in the log, a host's void that goes back as far as the rewind now counts against it.
 
 **Test:** `tests/store/test_lost_voids.py`: `test_a_parents_restore_clears_no_fork`, and the two before it.
 
-**Cost:** A key, `descent`. A fork by 0.3.0 lacks it, and is judged only while its parent's log has its head. If a restore loses a redo that agreed, and its checkpoint is gone, a fork from before the void fails again.
+**Cost:** A key, `descent`. A fork by 0.3.0 lacks it, and is judged only while its parent's log has its head. If a restore loses a redo that agreed, and its checkpoint is gone, a fork from before the void fails again. Steps that an older log gave up count as rewound, so a sound fork of them can fail until its parent has the step again.

@@ -7,7 +7,7 @@ import pytest
 import samebits
 from samebits.audit.history import step_record
 from samebits.store import Generation, Host, RunLog, Steps, open_store
-from samebits.store.faults import Suspect
+from samebits.store.faults import Fault, Suspect
 from tests.store.test_catching_up import BAD_HOSTS, void_after_step_4
 from tests.store.test_restores import (  # noqa: F401
     backup_at,
@@ -318,3 +318,25 @@ def test_a_void_whose_writer_was_killed_before_its_note(prepare, run, tmp_path, 
     replace_folder(backup, run, "log")
     prepare(run)
     assert state_of(run).current.checkpoint.step == 4
+
+
+@pytest.mark.parametrize(("kept", "is_sound"), [(4, False), (5, True)])
+def test_a_restore_changes_no_verdict_on_a_fork_of_rewound_steps(
+    prepare, job, run, tmp_path, kept, is_sound
+):
+    for until in 4, 8:
+        prepare(run, until)
+    samebits.fork(run, job, fork := tmp_path / "fork")
+    samebits.rewind(run, 4)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    prepare(run, 6)
+    log = RunLog.open(run)
+    fault = Fault(3, 6, BAD_HOSTS, "It was wrong.", kept, 6, ((6, 3),), 3)
+    assert log.append(Rewound(fault.kept, fault=fault, settles=True))
+    assert samebits.verify(fork).ok == is_sound
+    replace_folder(backup, run, "log")
+    assert samebits.verify(fork).ok == is_sound
+    prepare(run, 7)
+    assert samebits.verify(fork).ok == is_sound
+    prepare(run, 8)
+    assert samebits.verify(fork).ok

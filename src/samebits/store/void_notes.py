@@ -42,6 +42,10 @@ class _Note(Struct, frozen=True):
     def reaches(self, generation: str, step: int) -> bool:
         return generation in self.generations and step <= self.common.get(generation, step)
 
+    def doubts_what_was_rewound(self, generation: str) -> bool:
+        """Whether its hosts were in doubt back to where that generation's steps were given up."""
+        return bool(self.fault.hosts) and self.fault.kept <= self.common.get(generation, -1)
+
 
 def note_voids(store: Store, state: RunState) -> None:
     """Writes those that are missing."""
@@ -97,7 +101,8 @@ def noted_faults(store: Store, descent: Descent, step: int) -> Iterator[Fault]:
     """Those that voided the checkpoint of `step` that a fork took, whatever the log now says."""
     for note in _read_notes(store, [f"{NOTES}/{name}" for name in store.files(NOTES)]):
         is_under = note.fault.kept < step and descent.saved_by <= note.fault.ended
-        if is_under and note.reaches(descent.election, min(step, descent.step)):
+        led_there = note.reaches(descent.election, min(step, descent.step))
+        if is_under and (led_there or note.doubts_what_was_rewound(descent.election)):
             yield note.fault
 
 
