@@ -11,6 +11,7 @@ so that the search has a redo to compare. If it did no work here, no step goes. 
 
 A model that reviewed the fix found three flaws in it, which are fixed. It knew a host by its pod's name (`older_log_keeps_the_wrong_steps_of_a_replaced_pod`), let a mark hide an earlier
 stay without checks (`later_stay_hides_a_wrong_hosts_unchecked_steps`), and jumped if only its last checkpoint was gone (`take_up_skips_the_search_of_a_void_found_apart`).
+Another found that a log with a later generation of its own still ignored the note (`newer_log_after_an_older_one_forgets_the_wrong_host`). Any generation in common now counts.
 
 To go back as far as the note did was tried first, and voided sound steps. To repeat only the bar isn't enough: a log that ends at a checkpoint then has nothing to compare.
 

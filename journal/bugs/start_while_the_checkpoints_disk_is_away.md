@@ -7,6 +7,7 @@
 **Cause:** A command knew of the mount only if it was there when the command began.
 
 **Fix:** Each generation notes the mount point in `cluster/mounted`. If `checkpoints/` still leads there, is empty and is no longer mounted, that is an outage: the command waits, and then gives 75.
+At first that also stopped an unsaved run that had moved onto that disk (`unsaved_run_moved_onto_its_checkpoints_disk_gives_75`).
 
 **Test:** `tests/store/test_unmounted.py`: `test_and_so_does_a_command`.
 

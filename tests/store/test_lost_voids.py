@@ -6,7 +6,7 @@ import pytest
 
 import samebits
 from samebits.audit.history import step_record
-from samebits.store import Generation, Host, RunLog, Steps, open_store
+from samebits.store import Generation, Host, Rewound, RunLog, Steps, open_store
 from samebits.store.faults import Fault, Suspect
 from tests.store.test_catching_up import BAD_HOSTS, void_after_step_4
 from tests.store.test_restores import (  # noqa: F401
@@ -340,3 +340,20 @@ def test_a_restore_changes_no_verdict_on_a_fork_of_rewound_steps(
     assert samebits.verify(fork).ok == is_sound
     prepare(run, 8)
     assert samebits.verify(fork).ok
+
+
+def test_a_log_with_later_generations_of_its_own_heeds_the_host_too(
+    prepare, run, tmp_path, monkeypatch
+):
+    prepare(run, 4)
+    older = shutil.copytree(run, tmp_path / "older")
+    with monkeypatch.context() as patch:
+        patch.setenv("NODE_NAME", "bad")
+        prepare(run, 8)
+    newer = shutil.copytree(run, tmp_path / "newer")
+    replace_folder(older, run, "log")
+    prepare(run, 5)
+    void_after_step_4(run, BAD_HOSTS)
+    replace_folder(newer, run, "log")
+    prepare(run)
+    assert [(fault.kept, fault.hosts) for fault in state_of(run).checks.faults] == [(7, BAD_HOSTS)]

@@ -120,6 +120,13 @@ def test_nothing_is_committed_under_the_runs_own_mount_point(
     assert write() and RunLog.open(run).head == log.head
 
 
+def test_an_unsaved_run_may_move_onto_the_disk_of_its_checkpoints(tmp_path, monkeypatch):
+    monkeypatch.setattr(directory, "is_mount_point", lambda path: tmp_path.samefile(path))
+    (tmp_path / "run/checkpoints").mkdir(parents=True)
+    Store(str(tmp_path / "run")).replace(directory.MOUNTED, bytes(tmp_path.resolve()))
+    assert Store(str(tmp_path / "run"), patience=0).list("checkpoints") == []
+
+
 def test_a_plain_folder_that_was_moved_away_is_made_again(tmp_path):
     (tmp_path / "checkpoints").mkdir()
     store = Store(str(tmp_path), patience=0)

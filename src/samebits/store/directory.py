@@ -230,7 +230,7 @@ def expected_mount(run: Path) -> str | None:
         return mount
     with suppress(OSError, ValueError):
         noted = os.fsdecode(Directory(run).read(MOUNTED, _LONGEST_PATH) or b"")
-        if noted and not os.listdir(folder):
+        if noted and noted != disk_of(run) and not os.listdir(folder):
             return noted
     return None
 

@@ -75,11 +75,9 @@ def lost_faults(store: Store, state: RunState, needed: Checkpoint | None = None)
     for note in _read_notes(store, files):
         fault, step = note.fault, _own_step(store, state)
         shared = (each for each in _elections_since(store, state, step) if each in note.generations)
-        if (election := next(shared, None)) is None:
-            continue
-        if note.reaches(election, step):
+        if note.reaches(next(shared, ""), step):
             lost[_name(fault)] = fault
-        elif fault.hosts:
+        elif fault.hosts and _shares_a_generation(store, state, note):
             lost[_name(fault)] = replace(fault, kept=_kept_apart(store, state, fault), apart=True)
     faults = (fault for name, fault in lost.items() if name not in logged)
     return sorted(faults, key=lambda fault: (fault.ended, -fault.kept))
@@ -122,6 +120,11 @@ def _elections_since(store: Store, state: RunState, step: int) -> Iterator[str]:
         yield record.hash
         if not record.state or record.state.step < step:
             return
+
+
+def _shares_a_generation(store: Store, state: RunState, note: _Note) -> bool:
+    elections = _intact(store, state.elections[-_MOST_GENERATIONS:][::-1])
+    return any(record.hash in note.generations for record in elections)
 
 
 def _kept_apart(store: Store, state: RunState, fault: Fault) -> int:
