@@ -7,6 +7,7 @@ import shutil
 import signal
 import threading
 import time
+from contextlib import suppress
 
 import pytest
 
@@ -75,6 +76,24 @@ def test_no_entry_is_committed_in_a_swapped_folder(tmp_path, fails_first, comes_
     else:
         with pytest.raises(Unavailable, match="unmounted"):
             log.append(Rewound(1))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It has looked at the log already.")
+def test_nor_past_the_end_of_a_backup_that_is_swapped_in(tmp_path):
+    run = tmp_path / "run"
+    writer = Writer(open_store(run)).save(1)
+    backup, entries = shutil.copytree(run, tmp_path / "backup"), writer.log.state.entries
+    writer.save(2, 3)
+
+    def around(method, name, call):
+        if method == "create" and backup.exists():
+            run.rename(tmp_path / "aside")
+            backup.rename(run)
+        return call()
+
+    with suppress(Unavailable):
+        RunLog(spied(open_store(run), around, 0.2)).append(Rewound(1))
+    assert RunLog.open(run).state.entries == entries
 
 
 @pytest.mark.parametrize("number", [errno.EROFS, errno.EACCES, errno.EPERM])
