@@ -10,7 +10,7 @@ from samebits.cluster.protocol import backtracking, wrong_hosts
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.colocation import machines_of
 from samebits.cluster.protocol.redos import Redos, Void
-from samebits.config import Checkpoints
+from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged, Refused
 from samebits.store import Rewound, RunLog
 from samebits.store.faults import Fault, Suspect
@@ -349,3 +349,19 @@ def test_the_search_goes_on_after_a_users_rewind(steps):
     world.run(10 * TIMEOUT)
     assert goes_on_undisturbed(world, TIMEOUT) and not world.promises.wrong_steps
     assert (world.promises.faults == [fault]) == is_sound
+
+
+def test_a_host_that_trained_just_before_its_first_spot_checks_is_no_newcomer():
+    world = World(0, ENDLESS, Checkpoints(every=10, keep=50), Cluster(spot_checks=0))
+    hosts = [Host(world, joining=True, until=40) for _ in range(4)]
+    run_to(world, 25)
+    world.wrong[hosts[0].address] = 0
+    world.finish()
+    world.settings = replace(world.settings, cluster=Cluster())
+    world.sweep = SWEEP
+    world.wrong["nowhere"] = 0
+    for host in hosts:
+        Host(world, address=host.address, joining=True)
+    world.run(6 * TIMEOUT)
+    assert world.promises.barred == {hosts[0].address} and not world.promises.wrong_steps
+    assert goes_on_undisturbed(world, TIMEOUT)

@@ -253,6 +253,8 @@ def _voided_since(
 def _began_at(step: int, fault: Fault | None, then: RunState) -> bool:
     """Whether all suspects began only there. Their try then says nothing of the steps before."""
     hosts = fault.hosts if fault else ()
+    if any(then.self_tests.last_saved_by(host.hostname) == step for host in hosts):
+        return False  # Only its spot checks began there.
     return bool(hosts) and all(then.checks.since.get(host.hostname) == step for host in hosts)
 
 
