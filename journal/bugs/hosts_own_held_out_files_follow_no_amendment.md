@@ -6,7 +6,7 @@
 
 **Cause.** The hosts keep the table that they started with, and `amend` checks only named sets for that. Release 0.1.0 recorded no fingerprint, so its first files count as the hosts' own.
 
-**Fix.** If their end token or tokenizer is that of other steps of the run, they are cut again with the step's own. A refusal would have stopped those who update their config.
+**Fix.** If their end token or tokenizer is that of other steps of the run, they are cut again with the step's own, if that can be read. A refusal would have stopped those who update their config.
 
 **Open** is the run of 0.1.0. Its refusal says to restart with the new files, which works. No code was tried.
 

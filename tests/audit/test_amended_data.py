@@ -221,6 +221,19 @@ def test_the_hosts_own_held_out_files_are_cut_as_amended(kind, config):
     assert losses[0] == losses[1]
 
 
+def test_they_need_no_tokenizer_that_has_moved_for_a_redone_step():
+    shutil.copytree(LATER.with_name("fourth_rules") / "tokenizer", "first")
+    for name in "a", "test", "other":
+        Path(f"{name}.txt").write_text(" ".join(map(str, np.load(f"old/{name}.npy")[:30])))
+    keys = {"data.kind": "text", "data.files": "a.txt", "model.vocab": 1024}
+    for until, name in (1, "test"), (4, "other"):
+        train(keys | {"data.tokenizer": "./first", "data.held_out": f"{name}.txt"}, until)
+    samebits.rewind("run", 3)
+    Path("first").rename("second")
+    samebits.amend("run", moved := {"data.tokenizer": "./second"})
+    assert train(keys | moved | {"data.held_out": "other.txt"}, 4).step == 4
+
+
 @pytest.mark.xfail(strict=True, raises=Refused, reason="They count as the hosts' own.")
 def test_the_first_releases_held_out_files_can_be_amended_after_a_resume():
     begin_as_the_first_release(first := A | {"data.held_out": "old/test.npy"})

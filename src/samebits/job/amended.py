@@ -5,6 +5,7 @@ it works out the spec that is in force from the log, and opens other data only i
 """
 
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -95,7 +96,8 @@ def change_for(job: Job, log: RunLog, amendments: tuple[Amended, ...]) -> Change
     if host.owns_held_out and (own := host.held_out_record) and _describes(own, job):
         amended = as_amended(log, own, stage.sources)
         if amended is not own:
-            held_out = _held_out(amended, stage, training)
+            with suppress(Refused):  # The amendment may have followed a tokenizer that moved.
+                held_out = _held_out(amended, stage, training)
     if training is job.data and held_out is job.held_out:
         return Change(stage.spec)
     return Change(stage.spec, Datasets(training, held_out))
