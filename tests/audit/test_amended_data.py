@@ -224,7 +224,7 @@ def test_the_hosts_own_held_out_files_are_cut_as_amended(kind, config):
 def test_they_need_no_tokenizer_that_has_moved_for_a_redone_step():
     shutil.copytree(LATER.with_name("fourth_rules") / "tokenizer", "first")
     for name in "a", "test", "other":
-        Path(f"{name}.txt").write_text(" ".join(map(str, np.load(f"old/{name}.npy")[:30])))
+        Path(f"{name}.txt").write_text(f"{name} 1 " * (8 + len(name)))
     keys = {"data.kind": "text", "data.files": "a.txt", "model.vocab": 1024}
     for until, name in (1, "test"), (4, "other"):
         train(keys | {"data.tokenizer": "./first", "data.held_out": f"{name}.txt"}, until)
