@@ -357,3 +357,17 @@ def test_a_log_with_later_generations_of_its_own_heeds_the_host_too(
     replace_folder(newer, run, "log")
     prepare(run)
     assert [(fault.kept, fault.hosts) for fault in state_of(run).checks.faults] == [(7, BAD_HOSTS)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The restore lost its redo.")
+def test_a_fork_of_rewound_steps_that_were_redone_alike_stays_sound(prepare, job, run, tmp_path):
+    for until in 4, 7:
+        prepare(run, until)
+    samebits.fork(run, job, tmp_path / "fork")
+    samebits.rewind(run, 4)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    prepare(run, 5)
+    void_after_step_4(run, BAD_HOSTS)
+    prepare(run, 10)
+    replace_folder(backup, run, "log")
+    assert samebits.verify(tmp_path / "fork").ok
