@@ -11,4 +11,5 @@ on one line, as in a slice that is still empty (`growing_list_counts_unseen_thro
 
 **Test:** `test_a_list_may_grow_beside_a_len_of_something_else` in `tests/nn/test_state.py`.
 
-**Cost:** None.
+**Cost:** **Open:** a list that is read by a sum or a slice passes, as in 0.3.0 (`growing_list_counts_unseen_through_a_local`). An unrelated
+`len` used to catch some of those. Counting all growth is what refused lists that are only for a log.

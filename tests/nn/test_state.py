@@ -138,6 +138,13 @@ def test_a_list_may_grow_beside_a_len_of_something_else():
     assert "len" not in globals()
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It looks like a log.")
+@pytest.mark.parametrize("read", [sum, lambda steps: 2000 * bool(steps[100:])])
+def test_a_growing_list_that_is_read_without_len_is_refused(read):
+    with pytest.raises(Refused):
+        harness.trace(Model(lambda model: model.history.append(1) or read(model.history)), BATCH)
+
+
 def by_key(holder, key):
     holder[key] += 1
     return holder[key]
