@@ -7,9 +7,12 @@ from msgspec.structs import replace
 
 from samebits.arithmetic.selftest import WrongAnswer
 from samebits.cluster.protocol import leader
+from samebits.cluster.protocol.messages import Finding
+from samebits.cluster.protocol.wrong_hosts import void_for_finding
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged
 from samebits.store import Rewound, RunLog
+from samebits.store.faults import Suspect
 from samebits.store.folders import list_folders
 from tests.cluster.protocol.test_after_a_void import kill_all
 from tests.cluster.protocol.test_search import err_unseen
@@ -331,3 +334,33 @@ def test_a_bar_leaves_the_steps_from_before_the_spot_checks_to_be_rechecked():
     world.run(6 * TIMEOUT)
     assert world.promises.barred == {bad} and not world.promises.wrong_steps
     assert goes_on_undisturbed(world, TIMEOUT)
+
+
+def test_a_host_that_passes_its_retry_and_errs_in_its_own_recheck_is_barred():
+    world = failed_alone(0.01, spoils=False)
+    world.settings = replace(world.settings, cluster=Cluster(min_hosts=3))
+    bad = Host(world, address=world.hosts[0].address, joining=True)
+    world.wrong[bad.address] = SWEEP  # in no kind of piece
+    world.launch(3, joining=True)
+    require_barred(world, bad)
+
+
+def test_a_spot_check_in_a_recheck_voids_no_step_of_other_hosts():
+    world = failed_alone(0.01, spoils=False, successor=True)
+    world.launch(3, joining=True)
+    assert world.run(2 * TIMEOUT, lambda: "to recheck" in world.promises.generations[-1].cause)
+    state = RunLog(world.store).state
+    host = state.current.hosts[0]
+    finding = Finding(state.generation, 25, (Suspect(host.name, host.hostname, True),), "")
+    assert void_for_finding(finding, state).step == state.step == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The log forgets that they agreed.")
+@pytest.mark.usefixtures("upgraded")
+def test_steps_with_no_machine_are_rechecked_only_once():
+    world = failed_alone(0, spoils=False, successor=True)
+    world.launch(1, joining=True)
+    world.run(4 * TIMEOUT)
+    Host(world, joining=True).illness = ILLNESS
+    world.run(2 * TIMEOUT)
+    assert sum("to recheck" in each.cause for each in world.promises.generations) == 1

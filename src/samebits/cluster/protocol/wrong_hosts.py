@@ -80,7 +80,11 @@ def void_for_finding(finding: m.Finding, state: RunState) -> Rewound:
         for hostname, mark in state.checks.marks().items()
         if any(share_cores(hostname, host.hostname) for host in finding.hosts)
     ]
-    kept = min([finding.step - 1, *marks])
+    sound = finding.step - 1
+    loaded = state.current.checkpoint if state.current else None
+    if loaded and finding.generation == state.generation and not finding.at_start:
+        sound = max(sound, loaded.step)  # A recheck's steps are older, and were not committed.
+    kept = min([sound, *marks])
     if finding.hosts[0].confirmed:
         return _void(finding, kept, False, state)
     return _void(finding, _saved_by(kept, state), True, state)
