@@ -12,4 +12,4 @@
 
 **Test.** `tests/audit/test_amended_data.py`: `test_the_hosts_own_held_out_files_are_cut_as_amended`, and the expected failure.
 
-**Cost.** Until a restart records them in their new form, `eval` has no fingerprint of them, and says so.
+**Cost.** Until a restart records them in their new form, `eval` compares them in the old one, and so reads them twice. Without that, it took a cut file (`amended_documents_unguard_a_cut_held_out_file`).

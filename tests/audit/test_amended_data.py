@@ -234,6 +234,15 @@ def test_they_need_no_tokenizer_that_has_moved_for_a_redone_step():
     assert train(keys | moved | {"data.held_out": "other.txt"}, 4).step == 4
 
 
+def test_they_must_still_be_the_files_that_the_hosts_brought():
+    for until, name in (1, "test"), (2, "other"):
+        train(A | {"data.documents": 7, "data.held_out": f"old/{name}.npy"}, until)
+    samebits.amend("run", {"data.documents": 9}, reshuffle=True)
+    np.save("old/other", np.load("old/other.npy")[:50])
+    with pytest.raises(Refused, match="has changed"):
+        train({}, config=None)
+
+
 @pytest.mark.xfail(strict=True, raises=Refused, reason="They count as the hosts' own.")
 def test_the_first_releases_held_out_files_can_be_amended_after_a_resume():
     begin_as_the_first_release(first := A | {"data.held_out": "old/test.npy"})

@@ -77,7 +77,9 @@ def held_out_for(
     if brought is None:
         return recorded
     if brought.own and search:
-        return as_amended(log, brought, sources)
+        amended = as_amended(log, brought, sources)
+        # Only what they brought has a fingerprint, by which a reader refuses changed files.
+        return amended if amended is not brought and _is_there(log, brought) else brought
     if brought.own or brought.fingerprint == recorded.fingerprint:
         return brought
     recorded = replace(recorded, tables=brought.tables, sets=brought.sets)
