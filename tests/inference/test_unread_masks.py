@@ -100,6 +100,7 @@ def test_an_earlier_runs_held_out_rows_show_that_it_trained_with_their_fields(tm
 
 
 def test_a_causal_import_with_no_attention_takes_rows_that_are_padded_at_their_end(tmp_path):
+    needs.module("torch")
     transformers = needs.module("transformers")
     config = transformers.RwkvConfig(vocab_size=7, hidden_size=8, num_hidden_layers=2)
     model, weights = samebits.from_torch(transformers.RwkvForCausalLM(config))
