@@ -7,6 +7,7 @@
 **Cause.** The hosts keep the table that they started with, and `amend` checks only named sets for that. Release 0.1.0 recorded no fingerprint, so its first files count as the hosts' own.
 
 **Fix.** If their end token or tokenizer is that of other steps of the run, they are cut again with the step's own, if that can be read. A refusal would have stopped those who update their config.
+A host with no config brings them as they were recorded, or it would differ from those with one (`hosts_with_and_without_a_config_disagree`).
 
 **Open** is the run of 0.1.0. Its refusal says to restart with the new files, which works. No code was tried.
 

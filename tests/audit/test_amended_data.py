@@ -9,6 +9,8 @@ import pytest
 
 import samebits
 from samebits import Refused
+from samebits.api.stored import from_the_run
+from samebits.job import load
 from tests.audit.test_moved_inputs import ADDED, LATER, MIXED, A, folder, train  # noqa: F401
 from tests.frozen.callers_rows import Line
 
@@ -236,8 +238,11 @@ def test_they_need_no_tokenizer_that_has_moved_for_a_redone_step():
 
 def test_they_must_still_be_the_files_that_the_hosts_brought():
     for until, name in (1, "test"), (2, "other"):
-        train(A | {"data.documents": 7, "data.held_out": f"old/{name}.npy"}, until)
+        keys = A | {"data.documents": 7, "data.held_out": f"old/{name}.npy"}
+        train(keys, until)
     samebits.amend("run", {"data.documents": 9}, reshuffle=True)
+    with_a_config = load("job.toml", keys)[0].held_out.seal()
+    assert from_the_run("run", {}, joining=True)[0].held_out_fingerprint == with_a_config
     np.save("old/other", np.load("old/other.npy")[:50])
     with pytest.raises(Refused, match="has changed"):
         train({}, config=None)

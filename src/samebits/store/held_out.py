@@ -63,7 +63,10 @@ def held_out_in(store: Store, generation: Generation | None) -> HeldOut | None:
 def held_out_at(log: RunLog, sources: Table, checkpoint: Checkpoint) -> HeldOut:
     """What was measured at a checkpoint's step, which had these `sources`."""
     own = next((each for each in _generations(log) if each.number == checkpoint.generation), None)
-    return held_out_for(log, sources, own)
+    held_out = held_out_for(log, sources, own)
+    amended = as_amended(log, held_out, sources) if held_out.own else held_out
+    # Only what hosts brought has a fingerprint, by which a reader refuses changed files.
+    return amended if amended is not held_out and _is_there(log, held_out) else held_out
 
 
 def held_out_for(
@@ -76,10 +79,6 @@ def held_out_for(
     recorded, brought = HeldOut.of(sources), held_out_in(log.store, generation)
     if brought is None:
         return recorded
-    if brought.own and search:
-        amended = as_amended(log, brought, sources)
-        # Only what they brought has a fingerprint, by which a reader refuses changed files.
-        return amended if amended is not brought and _is_there(log, brought) else brought
     if brought.own or brought.fingerprint == recorded.fingerprint:
         return brought
     recorded = replace(recorded, tables=brought.tables, sets=brought.sets)
