@@ -371,3 +371,19 @@ def test_a_fork_of_rewound_steps_that_were_redone_alike_stays_sound(prepare, job
     prepare(run, 10)
     replace_folder(backup, run, "log")
     assert samebits.verify(tmp_path / "fork").ok
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No log says who computed them.")
+def test_a_fork_of_a_wrong_hosts_steps_that_its_parent_lost_in_a_restore(
+    prepare, job, run, tmp_path, monkeypatch
+):
+    prepare(run, 4)
+    older = shutil.copytree(run, tmp_path / "older")
+    with monkeypatch.context() as patch:
+        patch.setenv("NODE_NAME", "bad")
+        prepare(run, 8)
+    samebits.fork(run, job, tmp_path / "fork")
+    replace_folder(older, run, "log")
+    prepare(run, 5)
+    void_after_step_4(run, BAD_HOSTS)
+    assert not samebits.verify(tmp_path / "fork").ok
