@@ -11,4 +11,4 @@ At first a hook that changes only some tokens passed (`detach_hook_on_some_token
 
 **Test:** "scaled gradient" in `tests/exporting/test_wrapped.py`.
 
-**Cost:** None.
+**Cost:** In a module of 16 bits, a hook whose sum rounds still costs the config.

@@ -6,8 +6,9 @@
 
 **Cause:** Logits were compared in 16 bits. And any operation of the user's before the last layer counts as an edit.
 
-**Fix:** They are compared in float32. The second is **open**, with no fix tried.
+**Fix:** Both are **open**. Comparing in float32 mended the first, and was undone: code that casts to bfloat16 by name then couldn't run, so its edit went unseen and the export loaded as the stock model.
+`tests/exporting/test_named_short_types.py` guards that. No fix was tried for the second.
 
-**Test:** `test_other_rounding_in_16_bits_is_no_edit` in `tests/exporting/test_edited_code.py`, and the next one, which is expected to fail.
+**Test:** `test_other_rounding_in_16_bits_is_no_edit` in `tests/exporting/test_edited_code.py`, and the next one, which are both expected to fail.
 
-**Cost:** The comparison holds a float32 copy of such weights.
+**Cost:** None.

@@ -18,7 +18,7 @@ Voiding them unseen was ruled out: every bad install would have cost a sound che
 - A failure was dropped if 0.3.0 had trained with no spot checks, and another machine had saved since (`failed_self_test_is_dropped_after_an_upgrade_without_spot_checks`).
 - It left out the steps that an older log had taken up (`recheck_after_a_take_up_looks_at_the_old_steps`), and a machine's own in a run of 0.3.0 (`recheck_of_a_run_of_030_looks_at_the_successors_steps`).
 - Older unchecked steps were left out after an upgrade (`recheck_leaves_out_030_steps_if_the_machine_also_trained_after_the_upgrade`) or a bar (`bar_that_voids_a_step_drops_the_recheck_of_earlier_unchecked_steps`).
-- A host that erred in its own recheck ended the job (`flaky_host_in_its_own_recheck_ends_the_whole_job`), and a spot check in one voided from that old step (`spot_check_in_a_recheck_voids_sound_steps_of_other_hosts`).
+- A spot check in a recheck voided from that old step (`spot_check_in_a_recheck_voids_sound_steps_of_other_hosts`).
 - `reference` logged no failure after an amended `layout.isa` (`amended_isa_hides_a_references_failed_self_test`).
 
 **Open:** The log forgets that a recheck agreed. So for 1,000 steps after an upgrade with no spot checks, any host's failure has the old steps rechecked again (`each_bad_newcomer_repeats_a_recheck_that_has_agreed`). That costs only time. A fix needs another stored key, and was not tried. `test_steps_with_no_machine_are_rechecked_only_once` is expected to fail.

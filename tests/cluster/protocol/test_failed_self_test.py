@@ -336,6 +336,7 @@ def test_a_bar_leaves_the_steps_from_before_the_spot_checks_to_be_rechecked():
     assert goes_on_undisturbed(world, TIMEOUT)
 
 
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="No fault is logged.")
 def test_a_host_that_passes_its_retry_and_errs_in_its_own_recheck_is_barred():
     world = failed_alone(0.01, spoils=False)
     world.settings = replace(world.settings, cluster=Cluster(min_hosts=3))

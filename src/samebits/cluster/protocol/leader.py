@@ -465,8 +465,7 @@ class Leader:
         finding = wrong_hosts.unrecorded(pongs, state)
         if monitor and not finding:
             tracker = monitor.tracker
-            differs = tracker.differing is not None
-            finding = self_tests.witnessed(pongs, tracker.plan, tracker.loaded, differs, state)
+            finding = self_tests.witnessed(pongs, tracker.plan, tracker.loaded, state)
         if finding:
             self._void(partial(wrong_hosts.void_for_finding, finding))
         else:

@@ -83,25 +83,15 @@ def _was_barred(host: Suspect, generation: int, state: RunState) -> bool:
 
 
 def witnessed(
-    pongs: Sequence[m.Pong],
-    plan: m.GenerationPlan,
-    passed: Collection[str],
-    differs: bool,
-    state: RunState,
+    pongs: Sequence[m.Pong], plan: m.GenerationPlan, passed: Collection[str], state: RunState
 ) -> m.Finding | None:
-    """For a host that failed beside one that has now `passed`, unless it is trying again.
-
-    That try counts against it if a step of it `differs`, and a host that never failed has passed.
-    """
-    failed = [test.host for test in state.self_tests.failed]
-    if differs:
-        pongs = [p for p in pongs if not any(f.means(p.host.name, p.host.hostname) for f in failed)]
+    """For a host that failed beside one that has now `passed`, unless it is trying again."""
     joined = [pong.first_generation for pong in pongs if pong.host.name in passed]
     for test in state.self_tests.failed:
         is_back = any(test.host.means(host.name, host.hostname) for host in plan.working_hosts)
-        if test.guessed or (is_back and test.generation < plan.generation and not differs):
+        if test.guessed or (is_back and test.generation < plan.generation):
             continue
-        has_witness = any(first <= test.generation or (is_back and differs) for first in joined)
+        has_witness = any(first <= test.generation for first in joined)
         if has_witness and not _was_barred(test.host, test.generation, state):
             text = f"Host {test.host.name} computes wrongly. {test.text}"
             hosts = (replace(test.host, confirmed=True),)

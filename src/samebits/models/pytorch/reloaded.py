@@ -43,7 +43,6 @@ def computes_otherwise(
             return False
         of_tokens = _token_fields(module, calls) if is_subclass else ()
         own_row, plain_row = _made_up_row(wrapped, fields, of_tokens)
-        _widen_floats(module)
         _replace_zeros(module, calls)
         passed = _Passed(module)
         found = results_of(module, own_row)
@@ -58,18 +57,6 @@ def computes_otherwise(
     except Exception:  # A subclass may take other arguments than its base.
         return not is_subclass
     return ends_otherwise(found, wanted)
-
-
-def _widen_floats(module: Any) -> None:
-    """In 16 bits, another order of operations would look like an edit."""
-    short = torch.float16, torch.bfloat16
-    for p in module.parameters():
-        if p.dtype in short:
-            with torch.inference_mode(p.is_inference()):
-                p.data = p.data.float()
-    for name, buffer in list(module.named_buffers(remove_duplicate=False)):
-        if buffer.dtype in short:
-            _put(module, name, buffer.float())
 
 
 def _replace_zeros(module: Any, calls: Sequence[Call]) -> None:
