@@ -6,6 +6,6 @@
 
 **Cause:** The first is taken for an output that the user marked. The second counts as the cross-entropy's own logits.
 
-**Open.** Refusing the first was tried and undone, since it also refused marked outputs (`marked_output_is_refused_in_generation`). The second came with the fix for a soft term before `nll_loss`, which had sampled at the wrong temperature, so that fix stays.
+**Open.** Refusing the first was tried and undone, since it also refused marked outputs (`marked_output_is_refused_in_generation`). The second is in 0.3.0 too. It was mended, and came back with the fix for a soft term before `nll_loss`, which had sampled at the wrong temperature, so that fix stays.
 
 **Test:** Both of `tests/inference/test_soft_terms.py`, which are expected to fail.
