@@ -365,3 +365,24 @@ def test_steps_with_no_machine_are_rechecked_only_once():
     Host(world, joining=True).illness = ILLNESS
     world.run(2 * TIMEOUT)
     assert sum("to recheck" in each.cause for each in world.promises.generations) == 1
+
+
+FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="The log forgets who did.")
+
+
+@pytest.mark.parametrize("isa", [None, pytest.param("avx2", marks=FORGOTTEN)])
+def test_a_failure_is_logged_though_other_kernels_have_trained_since(isa):
+    world = World(0, ENDLESS, Checkpoints(every=10, keep=50), Cluster(spot_checks=0.01))
+    layout = {"isa": None}
+    world.place, world.sweep = lambda hosts, resizing: (dict(layout), (1,) * len(hosts)), SWEEP
+    (host,) = world.launch(1, joining=True)
+    err_unseen(world, host, 25)
+    run_to(world, 37)
+    host.terminate()
+    world.finish()
+    layout["isa"] = isa
+    Host(world, joining=True, until=200)
+    world.finish()
+    Host(world, address=host.address, joining=True).illness = ILLNESS
+    world.finish()
+    assert RunLog(world.store).state.self_tests.failed
