@@ -97,8 +97,10 @@ def test_a_range_that_ends_before_it_begins_is_refused(tmp_path):
         samebits.train(jobs.small_job(), tmp_path, overrides={"trace.first": 3, "trace.last": 2})
 
 
-def test_memory_does_not_grow_with_the_ranks(run, tmp_path):
+def test_memory_does_not_grow_with_the_ranks(run, tmp_path, monkeypatch):
     """Half of them are on one host, and the others on a host each."""
+    # pathlib interns names, and Python may rebuild its table of those, megabytes, at any one.
+    monkeypatch.setattr("sys.intern", str)
     (trace, *_) = Traces(open_store(run), 3, 3)
     events = trace.recording.events
     recording = replace(trace.recording, events=events * (200 // len(events)))
