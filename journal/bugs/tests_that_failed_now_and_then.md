@@ -13,6 +13,7 @@
 | A storm's aimed faults: "no host was struck at its moment" | A trap held its rank for only 0.5 s. If the storm was starved for longer, the rank had gone on, and had ended with its generation. | The trap holds the rank until the storm has struck. | Seen once, at a load of about 120 on 32 cores. With the storm delayed by 2 s the old trap gave the same failure, and the new one passed. |
 | `test_hosts_that_have_met_need_no_keys_in_the_store_and_others_can_still_join` | Its last check read a live job's steps, and then its last step, which could be a later one. | Both come from one reading of the log. | Seen once, at a load of about 110 on 32 cores. With 3 s between the two, the old check failed and the new one passed. |
 | `test_damaged_checkpoints_are_named_and_passed_over_until_none_is_left` | It expected two checkpoints, and a slow job also saves by the clock. | It sets an hour between timed saves, and names the two steps. A second model asked for that, since a version that took the count from the log was looser. | Seen once, at a load of about 110 on 32 cores. With a save due every millisecond, the old test failed in the same way. |
+| `test_memory_does_not_grow_with_the_ranks` | pathlib interns names, and Python now and then rebuilds its table of those, which counted as the trace's memory. | The test turns interning off, and keeps its limit. | Seen once, with 3.9 MB too much. Making paths alone allocated 3.8 MB, and under 1 kB with interning off. |
 | The tests that send SIGHUP | Under `nohup` their children ignored it. | The tests restore it. | Seen in every such run. |
 | `test_an_overflow_ends_a_job_on_several_ranks_with_its_numbers` | **Unknown.** It failed once before release 0.3.0, and its output is gone. | None. | It passed 100 more runs on crowded cores. |
 
