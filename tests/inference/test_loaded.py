@@ -10,6 +10,8 @@ import numpy as np
 import pytest
 
 import samebits
+from samebits.inference.loaded import LoadedModel
+from samebits.inference.weights import load_weights
 from tests import needs
 from tests.inference.runs import SEQ
 
@@ -46,6 +48,22 @@ def test_a_loaded_model_survives_a_refused_or_interrupted_call(run):
         model.generate("Another", on_token=lambda *_: model.generate("x", max_tokens=1), **SAMPLED)
     expected = samebits.generate(run, "The ", precision="int8", ranks=1, **SAMPLED)
     assert model.generate("The ", **SAMPLED) == expected
+
+
+@pytest.mark.parametrize("precision", ["fp32", "int8"])
+def test_replaced_weights_leave_nothing_of_the_old_ones(run, precision):
+    def results(model):
+        prompt = "a long first prompt"
+        return model.generate(prompt, **SAMPLED), model.score([(prompt, " too")])
+
+    later, earlier = (samebits.load(run, step=at, precision=precision) for at in (20, 10))
+    weights = load_weights(earlier.trained.graph, earlier.trained.weights, 1)
+    model = LoadedModel.over(earlier.trained, weights)
+    assert results(model) == results(earlier)
+    for name, values in load_weights(later.trained.graph, later.trained.weights, 1).items():
+        weights[name][...] = values
+    model.weights_changed(20)
+    assert results(model) == results(later) != results(earlier)
 
 
 @pytest.fixture

@@ -34,6 +34,7 @@ from samebits.runtime.decoding import (
     slot_bytes,
     vocabulary,
 )
+from samebits.runtime.log_probs import log_probs, softmax_leaves
 from samebits.system import shared
 
 DEFAULT_TOKENS = 100
@@ -48,7 +49,9 @@ _NewTokens = list[tuple[int, int, str]]  # prompts' numbers, each with its new t
 class Completion(msgspec.Struct, frozen=True):
     """What follows a prompt. `stopped` says that a stop ended it, whose last token is left out.
 
-    `text` is None without a tokenizer. `logits` has a row for each token chosen, if asked for.
+    `text` is None without a tokenizer. `sampled` is `tokens` with that last token. Each of them has
+    one of the `log_probs`, and a row of `logits` if those were asked for. Both are the model's own,
+    before any temperature, top-k or top-p.
     """
 
     prompt: tuple[int, ...]
@@ -56,6 +59,8 @@ class Completion(msgspec.Struct, frozen=True):
     text: str | None
     stopped: bool
     logits: NDArray[np.float32] | None = None
+    sampled: tuple[int, ...] = ()
+    log_probs: tuple[float, ...] = ()
 
 
 class _Task(NamedTuple):
@@ -68,6 +73,7 @@ class _Task(NamedTuple):
 class _Sequence(NamedTuple):
     task: _Task
     tokens: list[int]
+    log_probs: list[float]
     logits: list[NDArray[np.float32]]
     text: Detokenizer
 
@@ -79,6 +85,7 @@ class _Request(NamedTuple):
     stop_tokens: frozenset[int]
     stop_strings: tuple[str, ...]
     keep_logits: bool
+    softmax_leaves: int
     slots: int
     tasks: Sequence[Sequence[_Task]]  # for each replica
 
@@ -117,7 +124,8 @@ def generate(
     counts = {"ranks": ranks, "tp": tp, "threads": threads}
     runner = runner_for(source, step=step, tokenizer=tokenizer, precision=precision, **counts)
     trained = runner.trained
-    trained = with_output(trained, chosen_output(trained, trained.graph, output))
+    node = chosen_output(trained, trained.graph, output)
+    trained = with_output(trained, node)
     graph = trained.graph
     vocab = vocabulary(graph)
     stop_tokens, strings = _stops(stop, vocab)
@@ -140,7 +148,10 @@ def generate(
         matrices = (info.shape for info in layers if info.downcast)
         sizes = (math.prod(panels.shape(n, [k], 1, Format.INT8)) for n, k in matrices)
         shared.require_memory(4 * layout.replicas * sum(sizes), "Quantizing the weights")
-    request = _Request(graph, sampling, loaded, stop_tokens, strings, logits, slots, by_replica)
+    leaves = softmax_leaves(graph, node)
+    request = _Request(
+        graph, sampling, loaded, stop_tokens, strings, logits, leaves, slots, by_replica
+    )
 
     def on_message(new_tokens: _NewTokens) -> None:
         if on_token:
@@ -150,7 +161,7 @@ def generate(
     parts = runner.run(graph, layout, partial(_work, request), on_message)
     done = {number: completion for part in parts for number, completion in part.items()}
     completions = [done[task.number] for task in tasks]
-    fed = [(*x.prompt, *(x.tokens if x.stopped else x.tokens[:-1])) for x in completions]
+    fed = [(*x.prompt, *x.sampled[:-1]) for x in completions]
     hidden.require_none(fed, "The completion of prompt {}")
     return completions
 
@@ -176,12 +187,17 @@ def _work(request: _Request, rank: RankState) -> dict[int, Completion]:
                 decoder.reset(slot)
                 task = waiting.popleft()
                 running[slot] = _Sequence(
-                    task, [], [], Detokenizer(request.tokenizer, task.prompt, request.stop_strings)
+                    task,
+                    [],
+                    [],
+                    [],
+                    Detokenizer(request.tokenizer, task.prompt, request.stop_strings),
                 )
                 inputs[slot] = task.prompt
         logits, new_tokens = decoder.extend(inputs), []
-        for slot, (task, tokens, kept, text) in list(running.items()):
+        for slot, (task, tokens, scores, kept, text) in list(running.items()):
             token = choose(logits[slot], request.sampling, task.stream, len(tokens))
+            scores += log_probs(logits[slot, None], [token], request.softmax_leaves).tolist()
             if request.keep_logits:
                 kept.append(logits[slot].copy())
             added = None if token in request.stop_tokens else text.add(token)
@@ -191,7 +207,10 @@ def _work(request: _Request, rank: RankState) -> dict[int, Completion]:
             if (stopped := added is None) or len(tokens) == task.max_tokens:
                 rows = np.array(kept) if kept else None
                 whole = text.whole() if request.tokenizer else None
-                done[task.number] = Completion(task.prompt, tuple(tokens), whole, stopped, rows)
+                sampled = (*tokens, token) if stopped else tuple(tokens)
+                done[task.number] = Completion(
+                    task.prompt, tuple(tokens), whole, stopped, rows, sampled, tuple(scores)
+                )
                 del running[slot]
         rank.tell(new_tokens)
     return done if rank.group.index == 0 else {}

@@ -30,6 +30,7 @@ from samebits.inference.ranks import (
     run_on_ranks,
 )
 from samebits.job.callers_rows import with_the_runs_documents
+from samebits.trained_model.model import Trained
 
 StrPath = str | os.PathLike[str]
 
@@ -39,7 +40,7 @@ class Runner:
 
     def __init__(
         self,
-        source: StrPath,
+        source: StrPath | Trained,
         step: int | None = None,
         tokenizer: StrPath | None = None,
         precision: PrecisionName | None = None,
@@ -48,7 +49,8 @@ class Runner:
         threads: int | None = None,
     ) -> None:
         selftest.check()  # This process too computes: it traces the model and finishes the results.
-        self.trained = trained = open_model(source, step)
+        trained = source if isinstance(source, Trained) else open_model(source, step)
+        self.trained = trained
         if precision not in (None, trained.train.precision):
             graph = trained.graph_for(trained.graph.fields, precision)
             train = replace(trained.train, precision=graph.precision)

@@ -1,0 +1,36 @@
+"""Tokens' log-probabilities from whole rows of logits, in the order of training's cross-entropy."""
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from samebits.arithmetic import kernels
+from samebits.arithmetic.floats import Array
+from samebits.graph.graph import Graph
+from samebits.graph.nodes import padded_size
+
+
+def softmax_leaves(graph: Graph, logits: int) -> int:
+    """Into how many leaves training's softmax cuts the vocabulary of the node `logits`."""
+    trained = (node.inputs[0] for node in graph.nodes if node.op == "cross_entropy")
+    same = (index for index in trained if _source(graph, index) == _source(graph, logits))
+    return 1 if graph.types[next(same, logits)].split is None else graph.grain
+
+
+def _source(graph: Graph, index: int) -> int:
+    while graph.nodes[index].op in ("reshape", "slice", "gather", "split"):
+        index = graph.nodes[index].inputs[0]
+    return index
+
+
+def log_probs(logits: Array, tokens: ArrayLike, leaves: int) -> Array:
+    """Minus the cross-entropy of each row of `logits` against its token."""
+    rows, vocab = logits.shape
+    padded = np.empty((rows, padded_size(vocab, leaves)), np.float32)
+    kernels.convert(padded[:, :vocab], logits)
+    padded[:, vocab:] = 0
+    stats = np.empty((leaves, rows, 3), np.float32)
+    kernels.cross_entropy_leaves(stats, padded, np.asarray(tokens, np.int32), 0, vocab)
+    losses = np.empty(rows, np.float32)
+    factors = np.empty((leaves, rows), np.float32)
+    kernels.cross_entropy(losses, factors, stats, np.ones(rows, np.float32))
+    return 0 - losses
