@@ -24,16 +24,21 @@ class RankOrder(Reference):
         super().__init__(job)
         self.ranks = ranks
 
-    def _tree(self, step, span):
+    def _tree(self, step, span, take):
         if span.size < self.graph.leaves:
-            return super()._tree(step, span)
+            return super()._tree(step, span, take)
         edges = [rank * span.size // self.ranks for rank in range(self.ranks + 1)]
-        loss, count, totals = super()._tree(step, Span(0, edges[1]))
-        for share in map(Span, edges[1:], edges[2:]):
-            own_loss, own_count, values = super()._tree(step, share)
+        loss, count, totals = np.float32(0), 0, {}
+
+        def add(use, gradient):
+            totals[use] = totals.get(use, 0) + gradient
+
+        for share in map(Span, edges, edges[1:]):
+            own_loss, own_count = super()._tree(step, share, add)
             loss, count = loss + own_loss, count + own_count
-            totals = [total + value for total, value in zip(totals, values, strict=True)]
-        return loss, count, totals
+        for use, total in totals.items():
+            take(use, total)
+        return loss, count
 
 
 def weights(trainer: Reference) -> np.ndarray:

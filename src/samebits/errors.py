@@ -13,6 +13,10 @@ class Refused(SamebitsError):
     exit_code = 2
 
 
+class NoMemory(Refused):
+    """The work doesn't fit in memory, in the way that it was asked for."""
+
+
 class Rejected(OSError):
     """The service turned a request down. It may be a wrong setting, or it may pass.
 

@@ -212,6 +212,12 @@ def test_integer_sums_and_a_delay_give_the_steps_own_bits(config, tmp_path, dela
         assert seen.gradient(info.name).tobytes() == expected.tobytes()
 
 
+def test_a_first_step_of_one_leaf_gets_the_runs_first_quanta(config, tmp_path):
+    keys = {"train.gradients": "integer", "train.batch": 1, "train.leaf_rows": 1}
+    samebits.train_reference(config, tmp_path, until=1, overrides=keys)
+    assert samebits.inspect(tmp_path, 1, ranks=1).logged
+
+
 def test_machines_that_meet_in_a_scratch_store_inspect_together(original, tmp_path):
     line = "inspect", original, "--step", 8, "--ranks", 1, "--json"
     meeting = "--scratch", tmp_path / "scratch", "--min-hosts", 2, "--address", "127.0.0.1"

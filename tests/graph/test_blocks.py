@@ -46,6 +46,6 @@ def test_the_digest_ignores_the_order_of_blocks_and_nothing_else():
 def test_the_reference_gives_the_same_bits_when_it_must_cut_the_batch(monkeypatch):
     job = small_job(model__tied=True, model__dropout=0.1)
     whole = Reference(job)
-    monkeypatch.setattr("samebits.reference.trainer._ACTIVATION_BYTES", 1)
+    monkeypatch.setattr("samebits.reference.footprint._ACTIVATION_BYTES", 1)
     cut = Reference(job)
     assert [cut.step().digest for _ in range(3)] == [whole.step().digest for _ in range(3)]

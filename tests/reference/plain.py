@@ -13,8 +13,9 @@ def run(graph, weights, batch):
     for at in range(graph.leaves):
         first = at * graph.leaf_rows
         rows = {name: x[first : first + graph.leaf_rows] for name, x in batch.items()}
-        loss, count, uses = interpreter.gradients(rows, 1, first)
-        leaves[Span(at, at + 1)] = [loss, count, *uses]
+        uses = {}
+        loss, count = interpreter.gradients(rows, 1, first, uses.__setitem__)
+        leaves[Span(at, at + 1)] = [loss, count, *uses.values()]
     root = Span(0, graph.leaves)
     loss, count, *uses = tree.fold(root, leaves, lambda a, b: list(map(np.add, a, b)))
     gradients = {}

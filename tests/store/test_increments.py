@@ -16,6 +16,7 @@ from samebits.store.contents import CheckpointReader
 from samebits.store.masters import open_masters
 from tests.cluster.real import CONFIG, Run, kill, session
 from tests.cluster.test_increments import DELAYED, INTEGER, SUMS, verified, with_increments
+from tests.reference.short_memory import needs_a_disk, shorten_memory
 
 EXPERTS = "model.experts={count=4, choices=2, ffn=16, bias_rate=0.01}"
 RECIPES = {
@@ -84,6 +85,16 @@ def test_a_replay_starts_from_an_increment_and_computes_the_steps_after_it(log, 
     replayed = []
     samebits.replay(log.store.url, step + 1, step + 1, on_step=replayed.append, **where)
     assert [record.step for record in replayed] == [step + 1]
+
+
+@needs_a_disk
+@pytest.mark.parametrize("recipe", RECIPES)
+def test_a_replay_on_disk_starts_from_an_increment(trained, recipe, monkeypatch):
+    log, events = RunLog.open(trained(recipe)), []
+    step = log.state.checkpoints[2].step + 1
+    shorten_memory(monkeypatch, log.spec_after(()))
+    assert samebits.replay(log.store.url, step, step, on_event=events.append).equal == 1
+    assert ["in temporary files" in event.text for event in events] == [True]
 
 
 def test_the_reference_goes_on_from_an_increment_that_a_rewind_left(log):

@@ -6,13 +6,14 @@ from functools import partial
 from msgspec.structs import replace
 
 from samebits import config
-from samebits.arithmetic import kernels, selftest
+from samebits.arithmetic import selftest
+from samebits.arithmetic.machine import using_threads
 from samebits.audit.inputs import Mismatch
 from samebits.audit.scratch import Hosts, differs
 from samebits.audit.status import Run
 from samebits.cluster.events import Notice, Started
 from samebits.cluster.host.launch import require_counts, spread
-from samebits.errors import Refused
+from samebits.errors import NoMemory, Refused
 from samebits.graph.blocks import blocks_of
 from samebits.job import Job
 from samebits.layout.layout import HostShape
@@ -80,7 +81,7 @@ class Computers:
             self.hosts.on_done = partial(_read_state, job, on_block)
             self.hosts.compute(job, last, start, on_step)
         else:
-            here = self._plainly if self._plain else self._on_ranks
+            here = self._in_this_process if self._plain else self._on_ranks
             self._confirmed(partial(here, job, steps, start, on_block=on_block), on_step)
 
     def _confirmed(self, compute: Callable[[OnStep], None], on_step: OnStep) -> None:
@@ -113,21 +114,31 @@ class Computers:
         self, job: Job, steps: range, start: Start, on_step: OnStep, on_block: OnBlock | None
     ) -> None:
         host = HostShape(self.ranks, machine.core_count(), machine.available_memory())
-        layout = choose_layout(job.spec, [host], self.wishes)
-        run_steps(job, layout, steps.stop - 1, start, on_step, on_block)
+        try:
+            layout = choose_layout(job.spec, [host], self.wishes)
+        except NoMemory:
+            layout = None
+        if layout:
+            run_steps(job, layout, steps.stop - 1, start, on_step, on_block)
+        else:
+            self._in_this_process(job, steps, start, on_step, on_block)
 
-    def _plainly(
+    def _in_this_process(
         self, job: Job, steps: range, start: Start, on_step: OnStep, on_block: OnBlock | None
     ) -> None:
-        kernels.configure(self.wishes.isa, self.wishes.threads or 1)
-        selftest.check()
-        plain = Reference(job, plain=True)
-        if start:
-            plain.load(open_store(start[0]), start[1])
-        for part in take_steps(job, steps, lambda _: StepPart(plain.step()), plain.evaluate):
-            on_step(part.record)
+        """By the reference trainer, which can keep its state on disk."""
+        threads = self.wishes.threads or (1 if self._plain else machine.core_count())
+        with using_threads(threads, self.wishes.isa):
+            selftest.check()
+            reference = Reference(job, self._plain, start and (open_store(start[0]), start[1]))
+            if self._on_event and (reference.footprint.disk or not self._plain):
+                way = reference.footprint.describe()
+                self._on_event(Notice(f"Memory is short, so the steps are computed in {way}."))
+            parts = take_steps(job, steps, lambda _: StepPart(reference.step()), reference.evaluate)
+            for part in parts:
+                on_step(part.record)
         if on_block:
-            for block, arrays in plain.state():
+            for block, arrays in reference.state():
                 on_block(block, arrays)
 
 

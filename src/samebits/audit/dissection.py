@@ -19,7 +19,7 @@ from samebits.graph.graph import needed_nodes
 from samebits.job import Job
 from samebits.optim import clipping, optimizer
 from samebits.reference.integer_sums import IntegerSums, first_quanta
-from samebits.reference.plain.interpreter import Interpreter, Leaf
+from samebits.reference.plain.interpreter import Interpreter, Leaf, Take
 from samebits.results import metrics
 from samebits.spec import Spec
 
@@ -123,17 +123,21 @@ class Dissection:
             return sums, self._by_parameter(sums.by_use)
         leaves = self.rows // self.graph.leaf_rows
         if self.step == 1:
-            by_leaf = (self.leaf(number).backward() for number in range(leaves))
-            for name, quantum in first_quanta(self.job.spec, by_leaf).items():
+            for name, quantum in first_quanta(self.job.spec, self._run_leaf).items():
                 self._quanta[name].fill(quantum)
         integers = IntegerSums(self.job.spec, self._quanta, leaves)
 
         def add(number: int, leaf: Leaf, by_use: list[Array]) -> None:
             visit(number, leaf, by_use)
-            integers.add(number, by_use)
+            for use, gradient in enumerate(by_use):
+                integers.add(number, use, gradient)
             by_use.clear()  # The tree then adds only the losses.
 
-        return self.sums(add), integers.gradients()
+        return self.sums(add), integers.into_gradients()
+
+    def _run_leaf(self, number: int, take: Take) -> None:
+        for use, gradient in enumerate(self.leaf(number).backward()):
+            take(use, gradient)
 
     @np.errstate(all="ignore")
     def sums(self, visit: Visit, span: Span | None = None) -> Sums:

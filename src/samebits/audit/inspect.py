@@ -28,15 +28,17 @@ from samebits.audit.status import Run
 from samebits.audit.stretches import Stretch, forget_passing_checkpoints, go_back
 from samebits.cluster.events import Notice, Started
 from samebits.data.tokenizer import Tokenizer
-from samebits.errors import Refused
+from samebits.errors import NoMemory, Refused
+from samebits.graph.graph import Graph
 from samebits.job.data_finder import eras_of
+from samebits.reference.footprint import gradient_bytes, interpreter_bytes
 from samebits.reference.plain.interpreter import Leaf
 from samebits.results.record import StepRecord
 from samebits.store import open_store
 from samebits.store.settling import open_settled
 from samebits.store.steps import committed
 from samebits.system import machine, shared
-from samebits.text import count, duration
+from samebits.text import count, duration, size
 
 
 class ScoredRow(Row, frozen=True):
@@ -230,8 +232,10 @@ def inspect(
         forget_passing_checkpoints(log)
     logged = {record.step: record for record in committed(records)}
     stretch = Stretch(log, logged, step, step - 1, log.state.amendments_before(step))
+    spec = log.spec_after(stretch.amendments)
+    _require_memory(spec.graph, step)
     on_event(Notice(_cost(stretch, ranks, (min_hosts or 1) if meeting else 1)))
-    before = StateBefore(log.spec_after(stretch.amendments))
+    before = StateBefore(spec)
     try:
         inputs = replay.brought_inputs(log, eras_of(log), job, data, computers.overrides)
         recomputer = Recomputer(inputs, computers.compute, on_step, on_event)
@@ -247,6 +251,20 @@ def inspect(
     except Mismatch as error:
         raise error.difference.error() from None
     return seen
+
+
+def _require_memory(graph: Graph, step: int) -> None:
+    """Refuses before any step is redone, if the inspected one could not be held afterwards."""
+    weights = 4 * sum(math.prod(info.shape) for info in graph.parameters)
+    leafs_copy = 4 * sum(math.prod(info.shape) for info in graph.parameters if info.trainable)
+    needed = weights + interpreter_bytes(graph) + leafs_copy + gradient_bytes(graph, 1)
+    if needed > (free := machine.available_memory()):
+        raise NoMemory(
+            f"Inspecting holds all weights and gradients, and every value of one leaf. That needs "
+            f"about {size(needed)} of memory, and this machine has {size(free)} free. Use a larger "
+            f"one. In less memory, `samebits replay --from {step} --to {step}` checks the step, "
+            "`samebits rows` names its worst rows, and `samebits report` shows each layer's norms."
+        )
 
 
 def _was_skipped_only_then(record: StepRecord, seen: Inspection, job: jobs.Job) -> bool:

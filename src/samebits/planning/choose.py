@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from samebits.arithmetic import tree
 from samebits.config import LayoutWishes
-from samebits.errors import Refused
+from samebits.errors import NoMemory, Refused
 from samebits.graph.graph import Graph
 from samebits.layout.assignment import MOST_SUBTREES, BatchAssignment, evenly, leaves_in
 from samebits.layout.layout import HostShape, Layout
@@ -79,7 +79,7 @@ def _choose(spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes, resizi
     advice = ""
     if len(hosts) > 1 and not spec.graph.integer_sums:
         advice = ' With train.gradients = "integer", each host can hold only a stage of the model.'
-    raise Refused(
+    raise NoMemory(
         f"The job doesn't fit in memory. Even as {best.layout.describe()}, host {best.host} needs "
         f"{(has - best.room) / 2**30:.2f} GiB and can use {has / 2**30:.2f} GiB. Add hosts or "
         "memory, use shorter sequences or a smaller model, or leave [layout] to samebits." + advice

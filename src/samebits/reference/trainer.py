@@ -1,7 +1,7 @@
 """The single-process trainer that every layout must equal. It knows no rank, shard or socket."""
 
 import time
-from functools import cache
+from functools import cache, partial
 from operator import add
 
 import numpy as np
@@ -17,46 +17,49 @@ from samebits.job import Job
 from samebits.optim import clipping, optimizer, quanta
 from samebits.optim.optimizer import Floats
 from samebits.reference.compiled import Compiled
+from samebits.reference.footprint import footprint_for, use_shapes
 from samebits.reference.integer_sums import IntegerSums, first_quanta
-from samebits.reference.plain.interpreter import Interpreter
+from samebits.reference.plain.interpreter import Interpreter, Take
 from samebits.results import digest, held_out, metrics, worst_rows
 from samebits.results.non_finite import naming_bad_data
 from samebits.results.record import StepRecord
 from samebits.store.contents import read_state
-
-_ACTIVATION_BYTES = 2 << 30
 
 
 class Reference:
     """`arrays` holds each parameter's master weights and moments after `steps` steps.
 
     With `plain`, the plain interpreter takes the forward and backward passes, and not the runtime.
+    It begins from the initial weights, or from the checkpoint `start`.
     """
 
-    def __init__(self, job: Job, plain: bool = False) -> None:
+    def __init__(
+        self, job: Job, plain: bool = False, start: tuple[store.Store, store.Manifest] | None = None
+    ) -> None:
         self.job, self.spec, self.graph = job, job.spec, job.spec.graph
         self.blocks = blocks_of(self.graph)
+        self.footprint = footprint_for(job.spec, plain)
+        self._zeros = self.footprint.zeros  # for all that has the size of the whole model
         self.steps = 0
-        self.arrays: dict[str, list[Floats]] = {}
+        self.arrays = self._empty_state()
         self._last: StepRecord | None = None
         self._sums: list[tuple[str, metrics.Total]] = []  # of the last `gradients`
         self._worst: worst_rows.Worst = ()
-        for info in self.graph.parameters:
-            shapes = optimizer.state_shapes(job.spec, info, info.shape[0])
-            state = self.arrays[info.name] = [np.zeros(shape, np.float32) for shape in shapes]
-            state[0][:] = job.initial_rows(info, 0, info.shape[0])
-            optimizer.begin(job.spec, info, state)
         self.saturated: set[str] = set()  # the parameters whose last integer sums were
         self._masters = {name: state[0] for name, state in self.arrays.items()}
-        self._read = {
+        self.weights_read = {  # by the passes of the next step
             info.name: optimizer.weights_read(job.spec, info, self.arrays[info.name])
             for info in self.graph.parameters
         }
-        self._passes = self._passes_on(self._read, plain)
+        self._passes = self._passes_on(self.weights_read, plain)
         # Held-out losses are of the master weights.
         self._scoring = (
             self._passes_on(self._masters, plain) if job.spec.train.delay else self._passes
         )
+        if start:
+            self.load(*start)
+        else:
+            self._initialize()
 
     def load(self, place: store.Store, manifest: store.Manifest) -> None:
         """Go on from a checkpoint of any layout."""
@@ -120,14 +123,17 @@ class Reference:
     def gradients(self, step: int) -> tuple[np.float32, int, dict[str, Floats]]:
         """A step's summed loss, its count of targets, and the summed loss's gradients."""
         self._passes.read_weights()
-        gradients: dict[str, Floats] = {}
         self._sums, self._worst = [], ()
         if self.graph.integer_sums:
             return self._integer_sums(step)
+        shapes = {use.parameter: self._masters[use.parameter].shape for use in self.graph.uses}
+        gradients = self._zeros(shapes, np.float32)
+
+        def add_use(use: int, gradient: Floats) -> None:
+            gradients[self.graph.uses[use].parameter] += gradient
+
         with np.errstate(all="ignore"):
-            loss, count, by_use = self._tree(step, Span(0, self.spec.leaves(step)))
-            for use, value in zip(self.graph.uses, by_use, strict=True):
-                gradients[use.parameter] = gradients.get(use.parameter, np.float32(0)) + value
+            loss, count = self._tree(step, Span(0, self.spec.leaves(step)), add_use)
         return loss, count, gradients
 
     def evaluate(self, dataset: Dataset, batches: int) -> metrics.Metrics:
@@ -136,7 +142,7 @@ class Reference:
         graph = self.graph
         parts: list[tuple[str, metrics.Total]] = []
         end = held_out.rows_used(graph, dataset, batches)
-        most = min(self._passes.most_leaves, graph.leaves) * graph.leaf_rows
+        most = self.footprint.leaves * graph.leaf_rows
         scorer_for = cache(self._scorer)
         for first in range(0, end, most):
             rows = Span(first, min(first + most, end))
@@ -156,6 +162,23 @@ class Reference:
     def digest(self) -> str:
         return digest.finish(digest.add(digest.of_block(*block) for block in self.state()))
 
+    def _empty_state(self) -> dict[str, list[Floats]]:
+        shapes = {
+            (info.name, slot): shape
+            for info in self.graph.parameters
+            for slot, shape in enumerate(optimizer.state_shapes(self.spec, info, info.shape[0]))
+        }
+        state: dict[str, list[Floats]] = {}
+        for (name, _), array in self._zeros(shapes, np.float32).items():
+            state.setdefault(name, []).append(array)
+        return state
+
+    def _initialize(self) -> None:
+        for info in self.graph.parameters:
+            state = self.arrays[info.name]
+            state[0][:] = self.job.initial_rows(info, 0, info.shape[0])
+            optimizer.begin(self.spec, info, state)
+
     def _update(self, info: ParameterInfo, decision: optimizer.Decision, gradient: Floats) -> None:
         optimizer.update_alone(self.spec, info, decision, self.arrays[info.name], gradient)
 
@@ -165,11 +188,11 @@ class Reference:
     def _passes_on(self, weights: dict[str, Floats], plain: bool) -> Interpreter | Compiled:
         if plain:
             return Interpreter(self.graph, weights, self.spec.train.seed)
-        return Compiled(self.graph, weights, self.spec.train.seed, _ACTIVATION_BYTES)
+        return Compiled(self.graph, weights, self.spec.train.seed, self.footprint)
 
-    def _pass(self, step: int, leaves: Span) -> tuple[np.float32, int, list[Floats]]:
+    def _pass(self, step: int, leaves: Span, take: Take) -> tuple[np.float32, int]:
         batch = self.job.batch(step, leaves)
-        return self._passes.gradients(batch, step, leaves.lo * self.graph.leaf_rows)
+        return self._passes.gradients(batch, step, leaves.lo * self.graph.leaf_rows, take)
 
     def _note_pass(self) -> None:
         self._sums += metrics.of_pass(self._passes.metrics)
@@ -179,30 +202,39 @@ class Reference:
     def _integer_sums(self, step: int) -> tuple[np.float32, int, dict[str, Floats]]:
         leaves = self.spec.leaves(step)
         if step == 1:
-            measured = quanta.first_leaves(self.spec)
-            by_leaf = (self._pass(1, Span(leaf, leaf + 1))[2] for leaf in measured)
-            for name, quantum in first_quanta(self.spec, by_leaf).items():
+            first = first_quanta(self.spec, lambda at, take: self._pass(1, Span(at, at + 1), take))
+            for name, quantum in first.items():
                 self.arrays[name][-1].fill(quantum)
         sizes = {use.parameter: self.arrays[use.parameter][-1][:, 0] for use in self.graph.uses}
-        sums, losses, targets = IntegerSums(self.spec, sizes, leaves), {}, 0
+        sums, losses, targets = IntegerSums(self.spec, sizes, leaves, self._zeros), {}, 0
         for leaf in range(leaves):
             span = Span(leaf, leaf + 1)
-            losses[span], count, by_use = self._pass(step, span)
+            losses[span], count = self._pass(step, span, partial(sums.add, leaf))
             targets += count
             self._note_pass()
-            sums.add(leaf, by_use)
         self.saturated = sums.saturated()
-        return tree.fold(Span(0, leaves), losses, add), targets, sums.gradients()
+        return tree.fold(Span(0, leaves), losses, add), targets, sums.into_gradients()
 
-    def _tree(self, step: int, span: Span) -> tuple[np.float32, int, list[Floats]]:
-        if span.size > self._passes.most_leaves:
-            left, right = (self._tree(step, half) for half in span.halves())
-            loss, count, gradients = left[0] + right[0], left[1] + right[1], left[2]
-            for total, value in zip(gradients, right[2], strict=True):
-                total += value
-        else:
-            loss, count, gradients = self._pass(step, span)
+    def _tree(self, step: int, span: Span, take: Take) -> tuple[np.float32, int]:
+        """Gives `take` each use's gradient over a subtree, and returns its loss and its targets."""
+
+        def finish(use: int, gradient: Floats) -> None:
+            gradient[...] = kernels.rounded(gradient, self.graph.gradient_format)
+            take(use, gradient)
+
+        if span.size <= self.footprint.leaves:
+            loss, count = self._pass(step, span, finish)
             self._note_pass()
-        for use, value in enumerate(gradients):
-            gradients[use] = kernels.rounded(value, self.graph.gradient_format)
-        return loss, count, gradients
+            return loss, count
+        kept = self._zeros(use_shapes(self.graph), np.float32)
+
+        def keep_left(use: int, gradient: Floats) -> None:
+            kept[use][...] = gradient
+
+        def add_right(use: int, gradient: Floats) -> None:
+            finish(use, np.add(kept.pop(use), gradient, out=gradient))
+
+        left, right = span.halves()
+        left_loss, left_count = self._tree(step, left, keep_left)
+        right_loss, right_count = self._tree(step, right, add_right)
+        return left_loss + right_loss, left_count + right_count

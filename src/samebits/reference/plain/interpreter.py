@@ -23,6 +23,9 @@ from samebits.reference.plain.primitives import (
 from samebits.reference.plain.rule import Backward, ColumnTerm, Context, Rule
 from samebits.results import worst_rows
 
+# Gets the index of each of `Graph.uses` in turn, and its gradient, which it may overwrite.
+Take = Callable[[int, Array], None]
+
 RULES: Mapping[str, Rule] = MappingProxyType(
     {
         "linear": layers.linear,
@@ -72,8 +75,6 @@ RULES: Mapping[str, Rule] = MappingProxyType(
 class Interpreter:
     """The passes of the reference trainer, on its master weights, for one leaf at a time."""
 
-    most_leaves = 1
-
     def __init__(self, graph: Graph, masters: Mapping[str, Array], seed: int) -> None:
         self._graph, self._masters, self._seed = graph, masters, seed
         self.metrics: list[tuple[str, Array]] = []  # of the last `gradients`
@@ -93,13 +94,15 @@ class Interpreter:
         return Leaf(self._graph, self._weights, batch, self._seed, step, first_row)
 
     def gradients(
-        self, batch: Mapping[str, Array], step: int, first_row: int
-    ) -> tuple[np.float32, int, list[Array]]:
-        """The summed loss, the number of targets, and for each use a gradient of its own memory."""
+        self, batch: Mapping[str, Array], step: int, first_row: int, take: Take
+    ) -> tuple[np.float32, int]:
+        """Gives `take` the gradients. Returns the summed loss, and the number of targets."""
         leaf = self.leaf(batch, step, first_row)
         self.metrics = leaf.metrics
         self.worst = worst_rows.of_pass(first_row, *leaf.by_row())
-        return leaf.loss, leaf.targets, [gradient.copy() for gradient in leaf.backward()]
+        for use, gradient in enumerate(leaf.backward()):
+            take(use, gradient.copy())
+        return leaf.loss, leaf.targets
 
     def scorer(self, rows: int) -> "Interpreter":
         return self
