@@ -57,3 +57,19 @@ Each start also pays for a few passes. A config runs none of the user's code, so
 
 `job/callers_rows.py` and `audit/old_rows.py` were read for deletion too. They choose and check the rows that a stored run of 0.3.0 had, which `stored_job` needs as much as a script does.
 The switches that placed starting weights went, since a run keeps its own copy of weights that were placed from arrays. One function of theirs stays, to verify that release's exports.
+
+## The edit that is left, and a notice that nobody saw
+
+Could an edit inside a library be told from its upgrade in some other way?
+
+| The edit | Evidence |
+|---|---|
+| is a new line of the script | The hash of the user's files. |
+| is turned on by a flag, and puts the user's function into a library's class or registry | `own_lines`, as that function calls PyTorch. I expected a hole here, and wrote a test with a clamp that no row reaches. It was refused already. |
+| is turned on by a flag, and sets a number, or puts one of the library's functions in another's place | The two graphs' results, if the rows show it. Otherwise none. |
+
+For the last kind, comparing the library with a fresh import would show that it is changed now, but not that it was unchanged when the run began. Unedited scripts set such variables too, and must resume.
+A record of all of a library's variables at the start doesn't help, since the upgrade changes them.
+
+So the run can only say what it does. Its notice claimed that the upgrade was the cause, and went only to `on_event`: a script without that callback was told nothing.
+It now says that a change inside a library is not in the stored graph, and is a Python warning if there is no callback.

@@ -1,6 +1,7 @@
 """Training on this machine's processes, alone or as one host of many."""
 
 import copy
+import warnings
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
@@ -46,8 +47,9 @@ OnStep = Callable[[StepRecord], object]
 OnEvent = Callable[[Event], object]
 
 _RETRACED = (
-    "The model traces to other operations than when the run began, because of an upgrade. The run "
-    "goes on with its stored graph, and keeps its bits. A new run or a fork gets the new graph."
+    "The model traces to other operations than when the run began, and a library has been "
+    "upgraded. The run goes on with its stored graph, and keeps its bits. If you have also changed "
+    "something inside a library, that change is not in the stored graph: fork the run to use it."
 )
 _NO_SETTINGS = (
     "An earlier release didn't record this run's settings, such as [eval] and [checkpoint], so "
@@ -253,6 +255,8 @@ def job_for(
         return resumed
     if resumed.graph != job.graph and on_event:
         on_event(Notice(_RETRACED))
+    elif resumed.graph != job.graph:
+        warnings.warn(_RETRACED, stacklevel=2)
     if (since := log.state.amendments[len(had.amendments) :]) and on_event:
         changes = " ".join(each.describe() for each in since)
         on_event(Notice(f"This host follows the amendments since its config. {changes}"))

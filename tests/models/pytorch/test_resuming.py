@@ -104,6 +104,31 @@ def test_nor_another_setting_of_a_wrapped_patch(tmp_path, monkeypatch, patch):
         samebits.train_reference(job(8), tmp_path)
 
 
+def unreached(x):
+    return torch.sin(x).clamp(-9, 9)
+
+
+@pytest.mark.parametrize("place", ["a class", "a registry"])
+def test_nor_a_patch_that_the_model_does_not_hold(tmp_path, monkeypatch, place):
+    """A flag turns it on, so the script's text is the same."""
+
+    def job():
+        return job_of(module(activation=lambda h: F.SINES["plain"](h.sin())), steps=2)
+
+    monkeypatch.setattr(F, "SINES", {"plain": torch.sin}, raising=False)
+    samebits.train_reference(job(), tmp_path, until=1)
+    upgrade(monkeypatch)
+    with monkeypatch.context() as patch:
+        if place == "a class":
+            patch.setattr(torch.Tensor, "sin", unreached)
+        else:
+            patch.setitem(F.SINES, "plain", unreached)
+        with pytest.raises(Refused, match="stored_job"):
+            samebits.train_reference(job(), tmp_path)
+    with pytest.warns(UserWarning, match=r"stored graph.*fork the run"):
+        assert samebits.train_reference(job(), tmp_path).step == 2
+
+
 class Unsplit:
     choose = staticmethod(splits.choose)
 
