@@ -80,3 +80,30 @@ Comparing the stock class's own loss would also have found swapped heads, but wo
 
 A main term needs no softmax, as with a squared error of `tanh(logits)`. Refusing every other use of the logits would refuse a penalty on their size. So a function of the logits alone
 counts where it meets the data class by class, or is read at a target. One that first mixes in other values, or that sums over the classes, still passes for a penalty.
+
+## From a list of suspicious terms to a list of harmless ones
+
+That last rule named the terms that count, and passed all others. So `(tanh(x).sum(-1) - score) ** 2` passed, and so did any use of a hidden state. Each has evidence in the graph: a value that
+was never compared meets the data. [loss_terms.py](../src/samebits/exporting/loss_terms.py) now passes only what is known, and the user names the class for the rest.
+
+| A term | Why it is known |
+|---|---|
+| reads no data but masks, and trains no weights of its own but single numbers | Nothing was fitted, so it predicts nothing. These are z-losses, balancing losses and penalties on weights. |
+| compares the unchanged logits with the data | Those logits are compared with the stock class's. |
+| is computed from their softmax, or from gathered ones | So are DPO, PPO and distillation. |
+
+| Option | Why not |
+|---|---|
+| Pass a term if no trained weight outside the stock class feeds it | `tanh(x).sum(-1)` has no weight. It is needed, but not enough. |
+| Take any factor for a mask | `softplus(s) - s * y` is a logistic loss. So a mask must be the attention's, or one that the likelihoods have too. A test that passed `x.square() * (y > 0)` beside an unmasked cross-entropy had to go. |
+| Ask for every term beside a cross-entropy | It would ask for DPO and for every model with experts. |
+
+I first looked for `take` alone, but a gather over few classes is recorded as a one-hot `where`, and a mixture of the softmax with a prior passed.
+
+What is left has no evidence. `log(0.5 * p + 0.5 * q)`, weighted by a teacher's `q`, is half of a Jensen-Shannon distillation, and also the loss of an ensemble that predicts with that mixture.
+The operations are the same, and only the user's purpose differs. The same holds for a term that has the cross-entropy's own weights.
+
+## No exact evidence in place of the rows
+
+An edit that no compared row reaches does leave a trace, in the graph. But an equal graph from the stock class can only confirm. An unequal one shows nothing, since every harmless patch, wrapper,
+adapter and other version of PyTorch gives one too, and those must export. So the rows would still decide each case that they decide today, after a second capture. It stays a limit.

@@ -98,6 +98,10 @@ class Fitted(nn.Module):
     [
         lambda x, y: (x.tanh() - (y == np.arange(32)).float()).square(),
         lambda x, y: nn.softplus(x.sin()) - x.sin().gather(-1, y),
+        lambda x, y: (x * x.mean(-1, keepdim=True) - (y == np.arange(32)).float()).square(),
+        lambda x, y: (x.tanh().sum(-1, keepdim=True) - y.float()).square(),
+        lambda x, y: nn.softplus(x.tanh()) - x.tanh() * (y > 0),
+        lambda x, y: -(0.5 * x.softmax(-1) + 0.5 / 32).gather(-1, y).log(),
     ],
 )
 def test_so_do_changed_logits_that_are_fitted_to_the_data_without_one(tmp_path, term):
@@ -107,11 +111,31 @@ def test_so_do_changed_logits_that_are_fitted_to_the_data_without_one(tmp_path, 
 
 @pytest.mark.parametrize(
     "term",
-    [lambda x, y: (x - (y == np.arange(32)).float()).square(), lambda x, y: x.square() * (y > 0)],
+    [lambda x, y: (x - (y == np.arange(32)).float()).square(), lambda x, y: x.square()],
 )
 def test_but_not_unchanged_ones_or_a_penalty(tmp_path, term):
     samebits.export(trained(Fitted(term), tmp_path), tmp_path / "out")
     assert (tmp_path / "out/config.json").exists()
+
+
+class Masked(nn.Module):
+    def __init__(self, term):
+        self.llama, self.term = llama(), term
+
+    def forward(self, batch):
+        logits, targets = self.llama.logits(batch["inputs"]), batch["targets"]
+        term = self.term(nn.gather(logits)).square().mean(-1) * (targets != 0)
+        return (nn.cross_entropy(logits, targets).values * (targets != 0) + term).mean()
+
+
+def test_a_penalty_may_have_the_cross_entropys_mask(tmp_path):
+    samebits.export(trained(Masked(nn.tanh), tmp_path), tmp_path / "out")
+    assert (tmp_path / "out/config.json").exists()
+
+
+def test_but_no_weights_of_its_own(tmp_path):
+    with pytest.raises(samebits.Refused, match=r"also trains term.weight.*--as-class"):
+        samebits.export(trained(Masked(nn.Linear(32, 4)), tmp_path), tmp_path / "out")
 
 
 class FewerClasses(nn.Module):

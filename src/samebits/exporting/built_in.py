@@ -8,6 +8,7 @@ from typing import NamedTuple
 from samebits import nn
 from samebits.data import token_fields
 from samebits.errors import Refused
+from samebits.exporting.loss_terms import why_unclear
 from samebits.exporting.predictions import (
     before_moves,
     fields_behind,
@@ -60,6 +61,8 @@ def built_in_model(trained: Trained) -> BuiltIn | None:
     results: list[int | None] = [*predictions(graph)]
     if is_marked and graph.output is not None:
         results = [graph.output]
+    elif why_unclear(graph):
+        return None
     found = [
         part
         for part in trained_parts(trained)

@@ -15,6 +15,7 @@ from samebits.exporting.base import lacking
 from samebits.exporting.built_in import BuiltIn, built_in_model, computes, trained_parts
 from samebits.exporting.class_names import NamedClass, refusal_to_claim
 from samebits.exporting.imported import earlier_tensors, imported_contents
+from samebits.exporting.loss_terms import why_unclear
 from samebits.exporting.predictions import predictions
 from samebits.models import LanguageModel
 from samebits.models.hf import tensors
@@ -153,12 +154,13 @@ def _built_in(trained: Trained, chosen: NamedClass | None, edition: int) -> Buil
 
 
 def _require_clear_output(trained: Trained) -> None:
-    """Refuses a model that has other logits besides its Llama's, which may belong to its loss."""
+    """Refuses a model that may predict with other values than its Llama's logits."""
     parts = [] if built_in_model(trained) else trained_parts(trained)
     if len(parts) == 1 and computes(parts[0], trained, trained.graph.output):
+        reason = why_unclear(trained.graph) or "Its loss takes a softmax of other logits."
         raise refusal_to_claim(
-            "The model marks no output, and its loss takes a softmax of other logits than those "
-            "of its Llama or GPT-2, so it isn't clear which it predicts with."
+            "The model marks no output, and it isn't clear that it predicts with the logits of "
+            f"its Llama or GPT-2. {reason}"
         )
 
 

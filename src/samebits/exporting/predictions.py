@@ -1,11 +1,7 @@
 """Finds in a graph what a model predicts, and the tokens that it predicts it from."""
 
-from collections.abc import Iterable, Iterator
-
 from samebits.graph.expressions import before_layout
 from samebits.graph.graph import LINEAR, Graph, learning_nodes, needed_nodes
-from samebits.graph.ops import OPS
-from samebits.graph.ops.elementwise import Elementwise
 from samebits.models.architecture import MOVES
 
 
@@ -17,37 +13,20 @@ def predictions(graph: Graph) -> list[int]:
     nodes = graph.nodes
     learning = sorted(learning_nodes(nodes, graph.types, graph.loss))
     found = [nodes[at].inputs[0] for at in learning if nodes[at].op == "cross_entropy"]
-    fitted = list(_fitted_to_data(graph, found, learning))
     found += [] if graph.output is None else [graph.output]
     inputs = [node.inputs[0] for node in nodes if node.op in LINEAR]
     hidden = set(needed_nodes(nodes, inputs)) if inputs else set()
     for at in learning:
-        logits = _softmax_operand(graph, at)
+        logits = softmax_operand(graph, at)
         if logits is not None and before_moves(graph, logits) not in hidden:
             found += [logits] if graph.types[logits].batch else []
     distinct: dict[int, int] = {}
-    for at in (*found, *fitted):
+    for at in found:
         distinct.setdefault(with_all_positions(graph, at), at)
     return list(distinct.values())
 
 
-def _fitted_to_data(graph: Graph, logits: Iterable[int], learning: Iterable[int]) -> Iterator[int]:
-    """The functions of these logits alone that meet the data class by class, unlike a penalty."""
-    nodes, types = graph.nodes, graph.types
-    alone = {before_moves(graph, at) for at in logits}
-    for at in learning:
-        node = nodes[at]
-        own = alone.intersection(node.inputs)
-        others = [types[x] for x in node.inputs if x not in own and types[x].batch]
-        is_elementwise = isinstance(OPS.get(node.op), Elementwise)
-        has_targets = any(not x.learns and x.size == types[at].size for x in others)
-        if node.op == "take" or (is_elementwise and has_targets):
-            yield from own
-        elif own and not others and (is_elementwise or node.op in MOVES):
-            alone.add(at)
-
-
-def _softmax_operand(graph: Graph, index: int) -> int | None:
+def softmax_operand(graph: Graph, index: int) -> int | None:
     """Of a `softmax`, or of a sum of exponentials, without the shifts that change no softmax."""
     nodes, types = graph.nodes, graph.types
     node, sums = nodes[index], types[index].size

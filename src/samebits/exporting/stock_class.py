@@ -13,6 +13,7 @@ from samebits.data.dataset import Batch
 from samebits.errors import Refused
 from samebits.exporting.class_names import refusal_to_claim
 from samebits.exporting.comparison import TOLERANCE, Comparison
+from samebits.exporting.loss_terms import why_unclear
 from samebits.exporting.predictions import predictions
 from samebits.job.kept_rows import chosen_rows, kept_rows
 from samebits.models.hf import tensors
@@ -24,6 +25,9 @@ class StockCheck:
 
     def __init__(self, trained: Trained, config: Table, data: Dataset | None) -> None:
         (self._name,) = config["architectures"]
+        if unclear := why_unclear(trained.graph):
+            problem = f"It isn't clear that the model predicts with its logits. {unclear}"
+            raise refusal_to_claim(problem, self._name)
         try:
             if not predictions(trained.graph):
                 raise Refused("The model has no output, and its loss takes no softmax of logits.")
