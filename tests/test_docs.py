@@ -87,3 +87,10 @@ def test_the_classifier_learns(tmp_path):
 def test_the_changed_block_learns_its_sentence(tmp_path):
     shown = run(tmp_path, sys.executable, "examples/changed_block.py", "run")
     assert shown.startswith("The same bits, on any number")
+
+
+def test_dpo_starts_from_no_margin_and_learns_to_be_brief(tmp_path):
+    folders.downloaded(folders.SMOL)
+    lines = run(tmp_path, sys.executable, "examples/dpo.py", "run", "brief").splitlines()
+    assert lines[0].endswith("margin 0.0")
+    assert lines[-2:] == ["The capital of Spain is Madrid.", "It is Madrid"]

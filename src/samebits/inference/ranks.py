@@ -54,10 +54,19 @@ class RankState(NamedTuple):
     tell: Callable[[Any], None]
     programs: Programs
 
-    def scorer(self, graph: Graph, rows: int, term: Term | None, metrics: bool = False) -> Scorer:
+    def scorer(
+        self,
+        graph: Graph,
+        rows: int,
+        term: Term | None,
+        metrics: bool = False,
+        misses: bool = False,
+    ) -> Scorer:
         """The runner keeps its graphs, so no other takes this one's identity."""
-        make = partial(Scorer, graph, rows, self.group, self.weights, term=term, metrics=metrics)
-        return self.programs.get(("score", id(graph), rows, term, metrics), make)
+        make = partial(
+            Scorer, graph, rows, self.group, self.weights, None, term, metrics, misses=misses
+        )
+        return self.programs.get(("score", id(graph), rows, term, metrics, misses), make)
 
 
 def arrange(

@@ -32,10 +32,14 @@ _LEAST_PADDED = 16
 
 
 class Likelihood(msgspec.Struct, frozen=True):
-    """The natural logarithm of the probability of `tokens` targets together."""
+    """The natural logarithm of the probability of `tokens` targets together.
+
+    `greedy` says whether each of them is the likeliest token in its place, if that was asked for.
+    """
 
     log_likelihood: float
     tokens: int
+    greedy: bool | None = None
 
 
 class _Row(NamedTuple):
@@ -58,6 +62,7 @@ def score(
     items: Any,
     *,
     term: int | None = None,
+    greedy: bool = False,
     step: int | None = None,
     tokenizer: StrPath | None = None,
     precision: PrecisionName | None = None,
@@ -92,7 +97,7 @@ def score(
         each for data, own in groups for each in _batches(runner, term, data, own, total, layout)
     ]
     unread = unread_fields(trained, groups[0][0])
-    work = partial(_work, _divided(batches, layout.replicas), unread)
+    work = partial(_work, _divided(batches, layout.replicas), unread, greedy)
     parts = runner.run(graph, layout, work, counting(on_progress, total))
     found = {number: each for part in parts for number, each in part.items()}
     for number, row in enumerate(rows):
@@ -231,14 +236,16 @@ def _divided(batches: Sequence[_Batch], replicas: int) -> list[list[_Batch]]:
 
 
 def _work(
-    by_replica: Sequence[Sequence[_Batch]], unread: Unread, rank: RankState
+    by_replica: Sequence[Sequence[_Batch]], unread: Unread, greedy: bool, rank: RankState
 ) -> dict[int, Likelihood]:
     found = {}
     for graph, term, data, indices, numbers in by_replica[rank.replica]:
         require_plain(graph, unread, data, indices)
-        _, (losses, counts) = rank.scorer(graph, len(indices), term).run(data.read(indices))
+        scorer = rank.scorer(graph, len(indices), term, misses=greedy)
+        _, (losses, counts), *misses = scorer.run(data.read(indices))
         require_within_mask(graph, data, indices, int(counts.sum()))
-        for number, loss, count in zip(numbers, losses, counts, strict=False):
-            found[number] = Likelihood(0.0 - float(loss), int(count))
+        for row, number in enumerate(numbers):
+            is_greedy = not misses[0][0][row] if greedy else None
+            found[number] = Likelihood(0.0 - float(losses[row]), int(counts[row]), is_greedy)
         rank.tell(len(numbers))
     return found

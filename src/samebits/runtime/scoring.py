@@ -19,6 +19,7 @@ class Scorer:
     """Scores micro-batches of `rows` rows.
 
     With a `term` it gives that cross-entropy alone too, and with `metrics` the graph's metrics.
+    With `misses`, it also counts the term's targets that are not the likeliest token.
     With a pipeline stage's `segment`, it only sends its values on, unless that is the last.
     """
 
@@ -32,6 +33,7 @@ class Scorer:
         term: Term | None = None,
         metrics: bool = False,
         segment: Segment | None = None,
+        misses: bool = False,
     ) -> None:
         self._rows = rows
         self._losses: list[tuple[int, Sequence[Mask]]] = [(graph.loss, [Mask(graph.mask)])]
@@ -40,6 +42,9 @@ class Scorer:
         wanted = []
         for node, masks in self._losses:
             wanted += [node, *(mask.node for mask in masks)]
+        self._missed = term.masks if term and misses else None
+        if term and self._missed is not None:
+            wanted += [*graph.nodes[term.node].inputs, *(mask.node for mask in self._missed)]
         if metrics:
             wanted += [each.node for each in graph.metrics]
         if segment and not segment.is_last:
@@ -54,11 +59,16 @@ class Scorer:
     ) -> list[tuple[Array, Array]]:
         """Each row's sum and count: for the model's loss, and then for what else was asked for."""
         values = iter(self._forward.run(batch, before_use, crossing))
-        losses = [self._by_row(masks, values) for _, masks in self._losses]
+        losses = [self._by_row(next(values), masks, values) for _, masks in self._losses]
+        if self._missed is not None:
+            logits, targets = next(values), next(values)
+            wrong = (logits.argmax(-1) != targets).astype(np.float32)
+            losses.append(self._by_row(wrong, self._missed, values))
         return losses + [(metric[:, 0], metric[:, 1]) for metric in values]
 
-    def _by_row(self, masks: Sequence[Mask], results: Iterator[Array]) -> tuple[Array, Array]:
-        values = next(results)
+    def _by_row(
+        self, values: Array, masks: Sequence[Mask], results: Iterator[Array]
+    ) -> tuple[Array, Array]:
         counted = np.ones(values.shape, bool)
         for each in masks:
             mask = (next(results) == 0) == each.keeps_zeros

@@ -1,0 +1,111 @@
+"""lm-evaluation-harness scores a checkpoint as it scores that checkpoint's export."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+
+import samebits
+from tests import needs
+from tests.data.tokenizers import byte_level
+from tests.inference.test_loaded import TEMPLATE
+from tests.models.folders import saved
+
+lm_eval = needs.module("lm_eval")
+SamebitsLM = needs.module("samebits.harness").SamebitsLM
+
+WORDS = ["cat", "dog", "bird", "fish"]
+TASKS = {
+    "choices": {"output_type": "multiple_choice", "doc_to_choice": WORDS, "doc_to_target": "label"},
+    "last_word": {"output_type": "loglikelihood", "doc_to_target": " {{answer}}"},
+    "documents": {"output_type": "loglikelihood_rolling", "doc_to_target": "{{question * 9}}"},
+    "answers": {"generation_kwargs": {"until": ["."], "max_gen_toks": 9}},
+    "begun": {"generation_kwargs": {"until": ["?"], "max_gen_toks": 5}, "gen_prefix": "Number"},
+}
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    """A run that half knows the answers, its export at step 30, and the tasks."""
+    folder = tmp_path_factory.mktemp("harness")
+    byte_level(saved(folder / "start", "qwen2"))
+    (folder / "start" / "chat_template.jinja").write_text(TEMPLATE)
+    rows = [
+        {"question": f"Number {n} is a", "label": n % 4, "answer": WORDS[n % 4]} for n in range(8)
+    ]
+    (folder / "rows.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    (folder / "notes.txt").write_text(
+        "".join(f"{x['question']} {x['answer']}. " for x in rows[:4]) * 99
+    )
+    (folder / "tune.toml").write_text(
+        '[model]\npretrained = "start"\n[data]\nkind = "text"\nfiles = "notes.txt"\nseq = 32\n'
+        "[train]\nsteps = 60\nbatch = 8\n[optimizer]\nlr = 0.01\n[checkpoint]\nevery = 30\n"
+    )
+    samebits.train_reference(folder / "tune.toml", folder / "run")
+    samebits.export(folder / "run", folder / "export", step=30)
+    files = {"data_files": {"test": str(folder / "rows.jsonl")}, "cache_dir": str(folder / "cache")}
+    common = {"dataset_path": "json", "dataset_kwargs": files, "test_split": "test"}
+    common |= {"doc_to_text": "question", "doc_to_target": "answer"}
+    for name, keys in TASKS.items():
+        (folder / f"{name}.yaml").write_text(json.dumps({"task": name} | common | keys))
+    return folder
+
+
+@pytest.fixture(autouse=True)
+def offline(monkeypatch):
+    """`datasets` would otherwise report each use of its JSON reader."""
+    monkeypatch.setenv("HF_DATASETS_OFFLINE", "1")
+    monkeypatch.setattr("datasets.config.HF_UPDATE_DOWNLOAD_COUNTS", False)
+
+
+def about(value):
+    return pytest.approx(value, rel=1e-4, abs=1e-4) if isinstance(value, float) else value
+
+
+def leaves(value):
+    return (
+        [x for each in value for x in leaves(each)] if isinstance(value, list | tuple) else [value]
+    )
+
+
+@pytest.mark.parametrize(
+    ("length", "options"),
+    [(None, {}), (24, {"num_fewshot": 3}), (None, {"num_fewshot": 1, "apply_chat_template": True})],
+)
+def test_every_answer_and_score_is_that_of_transformers(folder, length, options):
+    tasks = needs.module("lm_eval.tasks").TaskManager(include_path=folder, include_defaults=False)
+    peer = needs.module("lm_eval.models.huggingface").HFLM
+    ours, theirs = (
+        lm_eval.simple_evaluate(
+            model, tasks=list(TASKS), task_manager=tasks, bootstrap_iters=0, **options
+        )
+        for model in (
+            SamebitsLM(folder / "run", step=30, threads=1, max_length=length),
+            peer(str(folder / "export"), device="cpu", dtype="float32", max_length=length),
+        )
+    )
+    for name in TASKS:
+        found, expected = (leaves([x["resps"] for x in r["samples"][name]]) for r in (ours, theirs))
+        assert found == list(map(about, expected))
+        assert ours["results"][name] == {k: about(x) for k, x in theirs["results"][name].items()}
+    if not options:
+        assert 0 < ours["results"]["last_word"]["acc,none"] < 1
+
+
+def test_the_command_names_the_checkpoint_in_its_results(folder, tmp_path):
+    line = [sys.executable, "-m", "samebits.harness", "--model", "samebits", "--output_path", "out"]
+    line += ["--model_args", f"pretrained={folder / 'run'},step=30,threads=1"]
+    subprocess.run([*line, "--tasks", folder / "choices.yaml"], cwd=tmp_path, check=True)
+    (written,) = tmp_path.rglob("results*.json")
+    config = json.loads(written.read_text())["config"]
+    assert config["digest"] == samebits.load(folder / "run", step=30).trained.digest != ""
+
+
+@pytest.mark.parametrize(
+    ("options", "error"), [({"num_beams": 2}, "with num_beams"), ({}, "256 tokens leaves no room")]
+)
+def test_what_it_cannot_do_is_refused(folder, options, error):
+    request = needs.module("lm_eval.api.instance").Instance("generate_until", {}, ("a", options), 0)
+    with pytest.raises(samebits.Refused, match=error):
+        SamebitsLM(folder / "run").generate_until([request])
