@@ -8,7 +8,8 @@
 
 **Narrowed:** every start, and every collection of garbage, now writes the missing notes. A leader collects just after a void, and a new leader when it takes over.
 
-**A limit.** The restored folder has the very bytes of a backup of a run that never had the void, so no rule can act on it. To write the note first was tried. In between, `verify` called the run's log an older one, and a host's start repeated the void and took the leader's slot.
-That would touch every void, and this takes a kill or a failed write in that moment, no start since, and a lost log.
+**A first try failed.** It wrote the note itself before the entry. In between, `verify` called the run's log an older one, and a host's start repeated the void and took the leader's slot.
 
-**Test:** `tests/store/test_lost_voids.py`: `test_a_void_whose_writer_was_killed_just_after_its_entry`, an expected failure, since the answer is still wrong.
+**Fixed,** by a rule: a void or a rewind is durable beside the checkpoints before it is in the log, as an [intent](../intents.md) that any writer finishes.
+
+**Tests:** `test_a_void_whose_writer_was_killed_just_after_its_entry` in `tests/store/test_lost_voids.py`, `tests/store/test_intents.py` and `tests/cluster/protocol/test_cut_voids.py`.

@@ -39,7 +39,14 @@ class Power:
 
     def half_write(self, writer, entry):
         """The writer dies between an entry's two PUTs."""
-        self.before_write = [lambda: None, sys.exit]
+        slot = entry_name(RunLog(self.store).state.entries)
+
+        def die_after_the_first():
+            if self.last == slot:
+                sys.exit()
+            self.before_write.append(die_after_the_first)
+
+        self.before_write = [die_after_the_first]
         with pytest.raises(SystemExit):
             writer.append(entry)
 

@@ -336,7 +336,6 @@ def test_all_of_an_unchecked_stay_is_in_doubt_until_it_is_searched(
     assert samebits.verify(tmp_path / "fork of 6").ok
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its note comes after its entry.")
 def test_a_void_whose_writer_was_killed_just_after_its_entry(prepare, run, tmp_path, monkeypatch):
     def create_and_die(directory, name, *arguments, **options):
         created = create(directory, name, *arguments, **options)

@@ -85,6 +85,7 @@ def test_no_follower_of_steps_shows_a_rewind_that_is_then_forgotten(power, monke
 
     def lose_it_and_go_on():
         power.cut()
+        assert writer.append(Retired(()))  # Like a live leader. A new writer would log it again.
         RunLog(power.store).append(Rewound(2))
 
     polls = [lambda: None, lose_it_and_go_on]

@@ -23,7 +23,7 @@ from samebits.store.folders import (
 from samebits.store.holes import missing_entries
 from samebits.store.reading import ATTEMPTS
 from samebits.store.records import FOLDER_ENTRIES, entry_name, last_index, taken_in
-from samebits.store.restores import require_not_voided
+from samebits.store.restores import pending_rewind, require_not_voided
 from samebits.store.self_description import file_names
 from samebits.store.settling import open_settled, with_lasting_head
 from samebits.store.void_notes import NOTES
@@ -98,6 +98,8 @@ def _copy_checkpoints(source: Store, target: Store) -> tuple[RunLog, list[Checkp
     for round in range(1, ATTEMPTS + 1):
         log = with_lasting_head(open_settled(source))
         kept = log.state.checkpoints
+        if pending := pending_rewind(source, log.state.step):
+            raise Unavailable(f"Can't back up {source.url} yet, since {pending}")
         if log.state.latest:
             require_not_voided(source, log.state, log.state.latest)
         copy = cache(partial(_copy_checkpoint, source, target))

@@ -30,12 +30,13 @@ from samebits.store.folders import (
     list_folders,
     saved_past_the_log,
 )
+from samebits.store.intents import Outcome, outcome_of, read_intents
 from samebits.store.lease import require_idle
 from samebits.store.links import claim_checkpoints
 from samebits.store.records import last_index
 from samebits.store.restores import doubts, newest_with_a_manifest
 from samebits.store.self_description import SelfDescription, intact_description
-from samebits.store.void_notes import first_found, has_fault, lost_faults
+from samebits.store.void_notes import finish_intent, first_found, has_fault, lost_faults
 
 
 class Recovery(Struct, frozen=True):
@@ -73,6 +74,7 @@ def recover(run: Run, step: int | None = None, *, same_amendments: bool = False)
         for checkpoint, manifest in committed_checkpoints(store, list_folders(store))
     ]
     changes = list(_restore_files(store, [x.description for x in found if x.description]))
+    changes += _finish_intents(store)
     changes += [f"Skipped: {problem}" for problem in skip_damaged(run)]
     log = RunLog.open(store.url)
     lost = lost_faults(store, log.state, newest_with_a_manifest(store, log.state))
@@ -106,6 +108,20 @@ def _restore_files(store: Store, descriptions: Sequence[SelfDescription]) -> Ite
     if last_index(store) < 0 and descriptions and (start := descriptions[0].state.start):
         _append(RunLog(store), start)
         yield "Began a new log, since there was none."
+
+
+def _finish_intents(store: Store) -> Iterator[str]:
+    """Leaves no intent, since one could later mark a checkpoint that this recovery takes up."""
+    for intent in read_intents(store, *Outcome):
+        was_pending = outcome_of(store, intent) is Outcome.PENDING
+        if not finish_intent(store, intent):
+            raise Unavailable(
+                f"Can't mark the checkpoints that a void or a rewind gave up in {store.url}. Once "
+                "the store works and has space, recover again."
+            )
+        if was_pending and isinstance(entry := intent.record.entry, Rewound):
+            kind = "void" if entry.fault else "rewind"
+            yield f"Finished a {kind} of the steps after {entry.step}. {entry.reason}".strip()
 
 
 def _amendments_left_behind(log: RunLog, passed_over: Sequence[_Found]) -> Iterator[str]:

@@ -32,7 +32,7 @@ from samebits.store.log import NoCheckpoint, last_good_state
 from samebits.store.origins import unproven_origins
 from samebits.store.reading import ATTEMPTS, read_whole, was_retired
 from samebits.store.records import Flaw
-from samebits.store.restores import doubts, require_not_voided
+from samebits.store.restores import doubts, pending_rewind, require_not_voided
 from samebits.store.self_description import read_description
 from samebits.store.settling import settled_log, settled_survey, went_back
 from samebits.store.starting import StoredWeights
@@ -131,7 +131,8 @@ def check_run(
     notes = _notes(records, state)
     if weights and problems and state.start and any(doubts(store, state)):
         notes += ("The log is from an older backup, or mixed with one. Run `samebits recover`.",)
-    unproven = [reason] if (reason := why_unproven(state, state.step)) else []
+    reason = why_unproven(state, state.step) or pending_rewind(store, state.step)
+    unproven = [reason] if reason else []
     try:
         unproven.extend(unproven_origins(store.url, state, accepted=True))
     except SamebitsError as error:  # A fork is whole without its parent.

@@ -36,7 +36,8 @@ from samebits.store.files import MAX_DOCUMENT_BYTES, Store, open_store
 from samebits.store.folders import Folder, has_all_files, is_pending, list_folders
 from samebits.store.hashed import encode_hashed
 from samebits.store.holes import missing_entries
-from samebits.store.links import claim_checkpoints, is_unclaimed, note_mount, note_own_folder
+from samebits.store.intents import Intent, Outcome, delete_intent, intent_name, read_intent
+from samebits.store.links import claim_checkpoints, note_mount, note_own_folder
 from samebits.store.records import (
     STATE_EVERY,
     Flaw,
@@ -53,7 +54,13 @@ from samebits.store.records import (
 from samebits.store.rules import fold
 from samebits.store.self_description import SelfDescription
 from samebits.store.steps import backwards_with_lost_rewinds, committed
-from samebits.store.void_notes import mark_voided
+from samebits.store.void_notes import (
+    finish_intent,
+    finish_intents,
+    mark_voided,
+    own_folders,
+    write_intent,
+)
 
 _LIST_EVERY = 16  # entries
 
@@ -116,34 +123,46 @@ class RunLog:
         due = isinstance(entry, Steps) and self.state.entries % _LIST_EVERY == 0
         if due or isinstance(entry, Generation | Saved):
             self._require_whole()
-        voided = []
+        if self.head != self._written:
+            self._finish_earlier_intent()
+        ours = _record_for(
+            self.store, self.state, self.head, self._writer, entry, self._states_until
+        )
+        voided, intent = [], None
         if isinstance(entry, Rewound) and not (entry.adopted or entry.repeats):
             # Listed before the run can save anew.
             voided = [folder for folder in list_folders(self.store) if folder.step > entry.step]
-        record = _claim(self.store, self.state, self.head, self._writer, entry, self._states_until)
+            intent = write_intent(self.store, ours, voided)
+        record = _claim(self.store, ours)
         if record is None:
+            if intent:
+                finish_intents(self.store, Outcome.OVERTAKEN)
             return False
         match entry:
             case Saved(checkpoint=saved) | Start(origin=Checkpoint() as saved):
                 self._unmark(f"{saved.folder}/{PENDING}")
         self._accept(record)
         self._written = record.hash
-        if voided or (isinstance(entry, Rewound) and entry.fault):
-            self._mark_voided(voided)
+        if intent or voided or (isinstance(entry, Rewound) and entry.fault):
+            self._mark_voided(voided, intent)
         return True
+
+    def _finish_earlier_intent(self) -> None:
+        """Gives the next slot to a void or a rewind that may have had it before a restore."""
+        if intent := read_intent(self.store, intent_name(self.head)):
+            finish_intent(self.store, intent)
 
     def note_voids(self) -> None:
         """Writes the notes that the writers of this log's voids had no time or no room for."""
         if self.state.checks.faults:
             self._mark_voided([])
 
-    def _mark_voided(self, folders: Sequence[Folder]) -> None:
-        """The entry counts without that, so another run's folder is no failure."""
+    def _mark_voided(self, folders: Sequence[Folder], intent: Intent | None = None) -> None:
+        """Writes notes and marks in place of the intent. The entry counts even if that fails."""
         with suppress(Refused, Unavailable):
-            if not is_unclaimed(self.store):
-                shared = claim_checkpoints(self.store)
-                own = [folder for folder in folders if folder.name not in shared]
-                mark_voided(self.store, own, self.state)
+            own = own_folders(self.store, folders)
+            if own is not None and mark_voided(self.store, own, self.state) and intent:
+                delete_intent(self.store, intent)
 
     def _unmark(self, name: str) -> None:
         """A store that can't delete can still train, and only one save waits to find that out."""
@@ -354,6 +373,7 @@ def skip_damage(store: Store) -> tuple[Flaw, ...]:
 
     The run goes on from the last state that is certain. Steps after it are done again.
     """
+    finish_intents(store, Outcome.PENDING)
     found = survey(store)
     entries = found[-1].index + 1
     flaws = tuple(flaw for flaw in found if isinstance(flaw, Flaw))
@@ -372,7 +392,8 @@ def skip_damage(store: Store) -> tuple[Flaw, ...]:
     gaps = tuple(Lost(flaw.index, flaw.previous, flaw.count) for flaw in flaws)
     head = found[-1].hash if isinstance(found[-1], Record) else ""
     entry = Rewound(state.step, "damaged entries were skipped", gaps, settles=True)
-    if not (_stands(store, state, head) and _claim(store, state, head, store.new_writer(), entry)):
+    record = _record_for(store, state, head, store.new_writer(), entry)
+    if not (_stands(store, state, head) and _claim(store, record)):
         raise Refused(f"Something is still writing to {store.url}. Stop it first.")
     return flaws
 
@@ -395,16 +416,21 @@ def _settled_entry(store: Store, index: int) -> bytes | None:
     return store.settled(entry_name(index), successor=entry_name(index + 1))
 
 
-def _claim(
+def _record_for(
     store: Store, state: RunState, head: str, writer: str, entry: Entry, states_until: int = 0
-) -> Record | None:
-    """The record in the next slot, if it is this writer's `entry`."""
+) -> Record:
     index = state.entries
     after = fold(state, entry)
     is_bare = isinstance(entry, Steps) and index % STATE_EVERY and index >= states_until
     carried = None if is_bare else after
     files = copies_of(store, files_named_by(entry) - files_named_in(state), {}) if index else {}
-    data, _ = encode_hashed(Record(index, head, store.stamp(), writer, entry, carried, files=files))
+    return Record(index, head, store.stamp(), writer, entry, carried, files=files)
+
+
+def _claim(store: Store, proposed: Record) -> Record | None:
+    """Tries to store a record. Returns the one in its slot, if that has its writer and entry."""
+    index = proposed.index
+    data, _ = encode_hashed(proposed)
     if len(data) > MAX_DOCUMENT_BYTES:
         raise Refused(f"A log entry would have {len(data):,} bytes, and the limit is 64 MiB.")
     ours = parse(store, index, data)  # Never store what can't be read back.
@@ -416,7 +442,7 @@ def _claim(
     with _way_past(store):
         record = parse(store, index, found)
     same = msgspec.json.encode(record.entry) == msgspec.json.encode(ours.entry)
-    return record if same and record.writer == writer else None
+    return record if same and record.writer == ours.writer else None
 
 
 @contextmanager

@@ -17,7 +17,7 @@ from samebits.store.files import Store, open_store
 from samebits.store.folders import checkpoint_in
 from samebits.store.log import RunLog
 from samebits.store.origins import unproven_origins
-from samebits.store.restores import require_not_voided
+from samebits.store.restores import pending_rewind, require_not_voided
 from samebits.store.settling import open_settled, settled_log
 from samebits.store.unproven import why_unproven
 
@@ -96,7 +96,7 @@ def doubt_about(log: RunLog, step: int) -> str | None:
 
 
 def require_proven(log: RunLog, checkpoint: Checkpoint) -> None:
-    if doubt := doubt_about(log, checkpoint.step):
+    if doubt := doubt_about(log, checkpoint.step) or pending_rewind(log.store, checkpoint.step):
         raise Refused(
             f"Step {checkpoint.step} of {log.store.url} is unproven: {doubt} Training the run with "
             "that evidence rechecks its steps, and `samebits replay` checks any. To use this one "

@@ -1,9 +1,11 @@
 """Checks that a run's log and its checkpoints agree, as after a restore they may not.
 
-Starts and readers never change the log. `samebits recover` does.
+Readers never change the log, and a start only finishes a void or a rewind that was cut short.
+`samebits recover` does the rest.
 """
 
 import shlex
+import time
 from collections.abc import Iterator
 
 from samebits.errors import Damaged
@@ -12,18 +14,21 @@ from samebits.store.enclosures import restore_enclosed
 from samebits.store.entries import Checkpoint, RunState
 from samebits.store.files import Store
 from samebits.store.folders import has_all_files, saved_past_the_log
+from samebits.store.intents import Outcome, read_intents
 from samebits.store.links import claim_checkpoints
 from samebits.store.log import RunLog
 from samebits.store.self_description import intact_description
 from samebits.store.splices import splice_in
-from samebits.store.void_notes import lost_faults
+from samebits.store.void_notes import finish_intents, lost_faults
 
 _LOOKS = 3
+_INTENT_LOOKS, _LOOK_SECONDS = 30, 0.1
 
 
 def require_consistent(store: Store) -> None:
     """Refuses to go on from a log that the files beside it show to be outdated."""
     for _ in range(_LOOKS):
+        finish_intents(store, *Outcome)
         try:
             log = RunLog(store)
         except Damaged:  # The job's start reports that.
@@ -66,6 +71,22 @@ def require_not_voided(store: Store, state: RunState, checkpoint: Checkpoint) ->
             raise outdated_log(store, doubt)
 
 
+def pending_rewind(store: Store, step: int) -> str | None:
+    """Tells of a void or a rewind of `step` whose intent is stored, and whose entry is not.
+
+    It first waits a moment for that entry, since the writer may be alive.
+    """
+    for _ in range(_INTENT_LOOKS):
+        after = (intent.record.state for intent in read_intents(store, Outcome.PENDING))
+        if all(state.step >= step for state in after if state):
+            return None
+        time.sleep(_LOOK_SECONDS)
+    return (
+        f"a void or a rewind of step {step} was cut short. The job's next start finishes it, and "
+        "so does `samebits recover`."
+    )
+
+
 def has_the_logs_amendments(store: Store, state: RunState, manifest: Manifest) -> bool:
     """Whether a checkpoint's steps are known to have been computed with this state's amendments."""
     description = intact_description(store, manifest)
@@ -86,13 +107,18 @@ def newest_with_a_manifest(store: Store, state: RunState) -> Checkpoint | None:
     return next((each for each in kept if MANIFEST in store.files(each.folder)), None)
 
 
+def _is_given_up(store: Store, checkpoint: Checkpoint) -> bool:
+    unmarked = (each.name for lost in read_intents(store, Outcome.LOST) for each in lost.folders)
+    return checkpoint.folder in unmarked or VOIDED in store.files(checkpoint.folder)
+
+
 def _lost_voids(
     store: Store, state: RunState, checkpoint: Checkpoint | None, step: int
 ) -> Iterator[str]:
     for fault in lost_faults(store, state, checkpoint):
         if fault.apart or fault.kept < step or step == state.step:
             yield f"lacks a void of the steps after {fault.kept}: {fault.text}"
-    if checkpoint and VOIDED in store.files(checkpoint.folder):
+    if checkpoint and _is_given_up(store, checkpoint):
         yield f"lacks a rewind that gave up the checkpoint of step {checkpoint.step}."
 
 

@@ -1,23 +1,36 @@
 """What voids and rewinds leave beside the checkpoints, for a log that is restored from before them.
 
-Each void has a note in `checkpoints/.voids`. Each folder that was given up has a mark.
+Each void has a note in `checkpoints/.voids`. Each folder that was given up has a mark. Both
+follow the log's entry, and until they are written its intent stands in for them.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
+from pathlib import Path
 
 from blake3 import blake3
 from msgspec import Struct
 from msgspec.structs import replace
 
-from samebits.errors import Damaged, SamebitsError
+from samebits.errors import Damaged, Full, Refused, SamebitsError, Unavailable
 from samebits.store.checkpoints import MANIFEST, VOIDED
+from samebits.store.directory import mount_at
 from samebits.store.entries import Checkpoint, Descent, RunState
 from samebits.store.faults import Fault, share_cores
 from samebits.store.files import Store
 from samebits.store.folders import Folder, saved_past_the_log
 from samebits.store.hashed import decode_hashed, encode_hashed
-from samebits.store.records import Record, read_ahead
+from samebits.store.intents import (
+    Intent,
+    Outcome,
+    claim_intent,
+    delete_intent,
+    is_taken,
+    outcome_of,
+    read_intents,
+)
+from samebits.store.links import claim_checkpoints, is_unclaimed
+from samebits.store.records import Record, entry_name, read_ahead
 from samebits.store.self_description import intact_description
 
 NOTES = "checkpoints/.voids"
@@ -45,8 +58,70 @@ class _Note(Struct, frozen=True):
         return bool(self.fault.hosts) and self.fault.kept <= self.common.get(generation, -1)
 
 
-def mark_voided(store: Store, folders: Sequence[Folder], state: RunState) -> None:
-    """Writes the missing notes, and marks the folders. A full disk is no failure of the rewind."""
+def own_folders(store: Store, folders: Iterable[Folder]) -> list[Folder] | None:
+    """Those of the folders that this run may mark, or None if it may write nothing beside them."""
+    with suppress(Refused):
+        if not is_unclaimed(store):
+            shared = claim_checkpoints(store)
+            return [folder for folder in folders if folder.name not in shared]
+    return None
+
+
+def write_intent(store: Store, record: Record, folders: Sequence[Folder]) -> Intent | None:
+    """Stores the intent of a void or a rewind. If another has the slot first, it finishes that.
+
+    A disk of checkpoints that is full, or fails apart from the log's, must not keep a void out of
+    the log, since the finding would then end with the job. The entry is its only record until a
+    later start or collection of garbage can write the note.
+    """
+    if (own := own_folders(store, folders)) is None or not record.state:
+        return None
+    if is_taken(store, record.index):  # A deposed writer may have listed its successor's folders.
+        return None
+    notes = tuple(encode_hashed(note)[0] for note in _missing_notes(store, record.state))
+    intent = Intent(record, tuple(own), notes)
+    has_own_disk = not store.backend.remote and mount_at(Path(store.url, "checkpoints"))
+    if has_own_disk:
+        store = store.with_patience(min(store.patience, _MARK_PATIENCE))
+    with suppress(Refused, Unavailable) if has_own_disk else suppress(Full):
+        if (first := claim_intent(store, intent)) is not intent:
+            finish_intent(store, first)
+    return intent
+
+
+def finish_intent(store: Store, intent: Intent) -> bool:
+    """Does what an intent's writer has yet to do, dead or alive. False if the marks must wait.
+
+    The record names that writer, who so takes the entry for its own.
+    """
+    record = intent.record
+    if (own := own_folders(store, intent.folders)) is None or not record.state:
+        return True
+    slot, successor = entry_name(record.index), entry_name(record.index + 1)
+    if outcome_of(store, intent) is Outcome.PENDING:
+        store.claim(slot, encode_hashed(record)[0], successor)
+    elif store.size(slot) is not None:
+        store.settled(slot, successor)
+    outcome = outcome_of(store, intent)
+    if outcome is Outcome.PENDING:  # The store has just lost the slot's entry.
+        return False
+    if outcome is not Outcome.OVERTAKEN:
+        notes = list(_notes_of([intent]))
+        if not mark_voided(store, own, record.state, notes):
+            return False
+    delete_intent(store, intent)
+    return True
+
+
+def finish_intents(store: Store, *outcomes: Outcome) -> None:
+    for intent in read_intents(store, *outcomes):
+        finish_intent(store, intent)
+
+
+def mark_voided(
+    store: Store, folders: Sequence[Folder], state: RunState, notes: Sequence[_Note] | None = None
+) -> bool:
+    """Writes these notes, or the missing ones, and marks the folders. Returns whether it could."""
     store = store.with_patience(min(store.patience, _MARK_PATIENCE))
 
     def mark(folder: Folder) -> None:
@@ -56,10 +131,15 @@ def mark_voided(store: Store, folders: Sequence[Folder], state: RunState) -> Non
             note = fault and store.read(f"{NOTES}/{_name(fault)}")  # A copy may skip hidden files.
             store.create(f"{folder.name}/{VOIDED}", [note or b""])
 
+    is_noted = False
     with suppress(SamebitsError):
-        _note_voids(store, state)
+        for each in _missing_notes(store, state) if notes is None else notes:
+            store.create(f"{NOTES}/{_name(each.fault)}", [encode_hashed(each)[0]])
+        is_noted = True
     with suppress(SamebitsError):
         store.each(mark, folders)
+        return is_noted
+    return False
 
 
 def lost_faults(store: Store, state: RunState, needed: Checkpoint | None = None) -> list[Fault]:
@@ -73,7 +153,9 @@ def lost_faults(store: Store, state: RunState, needed: Checkpoint | None = None)
     for _, manifest in saved_past_the_log(store, state):
         if description := intact_description(store, manifest):
             lost |= {_name(fault): fault for fault in description.state.checks.faults}
-    for note in _read_notes(store, [name for name in store.files(NOTES) if name not in logged]):
+    notes = list(_notes_of(read_intents(store, Outcome.LOST)))
+    notes += _read_notes(store, [name for name in store.files(NOTES) if name not in logged])
+    for note in notes:
         shared = (each for each in _last_elections(store, state) if each in note.generations)
         is_apart = not note.reaches(next(shared, ""), state.step)
         lost[_name(note.fault)] = replace(note.fault, apart=is_apart)
@@ -95,7 +177,9 @@ def descent_of(store: Store, state: RunState, checkpoint: Checkpoint) -> Descent
 
 def noted_faults(store: Store, descent: Descent, step: int) -> Iterator[Fault]:
     """The voids of the checkpoint of `step` that a fork took, whatever its parent's log says."""
-    for note in _read_notes(store, store.files(NOTES)):
+    notes = list(_notes_of(read_intents(store, Outcome.PENDING, Outcome.LOST)))
+    notes += _read_notes(store, store.files(NOTES))
+    for note in notes:
         is_under = note.fault.kept < step and descent.saved_by <= note.fault.ended
         led_there = note.reaches(descent.election, min(step, descent.step))
         if is_under and (led_there or note.doubts_what_was_rewound(descent.election)):
@@ -106,13 +190,16 @@ def has_fault(state: RunState, fault: Fault) -> bool:
     return _name(fault) in map(_name, state.checks.faults)
 
 
-def _note_voids(store: Store, state: RunState) -> None:
+def _missing_notes(store: Store, state: RunState) -> Iterator[_Note]:
     there = store.files(NOTES) if state.checks.faults else []
     if unnoted := [fault for fault in state.checks.faults if _name(fault) not in there]:
         elections = list(_intact(store, state.elections[-_MOST_GENERATIONS:]))
         for fault in unnoted:
-            note, _ = encode_hashed(_note_for(fault, elections))
-            store.create(f"{NOTES}/{_name(fault)}", [note])
+            yield _note_for(fault, elections)
+
+
+def _notes_of(intents: Iterable[Intent]) -> Iterator[_Note]:
+    return (decode_hashed(note, _Note, each.name)[0] for each in intents for note in each.notes)
 
 
 def _read_notes(store: Store, names: Sequence[str], folder: str = NOTES) -> Iterator[_Note]:

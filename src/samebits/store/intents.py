@@ -1,0 +1,115 @@
+"""Intents: copies of voids' and rewinds' log entries, stored beside the checkpoints beforehand.
+
+So wherever its writer dies, no log from a backup can forget such an entry. An intent is deleted
+once the entry's notes and marks are written, or another entry has won its slot.
+"""
+
+from collections.abc import Iterator
+from contextlib import suppress
+from enum import Enum, auto
+
+import msgspec
+from msgspec import Struct
+
+from samebits.errors import Damaged, Refused, Unavailable
+from samebits.store.files import Store, read_twice
+from samebits.store.folders import Folder
+from samebits.store.hashed import decode_hashed, encode_hashed
+from samebits.store.records import Record, entry_name, read_record
+
+INTENTS = "checkpoints/.intents"
+
+
+class Intent(Struct, frozen=True):
+    """The `record` for the log, and the `folders` to mark and `notes` to write after it."""
+
+    record: Record
+    folders: tuple[Folder, ...]
+    notes: tuple[bytes, ...]
+
+    @property
+    def name(self) -> str:
+        return intent_name(self.record.previous)
+
+
+class Outcome(Enum):
+    """What the log in the store says of an intent."""
+
+    PENDING = auto()  # The log ends just before its slot.
+    LOGGED = auto()
+    OVERTAKEN = auto()  # Another entry won the slot, so it never took effect.
+    LOST = auto()  # The log no longer leads to its slot, so it may have taken effect.
+
+
+def intent_name(head: str) -> str:
+    """Only one intent can follow the entry whose hash is `head`."""
+    return f"{INTENTS}/{head}.json"
+
+
+def is_taken(store: Store, index: int) -> bool:
+    """Whether a slot of the log has an entry that will last."""
+    slot, successor = entry_name(index), entry_name(index + 1)
+    return store.size(slot) is not None and store.settled(slot, successor) is not None
+
+
+def claim_intent(store: Store, intent: Intent) -> Intent:
+    """Makes an intent durable, unless its slot is taken. Returns it, or an earlier one."""
+    data, _ = encode_hashed(intent)
+
+    def attempt() -> bytes | None:
+        store.create(intent.name, [data])
+        found = store.settled(intent.name)
+        # Once the slot is taken, any writer may delete it.
+        if found is None and not is_taken(store, intent.record.index):
+            raise OSError("It was written, but can't be read")
+        return found
+
+    if store.retry("write", intent.name, attempt) not in (None, data):
+        if first := read_intent(store, intent.name):
+            return first
+        store.replace(intent.name, data)
+        store.settled(intent.name)
+    return intent
+
+
+def delete_intent(store: Store, intent: Intent) -> None:
+    """Deletes its file, once all files before it are durable. Some stores can only empty it."""
+    store.settled(intent.name)
+    try:
+        store.with_patience(0).delete(intent.name)
+    except (Refused, Unavailable):
+        store.replace(intent.name, b"")
+
+
+def read_intent(store: Store, name: str) -> Intent | None:
+    """The intent in a file, unless that is missing, empty or damaged."""
+
+    @read_twice
+    def read() -> Intent | None:
+        data = store.appeared(name)
+        return decode_hashed(data, Intent, store.path(name))[0] if data else None
+
+    with suppress(Damaged):
+        if (intent := read()) and intent.name == name:
+            return intent
+    return None
+
+
+def read_intents(store: Store, *outcomes: Outcome) -> Iterator[Intent]:
+    """The store's intents that have one of these outcomes."""
+    for name in store.files(INTENTS):
+        intent = read_intent(store, f"{INTENTS}/{name}")
+        if intent and outcome_of(store, intent) in outcomes:
+            yield intent
+
+
+def outcome_of(store: Store, intent: Intent) -> Outcome:
+    ours = intent.record
+    with suppress(Damaged):
+        if store.size(entry_name(ours.index)) is None:
+            if read_record(store, ours.index - 1).hash == ours.previous:
+                return Outcome.PENDING
+        elif (found := read_record(store, ours.index)).previous == ours.previous:
+            is_same = msgspec.json.encode(found.entry) == msgspec.json.encode(ours.entry)
+            return Outcome.LOGGED if is_same else Outcome.OVERTAKEN
+    return Outcome.LOST
