@@ -6,7 +6,6 @@ what grows with it from what doesn't.
 """
 
 import re
-import shutil
 import subprocess
 import sys
 import tempfile
@@ -78,7 +77,7 @@ def main(layers: int) -> None:
             "verify": ("verify", run),
             "export": ("export", run, out),
             "export of published weights": ("export", published, Path(name, "again")),
-            "eval": ("eval", run, "--batches=1"),
+            "eval": ("eval", run, "--rows=2", "--ranks=1"),
             "inspect": ("inspect", run, "--step=3", "--ranks=1"),
             "fork": ("fork", run, config, "--run", fork, "--set=optimizer.lr=1e-5", "--step=2"),
             "reference": ("reference", "--run", fork, "--until=3"),

@@ -1,7 +1,11 @@
 import json
 
+import numpy as np
+
 import samebits
+from samebits.reference.trainer import Reference
 from tests.audit.runs import command
+from tests.jobs import small_job
 
 
 def test_a_shorter_run_in_another_layout_does_not_differ(run, config, tmp_path):
@@ -38,3 +42,18 @@ def test_other_shapes_grains_and_optimizers(run, config, tmp_path):
     assert tensors["head.weight"]["problem"] == "only in the first run"
     assert tensors["blocks.0.mlp.up.weight"]["problem"] == "shape (32, 16) against (16, 16)"
     assert tensors["embed.weight"]["size"] == 800
+
+
+def test_tensors_are_compared_in_pieces_that_need_not_line_up(tmp_path, monkeypatch):
+    monkeypatch.setattr("samebits.store.going_forward.GROUP_BLOCKS", 1)
+    states = []
+    for grain in 1, 2:
+        job = small_job(model__vocab=1501, train__max_tp=grain, train__seed=grain)
+        samebits.train_reference(job, tmp_path / str(grain), until=1)
+        reference = Reference(job)
+        reference.step()
+        states.append(np.stack(reference.arrays["embed.weight"])[:, :1501])
+    found = {each.name: each for each in samebits.diff(tmp_path / "1", tmp_path / "2").tensors}
+    tensor, differs = found["embed.weight"], states[0] != states[1]
+    assert (tensor.weights, tensor.moments) == (differs[0].sum(), differs[1:].sum())
+    assert tensor.largest == abs(states[0] - states[1])[0].max()

@@ -97,6 +97,35 @@ def test_a_replay_on_disk_starts_from_an_increment(trained, recipe, monkeypatch)
     assert ["in temporary files" in event.text for event in events] == [True]
 
 
+@pytest.mark.parametrize("recipe", RECIPES)
+def test_export_eval_and_inspect_get_from_an_increment_what_a_full_save_gives(
+    trained, recipe, tmp_path
+):
+    run, full = trained(recipe), tmp_path / "full"
+    step = RunLog.open(run).state.checkpoints[2].step
+    assert RunLog.open(run).checkpoint(step).is_increment
+    samebits.train_reference(CONFIG, full, until=step, overrides=RECIPES[recipe])
+
+    def results(source, out):
+        samebits.export(source, out, step=step)
+        seen = samebits.inspect(source, step + 1, ranks=1, on_step=pytest.fail)
+        assert seen.logged == (source == run)
+        score = samebits.evaluate(source, step=step, rows=4, ranks=1)
+        return (out / "model.safetensors").read_bytes(), seen.parameters, score.loss
+
+    assert results(run, tmp_path / "a") == results(full, tmp_path / "b")
+
+
+def test_diff_compares_the_tensors_of_an_increment(log, tmp_path):
+    step, recipe = log.state.checkpoints[2].step, RECIPES["adamw"]
+    samebits.train_reference(CONFIG, tmp_path / "same", until=step, overrides=recipe)
+    changed = *recipe, "optimizer.lr=0.5", "checkpoint.every=1000000"
+    samebits.train_reference(CONFIG, tmp_path / "other", until=step, overrides=changed)
+    found = samebits.diff(log.store.url, tmp_path / "other")
+    assert found.checkpoint == step
+    assert found.tensors == samebits.diff(tmp_path / "same", tmp_path / "other").tensors != ()
+
+
 def test_the_reference_goes_on_from_an_increment_that_a_rewind_left(log):
     checkpoint = log.state.checkpoints[1]
     assert samebits.rewind(log.store.url, checkpoint.step) == checkpoint.step

@@ -1,19 +1,25 @@
 """Where two runs part: in their specs, their steps and their tensors."""
 
+from collections.abc import Iterator, Sequence
+
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
 from samebits.audit.status import Run
 from samebits.errors import Damaged
+from samebits.graph.blocks import Block, blocks_of
 from samebits.graph.nodes import ParameterInfo
 from samebits.optim.optimizer import Floats
 from samebits.results.record import StepRecord
 from samebits.spec import Spec, differences
 from samebits.store import Amended, RunLog, open_store
 from samebits.store.contents import CheckpointReader
+from samebits.store.going_forward import groups_of
 from samebits.store.reading import was_retired
 from samebits.store.settling import open_settled
+
+_Rows = list[Floats]  # the same rows of the master weights, and of each moment
 
 
 class TensorDifference(Struct, frozen=True):
@@ -148,29 +154,55 @@ def _bits(record: StepRecord) -> tuple[object, ...]:
 
 def _tensors(a: CheckpointReader, b: CheckpointReader, specs: list[Spec]) -> list[TensorDifference]:
     left, right = ({info.name: info for info in spec.graph.parameters} for spec in specs)
+    ours, theirs = map(_groups_by_parameter, specs)
     found = []
     for name in left | right:
         if name not in left or name not in right:
             side = "first" if name in left else "second"
             found.append(TensorDifference(name, problem=f"only in the {side} run"))
-        elif difference := _compare(name, _read(a, left[name]), _read(b, right[name])):
-            found.append(difference)
+        elif left[name].real_shape != right[name].real_shape:
+            problem = f"shape {left[name].real_shape} against {right[name].real_shape}"
+            found.append(TensorDifference(name, problem=problem))
+        else:
+            pairs = _same_rows(_read(a, ours[name]), _read(b, theirs[name]), left[name].rows)
+            difference = _compare(left[name], pairs)
+            if difference.weights or difference.moments:
+                found.append(difference)
     return found
 
 
-def _read(reader: CheckpointReader, info: ParameterInfo) -> list[Floats]:
-    blocks = [block for block in reader.blocks if block.parameter == info.name]
-    return [np.concatenate(parts)[: info.rows] for parts in zip(*reader.read(blocks), strict=True)]
+def _groups_by_parameter(spec: Spec) -> dict[str, list[Sequence[Block]]]:
+    groups: dict[str, list[Sequence[Block]]] = {}
+    for group in groups_of(spec, blocks_of(spec.graph)):
+        groups.setdefault(group[0].parameter, []).append(group)
+    return groups
 
 
-def _compare(name: str, a: list[Floats], b: list[Floats]) -> TensorDifference | None:
-    if a[0].shape != b[0].shape:
-        return TensorDifference(name, problem=f"shape {a[0].shape} against {b[0].shape}")
-    weights, *moments = (
-        int(np.count_nonzero(x.view(np.uint32) != y.view(np.uint32)))
-        for x, y in zip(a, b, strict=False)
-        if x.shape == y.shape
-    )
-    if not weights and not any(moments):
-        return None
-    return TensorDifference(name, a[0].size, weights, float(abs(a[0] - b[0]).max()), sum(moments))
+def _read(reader: CheckpointReader, groups: list[Sequence[Block]]) -> Iterator[_Rows]:
+    """A parameter's state in pieces, since a large one's may not fit in memory."""
+    for group in groups:
+        yield [np.concatenate(parts) for parts in zip(*reader.read(group), strict=True)]
+
+
+def _same_rows(a: Iterator[_Rows], b: Iterator[_Rows], rows: int) -> Iterator[tuple[_Rows, _Rows]]:
+    """Pairs the first `rows` of two states, whose pieces may end at different rows."""
+    left, right = next(a), next(b)
+    while count := min(rows, len(left[0]), len(right[0])):
+        yield [x[:count] for x in left], [x[:count] for x in right]
+        rows -= count
+        left = [x[count:] for x in left] if count < len(left[0]) else next(a, left)
+        right = [x[count:] for x in right] if count < len(right[0]) else next(b, right)
+
+
+def _compare(info: ParameterInfo, pairs: Iterator[tuple[_Rows, _Rows]]) -> TensorDifference:
+    weights, moments, largest = 0, 0, 0.0
+    for a, b in pairs:
+        differing = [
+            int(np.count_nonzero(x.view(np.uint32) != y.view(np.uint32)))
+            for x, y in zip(a, b, strict=False)
+            if x.shape == y.shape
+        ]
+        weights += differing[0]
+        moments += sum(differing[1:])
+        largest = float(np.maximum(largest, abs(a[0] - b[0]).max()))
+    return TensorDifference(info.name, info.real_size, weights, largest, moments)

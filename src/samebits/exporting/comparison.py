@@ -39,7 +39,7 @@ from samebits.models.hf.load import WEIGHTS
 from samebits.models.pytorch.unfed_arguments import OF_TOKENIZERS
 from samebits.runtime.program import Forward
 from samebits.runtime.weights import copy_bytes, lay_out
-from samebits.system import machine
+from samebits.system import local_disk, machine
 from samebits.trained_model.model import Trained
 
 TOLERANCE = 1e-3  # of the largest output
@@ -58,7 +58,7 @@ class Comparison:
         graph = in_float32(self.trained.graph)
         passes = [(at, row) for at in predictions(graph) for row in self.rows]
         arguments = [_stock_arguments(graph, at, row) for at, row in passes]
-        with tempfile.TemporaryDirectory(prefix="samebits-") as name:
+        with tempfile.TemporaryDirectory(prefix="samebits-", dir=local_disk.folder()) as name:
             folder = Path(name)
             working = cache(partial(self._working_copy, graph, folder / "weights", dtype))
             for number, (at, row) in enumerate(passes if graph.expert_weights else ()):
@@ -81,6 +81,9 @@ class Comparison:
         (folder / "model").mkdir()
         (folder / "model" / CONFIG).write_bytes(config)
         (folder / "model" / WEIGHTS).symlink_to(weights.absolute())
+        model_bytes = 4 * sum(info.real_size for info in self.trained.graph.parameters)
+        if 2 * model_bytes > machine.available_memory():
+            (folder / "parameters").mkdir()
         for number, named in enumerate(arguments):
             np.savez(folder / f"{number}.npz", allow_pickle=False, **named)
         done = subprocess.run(

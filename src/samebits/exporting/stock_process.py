@@ -3,12 +3,16 @@
 It runs in a process of its own, which has none of the user's patches, and doesn't import samebits.
 Its folder has the model in `model`, and the arguments of each pass in `N.npz`. It writes the
 outputs of that pass to `N.OUTPUT.npy`. With experts, `choices.N.npz` has those that samebits chose.
+If there is a folder `parameters`, memory is short, and the model is kept in files there.
 """
 
 import importlib
 import inspect
+import os
+import resource
 import runpy
 import sys
+import tempfile
 from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
@@ -20,9 +24,12 @@ def main(folder: Path, class_name: str) -> None:
     torch, transformers = map(importlib.import_module, ("torch", "transformers"))
     if not hasattr(transformers, class_name):
         sys.exit(f"transformers {transformers.__version__} has no such class")
-    model = getattr(transformers, class_name).from_pretrained(
-        folder / "model", dtype=torch.float32, use_safetensors=True, trust_remote_code=False
-    )
+    stock, options = getattr(transformers, class_name), {"dtype": torch.float32}
+    if (folder / "parameters").exists():
+        model = _load_into_files(stock, folder, options)
+    else:
+        options |= {"use_safetensors": True, "trust_remote_code": False}
+        model = stock.from_pretrained(folder / "model", **options)
     for path in folder.glob("[0-9]*.npz"):
         arguments = {name: torch.from_numpy(x) for name, x in _arguments(model, path).items()}
         with torch.no_grad(), _same_choices(folder / f"choices.{path.name}"):
@@ -31,6 +38,37 @@ def main(folder: Path, class_name: str) -> None:
         logits = {name: x for name, x in tensors.items() if name.endswith("logits")}
         for name, tensor in (logits or tensors).items():
             np.save(folder / f"{path.stem}.{name}.npy", tensor.numpy())
+
+
+def _load_into_files(stock: Any, folder: Path, options: dict[str, Any]) -> Any:
+    """Reads one tensor at a time, and moves each parameter to a mapped file as it is set.
+
+    Given the folder, transformers would map the weights privately, which Linux refuses for a file
+    that is larger than its memory.
+    """
+    torch, safetensors = map(importlib.import_module, ("torch", "safetensors"))
+    os.environ["HF_DEACTIVATE_ASYNC_LOAD"] = "1"
+
+    def move_to_the_file(module: Any, name: str, parameter: Any) -> None:
+        if parameter.is_meta or not parameter.numel() or parameter.data_ptr() in moved:
+            return
+        start = os.fstat(file.fileno()).st_size
+        os.posix_fallocate(file.fileno(), start, parameter.nbytes + -parameter.nbytes % 64)
+        mapped = torch.from_numpy(np.memmap(file, np.uint8, "r+", start, parameter.nbytes))
+        parameter.data = mapped.view(parameter.dtype).view(parameter.shape).copy_(parameter.data)
+        moved.add(parameter.data_ptr())
+
+    moved: set[int] = set()
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]  # Each mapping keeps a descriptor.
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    with (
+        tempfile.TemporaryFile(dir=folder / "parameters") as file,
+        safetensors.safe_open(folder / "model/model.safetensors", "pt", backend="pread") as weights,
+        torch.nn.modules.module.register_module_parameter_registration_hook(move_to_the_file),
+    ):
+        config = stock.config_class.from_pretrained(folder / "model")
+        unread = {name: weights.get_slice(name) for name in weights.offset_keys()}
+        return stock.from_pretrained(None, config=config, state_dict=unread, **options)
 
 
 def _same_choices(path: Path) -> Any:

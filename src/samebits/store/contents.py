@@ -1,8 +1,10 @@
 """A checkpoint's bytes as the arrays of a spec, for readers that hold no model of their own."""
 
 import math
+from bisect import bisect_right
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
+from itertools import count
 
 import numpy as np
 
@@ -15,7 +17,7 @@ from samebits.spec import Spec
 from samebits.store.checkpoints import Manifest, manifests_of, read_blocks, read_manifest
 from samebits.store.entries import Checkpoint
 from samebits.store.files import Store, in_threads
-from samebits.store.going_forward import by_block, go_forward, groups_of
+from samebits.store.going_forward import GROUP_BLOCKS, by_block, go_forward, groups_of
 from samebits.store.shards import (
     Shard,
     StoredBlock,
@@ -50,12 +52,11 @@ class CheckpointReader:
         """Each block's arrays, from bytes that are checked against their checksums."""
         if not self._increments:
             return self._base.read(blocks)
-        wanted = set(blocks)
+        places = {bisect_right(self._groups, x.id, key=lambda own: own[0].id) - 1 for x in blocks}
         found: dict[Block, list[Floats]] = {}
-        for group in self._groups:
-            if not wanted.isdisjoint(group):
-                *_, state = self._states(group)
-                found |= state
+        for place in sorted(places):
+            *_, state = self._states(self._groups[place])
+            found |= state
         return [found[block] for block in blocks]
 
     def check(self, visit: Visit | None = None) -> None:
@@ -70,20 +71,30 @@ class CheckpointReader:
         self.store.each(LoggedSteps.check_spec, self._increments)
         manifests = [self._base.manifest, *(each.manifest for each in self._increments)]
         totals = [digest.add([]) for _ in manifests]
-        for number, group in enumerate(self._groups):
+        numbers = count()
+
+        def check_group(group: Sequence[Block]) -> None:
             for total, state in zip(totals, self._states(group), strict=True):
                 total += digest.add(digest.of_block(*block) for block in state.items())
             if visit:
-                visit(number, {x.id: np.concatenate(each, None) for x, each in state.items()})
+                for at in range(0, len(group), GROUP_BLOCKS):  # Muon's groups can have gigabytes.
+                    some = group[at : at + GROUP_BLOCKS]
+                    visit(next(numbers), {x.id: np.concatenate(state[x], None) for x in some})
+
+        for group in self._groups:
+            check_group(group)
         for manifest, total in zip(manifests, totals, strict=True):
             _require_digest(self.store, manifest, total)
 
     def _states(self, group: Sequence[Block]) -> Iterator[dict[Block, list[Floats]]]:
         """A group's blocks at the base, and then the same arrays after each increment."""
-        state = [np.concatenate(rows) for rows in zip(*self._base.read(group), strict=True)]
-        yield (blocks := by_block(group, state))
+        info, rows = self._parameters[group[0].parameter], group[-1].stop - group[0].start
+        state = [np.empty(shape, np.float32) for shape in state_shapes(self._spec, info, rows)]
+        blocks = by_block(group, state)
+        self._base.read_into({block.id: arrays for block, arrays in blocks.items()})
+        yield blocks
         for logged in self._increments:
-            go_forward(logged, self._parameters[group[0].parameter], group, state)
+            go_forward(logged, info, group, state)
             yield blocks
 
 
@@ -143,6 +154,10 @@ class _FullReader:
 
     def read(self, blocks: Sequence[Block]) -> list[list[Floats]]:
         arrays = {x.id: [np.empty(shape, np.float32) for shape in self._shapes(x)] for x in blocks}
+        self.read_into(arrays)
+        return [arrays[block.id] for block in blocks]
+
+    def read_into(self, arrays: Mapping[int, Sequence[Floats]]) -> None:
         places: dict[int, list[tuple[int, StoredBlock]]] = {}
         for number, offset, stored in sorted(self._homes[id] for id in arrays):
             places.setdefault(number, []).append((offset, stored))
@@ -155,7 +170,6 @@ class _FullReader:
             read_located(self.store, shard, places[number], arrays)
 
         self.store.each(fill, list(places))
-        return [arrays[block.id] for block in blocks]
 
     def check(self, visit: Visit | None) -> None:
         def digest_of(number: int) -> digest.Partial | Damaged:

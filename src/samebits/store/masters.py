@@ -21,6 +21,7 @@ from samebits.store.log import RunLog
 from samebits.store.reading import was_retired
 from samebits.store.retention import kept_for_good
 from samebits.store.shards import Shard
+from samebits.system import local_disk
 
 
 def open_masters(log: RunLog, spec: Spec, checkpoint: Checkpoint) -> "StoredMasters | MastersCopy":
@@ -64,8 +65,9 @@ class MastersCopy:
         self._shapes = {info.name: info.shape for info in spec.graph.parameters}
         ends = list(accumulate(4 * math.prod(shape) for shape in self._shapes.values()))
         self._starts = dict(zip(self._shapes, [0, *ends], strict=False))
+        folder = local_disk.folder() or tempfile.gettempdir()  # /tmp may be in memory
         try:
-            with tempfile.TemporaryFile(prefix="samebits-") as file:
+            with tempfile.TemporaryFile(prefix="samebits-", dir=folder) as file:
                 descriptor = os.dup(file.fileno())
             weakref.finalize(self, os.close, descriptor)
             self._path = f"/proc/{os.getpid()}/fd/{descriptor}"  # Ranks can open it by this name.
@@ -76,7 +78,7 @@ class MastersCopy:
         except OSError as error:
             raise Refused(
                 f"Can't copy the run's weights, {ends[-1]:,} bytes, to "
-                f"{tempfile.gettempdir()}: {error.strerror}. Set TMPDIR to a folder with room."
+                f"{folder}: {error.strerror}. Set TMPDIR to a folder with room."
             ) from None
 
     def read(self, name: str, start: int, stop: int) -> Floats:

@@ -132,6 +132,7 @@ class LoggedSteps:
         self._store, self._blocks = store, blocks
         self._where = f"The checkpoint {store.path(manifest.folder)}"
         self._sizes = {x.id: x.size for shard in manifest.shards for x in shard.blocks}
+        self._shard_of = {x.id: at for at, each in enumerate(manifest.shards) for x in each.blocks}
         self._starts = sorted(self._sizes)
         if self._starts[-2:] != [DECISIONS, SPEC]:
             raise Damaged(f"{self._where} lacks its decisions or their spec.")
@@ -180,6 +181,6 @@ class LoggedSteps:
         """Each block's bytes, and the slack that a decoder needs."""
         codes = {id: bytearray(self._sizes[id] + len(CODE_SLACK)) for id in ids}
         wanted = {id: [memoryview(code)[: self._sizes[id]]] for id, code in codes.items()}
-        shards = self.manifest.shards_with(wanted)
+        shards = [self.manifest.shards[at] for at in sorted({self._shard_of[id] for id in ids})]
         in_threads(lambda shard: read_shard(self._store, shard, wanted), shards)
         return codes

@@ -11,19 +11,25 @@ LOCAL_KINDS = frozenset({"ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "overlay
 FOLDERS = ("/tmp", "/var/tmp")  # unless TMPDIR names one
 
 
+def folder() -> str | None:
+    """The folder for such files, or None if there is no such disk."""
+    for name in [named] if (named := os.environ.get("TMPDIR")) else FOLDERS:
+        with suppress(OSError), tempfile.TemporaryFile(dir=name) as file:
+            if _kind(file.fileno()) in LOCAL_KINDS:
+                return name
+    return None
+
+
 def unnamed_file() -> int | None:
     """Its descriptor, or None if there is no such disk. It goes with its last process."""
-    for folder in [named] if (named := os.environ.get("TMPDIR")) else FOLDERS:
-        with suppress(OSError), tempfile.TemporaryFile(dir=folder) as file:
-            if _kind(file.fileno()) in LOCAL_KINDS:
-                return os.dup(file.fileno())
+    if name := folder():
+        with suppress(OSError), tempfile.TemporaryFile(dir=name) as file:
+            return os.dup(file.fileno())
     return None
 
 
 def exists() -> bool:
-    if (fd := unnamed_file()) is not None:
-        os.close(fd)
-    return fd is not None
+    return folder() is not None
 
 
 def free_bytes(fd: int) -> int:
