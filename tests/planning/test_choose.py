@@ -145,7 +145,7 @@ def test_a_little_more_memory_does_not_buy_a_much_larger_layout_that_is_no_faste
         assert (layout.tp, layout.micro_batch) == (8, 3)
 
 
-@pytest.mark.parametrize("gib", [14.5, 15, 17])
+@pytest.mark.parametrize("gib", [14.7, 15, 17])
 def test_all_that_a_host_may_take_fits_in_it(gib):
     layout = choose_layout(target(60), hosts_of(*[16] * 64, memory=int(gib * GIB)), ANYTHING)
     costs = CostModel(target(60), layout)

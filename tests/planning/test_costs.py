@@ -11,6 +11,7 @@ from samebits.config import Optimizer
 from samebits.layout.layout import Layout
 from samebits.planning.costs import CostModel, least_traffic
 from samebits.planning.overhead import AGENT_BYTES
+from samebits.store.sums import SumsRecorder
 from samebits.training.host_memory import HostMemory
 from tests.training.harness import job_of, layout_of, llama, on_workers, staged
 
@@ -40,6 +41,25 @@ def test_traffic_is_under_the_zero_minimum_and_as_estimated(precision, layout, m
         total = sum(sent[rank] for rank in layout.ranks_on(host))
         assert 0.85 < total / least_traffic(job.spec, hosts) < 0.95
         assert total == pytest.approx(CostModel(job.spec, layout).traffic(host), rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("precision", "layout"),
+    [("fp32", layout_of([2, 2], tp=4)), ("bf16", layout_of([1] * 4, tp=2, recompute=True))],
+)
+def test_the_traffic_of_tp_across_hosts_is_as_estimated(precision, layout):
+    shape = {"dim": 64, "heads": 4, "kv_heads": 4, "head_dim": 16, "ffn": 128, "layers": 2}
+    job = job_of(*llama(seq=256, **shape), batch=8, precision=precision)
+
+    def work(worker):
+        before = worker.mesh.sent_bytes
+        worker.step(1)
+        return worker.mesh.sent_bytes - before
+
+    sent = sum(on_workers(job, layout, work)[: layout.ranks[0]])
+    sent *= (layout.tp - layout.ranks[0]) / (layout.tp - 1)  # The rest stays on the host.
+    assert sent > 5 * least_traffic(job.spec, len(layout.ranks))
+    assert CostModel(job.spec, layout).traffic(0) == pytest.approx(sent, rel=0.05)
 
 
 def test_muons_traffic_is_as_estimated_and_opens_no_more_connections():
@@ -85,6 +105,8 @@ def memory_of(train, layout, kind):
         layout = staged(job, [2, 2, 2], layout, tp=2)
 
     def work(worker):
+        if job.graph.integer_sums:
+            worker.optimizer.recorder = SumsRecorder(job.spec, describes=False)
         worker.step(1)
         snapshot = worker.snapshot()
         worker.step(2)

@@ -221,3 +221,17 @@ def test_the_command_takes_the_rate_of_the_precision():
     sets = "--set=train.precision=int8", "--set=layout.isa=avx2"
     shown = jobs.samebits("plan", TARGET, "--ranks", 16, "--memory", 99, *sets).stdout
     assert "Projected from 75 GFLOP/s a core" in shown
+
+
+def test_saved_sums_cost_bytes_and_make_a_preemption_cheaper():
+    def planned(sums):
+        overrides = ["train.gradients=integer", "train.precision=int8", f"checkpoint.sums={sums}"]
+        return samebits.plan(TARGET, hosts=16, cores=8, memory=59, overrides=overrides)
+
+    with_sums, without = planned("true"), planned("false")
+    assert (with_sums.increment_bytes, without.increment_bytes) == (with_sums.parameters, 0)
+    saving, step = with_sums.saving[1], with_sums.now.step_seconds
+    a_step = saving.bytes_a_day * step / 86_400
+    assert with_sums.increment_bytes < a_step <= with_sums.checkpoint_bytes / 6
+    assert saving.seconds_a_preemption < without.saving[1].seconds_a_preemption
+    assert with_sums.stored_bytes > without.stored_bytes

@@ -65,7 +65,8 @@ def _lines(found: Plan) -> Iterator[tuple[str, str]]:
     yield "epochs", ", ".join(f"{count:,.3g} of {name}" for name, count in found.epochs.items())
     yield "each host", f"{text.count(found.host.cores, 'core')}, {text.size(found.host.memory)}"
     stored = f"the store will hold up to {text.size(found.stored_bytes)}"
-    yield "checkpoint", f"{text.size(found.checkpoint_bytes)}; {stored}"
+    sums = f", and {text.size(found.increment_bytes)} for each step" * bool(found.increment_bytes)
+    yield "checkpoint", f"{text.size(found.checkpoint_bytes)}{sums}; {stored}"
     yield from _needs(found.now)
     if found.after_loss is not None and not found.now.stages:
         yield "slack", f"{text.count(found.spare_hosts, 'host')} can be lost at no cost in balance"

@@ -1,8 +1,9 @@
 """The cost model: a layout's memory and traffic, from the spec alone."""
 
 import math
-from collections.abc import Sequence
-from functools import cache
+from collections import Counter
+from collections.abc import Container, Sequence
+from functools import cache, cached_property, partial
 from typing import NamedTuple
 
 from samebits.arithmetic import tree
@@ -13,9 +14,9 @@ from samebits.layout.layout import Layout
 from samebits.layout.stages import Stage, stages_of
 from samebits.layout.timing import Traffic
 from samebits.optim import optimizer
-from samebits.planning.overhead import process_bytes
+from samebits.planning import overhead
 from samebits.runtime.crossing import frame_bytes
-from samebits.runtime.program import activation_bytes
+from samebits.runtime.program import activation_bytes, exchanged_bytes
 from samebits.runtime.weights import copy_bytes
 from samebits.spec import Spec
 from samebits.store.shards import SHARD_BYTES
@@ -34,6 +35,9 @@ from samebits.zero.working_copy import bytes_of_copies
 # An embedding's gradient has a row for each token. Summing and sending it makes so many copies.
 SPARSE_COPIES = 3
 CODED_BYTES = 0.7  # of each value of a host's integer sums
+LOGGED_BYTES = 1.0  # of each value of the batch's sums, in an increment
+# An owner holds one step's logged sums while it codes the next. A run's first are the largest.
+MOST_LOGGED_BYTES = 3 * LOGGED_BYTES
 FRAMES_LEAVING = 2  # of activations or their gradients, from a replica at once
 COST_OF_RECOMPUTING = 4 / 3
 COST_OF_SHARING_CORES = 1.12  # where ranks outnumber them
@@ -46,6 +50,7 @@ class Memory(NamedTuple):
     weights: int  # the working copy, and with a delay a second
     state: int  # owned master weights, moments and summed gradients
     snapshot: int  # shards being written; `CostModel.most_memory` has those copied ahead
+    increments: int  # each step's coded sums, until they are saved
     gradients: int  # the replicas' stacks and rings, or their integer sums
     exchange: int  # weights and gradients on their way, and Muon's matrices
     activations: int
@@ -56,6 +61,37 @@ class Memory(NamedTuple):
         return sum(self)
 
 
+class _StageBytes(NamedTuple):
+    """The bytes of a stage's parameters."""
+
+    copies: int  # all working copies on one host
+    split: float  # the part of those that TP divides
+    held_tables: int
+    # The rest are for all its owners together.
+    owned_copy: int
+    state: int
+    totals: int  # of integer sums: one for each stage that adds to a parameter's gradient
+    trained: int  # values, and not bytes
+    owned_tables: int
+
+
+def _stage_bytes(
+    spec: Spec, stage: Stage, stages: Sequence[Stage], summed_elsewhere: Container[str]
+) -> _StageBytes:
+    held, owned, names = stage.held, stage.owned, {info.name for info in stage.owned}
+    blocks = partial(overhead.block_count, spec.graph)
+    return _StageBytes(
+        copies=bytes_of_copies(held, spec.train.delay),
+        split=copy_bytes([info for info in held if info.split]) / max(1, copy_bytes(held)),
+        held_tables=overhead.HELD_BYTES_A_BLOCK * sum(map(blocks, held)),
+        owned_copy=copy_bytes(owned),
+        state=state_bytes(spec, owned) + summed_bytes(owned, summed_elsewhere),
+        totals=summed_bytes([x for each in stages for x in each.summed if x.name in names]),
+        trained=sum(_size(info) for info in owned if info.trainable),
+        owned_tables=overhead.OWNED_BYTES_A_BLOCK * sum(map(blocks, owned)),
+    )
+
+
 class CostModel:
     """One layout, with the batch assigned evenly. Making it is the slow part: ask it a lot."""
 
@@ -64,7 +100,7 @@ class CostModel:
         self.buckets = Buckets(spec.graph, layout)
         self._space = GradientSpace(spec.graph, layout, self.buckets)
         elsewhere = self._space.in_place.keys() | self._space.looked_up
-        self._summed_elsewhere = () if spec.graph.integer_sums else elsewhere
+        elsewhere = set() if spec.graph.integer_sums else elsewhere
         self.stages = stages = self.buckets.stages
         self._checkpoint_bytes = [checkpoint_bytes(spec, stage.owned) for stage in stages]
         self.assignment = BatchAssignment.even(layout, spec.graph.leaves)
@@ -75,6 +111,8 @@ class CostModel:
         self.hosts = [host for host in hosts if layout.ranks[host]]  # those in use
         self._tp_ranks = [{rank % layout.tp for rank in layout.ranks_on(host)} for host in hosts]
         self.links = [traffic_of(spec.graph, layout, self.buckets, stage) for stage in stages]
+        self._overhead = overhead.Overhead(spec.graph, layout)
+        self._sizes = [_stage_bytes(spec, stage, stages, elsewhere) for stage in stages]
         self.memory = cache(self._estimate_memory)
         self._most_waiting = cache(self._count_waiting)
 
@@ -92,29 +130,29 @@ class CostModel:
 
     def _estimate_memory(self, host: int) -> Memory:
         spec, layout, stage = self.spec, self.layout, self.stage_of(host)
-        owned = self._owned_share(host)
+        owned, sizes = self._owned_share(host), self._sizes[stage.number]
         for_sums = self._for_integer_sums if spec.graph.integer_sums else self._for_the_tree
         gradients, activations, exchange = for_sums(host)
         if owned < 1:
-            exchange += owned * copy_bytes(stage.owned)
+            exchange += owned * sizes.owned_copy
         exchange += whole_matrices.home_bytes(self.homes[host], layout, host)
         exchange += self.matrix_traffic(host)[0]
         # A host touches only its own ranks' slices of the weights.
-        copies = bytes_of_copies(stage.held, spec.train.delay)
-        split = copy_bytes([info for info in stage.held if info.split])
-        unread = split * (layout.tp - len(self._tp_ranks[host])) // layout.tp
+        unread = sizes.split * (1 - len(self._tp_ranks[host]) / layout.tp)
         being_written = shards_at_once(len(layout.ranks)) * SHARD_BYTES
-        summed = summed_bytes(stage.owned, self._summed_elsewhere)
         tensors = Memory(
-            weights=copies - copies * unread // max(1, copy_bytes(stage.held)),
-            state=int(owned * (state_bytes(spec, stage.owned) + summed)),
+            weights=int(sizes.copies * (1 - unread)),
+            state=int(owned * sizes.state),
             snapshot=min(self.checkpoint_part(host), being_written),
+            increments=int(MOST_LOGGED_BYTES * owned * sizes.trained * spec.graph.integer_sums),
             gradients=gradients,
             exchange=int(exchange),
             activations=activations,
             processes=0,
         )
-        return tensors._replace(processes=process_bytes(spec.graph, layout, host, tensors.total))
+        tables = sizes.held_tables + int(owned * sizes.owned_tables)
+        page_tables = tensors.total // overhead.PAGE_TABLES
+        return tensors._replace(processes=self._overhead.on(host) + tables + page_tables)
 
     def _for_integer_sums(self, host: int) -> tuple[int, int, float]:
         """The bytes of the host's gradients, of its activations, and of sums on their way."""
@@ -127,9 +165,7 @@ class CostModel:
             activations = replica * len(ranks) // layout.tp
         else:
             activations = sum(self._pass_bytes(1, rank in local) for rank in ranks)
-        # An owner has a total for each stage that adds to a parameter's gradient.
-        owned = {info.name for info in stage.owned}
-        totals = summed_bytes([x for each in self.stages for x in each.summed if x.name in owned])
+        totals = self._sizes[stage.number].totals
         in_flight = (1 + self.spec.train.delay) * totals * self._owned_share(host)
         return rank_bytes * len(ranks), activations, in_flight + self.links[stage.number].gradient
 
@@ -217,14 +253,26 @@ class CostModel:
         return max(0, self.checkpoint_part(host) - self.memory(host).snapshot)
 
     def traffic(self, host: int) -> int:
-        """Bytes that `host` sends in a step, but for embeddings' sparse gradients and for the
-        activations of a replica that spans hosts."""
+        """Bytes that `host` sends in a step, but for embeddings' sparse gradients."""
         subtrees = max(len(self.assignment.shipped_by(host, at)) for at in self._tp_ranks[host])
         graph, stage = self.spec.graph, self.stage_of(host)
         link = self.links[stage.number]
         gradients = link.gradient * (1 if graph.integer_sums else subtrees)
         crossing = self.sent_for_a_leaf(stage) * graph.leaves * self._owned_share(host)
+        crossing += self.tp_traffic(host) * graph.leaves / self.layout.replicas
         return int(gradients + link.weights + crossing + sum(self.matrix_traffic(host)))
+
+    def tp_traffic(self, host: int) -> int:
+        """Bytes that `host` sends for TP groups that span hosts, while each takes one leaf."""
+        tp = self.layout.tp
+        here = Counter(rank // tp for rank in self.layout.ranks_on(host))
+        pairs = sum(count * (tp - count) for count in here.values())
+        return pairs and pairs * self._bytes_between_ranks
+
+    @cached_property
+    def _bytes_between_ranks(self) -> int:
+        graph, layout = self.spec.graph, self.layout
+        return exchanged_bytes(graph, graph.leaf_rows, layout.tp, layout.recompute)
 
     def _count_waiting(self, tp_rank: int) -> int:
         """The most subtrees that an owner can hold for want of their siblings, if hosts drift apart
@@ -245,7 +293,7 @@ def traffic_of(graph: Graph, layout: Layout, buckets: Buckets, stage: Stage) -> 
     slices, owned = min(max(layout.ranks), layout.tp) / layout.tp, {x.name for x in stage.owned}
 
     def away(info: ParameterInfo) -> float:
-        return slices * (1 - (info.name in owned) / len(stage.hosts))
+        return max(0, slices - (info.name in owned) / len(stage.hosts))
 
     copies = {info.name: sent_bytes(info) * away(info) for info in stage.held if info.trainable}
     weights, last = sum(copies.values()), _last_bucket(buckets, stage)

@@ -2,33 +2,45 @@
 
 from samebits.graph.blocks import BLOCK_ELEMENTS
 from samebits.graph.graph import Graph
+from samebits.graph.nodes import ParameterInfo
 from samebits.layout.layout import Layout
 
 INTERPRETER_BYTES = 48 << 20  # with NumPy and the job loaded, which all processes inherit
 AGENT_BYTES = 64 << 20  # what the launcher and the agent add, with a store's client
-# The fork server's partition, the checksums of the host's weights, and the leader's manifest.
-BYTES_A_BLOCK = 1200
+BYTES_A_BLOCK = 200  # of the whole model: the fork server's partition, and the leader's manifest
+HELD_BYTES_A_BLOCK = 1000  # the checksums of the host's weights
+OWNED_BYTES_A_BLOCK = 2200  # an owner's views of a block's state and gradient
 # What a fork comes to own: its threads' stacks, frames to decode, and part-used huge pages.
 RANK_BYTES = 18 << 20
 THREAD_BYTES = 6 << 20  # the kernels' scratch space
-RANK_BYTES_A_BLOCK = 140  # what the allocator keeps of a manifest, and inherited pages it copies
-OWNER_BYTES_A_BLOCK = 2000  # its views of a block's state and gradient
+RANK_BYTES_A_BLOCK = 50  # what the allocator keeps of a manifest, and inherited pages it copies
+SPOT_CHECK_BYTES = 64 << 20  # a rank's copies of its calls' operands, if those are large
 PROGRAM_BYTES_A_NODE = 10_000
 CONNECTION_BYTES = 128 << 10  # in the kernel. The send window keeps the average under this.
 PAGE_TABLES = 512  # bytes of small pages that one byte of page table maps
 
 
-def process_bytes(graph: Graph, layout: Layout, host: int, tensors: int) -> int:
-    """On a host whose arrays take `tensors` bytes."""
-    blocks = sum(info.real_size for info in graph.parameters) // BLOCK_ELEMENTS
-    blocks += graph.grain * len(graph.parameters)  # no block crosses a slice of the grain
-    rank = (
-        RANK_BYTES
-        + THREAD_BYTES * layout.threads[host]
-        + RANK_BYTES_A_BLOCK * blocks
-        + OWNER_BYTES_A_BLOCK * blocks // layout.size
-        + PROGRAM_BYTES_A_NODE * len(graph.nodes)
-        + CONNECTION_BYTES * len(layout.hosts_after(host))
-    )
-    once = INTERPRETER_BYTES + AGENT_BYTES + BYTES_A_BLOCK * blocks
-    return once + rank * layout.ranks[host] + tensors // PAGE_TABLES
+def block_count(graph: Graph, info: ParameterInfo) -> int:
+    """About how many blocks a parameter has. None crosses a slice of the grain."""
+    return info.real_size // BLOCK_ELEMENTS + graph.grain
+
+
+class Overhead:
+    """What a host's processes take, whichever part of the model it has."""
+
+    def __init__(self, graph: Graph, layout: Layout) -> None:
+        self._layout = layout
+        blocks = sum(block_count(graph, info) for info in graph.parameters)
+        largest_slice = 4 * max(info.real_size for info in graph.parameters) // layout.tp
+        self._once = INTERPRETER_BYTES + AGENT_BYTES + BYTES_A_BLOCK * blocks
+        self._rank = (
+            RANK_BYTES
+            + RANK_BYTES_A_BLOCK * blocks
+            + min(SPOT_CHECK_BYTES, largest_slice)
+            + PROGRAM_BYTES_A_NODE * len(graph.nodes)
+            + CONNECTION_BYTES * (sum(map(bool, layout.ranks)) - 1)
+        )
+
+    def on(self, host: int) -> int:
+        layout = self._layout
+        return self._once + layout.ranks[host] * (self._rank + THREAD_BYTES * layout.threads[host])

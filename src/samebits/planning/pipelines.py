@@ -25,11 +25,12 @@ from samebits.optim import optimizer
 from samebits.planning.costs import (
     CODED_BYTES,
     COST_OF_RECOMPUTING,
+    MOST_LOGGED_BYTES,
     CostModel,
     leaf_seconds,
     slowdown,
 )
-from samebits.planning.overhead import process_bytes
+from samebits.planning.overhead import Overhead
 from samebits.planning.ranking import CORE_FLOPS, LINK_BYTES, SPEEDUP
 from samebits.planning.segment_costs import SegmentCosts, Table
 from samebits.planning.slots import fitted, slot_limits
@@ -115,6 +116,7 @@ class PipelineSearch:
         recompute: bool | None,
     ) -> None:
         self._spec, self._shape, self._usable, self._recompute = spec, shape, usable, recompute
+        self._overhead = Overhead(spec.graph, shape)
         self._hosts = [host for host, ranks in enumerate(shape.ranks) if ranks]
         self._costs = costs = SegmentCosts(spec.graph, least_cuts=(stages or 2) - 1)
         most = min(MOST_STAGES, len(self._hosts), len(costs.cuts) - 1)
@@ -141,7 +143,8 @@ class PipelineSearch:
 
     def _owner_bytes(self, info: ParameterInfo) -> float:
         """Its state, its gradient, the sums that arrive, and the rows that Muon sends and gets."""
-        sums = 2 + self._spec.train.delay + optimizer.is_muon(self._spec, info)
+        sums = 2.0 + self._spec.train.delay + optimizer.is_muon(self._spec, info)
+        sums += MOST_LOGGED_BYTES / 4
         return state_bytes(self._spec, [info]) + info.copy_bytes + sums * _sums_bytes(info)
 
     def _divide_hosts(self, stages: int) -> list[tuple[int, ...]]:
@@ -212,7 +215,7 @@ class PipelineSearch:
         groups = shape.ranks[host] // shape.tp
         owned = groups / replicas[0]
         fixed = self._of_a_host + groups * self._of_a_replica + owned * self._of_owners
-        fixed += groups * self._scratch + process_bytes(spec.graph, shape, host, 0)
+        fixed += groups * self._scratch + self._overhead.on(host)
         room = (self._usable[host] - error - fixed) / groups
         frames = costs.crossing[:, None] + costs.crossing[None, :]
         slot, smallest = self._slot + frames + 1, self._smallest_slot + frames + 1

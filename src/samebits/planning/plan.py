@@ -22,6 +22,7 @@ from samebits.layout.stages import Stage
 from samebits.layout.timing import Speeds
 from samebits.planning.choose import choose_layout
 from samebits.planning.costs import (
+    LOGGED_BYTES,
     CostModel,
     checkpoint_bytes,
     leaf_seconds,
@@ -30,8 +31,9 @@ from samebits.planning.costs import (
 )
 from samebits.planning.steps import expected_step
 from samebits.spec import Spec
+from samebits.store.chains import LONG_CHAIN, MOST_STEPS_FOR_BYTES, STEPS_A_FULL_SAVE, WRITES_APART
 from samebits.store.entries import Retention, RunState
-from samebits.store.retention import MOST_FALLBACKS, retention_for, save_interval
+from samebits.store.retention import MOST_FALLBACKS, SHORTEST_INTERVAL, retention_for, save_interval
 from samebits.store.shards import SHARD_BYTES
 from samebits.system import machine
 
@@ -132,6 +134,7 @@ class Plan(Struct, frozen=True):
     `checkpoint_interval` and `seconds_a_preemption` are those of the most preemptions.
     `stored_bytes` is the most that the store will hold. `epochs` are those of each source of a
     mixture, or of all the "data". `advice` names keys of the spec that may be worth a try.
+    `increment_bytes` are saved for each step, between the full checkpoints.
     """
 
     parameters: int
@@ -150,6 +153,7 @@ class Plan(Struct, frozen=True):
     stored_bytes: int
     epochs: dict[str, float]
     advice: str | None
+    increment_bytes: int = 0
 
 
 def plan(
@@ -195,6 +199,9 @@ def plan(
             after_loss = str(refusal)
     saving = {count: _saving(spec, settings, now, rates, count) for count in PREEMPTIONS_A_DAY}
     worst = saving[max(saving)]
+    sums = _increment_bytes(spec, settings)
+    # A chain stays until the next one's base is committed, so the store may hold two.
+    in_chains = min(2 * saving[min(saving)].interval / now.step_seconds, spec.train.steps)
     return Plan(
         sum(info.real_size for info in spec.graph.parameters),
         spec.train.batch,
@@ -208,9 +215,10 @@ def plan(
         worst.seconds_a_preemption,
         {count: each.kept for count, each in saving.items()},
         saving,
-        _most_checkpoints(spec, settings) * checkpoint_bytes(spec),
+        _most_checkpoints(spec, settings) * checkpoint_bytes(spec) + int(in_chains * sums),
         spec.epochs(job.data),
         _advice(spec, hosts),
+        sums,
     )
 
 
@@ -292,20 +300,38 @@ def _saving(spec: Spec, settings: Settings, now: Situation, rates: Rates, a_day:
     if keep_every := _retention(settings).keep_every:
         intervals.append(keep_every * step)
     interval = max(min(intervals), step, move)
-    hosts, load = len(now.layout.ranks), move
-    if hosts > 1:
-        # Hosts hold their shards, so the store gives one host's part, and a link carries as much.
-        link = (rates.link_gbit or USUAL_LINK_GBIT) * 1e9 / 8
-        load = max(move, size / link) / hosts
-        # Then the working copies cross it whole, since there are none to take differences from.
-        load += now.memory["weights"] / link * (hosts - 1) / hosts
-    restart = _RESTART_SECONDS + load
-    leaving = settings.cluster.timeout + restart + move + interval / 2
-    lost = leaving + move + restart
-    saves = _DAY / interval + _SAVES_A_PREEMPTION * a_day
-    shards = now.layout.size * math.ceil(size / now.layout.size / SHARD_BYTES)
+    sums = _increment_bytes(spec, settings)
+    increments_apart = max(step, SHORTEST_INTERVAL)
+    if sums and policy.every is None and policy.seconds is None:  # as in `ChainTracker`
+        interval = min(interval, max(LONG_CHAIN * increments_apart, WRITES_APART * move))
+        affordable = size / max(size / STEPS_A_FULL_SAVE - sums, size / MOST_STEPS_FOR_BYTES)
+        interval = max(interval, affordable * step)
+    hosts, link = len(now.layout.ranks), (rates.link_gbit or USUAL_LINK_GBIT) * 1e9 / 8
+    # Hosts hold their shards, so the store gives one host's part, and a link carries as much.
+    load = max(move, size / link) / hosts if hosts > 1 else move
+    # Then the working copies cross it whole, since there are none to take differences from.
+    restart = _RESTART_SECONDS + load + now.memory["weights"] / link * (hosts - 1) / hosts
+    lost, saves = settings.cluster.timeout + 2 * restart, _DAY / interval
+    if sums:  # Half a step is lost, and the lost host's part goes forward through half a chain.
+        lost += step / 2 + interval / step / 2 * (load * sums / size + now.muon_seconds)
+    else:
+        lost += 2 * move + interval / 2
+        saves += _SAVES_A_PREEMPTION * a_day
+
+    def shards(nbytes: int) -> int:
+        return now.layout.size * math.ceil(nbytes / now.layout.size / SHARD_BYTES)
+
+    written = saves * size + _DAY / step * sums
+    requests = saves * shards(size) + _DAY / increments_apart * shards(sums)
     kept = interval / (interval + stall) * max(0, 1 - a_day * lost / _DAY)
-    return Saving(interval, int(saves * size), int(saves * shards), lost, kept)
+    return Saving(interval, int(written), int(requests), lost, kept)
+
+
+def _increment_bytes(spec: Spec, settings: Settings) -> int:
+    """Those of one step's sums, if the job saves them."""
+    if not spec.graph.integer_sums or not settings.checkpoint.saves_sums:
+        return 0
+    return int(LOGGED_BYTES * sum(x.real_size for x in spec.graph.parameters if x.trainable))
 
 
 def _retention(settings: Settings) -> Retention:

@@ -44,9 +44,12 @@ def expected_step(
     if costs.layout.stages:
         return _in_stages(costs, speeds, jitter, cores, leaves)
     spec, layout, traffic = costs.spec, costs.layout, costs.links[0]
+    # A pass waits for each of its collectives, so nothing hides those that cross the link.
+    tp_byte = speeds.byte + CORE_SECONDS_A_BYTE / cores
+    alone = (pace + costs.tp_traffic(host) * tp_byte for host, pace in enumerate(speeds.paces))
     network = (traffic.weights + traffic.gradient) * CORE_SECONDS_A_BYTE / cores
     more = network * min(1, layout.replicas / leaves)
-    beside = speeds._replace(paces=tuple(pace + more for pace in speeds.paces))
+    beside = speeds._replace(paces=tuple(pace + more for pace in alone))
 
     if spec.graph.integer_sums:
         counts, gradients = _claimed(layout, leaves, beside), 1
@@ -56,7 +59,8 @@ def expected_step(
         counts = list(map(assignment.leaves_of, range(layout.replicas)))
         gradients = max(len(assignment.shipped_by(host, 0)) for host in costs.hosts)
         passes = _mean(partial(step_seconds, assignment, traffic), beside, jitter)
-    link = (traffic.weights + gradients * traffic.gradient) * speeds.byte
+    for_tp = max(map(costs.tp_traffic, costs.hosts)) * leaves / layout.replicas
+    link = (traffic.weights + gradients * traffic.gradient + for_tp) * speeds.byte
 
     # Nothing hides the matrices' way to their homes, the products, or the way back.
     products = [_muon_seconds(costs, host, speeds) for host in costs.hosts]

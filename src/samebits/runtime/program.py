@@ -21,6 +21,7 @@ from samebits.runtime.passes import ALL, Passes
 from samebits.runtime.passes.recompute import repeated
 from samebits.runtime.passes.scheduling import ONLY_SLOT, Slot, backward_begins, schedule
 from samebits.system import pages
+from samebits.tensor_parallel.collectives import bytes_to_a_peer
 
 _SCRATCH, _SLOT = range(2)  # in the keys of `Graph.known_sizes`
 
@@ -253,3 +254,9 @@ def activation_bytes(
         known[*key, _SCRATCH] = max(x.arena.scratch_bytes for x in plans), shared.scratch_bytes
     sizes = zip(known[*key, _SCRATCH], known[*key, _SLOT], strict=True)
     return PassBytes(*(scratch + slots * slot for scratch, slot in sizes))
+
+
+def exchanged_bytes(graph: Graph, rows: int, tp: int, recompute: float) -> int:
+    """What a training pass sends from one rank to each other, in a TP group that spans hosts."""
+    lowered = _for_training(graph, rows, GroupRank(tp, 0, False), recompute)
+    return bytes_to_a_peer(schedule(lowered.b).calls, tp)

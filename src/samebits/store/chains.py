@@ -12,6 +12,11 @@ from samebits.store.entries import Checkpoint, Place, RunState
 
 _Index = Mapping[tuple[Place, bool], Checkpoint]  # by place, and by whether it is an increment
 
+STEPS_A_FULL_SAVE = 6  # The store gets no more bytes than from a full save in so many steps.
+MOST_STEPS_FOR_BYTES = 48  # The sums alone can be over that, as for SGD with no momentum.
+LONG_CHAIN = 16  # increments, after which an interim save gives a recovery a later base
+WRITES_APART = 10  # the least time between interim saves, in times that one takes
+
 
 def chain_of(state: RunState, checkpoint: Checkpoint) -> tuple[Checkpoint, ...]:
     """Its base, and each increment up to itself. It is empty if the log doesn't keep them all."""

@@ -109,6 +109,17 @@ def exchange_sums(
     cast(Exchanging, run.group).all_reduce(op, leaves, out, partial(_fill, spans, parts), addends)
 
 
+def bytes_to_a_peer(calls: Sequence[Call], tp: int) -> int:
+    """What these calls send to each other rank of a group that spans hosts."""
+    total = 0
+    for each in calls:
+        if each.function in (exchange_sums, _exchange_parts):
+            out = each.args[0]
+            subtrees = len(each.args[4]) if each.function is exchange_sums else 0  # in float32
+            total += out.size * (4 * subtrees + out.buffer.dtype.itemsize)
+    return total // tp
+
+
 def _fill(spans: Sequence[Span], parts: Sequence[Call], span: Span, out: Array) -> None:
     parts[spans.index(span)].bind(out)()
 

@@ -5,7 +5,7 @@ is written and nothing is all-gathered. The caller checks the digest after each 
 """
 
 from collections import deque
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Iterator, Mapping, Sequence, Set
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from typing import NamedTuple
@@ -60,25 +60,35 @@ class GoingForward:
         spec, rank = fetched.logged.spec, self._sharded.rank
         stale = (info for info in spec.graph.parameters if info.name not in self._kept)
         has_matrices = any(optimizer.is_muon(spec, info) for info in stale)
-        owned = {piece.info.name: slice(0, len(state[0])) for piece, state in self._pieces}
-        gradient_of = {name: self._sharded.gradients.reader(name, owned[name]) for name in owned}
+        gradients = self._sharded.gradients
 
         def write_direction(decision: optimizer.Decision, name: str, out: Array) -> None:
-            state, gradient = self._sharded.pieces[name][1], gradient_of[name]()
-            optimizer.direction(spec, decision, out, state, gradient)
+            for rows, state, gradient in self._stretches(name):
+                optimizer.direction(spec, decision, out[rows], state, gradient)
 
         for decision in fetched.logged.decisions:
             for piece, state in self._pieces:
-                fetched.sums[piece.info.name].write_next(gradient_of[piece.info.name](), state)
+                gradient = gradients.reader(piece.info.name, slice(0, len(state[0])))()
+                fetched.sums[piece.info.name].write_next(gradient, state)
             if decision.applies and has_matrices:
                 # No home may get a step's directions while it still works on the last step's.
                 totals.all_reduce(Totals(f"going forward to step {decision.step}", rank))
                 matrices.run(decision.step, partial(write_direction, decision), self._kept)
-            for piece, state in self._pieces:
-                info, direction = piece.info, None
-                if decision.applies and optimizer.is_muon(spec, info):
-                    direction = matrices.orthogonalized(info.name)
-                optimizer.update(spec, info, decision, state, gradient_of[info.name](), direction)
+            for info in (piece.info for piece, _ in self._pieces):
+                is_matrix = decision.applies and optimizer.is_muon(spec, info)
+                for rows, state, gradient in self._stretches(info.name):
+                    direction = matrices.orthogonalized(info.name)[rows] if is_matrix else None
+                    optimizer.update(spec, info, decision, state, gradient, direction)
+
+    def _stretches(self, name: str) -> Iterator[tuple[slice, list[Array], Array]]:
+        """A few of the owned rows at a time, with their state and gradient.
+
+        An update makes temporary arrays as large as what it is given.
+        """
+        piece, state = self._sharded.pieces[name]
+        for each in piece.stretches():
+            rows = piece.within(each.rows.start, each.rows.stop)
+            yield rows, [x[rows] for x in state], self._sharded.gradients.reader(name, rows)()
 
     def _read_ahead(self) -> None:
         while self._unread and len(self._arriving) < READ_AHEAD:

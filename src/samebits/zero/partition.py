@@ -1,13 +1,14 @@
 """Which rank owns each block, and which rank stands in for an owner on every other host."""
 
 import math
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Mapping, Sequence
-from itertools import accumulate, groupby
+from itertools import accumulate, pairwise
+from operator import mul
 from typing import NamedTuple
 
 from samebits.errors import Refused
-from samebits.graph.blocks import Block, blocks_of
+from samebits.graph.blocks import BlockRun, blocks_of
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
 from samebits.layout.layout import Layout
@@ -22,24 +23,24 @@ class Piece(NamedTuple):
 
     info: ParameterInfo
     owner: int
-    blocks: tuple[Block, ...]
+    blocks: BlockRun
 
     @property
     def rows(self) -> slice:
-        return slice(self.blocks[0].start, self.blocks[-1].stop)
+        return self.blocks.rows
 
     @property
     def shape(self) -> tuple[int, ...]:
-        return (self.blocks[-1].stop - self.blocks[0].start, *self.info.shape[1:])
+        return (self.rows.stop - self.rows.start, *self.info.shape[1:])
 
     def local_rows(self, tp: int) -> slice:
         """The same rows, counted within the slice that the owner's `tp_rank` holds."""
         first = self.owner % tp * (self.info.shape[0] // tp) if self.info.split else 0
-        return slice(self.blocks[0].start - first, self.blocks[-1].stop - first)
+        return slice(self.rows.start - first, self.rows.stop - first)
 
     def within(self, start: int, stop: int) -> slice:
         """Rows of the parameter, counted from this piece's first."""
-        return slice(start - self.blocks[0].start, stop - self.blocks[0].start)
+        return slice(start - self.rows.start, stop - self.rows.start)
 
     def stretches(self) -> list["Piece"]:
         """The piece, cut into the short runs of blocks that each have a checksum."""
@@ -87,36 +88,48 @@ class Partition:
                     self.sums[bucket].setdefault(piece.owner, []).append(piece)
 
     def _by_tp_rank(
-        self, infos: Sequence[ParameterInfo], blocks: Mapping[str, Sequence[Block]]
-    ) -> list[list[tuple[ParameterInfo, Block]]]:
+        self, infos: Sequence[ParameterInfo], blocks: Mapping[str, BlockRun]
+    ) -> list[list[tuple[ParameterInfo, BlockRun]]]:
+        """A block goes with the `tp_rank` in whose equal part of the rows it begins."""
         tp = self._layout.tp
-        found: list[list[tuple[ParameterInfo, Block]]] = [[] for _ in range(tp)]
+        found: list[list[tuple[ParameterInfo, BlockRun]]] = [[] for _ in range(tp)]
         for info in infos:
             # Every group has all of an unsplit parameter's gradient, so they take turns.
             shift = 0 if info.split else self._numbers[info.name]
-            for block in blocks[info.name]:
-                found[(block.start * tp // info.shape[0] + shift) % tp].append((info, block))
+            whole, rows = blocks[info.name], info.shape[0]
+            edges = [bisect_left(whole, at * rows, key=lambda x: x.start * tp) for at in range(tp)]
+            for part, (lo, hi) in enumerate(pairwise([*edges, len(whole)])):
+                found[(part + shift) % tp].append((info, whole[lo:hi]))
         return found
 
     def _cut(
-        self, group_blocks: Sequence[tuple[ParameterInfo, Block]], owners: Sequence[int]
+        self, group_blocks: Sequence[tuple[ParameterInfo, BlockRun]], owners: Sequence[int]
     ) -> Iterable[Piece]:
-        """One run of consecutive blocks for each owner, sized to even out their totals so far."""
-        sizes = [
-            (block.stop - block.start) * math.prod(info.shape[1:]) for info, block in group_blocks
-        ]
-        if not sizes:
+        """One run of consecutive blocks for each owner, sized to even out their totals so far.
+
+        The blocks lie end to end, and each goes to the owner in whose share its middle is. Places
+        along them count half elements, so that a middle is a whole number.
+        """
+        widths = [math.prod(info.shape[1:]) for info, _ in group_blocks]
+        rows = [run.rows.stop - run.rows.start for _, run in group_blocks]
+        if not (total := sum(map(mul, widths, rows))):
             return
-        total = sum(sizes)
         goal = -(-(total + sum(self._loads[owner] for owner in owners)) // len(owners))
-        bounds = list(accumulate(max(0, goal - self._loads[owner]) for owner in owners))
-        assigned = []
-        for (info, block), size, end in zip(group_blocks, sizes, accumulate(sizes), strict=True):
-            owner = owners[bisect_right(bounds, (2 * end - size) * bounds[-1] // (2 * total))]
-            self._loads[owner] += size
-            assigned.append((info, owner, block))
-        for (info, owner), run in groupby(assigned, key=lambda each: each[:2]):
-            yield Piece(info, owner, tuple(block for _, _, block in run))
+        wanted = list(accumulate(max(0, goal - self._loads[owner]) for owner in owners))
+        ends = [-(-2 * total * each // wanted[-1]) for each in wanted]
+        place = 0
+        for (info, rest), width in zip(group_blocks, widths, strict=True):
+            while rest:
+                at = bisect_right(ends, place + _middle(rest, 0) * width)
+                row = rest.rows.start + (ends[at] - place) // (2 * width)
+                count = rest.place_of(min(row, rest.rows.stop - 1))
+                if place + _middle(rest, count) * width < ends[at]:
+                    count += 1
+                piece = Piece(info, owners[at], rest[:count])
+                yield piece
+                self._loads[piece.owner] += math.prod(piece.shape)
+                place += 2 * math.prod(piece.shape)
+                rest = rest[count:]
 
     def owned_by(self, rank: int) -> list[Piece]:
         return [piece for runs in self.runs for piece in runs.get(rank, {}).values()]
@@ -133,6 +146,13 @@ class Partition:
         return [x for x in pieces if x.info.name in held and (has_slice or not x.info.split)]
 
 
+def _middle(run: BlockRun, at: int) -> int:
+    """How many half rows the middle of one of its blocks is from the run's start."""
+    block = run[at]
+    first: int = run.rows.start
+    return block.start + block.stop - 2 * first
+
+
 def relay_for(layout: Layout, owner: int, host: int) -> int:
     """The rank that sends the gradients of `host` to `owner`, and takes its weights in.
 
@@ -144,21 +164,20 @@ def relay_for(layout: Layout, owner: int, host: int) -> int:
     return ranks[position % len(ranks)]
 
 
-def check_owners(blocks: Mapping[str, Sequence[Block]], pieces: Iterable[Piece]) -> None:
+def check_owners(blocks: Mapping[str, BlockRun], pieces: Iterable[Piece]) -> None:
     """Refuse unless every block has exactly one owner."""
-    owners: dict[int, int] = {}
-    for piece in pieces:
-        for block in piece.blocks:
-            if block.id in owners:
-                raise Refused(
-                    f"Block {block.index} of {block.parameter} has two owners, "
-                    f"ranks {owners[block.id]} and {piece.owner}. It must have exactly one."
-                )
-            owners[block.id] = piece.owner
-    for of_parameter in blocks.values():
-        for block in of_parameter:
-            if block.id not in owners:
-                raise Refused(
-                    f"Block {block.index} of {block.parameter} has no owner. "
-                    "It must have exactly one."
-                )
+    owned = dict.fromkeys(blocks, 0)  # of each parameter's blocks, from the first on
+    last_owner: dict[str, int] = {}
+    for piece in sorted(pieces, key=lambda piece: piece.rows.start):
+        name, first = piece.info.name, piece.blocks[0].index
+        if first < owned[name]:
+            raise Refused(
+                f"Block {first} of {name} has two owners, "
+                f"ranks {last_owner[name]} and {piece.owner}. It must have exactly one."
+            )
+        if first == owned[name]:
+            owned[name] += len(piece.blocks)
+            last_owner[name] = piece.owner
+    for name, count in owned.items():
+        if count < len(blocks[name]):
+            raise Refused(f"Block {count} of {name} has no owner. It must have exactly one.")

@@ -4,12 +4,8 @@ from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.commit_tracker import RUN_AHEAD, CommitTracker, History
+from samebits.store.chains import LONG_CHAIN, MOST_STEPS_FOR_BYTES, STEPS_A_FULL_SAVE, WRITES_APART
 from samebits.store.entries import RunState
-
-STEPS_A_FULL_SAVE = 6  # The store gets no more bytes than from a full save in so many steps.
-MOST_STEPS_FOR_BYTES = 48  # The sums alone can be over that, as for SGD with no momentum.
-LONG_CHAIN = 16  # increments, after which an interim save gives a recovery a later base
-WRITES_APART = 10  # the least time between interim saves, in times that one takes
 
 
 class ChainTracker(CommitTracker):
