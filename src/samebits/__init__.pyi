@@ -35,6 +35,7 @@ from samebits.config import ParameterGroup as ParameterGroup
 from samebits.config import Schedule as Schedule
 from samebits.config import Train as Train
 from samebits.data import Arrays as Arrays
+from samebits.data import Feed as Feed
 from samebits.data import Mixture as Mixture
 from samebits.data import Tokens as Tokens
 from samebits.data import hold_out as hold_out

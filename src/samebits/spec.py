@@ -21,6 +21,7 @@ from samebits.data.dataset import Dataset, Indices, sample_order
 from samebits.data.shares import MixturePhase, Share, whole_weights
 from samebits.errors import Damaged, Refused
 from samebits.graph.graph import Graph
+from samebits.graph.nodes import Field
 from samebits.models import LoRA, to_table
 from samebits.nn import Module
 
@@ -88,6 +89,7 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     amends: str = ""  # the hash of the run's first spec, if this one took its place
     use_offsets: bool = False  # whether integer sums round a parameter's uses each in its own way
     median_quanta: bool = False  # whether their first quanta withstand an outlier in step 1
+    fed: dict[str, Field] = {}  # the fields of a feed, whose rows the log names step by step
 
     def __post_init__(self) -> None:
         if self.train.delay and self.optimizer.kind != "muon":
@@ -125,6 +127,8 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
 
     def order(self, data: Dataset, positions: Span) -> Indices:
         """The rows of `data` at these positions of the sample order."""
+        if self.fed:
+            return np.arange(*positions)
         if not self.mixture:
             return sample_order(len(data), self.train.seed, positions)
         sizes, parts, at = [share.rows for share in self.mixture], [], positions.hi
@@ -139,7 +143,7 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         """How many times the run will have gone through each source, or through all its "data"."""
         end = self.rows(self.train.steps).hi
         if not self.mixture:
-            return {"data": end / len(data)}
+            return {"data": 1.0 if self.fed else end / len(data)}
         taken = zip(self.mixture, self._phase_at(end).taken_before(end), strict=True)
         return {share.name: count / share.rows for share, count in taken}
 

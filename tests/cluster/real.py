@@ -90,9 +90,12 @@ class Run:
     def join(self, ranks, *arguments, **settings):
         return self.start("join", "--ranks", ranks, "--address=127.0.0.1", *arguments, **settings)
 
+    def trap(self, place):
+        return self._traps / place
+
     def arm(self, place, action="hold"):
         (self._traps / "next").write_text(action)
-        (self._traps / "next").rename(self._traps / place)
+        (self._traps / "next").rename(self.trap(place))
 
     def caught(self, place):
         """The process that has reached an armed place."""

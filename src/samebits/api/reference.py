@@ -31,12 +31,15 @@ from samebits.config import Checkpoints, Overrides, Settings
 from samebits.errors import Damaged, Diverged, NonFinite, Refused
 from samebits.job import Job
 from samebits.job.amended import change_for, held_out_record
+from samebits.job.feeding import require_a_function, with_fed_rows
+from samebits.reference.feeding import rows_provider
 from samebits.reference.trainer import Reference
 from samebits.results.record import StepRecord, redo_difference
 from samebits.spec import Spec, differences
 from samebits.store.commit import write_manifest
 from samebits.store.endings import pin, sweep_finished
 from samebits.store.faults import Suspect, hostname_of
+from samebits.store.fed_rows import LoggedRows
 from samebits.store.folders import last_generation
 from samebits.store.heartbeat import Heartbeat
 from samebits.store.held_out import with_held_out
@@ -76,6 +79,7 @@ def train_reference(
     place, deliver = store.open_store(run), listener(on_step, on_event)
     require_idle(place, settings.cluster.timeout)
     job = job_for(place, job, settings, on_event, alone=True)
+    require_a_function(job, place, until)
     kernels.configure(settings.layout.isa, threads or settings.layout.threads or 1)
     _test_kernels(place)
     require_consistent(place)
@@ -167,7 +171,10 @@ class _Generation:
         policy = self._begin(last, tell)
         logged_at = saved_at = time.monotonic()
 
+        provide_rows = rows_provider(reference)
+
         def take_step(step: int) -> StepPart:
+            provide_rows(step)
             return StepPart(reference.step(evaluation.has_norms(step)))
 
         steps = range(reference.steps + 1, last + 1)
@@ -308,7 +315,11 @@ class _Generation:
 
     def _reference_for(self, amendments: tuple[store.Amended, ...]) -> Reference:
         change = change_for(self._job, self._log, amendments)
-        return Reference(change.applied(self._job), self._plain)
+        log = self._log
+        job = with_fed_rows(
+            change.applied(self._job), log.store, lambda: LoggedRows.of(log.steps(), log.state)
+        )
+        return Reference(job, self._plain)
 
     def _resume(self) -> tuple[Reference, store.Checkpoint | None]:
         log = self._log

@@ -44,9 +44,11 @@ def stored_job(
     run recorded it.
     """
     log = RunLog.open(run)
-    if data is None and "data" not in log.sources():
+    if data is None and "data" not in log.sources() and not log.spec_after(()).fed:
         raise Refused(f"The data of {log.store.url} came from a script, so pass it as `data`.")
-    given = None if data is None else as_the_runs_read(datasets.as_dataset(data), [log])
+    given = None
+    if data is not None:
+        given = as_the_runs_read(datasets.as_dataset(data, may_be_fed=True), [log])
     eras, finder = eras_of(log), DataFinder(given, {}, memo)
     with _refusing_others():
         finder.require_used(eras)
@@ -93,7 +95,13 @@ def from_the_run(
     if fixed := fixed + [f"model.{key}" for key in model if key != "pretrained"]:
         raise Refused(f"Without a config, {min(fixed)} can't be set here. Use samebits amend.")
     settings = config.convert(tables, Settings)
-    if "data" not in log.sources():
+    is_fed = bool(log.spec_after(()).fed)
+    if is_fed and (keys or sets or log.sources().keys() & {"held_out", "held_out_sets"}):
+        raise Refused(
+            f"{log.store.url} has a feed, so only a script can give it held-out data. Train "
+            "samebits.stored_job(run, held_out=...), or run the run's own script."
+        )
+    if "data" not in log.sources() and not is_fed:
         raise Refused(
             f"The data of {log.store.url} came from a script. Run that script, with "
             "samebits.stored_job(run, data) as its job if the model's code has changed."
@@ -106,7 +114,7 @@ def from_the_run(
         finder.require_used(eras)
         weights = named_weights(eras, model, memo) if model else None
         job = _job(era, finder.dataset(era), starting_weights(era, weights, memo))
-    held_out = _hold_out_as_last_time(job, era, keys, files, sets)
+    held_out = None if is_fed else _hold_out_as_last_time(job, era, keys, files, sets)
     host = HostJob(job, keys)
     host.held_out_record = held_out
     return host, settings

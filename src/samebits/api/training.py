@@ -23,10 +23,12 @@ from samebits.cluster.protocol.terms import with_given
 from samebits.config import Overrides, Settings
 from samebits.data.memo import afresh, confirmed
 from samebits.errors import Damaged
+from samebits.inference.feeder import with_a_feeder
 from samebits.job import Job, resolve
 from samebits.job.amended import HostJob, for_the_run, has_spec
 from samebits.job.callers_rows import with_the_runs_rows
 from samebits.job.data_finder import eras_of, memo_of
+from samebits.job.feeding import require_a_function, require_a_whole_model
 from samebits.job.infinities import require_no_nan_from_infinities
 from samebits.job.padding import require_plain_rows
 from samebits.job.resuming import require_same_model, resuming
@@ -84,6 +86,8 @@ def train(
     named = _named_keys(job, overrides)
     job, settings = _prepare(job, run, overrides, on_event, hosts=hosts, tp=tp, threads=threads)
     ranks = ranks or default_ranks(settings.layout.tp, settings.layout.threads, hosts)
+    require_a_function(job, open_store(run), until)
+    require_a_whole_model(job, (own >= (settings.layout.tp or 1) for own in spread(ranks, hosts)))
     return run_hosts(
         job,
         settings,
@@ -219,6 +223,7 @@ def _prepare(
     if layout.tp is not None:
         job.graph.check_degree(layout.tp)  # Before any time is spent on fingerprints.
     check_stages(job.graph, layout.stages, hosts)
+    require_a_whole_model(job, [(layout.stages or 1) == 1])
     store = open_store(run)
     store.timeout = settings.cluster.timeout
     return job_for(store, job, settings, on_event), replace(settings, layout=layout)
@@ -232,7 +237,7 @@ def job_for(
     The caller refuses any difference that is left. It is `alone` if it starts no ranks.
     """
     log = RunLog(store)
-    job = with_the_runs_rows(job, [log])
+    job = with_a_feeder(with_the_runs_rows(job, [log]))
     _seal(job, log)
     log = RunLog(store)  # Hashing takes long, and another host may have begun the run.
     if log.state.start is None:

@@ -20,6 +20,7 @@ from samebits.errors import Refused
 from samebits.job.batches import graph_for
 from samebits.job.checks import check_recipe
 from samebits.job.data_finder import Era, era_after
+from samebits.job.feeding import NO_WHOLE_MODEL
 from samebits.optim.quanta import too_many_terms
 from samebits.planning.pipelines import check_stages
 from samebits.spec import Spec, differences
@@ -187,6 +188,8 @@ def _with_settings(era: Era, was: Table, tables: Table) -> Table:
         era.spec.graph.check_degree(layout.tp)
     if "layout.stages" in given:
         check_stages(era.spec.graph, layout.stages)
+        if era.spec.fed and (layout.stages or 1) > 1:
+            raise Refused(NO_WHOLE_MODEL)
     if given.keys() & {"layout.isa", "layout.threads"}:
         _require_kernels(layout.isa if "layout.isa" in given else None, layout.threads)
     return was | {key: flatten(settings)[key] for key in given}

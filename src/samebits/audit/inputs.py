@@ -18,7 +18,9 @@ from samebits.data.recorded import names_held_out_files
 from samebits.errors import Diverged, Refused
 from samebits.job import Job
 from samebits.job.data_finder import DataFinder, Era, OtherData
+from samebits.job.feeding import with_fed_rows
 from samebits.spec import Spec, differences
+from samebits.store.fed_rows import LoggedRows
 from samebits.store.starting import stored_weights
 from samebits.text import printable
 
@@ -101,12 +103,19 @@ class Inputs:
         """The inputs of a job whose spec has been compared."""
         self._finder.given, self._weights = job.data, job.weights
 
-    def job(self, era: Era, from_start: bool) -> Job:
-        """A job that computes the steps of an era."""
+    def job(self, era: Era, from_start: bool, fed: LoggedRows | None = None) -> Job:
+        """A job that computes the steps of an era.
+
+        `fed` names a feed's rows, for a history that the run may have left since.
+        """
         with _data_compared():
             data = self._finder.dataset(era)
         weights = starting_weights(era, self._weights, self._memo) if from_start else None
-        return Job.stored(era.spec, data, weights)
+        job, log = Job.stored(era.spec, data, weights), era.log
+        if not era.spec.fed:
+            return job
+        logged = fed or LoggedRows.of(log.steps(), log.state)
+        return with_fed_rows(job, log.store, lambda: logged)
 
 
 @contextmanager

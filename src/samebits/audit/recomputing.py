@@ -28,6 +28,7 @@ from samebits.store import (
 )
 from samebits.store.commit import write_manifest
 from samebits.store.contents import CheckpointReader
+from samebits.store.fed_rows import FedRows, LoggedRows
 from samebits.store.reading import was_retired
 from samebits.training.local import OnBlock, Start
 
@@ -48,7 +49,7 @@ class Recomputer:
         """Raises `Mismatch` at a difference. `on_block` gets the state after the last step."""
         store, damage = stretch.log.store, []
         for checkpoint in stretch.starts():
-            job = self._job(stretch, from_start=False)
+            job = self._job(stretch, checkpoint.step)
             try:
                 start = store.url, read_manifest(store, checkpoint)
                 return self._from(start, job, stretch, on_block)
@@ -58,7 +59,7 @@ class Recomputer:
                 damage.append(str(error))
                 self.on_event(Notice(f"{error} Starting from an earlier state."))
         if not stretch.floor:
-            return self._from(None, self._job(stretch, from_start=True), stretch, on_block)
+            return self._from(None, self._job(stretch, 0), stretch, on_block)
         try:
             before = stretch.before()
         except Refused as error:
@@ -66,12 +67,18 @@ class Recomputer:
             raise Damaged(" ".join([*damage, lacking, str(error)])) from None
         if before.log is not stretch.log:
             before.require_digest(before.last)
-        job = self._job(stretch, from_start=False)
+        job = self._job(stretch, stretch.floor)
         with tempfile.TemporaryDirectory(prefix="samebits-replay-") as folder:
             return self._from(self._carried(before, job, folder), job, stretch, on_block)
 
-    def _job(self, stretch: Stretch, from_start: bool) -> Job:
-        return self.inputs.job(era_after(stretch.log, stretch.amendments), from_start)
+    def _job(self, stretch: Stretch, after: int) -> Job:
+        """For the steps `after` one. Damage to fed rows shows here, not as a checkpoint's."""
+        fed = LoggedRows.of(stretch.steps.values(), stretch.then or stretch.log.state)
+        job = self.inputs.job(era_after(stretch.log, stretch.amendments), after == 0, fed)
+        if isinstance(job.data, FedRows):
+            for step in range(after + 1, stretch.last + 1):
+                job.data.batch(step)
+        return job
 
     def _from(self, start: Start, job: Job, stretch: Stretch, on_block: OnBlock | None) -> Job:
         old = OldSkips(job, stretch.steps)

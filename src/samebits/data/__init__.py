@@ -7,6 +7,7 @@ from samebits.data.arrays import hold_out as hold_out
 from samebits.data.chunks import Memo as Memo
 from samebits.data.dataset import Dataset as Dataset
 from samebits.data.dataset import sample_order as sample_order
+from samebits.data.feed import Feed as Feed
 from samebits.data.mixture import Mixture as Mixture
 from samebits.data.table import from_record as from_record
 from samebits.data.table import from_table as from_table

@@ -47,9 +47,15 @@ _OTHER_THREADS = (
 )
 
 
-def as_dataset(source: Source) -> Dataset:
+def as_dataset(source: Source, may_be_fed: bool = False) -> Dataset:
     """A dataset from anything that may stand for one."""
     if isinstance(source, Dataset):
+        if source.is_fed and not may_be_fed:
+            raise Refused(
+                "A Feed has no rows until a run trains, so it can only be all of a job's training "
+                "data. It can't be mixed, split, held out or scored. Let its function mix in other "
+                "rows, and hold out ordinary arrays."
+            )
         return source
     if isinstance(source, Mapping):
         return Arrays(**source)
@@ -248,7 +254,7 @@ class _MapStyle(Dataset):
                 with self._threads():
                     self._hashes = np.fromiter(hashes, np.uint64, self._rows)
             stated = blake3(self._hashes.view(np.uint8).data).hexdigest()
-        return fingerprint_of("items", self._rows, _describe(self.fields), stated)
+        return fingerprint_of("items", self._rows, describe_fields(self.fields), stated)
 
     def _threads(self) -> AbstractContextManager[object]:
         return callers_threads() if self.is_callers else one_thread()
@@ -279,8 +285,8 @@ class _MapStyle(Dataset):
         row = self._row(index)
         if _fields_of(row) != self.fields:
             raise Refused(
-                f"{self._name}[{index}] has {_describe(_fields_of(row))}, but row 0 has "
-                f"{_describe(self.fields)}. Pad rows to one shape, and mask the padding."
+                f"{self._name}[{index}] has {describe_fields(_fields_of(row))}, but row 0 has "
+                f"{describe_fields(self.fields)}. Pad rows to one shape, and mask the padding."
             )
         if self._hashes is not None and _hash_row(row) != self._hashes[index]:
             raise Refused(
@@ -310,7 +316,7 @@ def _fields_of(row: Batch) -> dict[str, Field]:
     return {name: Field(array.shape, DTYPES[array.dtype.kind]) for name, array in row.items()}
 
 
-def _describe(fields: Mapping[str, Field]) -> str:
+def describe_fields(fields: Mapping[str, Field]) -> str:
     return ", ".join(f"{name} {field.dtype}{list(field.shape)}" for name, field in fields.items())
 
 

@@ -42,6 +42,7 @@ class Dataset(ABC):
     masks: Sequence[tuple[File, File]] = ()  # each of those that has a mask, with it
     remote = False  # whether a read waits for a bucket, so that `prefetch` helps
     is_callers = False  # whether `as_the_callers` made it
+    is_fed = False  # whether its rows are made as the run goes: see `Feed`
 
     @abstractmethod
     def __len__(self) -> int: ...

@@ -11,7 +11,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 
 from samebits.config import Table
-from samebits.data import Dataset, Memo, Mixture
+from samebits.data import Dataset, Feed, Memo, Mixture
 from samebits.data.memo import afresh, confirmed, memo_for
 from samebits.data.recorded import Named, RecordedSource, named_by, sources_of, with_files_listed
 from samebits.errors import Refused
@@ -90,7 +90,9 @@ class DataFinder:
         self._found: dict[str, Dataset] = {}
 
     def dataset(self, era: Era) -> Dataset:
-        """The training data of an era."""
+        """The training data of an era. A feed's rows are read through `with_fed_rows`."""
+        if era.spec.fed:
+            return Feed.without_function(era.spec.fed)
         found = {name: self.source(era, each) for each, name in era.fingerprints.items()}
         if not era.spec.mixture:
             return found[None]

@@ -16,6 +16,7 @@ from samebits import data as datasets
 from samebits.arithmetic.tree import Span
 from samebits.config import Evaluation, Optimizer, Schedule, Train
 from samebits.data.corpus import corpora_of
+from samebits.data.dataset import Batch
 from samebits.data.document_ends import document_ends
 from samebits.data.formats import require_apart
 from samebits.data.held_out_leaks import trained_held_out_rows
@@ -50,6 +51,9 @@ _MENDED = "mended"  # Sources without it are those of a release up to 0.3.0.
 _ROWS_SEARCHED = 20_000  # for a first target, unless a batch has more
 # Gives the sources of the run that a job goes on with: none, if that run is new.
 Recorded = Callable[[], config.Table]
+MakeRows = Callable[[int], Batch]  # calls a feed's function for a step
+# Gives that for a job, and for a function that has the working copy which each step reads.
+Feeder = Callable[["Job", Callable[[int], Mapping[str, NDArray[Any]]]], MakeRows]
 
 
 class Unchecked:
@@ -76,6 +80,7 @@ class Job:
         None  # what to say if it isn't the run's job, since a branch has moved
     )
     other_batches: OtherBatches | None = None
+    feeder: Feeder | None = None  # if it is to be trained, and has a feed with a function
 
     def __init__(
         self,
@@ -93,7 +98,7 @@ class Job:
     ) -> None:
         given = FromArrays(weights) if isinstance(weights, Mapping) else weights
         weights = as_weights(given, model)
-        self.data = datasets.as_dataset(data)
+        self.data = datasets.as_dataset(data, may_be_fed=True)
         self.held_out = None if held_out is None else to_score(held_out)
         train = config.convert(train, Train, "train")
         fields = self.data.fields
@@ -116,6 +121,7 @@ class Job:
             data="",
             model=model_table(model),
             mixture=self.data.shares,
+            fed=dict(fields) if self.data.is_fed else {},
         )
         self.weights = weights and weights.fitted(self.graph.parameters)
         self.unchecked = Unchecked(model if isinstance(model, Imported) else None)
@@ -273,6 +279,8 @@ class Job:
 
     def batch(self, step: int, leaves: Span) -> dict[str, NDArray[Any]]:
         """The rows of some leaves of a step's global batch."""
+        if isinstance(self.data, datasets.Feed):
+            raise Refused("A feed's rows are in its run. Read them with samebits.rows(run, step).")
         batch = self.data.read(self._rows(step, leaves))
         if self.data.remote and step < self._spec.train.steps:
             # A rank's leaves seldom change from one step to the next.

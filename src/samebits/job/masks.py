@@ -59,6 +59,8 @@ def _hides_counted_targets(graph: Graph, data: Dataset, is_imported: bool) -> bo
     An import may have lost the mask by its argument's name. So for an import, a large mask is
     taken to hide some targets even if the sampled rows have none.
     """
+    if data.is_fed:  # Rows that are still to come may hide any.
+        return True
     if isinstance(data, Rows):
         return _hides_counted_targets(graph, data.whole, is_imported)
     if isinstance(data, Joined):

@@ -84,6 +84,8 @@ def require_no_padding(job: Job, datasets: Iterable[Dataset]) -> None:
     for data in datasets:
         rows = np.arange(0, len(data), len(data) // _SEARCHED + 1)
         for name in sorted(_PLAIN.keys() & (data.fields.keys() - job.graph.fields.keys())):
+            if data.is_fed:
+                raise Refused(f"The model doesn't read the feed's {name}. Leave that field out.")
             parts = (data.read(rows[at : at + _AT_ONCE]) for at in range(0, len(rows), _AT_ONCE))
             if not all(map(_PLAIN[name], parts)):
                 raise Refused(

@@ -81,6 +81,10 @@ class Layout(msgspec.Struct, frozen=True, dict=True):
     def ranks_on(self, host: int) -> range:
         return range(self._first_ranks[host], self._first_ranks[host + 1])
 
+    def holds_whole_model(self, host: int) -> bool:
+        """Whether the host's working copy has every slice of every parameter."""
+        return not self.stages and self.ranks[host] >= self.tp
+
     def host_of(self, rank: int) -> int:
         return bisect_right(self._first_ranks, rank) - 1
 

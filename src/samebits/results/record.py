@@ -26,6 +26,7 @@ class StepRecord(msgspec.Struct, frozen=True):
     mean of nothing.
     `worst` has the places in the batch, and the mean losses, of the rows whose loss was highest.
     `times` says where the run's time has gone so far, in steps that a job's leader logged.
+    `fed` is the hash of the step's stored rows. Only a run with a `Feed` has it.
     """
 
     step: int
@@ -43,6 +44,7 @@ class StepRecord(msgspec.Struct, frozen=True):
     rows: tuple[int, ...] = ()
     worst: Worst = ()
     times: Times | None = None
+    fed: str | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         if not self.tokens and self.loss == 0:  # as release 0.1.0 logged a step without targets

@@ -4,7 +4,7 @@ import re
 from collections.abc import Collection, Iterable
 from typing import Annotated, Any, Literal
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 from msgspec.structs import replace
 
 from samebits.errors import Diverged
@@ -304,6 +304,8 @@ class RunState(Struct, frozen=True):
     rechecks: Rechecks = Rechecks()
     outdated: Number = 0  # the last generation whose folders a recovery or a rewind has seen
     needed: tuple[Checkpoint, ...] = ()  # retired, but later increments are built on their files
+    # A step of a fed run, and its rows' hash. The files lead back from there to all committed rows.
+    fed: tuple[Number, Hash] | UnsetType = UNSET
 
     @property
     def all_amendments(self) -> tuple[Amended, ...]:

@@ -126,6 +126,8 @@ def _advance(state: RunState, entry: Steps) -> RunState:
     if state.self_tests.failed:
         state = replace(state, self_tests=replace(state.self_tests, failed=()))
     state = replace(state, rechecks=state.rechecks.after_commit(position), rechecked=None)
+    if (fed := entry.records[-1].fed) and position >= state.step:
+        state = replace(state, fed=(position, fed))
     checks = state.checks.after_step(position)
     return replace(state, position=position, step=max(state.step, position), checks=checks)
 

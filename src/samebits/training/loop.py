@@ -14,6 +14,7 @@ from samebits.results import held_out
 from samebits.results.metrics import Metrics
 from samebits.results.record import StepRecord
 from samebits.results.spot_checks import Round
+from samebits.store.fed_rows import FedRows
 
 
 class StepPart(NamedTuple):
@@ -60,5 +61,7 @@ def take_steps(
             tokens_seen=spec.tokens_seen(step),
             metrics=part.record.metrics | found,
         )
+        if isinstance(job.data, FedRows):
+            record = replace(record, fed=job.data.hash_of(step))
         yield part._replace(record=record)
         began = ended

@@ -73,6 +73,8 @@ class Totals(msgspec.Struct, frozen=True, array_like=True):
     saturated: frozenset[str] = frozenset()
     worst: worst_rows.Worst = ()
     stale: frozenset[str] = frozenset()  # in a load: parameters of which no host kept some rows
+    feeder: int = 0  # the last rank that can call a feed's function
+    fed: str = ""  # the hash of a step's rows, from that rank
 
     @property
     def exact_sum(self) -> int | None:
@@ -145,6 +147,8 @@ def merge(root: Span, parts: Sequence[Totals]) -> Totals:
         saturated=frozenset(name for part in parts for name in part.saturated),
         worst=worst_rows.merge(part.worst for part in parts),
         stale=frozenset(name for part in parts for name in part.stale),
+        feeder=max(part.feeder for part in parts),
+        fed=max(part.fed for part in parts),
     )
 
 

@@ -19,6 +19,7 @@ from samebits.arithmetic.tree import Span
 from samebits.data import Dataset
 from samebits.errors import Damaged, SamebitsError
 from samebits.job import Job
+from samebits.job.definition import MakeRows
 from samebits.layout.layout import Layout
 from samebits.optim import optimizer, quanta
 from samebits.results import digest, held_out, metrics
@@ -34,6 +35,7 @@ from samebits.training.compute.claimed import ClaimedCompute
 from samebits.training.compute.integer import IntegerCompute
 from samebits.training.compute.replica import Replica
 from samebits.training.compute.staged import StagedCompute
+from samebits.training.feeding import Feeding, no_function
 from samebits.training.going_forward import GoingForward
 from samebits.training.host_memory import HostMemory
 from samebits.training.loop import StepPart
@@ -66,7 +68,7 @@ class Worker:
     """Every rank of a layout must make the same calls, in the same order, but for `snapshot`.
 
     `spot_checks` is the part of the time to spend on those, and the same on every rank.
-    `machines` says which hosts share one, as in `Judges`.
+    `machines` says which hosts share one, as in `Judges`. `make_rows` is this rank's feeder.
     """
 
     def __init__(
@@ -78,6 +80,7 @@ class Worker:
         spot_checks: float = 0.0,
         turns: Turns | None = None,
         machines: Sequence[int] = (),
+        make_rows: MakeRows | None = None,
     ) -> None:
         kernels.configure(layout.isa, layout.threads[memory.host])
         selftest.check()
@@ -103,6 +106,7 @@ class Worker:
         self.optimizer = ShardedOptimizer(spec, rank, memory, gradients, shards, space)
         self._matrices = WholeMatrices(layout, memory, memory.matrices, mesh, process.spin)
         self._totals = TotalsAllReduce(layout, memory.totals, mesh, process.spin)
+        self._feeding = Feeding(job.data, make_rows, rank, self._totals)
         self._replica = Replica(job, layout, memory, process, self._all_gathers, self._checks)
         for_integers = StagedCompute if layout.stages else ClaimedCompute
         side = for_integers if spec.graph.integer_sums else AssignedCompute
@@ -304,6 +308,8 @@ class Worker:
 
     def _allow_through(self, last: int) -> None:
         """Let the compute side begin these steps, once the working copies are on their way."""
+        if not self._get_rows(self._step + 1):
+            raise no_function(self._step + 1)
         if self._step == 0 and isinstance(self.compute, IntegerCompute):
             self._set_first_quanta(self.compute)
         elif self._holds_masters:
@@ -312,9 +318,15 @@ class Worker:
         # A replay may run past the spec's last step, but no work is done ahead for that.
         last = max(min(last, self._spec.train.steps), self._step + 1)
         for step in range(self._allowed + 1, last + 1):
+            if not self._get_rows(step):  # No work is done ahead for a step that can't follow.
+                break
             self._checks.begin(step)
             self.compute.allow(step)
             self._allowed = step
+
+    def _get_rows(self, step: int) -> bool:
+        """A feed makes them with the very weights that the step reads."""
+        return self._feeding.get_rows(step, self._all_gather_for(step).wait_for_all)
 
     def _set_first_quanta(self, compute: IntegerCompute) -> None:
         """No gradient has been seen yet, so the first leaves' are measured."""

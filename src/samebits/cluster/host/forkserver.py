@@ -32,9 +32,11 @@ from samebits.config import Cluster
 from samebits.errors import Unavailable
 from samebits.job import Job
 from samebits.job.amended import Change
+from samebits.job.feeding import with_fed_rows
 from samebits.layout.layout import Layout
 from samebits.results import digest
 from samebits.store import Store
+from samebits.store.fed_rows import LoggedRows
 from samebits.store.held import HeldFiles
 from samebits.store.loading import Loading
 from samebits.store.snapshot import upload_slots
@@ -139,7 +141,8 @@ class ForkServer:
         start, loop, began = message.action, self._loop, time.perf_counter()
         plan, self._cluster = start.plan, message.cluster
         self._step, self._generation, self._stalls = plan.step, plan.generation, 0
-        job = message.change.applied(self._job)
+        logged = partial(LoggedRows.for_generation, self._store, plan.generation, plan.step)
+        job = with_fed_rows(message.change.applied(self._job), self._store, logged)
         if self._children:  # they would write into the next ranks' activations
             self._kill()
         self._orders = SharedOrders()

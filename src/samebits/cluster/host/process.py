@@ -34,6 +34,7 @@ from samebits.errors import Refused, SamebitsError, Unavailable
 from samebits.graph.blocks import blocks_of
 from samebits.job import Job
 from samebits.job.amended import Change, change_for, held_out_record, needs_change
+from samebits.job.feeding import require_a_whole_model
 from samebits.planning.choose import choose_layout
 from samebits.planning.costs import checkpoint_bytes
 from samebits.spec import Spec, differences
@@ -226,6 +227,7 @@ class Host:
         if self._agent and (amendments := self._agent.amendments):
             spec = RunLog(self._launch.store).spec_after(amendments)
         layout = choose_layout(spec, host_shapes(hosts), wishes, resizing=resizing)
+        require_a_whole_model(self._launch.job, map(layout.holds_whole_model, range(len(hosts))))
         return msgspec.to_builtins(layout), layout.ranks
 
     def _tick(self) -> None:

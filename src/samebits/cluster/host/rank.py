@@ -39,6 +39,7 @@ from samebits.system.inherited import Inherited
 from samebits.system.loop import Loop
 from samebits.system.processes import Child
 from samebits.system.shared import Counters, Semaphore
+from samebits.training.feeding import fork_feeder
 from samebits.training.host_memory import HostMemory
 from samebits.training.loop import StepPart, is_scored, take_steps
 from samebits.training.spawn import RankProcess, fork_rank
@@ -125,8 +126,14 @@ class Rank:
 
     def fork(self, inherited: Inherited) -> Child:
         return fork_rank(
-            self._rank, self._take_cores, self._connect, self._train, self._trouble, inherited
+            self._rank, self._before_threads, self._connect, self._train, self._trouble, inherited
         )
+
+    def _before_threads(self) -> float:
+        """A feeder is forked first, so that it may use all of the host's cores."""
+        context = self._context
+        self._make_rows = fork_feeder(context.job, context.layout, context.memory, self._rank)
+        return self._take_cores()
 
     def _connect(self, loop: Loop, on_failure: Callable[[BaseException], None]) -> Mesh:
         context, plan = self._context, self._context.plan
@@ -170,7 +177,9 @@ class Rank:
         timeline.since("fork", context.began)
         with span("set up"):
             checks = context.cluster.spot_checks, plan.turns, machines_of(plan.hosts)
-            worker = Worker(context.job, context.layout, context.memory, process, *checks)
+            worker = Worker(
+                context.job, context.layout, context.memory, process, *checks, self._make_rows
+            )
         loading = None
         if plan.checkpoint:
             try:
@@ -195,7 +204,7 @@ class Rank:
             with span("step", step=step):
                 context.orders.wait_for(step)
                 scored = is_scored(context.job, plan.evaluation, step)
-                scored |= step == plan.until and bool(context.layout.stages)
+                scored |= step == plan.until and bool(context.layout.stages or context.job.spec.fed)
                 return worker.step(step, flags_now, plan.evaluation.has_norms(step), scored)
 
         steps = range(plan.step + 1, plan.until + 1)

@@ -1,0 +1,154 @@
+"""A run that takes its rows from a function: what the function sees, and what is refused."""
+
+import os
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits import Refused, SamebitsError
+from samebits.arithmetic.tree import Span
+from tests import feeds
+from tests.feeds import EXAMPLE, history, never, sampled, unrepeatable
+
+DELAYED = {"gradients": "integer", "delay": 1, "optimizer": {"kind": "muon"}, "precision": "bf16"}
+RECIPES = {
+    "float32": {"precision": "fp32"},
+    "int8": {"precision": "int8"},
+    "integer sums": {"gradients": "integer", "precision": "bf16"},
+    "delay": DELAYED,
+    "ramp": {"ramp": ((1, 2), (3, 4), (5, 8))},
+}
+
+
+@pytest.mark.parametrize("recipe", RECIPES)
+def test_the_function_samples_with_the_weights_of_its_step_in_every_layout(tmp_path, recipe):
+    job = feeds.job(held_out=EXAMPLE, **RECIPES[recipe])
+    scored = {"eval.every": 2}
+    samebits.train_reference(job, tmp_path / "alone", overrides=scored)
+    samebits.train(job, tmp_path / "run", ranks=3, hosts=2, tp=1, until=3, overrides=scored)
+    samebits.train(job, tmp_path / "run", ranks=2, tp=2, overrides=scored)
+    assert history(tmp_path / "run") == history(tmp_path / "alone")
+    records = samebits.committed_steps(tmp_path / "run")
+    assert [record.metrics["train/off_policy"] for record in records] == [0] * 6
+    assert len({record.fed for record in records}) == 6
+    losses = [record.eval_loss for record in samebits.committed_steps(tmp_path / "alone")]
+    assert [record.eval_loss for record in records] == losses and losses[1] is not None
+
+
+def test_the_function_gets_the_model_of_the_last_checkpoint(tmp_path):
+    samebits.train(feeds.job(), tmp_path, ranks=2, until=3)
+    with samebits.load(tmp_path) as model:
+        expected = sampled(model, 4, 8)
+    samebits.train(feeds.job(), tmp_path, ranks=1)
+    tokens = np.array([row.tokens for row in samebits.rows(tmp_path, 4)])
+    assert np.array_equal(tokens[:, 1:], expected["targets"])
+
+
+@pytest.mark.parametrize("recipe", [{}, DELAYED])
+def test_one_process_is_asked_once_for_each_step(tmp_path, recipe):
+    def noted(model, step, count):
+        with open(tmp_path / "calls", "a") as calls:
+            print(step, os.getpid(), file=calls)
+        return sampled(model, step, count)
+
+    samebits.train(feeds.job(noted, **recipe), tmp_path / "run", ranks=2, hosts=2, until=4)
+    steps, processes = np.loadtxt(tmp_path / "calls").T
+    assert list(steps) == [1, 2, 3, 4] and len(set(processes)) == 1
+
+
+@pytest.mark.parametrize("recipe", [{}, DELAYED])
+@pytest.mark.parametrize("train", [samebits.train, samebits.train_reference])
+def test_committed_steps_are_redone_without_the_function(tmp_path, train, recipe):
+    full_saves = {"checkpoint.sums": False}
+    samebits.train_reference(feeds.job(unrepeatable, **recipe), tmp_path)
+    before = history(tmp_path)
+    assert samebits.rewind(tmp_path, 5) == 0
+    train(feeds.job(never, **recipe), tmp_path, until=2, overrides=full_saves)
+    assert train(None, tmp_path, until=5).saved == 5
+    assert history(tmp_path) == before[:5]
+    head = samebits.verify(tmp_path).head
+    with pytest.raises(Refused, match="rows only up to step 5"):
+        train(None, tmp_path)
+    assert samebits.verify(tmp_path).head == head
+
+
+def spoiled(rows, flaw):
+    match flaw:
+        case "raises":
+            return 1 / 0
+        case "blames the host":
+            raise samebits.Diverged("planted")
+        case "exits":
+            os._exit(7)
+        case "nothing":
+            return None
+        case "too few":
+            return {name: values[:5] for name, values in rows.items()}
+        case "a field less":
+            return {name: rows[name] for name in rows if name != "reward"}
+        case "ragged":
+            return rows | {"inputs": [[1], [1, 2]]}
+        case "unknown token":
+            return rows | {"inputs": rows["inputs"] + 1000}
+        case "not finite":
+            return rows | {"reward": rows["reward"] * np.nan}
+
+
+@pytest.mark.parametrize(
+    ("flaw", "code", "message"),
+    [
+        ("raises", 1, "(?s)failed in step 3.*in spoiled.*ZeroDivisionError"),
+        ("blames the host", 1, "(?s)failed in step 3.*planted"),
+        ("exits", 1, "rows of step 3 exited with code 7"),
+        ("nothing", 2, "step 3 must be a dict of arrays by name, not None"),
+        ("too few", 2, "step 3 number 5, but that step takes 8"),
+        ("a field less", 2, r"but its example has .*reward float32\[1\]"),
+        ("ragged", 2, "step 3 can't be used. The array inputs is ragged"),
+        ("unknown token", 2, "1001"),
+        ("not finite", 5, "holds nan in 'reward'"),
+    ],
+)
+def test_a_bad_call_commits_nothing_and_a_mended_function_goes_on(tmp_path, flaw, code, message):
+    def flawed(model, step, count):
+        rows = sampled(model, step, count)
+        return spoiled(rows, flaw) if step == 3 else rows
+
+    with pytest.raises(SamebitsError, match=message) as raised:
+        samebits.train(feeds.job(flawed), tmp_path / "run", ranks=2, hosts=2)
+    assert raised.value.exit_code == code and len(history(tmp_path / "run")) == 2
+    samebits.train_reference(feeds.job(), tmp_path / "run")
+    samebits.train_reference(feeds.job(), tmp_path / "sound")
+    assert history(tmp_path / "run") == history(tmp_path / "sound")
+
+
+@pytest.mark.parametrize("layout", [{"overrides": {"layout.stages": 2}}, {"tp": 2}])
+def test_a_layout_with_no_whole_model_is_refused_before_anything_is_written(tmp_path, layout):
+    with pytest.raises(Refused, match="all the weights on one host"):
+        samebits.train(feeds.job(gradients="integer"), tmp_path / "run", ranks=2, hosts=2, **layout)
+    assert not (tmp_path / "run").exists()
+
+
+def test_a_feed_can_only_be_all_of_the_training_data():
+    feed = samebits.Feed(sampled, EXAMPLE)
+    for misuse in (
+        lambda: samebits.Mixture(new=(feed, 1), old=(EXAMPLE, 1)),
+        lambda: samebits.hold_out(feed, 1),
+        lambda: feeds.job(held_out=feed),
+    ):
+        with pytest.raises(Refused, match="A Feed has no rows until"):
+            misuse()
+    with pytest.raises(Refused, match="A feed's rows are in its run"):
+        feeds.job().batch(1, Span(0, 1))
+    with pytest.raises(Refused, match="a function and then example rows"):
+        samebits.Feed(EXAMPLE, sampled)
+
+
+@pytest.mark.parametrize("field", ["attention_mask", "position_ids"])
+def test_an_unread_field_is_refused_though_the_example_needs_none(tmp_path, field):
+    values = {"attention_mask": np.ones(feeds.SEQ, int), "position_ids": np.arange(feeds.SEQ)}
+    example = {"inputs": EXAMPLE["inputs"], "targets": EXAMPLE["targets"]}
+    feed = samebits.Feed(never, example | {field: [values[field]] * 2})
+    job = samebits.Job(feeds.Policy().lm, feed, samebits.Train(steps=1, batch=2))
+    with pytest.raises(Refused, match=f"doesn't read the feed's {field}"):
+        samebits.train(job, tmp_path)

@@ -1,0 +1,148 @@
+"""A fed run on real processes, under kills, pauses, resizes and a wrong core."""
+
+import json
+import signal
+import sys
+from collections import defaultdict
+
+import pytest
+
+import samebits
+from samebits.store import open_store
+from samebits.store.fed_rows import list_files
+from tests import feeds
+from tests.cluster.real import agent_of, kill, ranks_of, session
+from tests.processes import descendants
+
+SETTINGS = {"checkpoint.every": 5, "checkpoint.keep": 2}
+RECIPES = {
+    "tree": {},
+    "delay": {"gradients": "integer", "delay": 1, "optimizer": {"kind": "muon"}},
+}
+STEPS = 1_000_000
+BAD_CORE = (
+    "import sys; from tests import feeds; from tests.training.spot_checks import bad_core;"
+    "bad_core.plant_in_last_rank('backward', 1); feeds.main(*sys.argv[1:])"
+)
+
+
+def start(run, command, function, recipe=None, settings=None, program=None, **options):
+    train = json.dumps({"steps": STEPS} | (recipe or {}))
+    options = json.dumps(options | {"overrides": SETTINGS | (settings or {})})
+    python = ["env", "OPENBLAS_NUM_THREADS=1", sys.executable, "-u"]
+    arguments = command, run.url, function, str(run.trap("feed")), train, options
+    return run.adopt([*python, *(program or ["-m", "tests.feeds"]), *arguments])
+
+
+def join(run, function, **options):
+    return start(run, "join", function, ranks=1, address="127.0.0.1", **options)
+
+
+def stop(run):
+    running = [launcher for launcher in run.launchers if launcher.poll() is None]
+    for launcher in running:
+        launcher.terminate()
+    for launcher in running:
+        assert "Traceback" not in launcher.ends_with(75)
+    assert samebits.verify(run.url).ok
+    assert samebits.replay(run.url, ranks=1).equal == run.state.step
+
+
+def require_one_history(run):
+    """Every record of a step has the same rows and digest, and some step has several records."""
+    records, found = feeds.every_record(run.url), defaultdict(set)
+    for record in records:
+        found[record.step].add((record.digest, record.fed))
+    assert [step for step in found if len(found[step]) > 1] == []
+    assert len(records) > len(found)
+
+
+def require_the_references_history(run, folder, **recipe):
+    samebits.train_reference(feeds.job(steps=STEPS, **recipe), folder, until=run.state.step)
+    assert feeds.history(run.url) == feeds.history(folder)
+
+
+@pytest.mark.parametrize(("function", "recipe"), [("unrepeatable", "tree"), ("sampled", "delay")])
+def test_kills_and_resizes_change_no_committed_row(run, tmp_path, function, recipe):
+    launcher = start(run, "train", function, RECIPES[recipe], ranks=4, hosts=4)
+    hosts = 4
+    for victim in "feeder", "rank", "feeder's host", "leader", "everything":
+        state = run.goes_on(hosts)
+        run.arm("feed")
+        feeder = run.caught("feed")
+        agents = [agent_of(host.name) for host in state.current.hosts]
+        victims = {
+            "feeder": [feeder],
+            "rank": ranks_of(launcher.pid)[:1],
+            "feeder's host": [agent for agent in agents if feeder in descendants(agent)],
+            "leader": [agent_of(state.current.leader)],
+            "everything": session(launcher.pid),
+        }
+        kill(*victims[victim])
+        run.release("feed")
+        if victim == "everything":
+            launcher.ends_with(-signal.SIGKILL)
+            start(run, "train", function, RECIPES[recipe], ranks=2, tp=2)
+        hosts -= victim not in ("feeder", "rank")
+        run.goes_on(hosts, after=state.generation)
+    stop(run)
+    assert "makes the rows of step" in run.causes[1] and "SIGKILL" in run.causes[1]
+    if function == "sampled":
+        require_the_references_history(run, tmp_path / "alone", **RECIPES[recipe])
+    else:
+        require_one_history(run)
+
+
+def test_a_leader_that_wakes_after_its_successor_commits_none_of_its_rows(run):
+    quick = {"cluster.timeout": 3}
+    join(run, "unrepeatable", settings=quick)
+    generation = run.goes_on(1).generation
+    run.arm("feed")
+    run.caught("feed")
+    leader = agent_of(run.state.current.leader)
+    kill(leader, number=signal.SIGSTOP)
+    run.release("feed")  # Its rank goes on, and stores rows for steps that the successor takes too.
+    join(run, "unrepeatable", settings=quick)
+    generation = run.goes_on(1, after=generation).generation
+    kill(leader, number=signal.SIGCONT)
+    run.goes_on(2, after=generation)
+    stop(run)
+    steps = [name.rpartition("/")[2][:9] for name in list_files(open_store(run.url))]
+    assert len(steps) > len(set(steps))
+    assert len({(x.step, x.fed) for x in feeds.every_record(run.url)}) == run.state.step
+
+
+def test_a_function_that_hangs_is_called_again_after_the_watchdog(run):
+    start(run, "train", "sampled", settings={"cluster.watchdog": 8}, ranks=2, hosts=2)
+    generation = run.goes_on(2).generation
+    run.arm("feed")
+    run.caught("feed")
+    run.goes_on(after=generation)
+    assert "raise cluster.watchdog" in run.causes[generation]
+    stop(run)
+
+
+def test_a_host_without_the_function_trains_while_another_has_it(run, tmp_path):
+    script = join(run, "sampled")
+    run.goes_on(1)
+    bare = join(run, "")
+    run.goes_on(2)
+    script.terminate()
+    script.ends_with(75)
+    assert "Start one with the run's script" in bare.ends_with(75)
+    join(run, "sampled")
+    run.goes_on(1)
+    stop(run)
+    require_the_references_history(run, tmp_path / "alone")
+
+
+def test_a_void_takes_the_rows_that_were_sampled_from_wrong_weights(run, tmp_path):
+    often = {"cluster.spot_checks": 1}
+    for _ in range(3):
+        join(run, "sampled", settings=often, min_hosts=3)
+    run.goes_on(3)
+    join(run, "sampled", settings=often, program=["-c", BAD_CORE])
+    (fault,) = run.wait(lambda: run.state.checks.faults, "a wrong result")
+    run.goes_on(3, after=fault.ended)
+    stop(run)
+    require_the_references_history(run, tmp_path / "alone")
