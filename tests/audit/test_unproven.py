@@ -1,5 +1,6 @@
 """After evidence of a wrong result, no command passes an unchecked step, and none accuses it."""
 
+import re
 import shutil
 
 import numpy as np
@@ -119,15 +120,44 @@ def test_a_user_who_names_the_folder_is_warned_and_goes_on(fork, prepare, job, r
         shutil.rmtree(second)
 
 
-def test_sound_steps_are_proven_by_a_sound_machines_recheck(
-    prepare, on_a_bad_machine, run, digests, tmp_path
+def test_sound_steps_are_proven_by_a_machine_that_did_not_compute_them(
+    prepare, on_a_bad_machine, run, digests, tmp_path, monkeypatch
 ):
+    monkeypatch.setenv("NODE_NAME", "first")
     for until in 4, 6:
         prepare(run, until)
     samebits.rewind(run, 5)
     with pytest.raises(samebits.Diverged):
         on_a_bad_machine(prepare, run)
     assert samebits.verify(run).unproven
+    with pytest.raises(samebits.Diverged, match="It takes another machine"):
+        prepare(run, 4)  # The log can't tell that this is the sound one.
+    assert samebits.verify(run).unproven
+    monkeypatch.setenv("NODE_NAME", "third")
     prepare(run, 4)  # It has no step to train.
     assert samebits.verify(run).ok and state_of(run).latest.digest == digests[4]
     samebits.export(run, tmp_path / "export")
+
+
+def test_a_bad_machine_does_not_prove_its_own_steps(fork, prepare, on_a_bad_machine, run, tmp_path):
+    for _ in range(2):
+        with pytest.raises(samebits.Diverged, match="bad computed some of those steps"):
+            on_a_bad_machine(prepare, run)
+    samebits.rewind(run, 4)
+    with pytest.raises(samebits.Diverged, match="bad computed some of those steps"):
+        on_a_bad_machine(prepare, run)
+    with pytest.raises(samebits.Refused, match="unproven"):
+        samebits.export(run, tmp_path / "export")
+
+
+@pytest.mark.parametrize("hosts", [1, 3])
+def test_nor_do_its_hosts_and_the_advice_lets_its_user_go_on(
+    fork, prepare, job, run, hosts, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("NODE_NAME", "bad")
+    with pytest.raises(samebits.Diverged, match="the run stays unproven") as refusal:
+        samebits.train(job, run, hosts=hosts, ranks=hosts, threads=1)
+    assert samebits.verify(run).unproven
+    (folder,) = re.findall(r"samebits fork RUN/(\S+)", str(refusal.value))
+    samebits.fork(run / folder, job, tmp_path / "new")
+    assert prepare(tmp_path / "new").reason == "finished"

@@ -30,7 +30,8 @@ def train(run, config, sets, hosts, ranks, phase, first_step, patience=PATIENCE)
     join += [f"--min-hosts={hosts - 1}", *(f"--set={each}" for each in sets)]
     planted = ["-m", "tests.training.spot_checks.bad_core", phase, str(first_step)]
     bad = run.adopt([sys.executable, *planted, *join])
-    good = [run.adopt([sys.executable, "-m", "samebits", *join]) for _ in range(hosts - 1)]
+    sound = [sys.executable, "-m", "samebits", *join]
+    good = [run.adopt(["env", f"NODE_NAME=sound{index}", *sound]) for index in range(hosts - 1)]
 
     bad_processes = set()
 

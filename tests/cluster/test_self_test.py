@@ -91,13 +91,16 @@ def test_nothing_hides_the_steps_to_recheck(case, tmp_path):
 
 
 @trainers
-def test_nothing_builds_on_the_wrong_steps_of_a_reference_that_failed(train, tmp_path):
+def test_nothing_builds_on_the_wrong_steps_of_a_reference_that_failed(train, tmp_path, monkeypatch):
     job = jobs.small_job()
     train_wrongly(job, tmp_path, until=3)
     fail_in_the_reference(job, tmp_path)
-    for _ in range(2):
-        with pytest.raises(samebits.Diverged, match="Step 2 was redone"):
+    for reason in "Step 2 was redone", "It takes another machine":
+        with pytest.raises(samebits.Diverged, match=reason):
             train(job, tmp_path)
+    monkeypatch.setenv("NODE_NAME", "another")
+    with pytest.raises(samebits.Diverged, match="Step 2 was redone"):
+        train(job, tmp_path)
     samebits.rewind(tmp_path, 1)
     assert train(job, tmp_path).reason == "finished" and samebits.replay(tmp_path).ok
 

@@ -23,7 +23,8 @@ def wrong_steps(records):
 
 
 def test_the_host_is_left_out_until_it_is_readmitted_and_the_run_equals_the_reference(run):
-    sound = [run.join(1, OFTEN, "--min-hosts=3") for _ in range(3)]
+    machines = (), ("env", "NODE_NAME=second"), ("env", "NODE_NAME=third")
+    sound = [run.join(1, OFTEN, "--min-hosts=3", prefix=each) for each in machines]
     run.goes_on(3)
     bad = bad_host(run, 1)
     (fault,) = run.wait(lambda: run.state.checks.faults, "a wrong result")

@@ -1,8 +1,12 @@
 """Backups, restores and repairs, each followed as a message or a guide gives it."""
 
+import itertools
+import os
 import re
 import shutil
 import subprocess
+from functools import partial
+from unittest import mock
 
 import pytest
 
@@ -34,19 +38,26 @@ def run(tmp_path):
     return tmp_path / "run"
 
 
+_MACHINES = itertools.count()
+
+
+def on_a_new_machine(trainer, job, run, until=None, **options):
+    """Unless the test has named one. After a void, a machine can't recheck its own steps."""
+    name = os.environ.get("NODE_NAME", f"machine{next(_MACHINES)}")
+    with mock.patch.dict(os.environ, NODE_NAME=name):
+        return trainer(job, run, until=until, overrides=SAVING, **options)
+
+
 @pytest.fixture(params=["hosts", "reference"])
 def train(request, job):
-    def train(run, until=None):
-        if request.param == "reference":
-            return samebits.train_reference(job, run, until=until, overrides=SAVING)
-        return samebits.train(job, run, ranks=2, threads=1, until=until, overrides=SAVING)
-
-    return train
+    if request.param == "reference":
+        return partial(on_a_new_machine, samebits.train_reference, job)
+    return partial(on_a_new_machine, samebits.train, job, ranks=2, threads=1)
 
 
 @pytest.fixture
 def prepare(job):
-    return lambda run, until=None: samebits.train_reference(job, run, until=until, overrides=SAVING)
+    return partial(on_a_new_machine, samebits.train_reference, job)
 
 
 def state_of(run):

@@ -47,7 +47,7 @@ from samebits.store.lease import require_idle
 from samebits.store.rechecks import Agreement, Dispute
 from samebits.store.restores import require_consistent
 from samebits.store.spares import Spares, best_first, find_spares, has_lost_all, none_whole
-from samebits.store.unproven import unproven_steps
+from samebits.store.unproven import authors, unproven_steps
 from samebits.system import machine
 from samebits.system.processes import Guard
 from samebits.system.signals import STOP_SIGNALS, fatal_by_default, handled
@@ -216,6 +216,8 @@ class _Generation:
         host = store.Host(socket.gethostname(), 1, machine=kernels.instruction_set())
         damage = " ".join(self._damaged.values())
         cause = f"reference, past a damaged checkpoint: {damage}" if damage else "reference"
+        if dispute := search.unlogged_dispute(self._log.state):
+            self._append(dispute)
         state = self._log.state
         _require_trusted(state)
         retention = store.retention_for(state, self._settings.checkpoint, last)
@@ -233,6 +235,7 @@ class _Generation:
             revived=self._checkpoint is not None and self._checkpoint not in state.checkpoints,
             marks=state.checks.marks_before(state.step),
             workers=(_hostname(),),
+            authors=authors(state),
         )
         self._append(with_held_out(self._log.store, entry, held_out_record(self.reference.job)))
         if damaged := tuple(c for c in self._damaged if c in state.checkpoints):
@@ -248,6 +251,7 @@ class _Generation:
             obstacle = recheck.obstacle
             try:
                 if not obstacle:
+                    self._require_no_suspect(recheck)
                     tell(events.Notice(f"Going back {recheck.cause}."))
                     self._recheck(recheck, stop)
             except Damaged:
@@ -264,6 +268,13 @@ class _Generation:
                     raise Diverged(text)
                 self._append(entry)
                 tell(events.Notice(text))
+
+    def _require_no_suspect(self, recheck: search.Recheck) -> None:
+        try:
+            recheck.require_another_machine([_hostname()], self._log.state)
+        except Diverged as error:
+            self._append(store.Ended(self._number, "failed", str(error), error.exit_code))
+            raise
 
     def _recheck(self, recheck: search.Recheck, stop: _Stop) -> None:
         """It goes as far as its last step, or a save of its progress."""
@@ -290,7 +301,8 @@ class _Generation:
         places = ((f"reference-{self._number}", _hostname()),)
         redo = Dispute(step, difference or "", places, agreed=not difference)
         entry, failure, differed = search.judge(self._log.state, agreed, redo)
-        self._append(entry)
+        if entry:
+            self._append(entry)
         if failure:
             ending = failure.text, failure.exit_code, differed
             self._append(store.Ended(self._number, "failed", *ending))

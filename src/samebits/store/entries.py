@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from samebits.errors import Diverged
 from samebits.results.record import StepRecord
-from samebits.store.faults import Checks, Fault, Passed
+from samebits.store.faults import Checks, Fault, Gap, Passed
 from samebits.store.loading import Loading
 from samebits.store.rechecks import Agreement, Dispute, Rechecks
 from samebits.store.self_tests import FailedTest, SelfTests
@@ -167,6 +167,7 @@ class Generation(Struct, frozen=True, tag="generation"):
     marks: dict[str, Number] = {}
     cores: dict[str, tuple[str, ...]] = {}
     workers: tuple[str, ...] = ()  # the hostnames of those with ranks, spot-checked or not
+    authors: tuple[Gap, ...] = ()  # the recent steps that each machine committed before it
 
     @property
     def hostnames(self) -> dict[str, None]:

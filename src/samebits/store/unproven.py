@@ -13,7 +13,7 @@ from itertools import takewhile
 from msgspec.structs import replace
 
 from samebits.store.entries import RunState
-from samebits.store.faults import STEPS_REMEMBERED, Fault, Gap, joined, share_cores
+from samebits.store.faults import STEPS_REMEMBERED, Fault, Gap, joined, machine_of, share_cores
 
 
 def unproven_steps(state: RunState) -> set[int]:
@@ -71,6 +71,30 @@ def why_unproven(state: RunState, step: int) -> str | None:
     if first > step:
         return None
     return f"{evidence(state)}, and nothing has checked step {first} since."
+
+
+def authors(state: RunState) -> tuple[Gap, ...]:
+    """The recent committed steps, saved or not, that each machine had a part in."""
+    stays = list(state.self_tests.saved)
+    if current := state.current:
+        first = current.checkpoint.step + 1 if current.checkpoint else 1
+        stays += current.authors
+        stays += [Gap(first, state.position, name) for name in current.workers or current.hostnames]
+    recent = (stay for stay in stays if stay.last >= state.step - STEPS_REMEMBERED)
+    return joined(replace(stay, last=min(stay.last, state.step)) for stay in recent)
+
+
+def suspected_for(state: RunState, first: int, last: int) -> set[str]:
+    """The machines that the evidence is against, and that computed an unproven step of these."""
+    steps = {step for step in unproven_steps(state) if first <= step <= last}
+    machines = {machine_of(stay.machine) for stay in authors(state) if steps & _steps([stay])}
+    if _suspects(state) is None:
+        return machines
+    # A machine that was readmitted is repaired, and one that now passes its self-test is too.
+    accused = [host.hostname for host in state.checks.suspects]
+    if dispute := state.rechecks.dispute:
+        accused += [hostname for _, hostname in dispute.places]
+    return machines & set(map(machine_of, accused))
 
 
 def _suspects(state: RunState) -> set[str] | None:

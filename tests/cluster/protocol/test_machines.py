@@ -40,6 +40,10 @@ def take_any_hosts_for_witnesses(patch):
     patch(search, "has_a_witness", lambda state, hosts: True)
 
 
+def suspect_no_machine(patch):
+    patch(search, "suspected_for", lambda state, first, last: set())
+
+
 def go_back_no_further(patch):
     patch(wrong_hosts, "confirmed_difference", lambda state: None)
 
@@ -60,8 +64,15 @@ def test_a_planted_bug_is_found(plant, finding, monkeypatch):
             machines.run(machines.make_world(seed))
 
 
-@pytest.mark.parametrize("seed", [1391])
+@pytest.mark.parametrize("seed", [1320, 1368, 1391])
 def test_a_machine_that_another_has_contradicted_cannot_clear_itself(seed):
-    """It comes back with a host that had no part in the void."""
+    """It goes on alone after a redo differed, after a bar, or with a host that no void named."""
     machines.run(world := machines.make_world(seed))
     assert not (world.promises.state.is_finished(world.steps) and world.promises.wrong_steps)
+
+
+@pytest.mark.parametrize("seed", [1320, 1368])
+def test_the_simulator_notices_if_it_can(seed, monkeypatch):
+    suspect_no_machine(monkeypatch.setattr)
+    with pytest.raises(Broken, match="proved its own wrong step"):
+        machines.run(machines.make_world(seed))

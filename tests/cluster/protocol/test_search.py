@@ -14,6 +14,7 @@ from samebits.errors import Diverged, Refused
 from samebits.store import Amended, Generation, Retired, Rewound, RunLog
 from samebits.store.faults import Fault, Suspect
 from samebits.store.rechecks import Dispute
+from samebits.store.unproven import why_unproven
 from tests.cluster.protocol.test_after_a_void import kill_all, waiting_for_a_host
 from tests.cluster.protocol.test_voiding import run_to
 from tests.cluster.protocol.test_wrong_hosts import SWEEP, caught, checked, notices, readmit
@@ -246,9 +247,10 @@ def test_nor_can_the_other_hosts_of_the_barred_ones_machine():
     err_unseen(world, bad, 25)
     run_to(world, 80)
     fault = caught(world, bad)
-    world.finish(10 * TIMEOUT)
-    assert world.promises.faults == [fault] and "other than only," in others[0].result.text
-    assert not RunLog(world.store).state.checks.is_checked(26)
+    world.run(10 * TIMEOUT)
+    assert world.promises.faults == [fault] and "It takes another machine" in notices(others[0])
+    state = RunLog(world.store).state
+    assert state.step == fault.kept and why_unproven(state, state.step)
     world.launch(2, joining=True)
     world.run(10 * TIMEOUT)
     assert not world.promises.wrong_steps and goes_on_undisturbed(world, TIMEOUT)

@@ -3,9 +3,10 @@
 Its hosts all err alike, so only another machine's checks can see it. At every entry of the log:
 
 1. No step is listed as cleared unless every kind of piece has since passed on the cores that
-   computed it. A host in doubt with another machine never trains on its own machine alone.
+   computed it. A machine in doubt with another never trains alone, on any of its hosts.
 2. No sound step is voided for a redo on one machine, and no sound machine is barred.
-3. The search ends: sound machines finish the run, after a bounded number of voids.
+3. A machine that another has contradicted never proves a wrong step of its own by itself.
+4. The search ends: sound machines finish the run, after a bounded number of voids.
 
 To see one: python -m tests.cluster.simulation.machines SEED
 """
@@ -81,7 +82,9 @@ class Witnessed(Promises):
         self.repaired = set()
         self.passes = defaultdict(lambda: defaultdict(int))  # cores: {kind: when it last passed}
         self.unverified = {}  # a step that was never cleared: the generations that committed it
-        self.doubted = set()  # hostnames that have differed from another machine
+        self.doubted = set()  # machines that have differed from another in a spot check
+        self.contradicted = set()  # those, and the barred, and those whose steps were disputed
+        self.authors = defaultdict(set)  # step: the machines that committed it
         self.sound = set()  # the committed steps that are
 
     def sabotage(self, ranks, step):
@@ -97,13 +100,24 @@ class Witnessed(Promises):
             return
         self.state = fold(self.state, entry := self.entries[-1])
         if isinstance(entry, Retired):
-            self.doubted -= set(entry.readmitted)
+            self._on_retired(entry)
         spans = self.state.checks.unchecked(0, self.state.step)
         for step in sorted(self.unverified):
             if not any(first <= step <= last for first, last in spans):
                 was_checked = any(self._was_checked(each, step) for each in self.unverified[step])
                 require(was_checked, f"step {step} was cleared unchecked")
                 del self.unverified[step]
+
+    def _on_retired(self, entry):
+        self.doubted -= {name.partition("/")[0] for name in entry.readmitted}
+        if entry.agreed:
+            first, *others = set(map(machine, self._peers(len(self.generations))))
+            proven = set(range(entry.agreed.first, entry.agreed.proven + 1))
+            is_own = any(first in self.authors[step] for step in proven - self.sound)
+            is_alone = first in self.contradicted and not others
+            require(not (is_own and is_alone), "a machine proved its own wrong step")
+        if entry.disputed:
+            self.contradicted |= self.authors[entry.disputed.step]
 
     def _was_checked(self, generation, step):
         return all(
@@ -121,12 +135,13 @@ class Witnessed(Promises):
                 self.unverified.setdefault(record.step, set()).add(entry.generation)
         super()._on_steps(entry)
         self.sound |= {r.step for r in entry.records if r.digest == self.reference(r.step)[1]}
-        peers = self._peers(entry.generation)
-        hostnames = {peer.hostname for peer in peers}
-        if len(set(map(machine, peers))) == 1:
-            require(not hostnames & self.doubted, "a machine in doubt trained alone")
+        machines = set(map(machine, self._peers(entry.generation)))
+        for record in entry.records:
+            self.authors[record.step] |= machines
+        if len(machines) == 1:
+            require(not machines & self.doubted, "a machine in doubt trained alone")
         elif entry.passed and entry.passed.cleared is not None:
-            self.doubted -= hostnames
+            self.doubted -= machines
 
     def _on_void(self, fault):
         self.faults.append(fault)
@@ -136,7 +151,10 @@ class Witnessed(Promises):
         if confirmed:
             self.doubted = set()
         elif len(set(map(machine, fault.hosts))) > 1:
-            self.doubted |= {host.hostname for host in fault.hosts}
+            self.doubted |= set(map(machine, fault.hosts))
+        self.contradicted |= confirmed | self.doubted
+        for step in range(fault.kept + 1, fault.last + 1):
+            self.authors.pop(step, None)
         if not fault.hosts and any(step > fault.kept for step in self.sound):
             witnesses = set(map(machine, self._peers(fault.generation)))
             require(len(witnesses) > 1, "sound steps were voided on one machine's word")

@@ -93,7 +93,7 @@ class Committer:
         elif isinstance(tracker, ChainTracker):
             manifest = replace(manifest, interim=tracker.is_interim(parts))
         if isinstance(tracker, RecheckTracker):
-            agreed = tracker.comparison.agreement.through(step)
+            agreed = tracker.proven_through(step)
             self._log.keep_recheck(manifest, agreed, partial(self._on_saved, parts, None), lost)
         else:
             self._log.commit(manifest, partial(self._on_saved, parts, step), lost)

@@ -137,8 +137,8 @@ class Gatherer:
         lineups = self._policy.lineups([pong.host for pong in pongs])
         if trusted := self._without_doubted(pongs):
             lineups += self._policy.lineups(trusted)
-        request = requests.ChooseLayout(partial(choose, self._setup, state, lineups, lenient))
-        self._log.ask(request, partial(self._start, pongs, resizing, recheck))
+        choice = partial(choose, self._setup, state, lineups, lenient, recheck)
+        self._log.ask(requests.ChooseLayout(choice), partial(self._start, pongs, resizing, recheck))
 
     def _without_doubted(self, pongs: list[m.Pong]) -> list[m.Peer]:
         """The other hosts, if some that have joined are in doubt and the job can spare them."""

@@ -9,6 +9,7 @@ import msgspec
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Setup
+from samebits.cluster.protocol.search import Recheck
 from samebits.cluster.protocol.terms import not_default
 from samebits.cluster.protocol.wrong_hosts import JUDGES, doubt_among, has_worked_before
 from samebits.errors import Diverged, Refused
@@ -16,6 +17,7 @@ from samebits.layout.layout import StageLayout
 from samebits.store.chains import shortest_chain
 from samebits.store.entries import Checkpoint, Generation, Host, Quarantined, RunState
 from samebits.store.retention import in_force, retention_for, streaks_after
+from samebits.store.unproven import authors
 
 
 class Placement(NamedTuple):
@@ -25,21 +27,25 @@ class Placement(NamedTuple):
 
 
 def choose(
-    setup: Setup, state: RunState, lineups: Sequence[tuple[m.Peer, ...]], resizing: bool
+    setup: Setup,
+    state: RunState,
+    lineups: Sequence[tuple[m.Peer, ...]],
+    resizing: bool,
+    recheck: Recheck | None,
 ) -> Placement | m.Failure:
     """The first of `lineups` that can hold the job, or why the largest can't."""
     failures = {}
     for hosts in lineups:
         try:
             placed = Placement(hosts, *setup.place(hosts, resizing))
-            _require_judges(placed, state)
+            _require_judges(placed, state, recheck)
             return placed
         except (Refused, Diverged) as error:
             failures[len(hosts)] = m.Failure.of(error)
     return failures[max(failures)]
 
 
-def _require_judges(placed: Placement, state: RunState) -> None:
+def _require_judges(placed: Placement, state: RunState, recheck: Recheck | None) -> None:
     """A host with no ranks checks nothing."""
     workers = list(compress(placed.hosts, placed.ranks))
     if doubt := doubt_among(workers, state):
@@ -47,6 +53,8 @@ def _require_judges(placed: Placement, state: RunState) -> None:
         if len(workers) < JUDGES:
             lack = f"Only {len(workers)} of the {len(placed.hosts)} hosts would get ranks."
         raise Diverged(f"{lack} {doubt.text} {doubt.advice}")
+    if recheck:
+        recheck.require_another_machine([host.hostname for host in workers], state)
 
 
 def next_generation(
@@ -129,6 +137,7 @@ def next_generation(
         marks={name: mark for name, mark in marks.items() if name in thinned or not checked},
         cores=earlier | cores,
         workers=tuple(dict.fromkeys(host.hostname for host in plan.working_hosts)),
+        authors=authors(state),
     )
 
 

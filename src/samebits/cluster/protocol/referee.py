@@ -38,6 +38,7 @@ class Referee:
         self._halt, self._voided = halt, voided
         self._failures_heard: set[tuple[str, int]] = set()  # of self-tests: host and generation
         self._witnesses_called = 0
+        self._last_redo: dict[Agreement | None, Dispute] = {}  # by the steps that it found equal
 
     @property
     def _hosts(self) -> list[m.Peer]:
@@ -55,6 +56,8 @@ class Referee:
             finding = self_tests.witnessed(pongs, tracker.plan, tracker.loaded, state)
         if finding := finding or wrong_hosts.confirmed_difference(state):
             self._void(finding)
+        elif entry := search.unlogged_dispute(state):
+            self._log.propose(entry, lambda: None, afresh=lambda: None)
         else:
             self._log_failed_test(pongs, tracker.plan.generation if tracker else 0)
         return self._log.busy
@@ -85,6 +88,7 @@ class Referee:
     def _on_void(self) -> None:
         state, membership = self._log.state, self._membership
         self._witnesses_called = 0
+        self._last_redo = {}
         self._policy.spares = Spares()  # They may be of voided steps.
         self._log.collect_later()
         notice = wrong_hosts.notice_of(state.checks.faults[-1], state)
@@ -164,16 +168,25 @@ class Referee:
         state, hostnames = self._log.state, [host.hostname for host in self._hosts]
         has_turns = self._witnesses_called < len(hostnames)
         can_call = has_turns and search.has_a_witness(state, hostnames)
-        return search.judge(state, agreed, _redo_by(plan, step, difference), can_call)
+        redo = _redo_by(plan, step, difference)
+        ruling = search.judge(state, agreed, redo, can_call, self._last_redo.get(agreed))
+        self._last_redo = {agreed: redo}
+        return ruling
 
     def _act_on(self, ruling: search.Ruling) -> None:
-        self._log.append(ruling.entry, partial(self._on_ruling, ruling))
+        if ruling.entry:
+            self._log.append(ruling.entry, partial(self._on_ruling, ruling))
+        else:
+            self._on_ruling(ruling)
 
     def _on_ruling(self, ruling: search.Ruling) -> None:
         if ruling.failure:
             self._ending.fail(ruling.failure, ruling.differed)
             return
         self._membership.tell_all(m.Notice(search.describe(ruling.entry)))
+        if not ruling.entry:
+            self._policy.move_round()
+            return
         if not (dispute := ruling.entry.disputed):
             self._witnesses_called = 0
             return

@@ -10,9 +10,13 @@ changes of leader, restarts, amendments and rewinds. The simulator checks its ru
    takes two machines, not all of them suspects, since one alone may be wrong on every core.
    With no suspect at all, the data or code may have changed, so only the latest steps can go.
 3. If nothing can decide, the job ends and voids nothing. After a void, no step then stays cleared.
-4. It ends: each recheck proves steps, voids steps, or brings the job's end nearer.
+4. A recheck proves a step only if it ran on no machine that is suspected for that step, since a
+   machine that errs alike on every try agrees with itself. With a suspect it takes two rechecks,
+   with every machine in another place, as in rule 2. So a suspect never rechecks alone.
+5. It ends: each recheck, or pair of them, proves steps, voids steps, or brings the end nearer.
 """
 
+import shlex
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
@@ -25,7 +29,13 @@ from samebits.results.record import StepRecord, redo_difference
 from samebits.store.entries import Amended, Checkpoint, Retired, RunState
 from samebits.store.faults import machine_of
 from samebits.store.rechecks import Agreement, Dispute
-from samebits.store.unproven import disputed_step, evidence, open_voids, unproven_steps
+from samebits.store.unproven import (
+    disputed_step,
+    evidence,
+    open_voids,
+    suspected_for,
+    unproven_steps,
+)
 from samebits.text import first_few, step_range
 
 MOST_FLIPS = 1  # One wrong redo may be a passing error. After that, a host is taken to be bad.
@@ -58,6 +68,32 @@ class Recheck(NamedTuple):
         """Whether its spec is an old one. Data that the run needs no more may be gone."""
         return self.amendments != state.amendments_through(state.step)
 
+    def suspects_among(self, hostnames: Iterable[str], state: RunState) -> set[str]:
+        """The machines of these hosts that are suspected for any of its steps."""
+        return suspected_for(state, self.start + 1, self.last) & set(map(machine_of, hostnames))
+
+    def require_another_machine(self, hostnames: Collection[str], state: RunState) -> None:
+        """Raises `Diverged` if these hosts are all on one machine, which is suspected."""
+        machine, *others = set(map(machine_of, hostnames))
+        if others or not self.suspects_among(hostnames, state):
+            return
+        if len(hostnames) > 1 and _only_its_cores_differed(machine, state):
+            return
+        text = (
+            f"It takes another machine {self.cause}. {machine} computed some of those steps and"
+            " may repeat its own error, so the run stays unproven. Start the job on another"
+            " machine, or on this one and another together."
+        )
+        barred = [s.hostname for s in state.checks.suspects if machine_of(s.hostname) == machine]
+        if barred and not state.rechecks.dispute:
+            text += f" If {machine} is repaired, run `samebits readmit RUN {shlex.join(barred)}`."
+        if state.latest:
+            text += (
+                " To go on here from weights that may be wrong, run `samebits fork"
+                f" RUN/{state.latest.folder} CONFIG --run NEW`, and train NEW."
+            )
+        raise Diverged(text)
+
     def given_up(self, reason: str, state: RunState) -> tuple[Retired | None, str]:
         """The entry that lets training go on unproven, unless a step is disputed, and a notice."""
         began = self.amendments[-1].after or 0 if self.amendments else 0
@@ -65,6 +101,24 @@ class Recheck(NamedTuple):
         entry = Retired((), agreed=Agreement(began + 1, self.last, given_up=first))
         text = f"It was not possible {self.cause}: {reason}"
         return None if disputed_step(state) else entry, text
+
+
+def _only_its_cores_differed(machine: str, state: RunState) -> bool:
+    """Whether all the evidence is that this machine's hosts differed, with no verdict.
+
+    They then don't err alike, so they can check each other by changing places.
+    """
+    voids = open_voids(state)
+    is_barred = any(host.confirmed for void in voids for host in void.hosts)
+    return not (is_barred or state.rechecks.dispute) and all(v.machines == {machine} for v in voids)
+
+
+def unlogged_dispute(state: RunState) -> Retired | None:
+    """The entry for a dispute that an old release put only in an ending, which a start drops."""
+    step = disputed_step(state)
+    if not step or state.rechecks.dispute:
+        return None
+    return Retired((), disputed=Dispute(step, f"Step {step} has had two results.", ()))
 
 
 def next_recheck(state: RunState, damaged: Collection[Checkpoint]) -> Recheck | None:
@@ -114,9 +168,12 @@ class Comparison:
 
 
 class Ruling(NamedTuple):
-    """What to log of a redo. With a `failure` the job ends, and logs which step `differed`."""
+    """What to log of a redo. With a `failure` the job ends, and logs which step `differed`.
 
-    entry: Retired
+    With no `entry`, a suspect has agreed with the log, which shows nothing yet.
+    """
+
+    entry: Retired | None
     failure: m.Failure | None = None
     differed: int = 0
 
@@ -126,18 +183,23 @@ def judge(
     agreement: Agreement | None,
     redo: Dispute,
     can_call_a_witness: bool = False,
+    previous: Dispute | None = None,
 ) -> Ruling:
     """Rules on a `redo` that has differed from the log at its step, or has agreed up to it.
 
     `agreement` has the steps that a recheck found equal. Training's redo gives none.
+    `previous` is the last redo of the same steps, which the log may lack.
     """
     before = state.rechecks.dispute if disputed_step(state) else None
+    if agreement and not is_proof(state, agreement, redo, previous or before):
+        agreement = None
+    agreed = Ruling(Retired((), agreed=agreement) if agreement else None)
     if redo.agreed and not (before and before.hosts == redo.hosts):
-        return Ruling(Retired((), agreed=agreement))
+        return agreed
     if before:
         redo = _after(before, redo)
     if redo.agreed and redo.confirmed:
-        return Ruling(Retired((), agreed=agreement))
+        return agreed
     has_witness = has_a_witness(state, (hostname for _, hostname in redo.places))
     redo = replace(redo, confirmed=redo.confirmed and has_witness)
     if not (redo.agreed or _may_void(state, redo.step)):
@@ -147,6 +209,18 @@ def judge(
     if not (has_witness or can_call_a_witness or redo.agreed):
         return stop(state, redo, agreement)
     return Ruling(Retired((), agreed=agreement, disputed=redo))
+
+
+def is_proof(
+    state: RunState, agreement: Agreement, redo: Dispute, previous: Dispute | None
+) -> bool:
+    """Whether `redo` ran on no suspect, or has agreed a second time with all in other places."""
+    suspects = suspected_for(state, agreement.first, agreement.last)
+    if suspects.isdisjoint(machine_of(hostname) for _, hostname in redo.places):
+        return True
+    if not (previous and previous.agreed and redo.agreed):
+        return False
+    return all_have_moved(previous, redo)
 
 
 def _may_void(state: RunState, step: int) -> bool:
@@ -213,8 +287,10 @@ def not_finite(step: int) -> str:
     return f"Step {step} was redone and is not finite, but the log has a finite result."
 
 
-def describe(entry: Retired) -> str:
+def describe(entry: Retired | None) -> str:
     """What to tell the user of a ruling that lets the job go on."""
+    if not entry:
+        return "A suspect took part in that recheck, so the hosts repeat it in other places."
     if not entry.disputed:
         return "The rechecked steps agree with the log."
     if entry.disputed.confirmed:
