@@ -77,10 +77,11 @@ def test_a_writer_that_loses_an_old_slot_hides_no_rewind(s3_url, wrote_its_head,
     assert samebits.status(s3_url).step == samebits.verify(s3_url).step == 1
 
 
-def test_verify_accuses_no_checkpoint_that_was_saved_after_a_void(tmp_path):
+def test_verify_accuses_no_checkpoint_that_was_saved_after_a_void(tmp_path, monkeypatch):
     train(tmp_path, 4, 6)
     found = survey(store := open_store(tmp_path))
     void_after(tmp_path, 4)
+    monkeypatch.setenv("NODE_NAME", "another")
     train(tmp_path, 10)
     samebits.prune(tmp_path, [4])
     assert check_run(store, found, None).problems == ()

@@ -49,7 +49,7 @@ def unproven(run: str, result: Verification) -> Refused:
     return Refused(
         printable(
             f"{run} is intact, but unproven: {reasons} Training the run with that evidence "
-            "rechecks its steps, and `samebits replay` checks any."
+            "on other machines rechecks its steps, and `samebits replay` checks any."
         )
     )
 
