@@ -52,3 +52,16 @@ Every start and every collection now writes it.
 What remains takes a kill or a failed write at that moment, no start or collection since, and then the restore of an older log. It is true that no evidence is
 then left. But that follows from writing the entry first, and is no law: the note could come first, if readers and starts could tell it from that of a lost entry.
 The run then trains on wrong weights in silence, so this is an open wrong answer, though a remote one.
+
+## Changed when suspects stopped proving their own steps
+
+Their author lists these. Nobody else has checked them yet.
+
+| Test | It demanded | Now |
+|---|---|---|
+| `test_sound_steps_are_proven_by_a_sound_machines_recheck` | The steps' own machine settles a dispute. | `test_sound_steps_are_proven_by_a_machine_that_did_not_compute_them`: that machine is refused, and a third must then meet every old demand. |
+| `test_nor_can_the_other_hosts_of_the_barred_ones_machine` | They recheck, differ, and end with no step cleared. | They wait, with the run unproven and no step added. Sound machines must still mend it. |
+| `test_nothing_builds_on_the_wrong_steps_of_a_reference_that_failed` | The same machine differs twice, and finishes after a rewind. | Its second start is refused. Another machine differs, and finishes. |
+| `tests/cluster/test_voiding.py`, `bad_cores.py` | Hosts on the barred one's machine mend the run. | Sound hosts have other machines' names. In the test, one still shares the bad one's. |
+| The fixtures of `test_restores.py`, and one test in `test_old_views.py` | One machine goes on after a void that names nobody. | Each start has a new machine's name. No demand changed. |
+| The simulator's `machines` | Hosts in doubt don't train alone. | Stricter: it goes by machine, and no contradicted machine may prove a wrong step of its own. |

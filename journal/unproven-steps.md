@@ -74,7 +74,7 @@ So no unproven step went without a recheck because of a restart or a lost entry.
 | 1320 | The step's own machine, alone. Another had redone step 45 differently and ended with code 4. | The guide states this limit. But it defeats the rule: the agreement also lifted the doubt on steps 43 and 44, which nothing had checked, and blamed the sound machine. | **Yes.** The log has both machines' names. Starting the job again where it first ran is enough to cause it. |
 | 1391 | `m1/2` alone, after `m1/0` and `m1/1` had differed from `m2`. The job itself left those two idle. It agreed with step 21, and trained 23 more. | **Yes.** A machine that differed from another is not to train alone, and the guide speaks of the suspect *machine*. The code goes by hostname, and so does the simulator's rule. | **Yes.** |
 
-So "the guide states that limit" was too easy an answer for the last two. Both are open. A trial of two small rules mended them:
+So "the guide states that limit" was too easy an answer for the last two. A trial of two small rules mended them:
 
 - `doubt_among` refuses hosts that are all on a machine which differed from another, whichever of its hosts they are. Seed 1391 then finishes right.
 - `judge` ends the job with code 4 if the only agreement with a disputed step is from one machine that computed unproven steps, and another machine differed. Seed 1320 then doesn't finish on wrong weights.
@@ -83,8 +83,40 @@ With both, 541 of the 600 finished, 167 of them wrong, and only the first six se
 So the second rule fails `test_sound_steps_are_proven_by_a_sound_machines_recheck`, which demands just that. The log can't tell that test's case from seed 1320, so it is a choice between the two.
 My first try asked only who had computed the disputed step. The log didn't know, since that step was unsaved and its gap had no machine's name.
 
-The first rule is on main. The second is [a patch](experiments/no-recheck-by-the-steps-own-machine.patch), so seed 1320 is still open. By "know, or ask" it should win, since it costs only
-a third machine. It waits for that test to be replaced and checked, and for a run on real processes.
+The first rule went to main as it was. The second became the rule below.
+
+## Whose recheck counts
+
+The trial refused one case: a lone author, on a disputed step, after another machine had differed. Asking how else a machine could agree with itself gave five more:
+
+- It is back in its old place, beside any other machine. The leader even tries to give hosts their old places.
+- Its steps were never saved or spot-checked, so the state had no name for them.
+- A user rewinds past the disputed step, and the machine then rechecks the steps before it.
+- One of its hosts is barred, and its others recheck (seed 1368).
+- Release 0.4.0 put the dispute only in an ending, which the next generation's entry drops. It is now logged as a dispute first.
+
+So the rule asks who is suspected for the steps, and not what the evidence was. Each generation's entry hands on the `authors`. A new key in the folded state would have changed the fold of old logs.
+
+| A recheck with a suspect | Why not, or why |
+|---|---|
+| Never counts | One passing error in a redo makes every machine of the job a suspect, and the job would need a whole new fleet. |
+| Counts if any other machine took part | The first case above. |
+| Counts on a lone machine, but then ends the job | The trial did that. A user waits for up to 1,000 steps, only to be refused. |
+| **Is refused on a lone machine, and otherwise must agree twice, with all in other places** | Chosen. It is the argument that already decides a void. The first agreement is only in the leader's memory, so a new leader begins again. |
+
+Three cases let a machine recheck its own steps alone. It has passed the self-test that it had failed, so the fault in evidence is gone. A user has readmitted it. Or its hosts differed only from each other, with no verdict, so they don't err alike.
+
+| `machines`, seeds 1000 to 1599 | Before | After |
+|---|--:|--:|
+| finished with no replay by a person | 547 | 540 |
+| finished on wrong weights | 170 | 166 |
+| of those, with later evidence | 8 | 5 |
+
+The first figure before is from the first table, and the others from commit 3ef6a173. The five are the seeds with a second machine that has the very same fault.
+
+On real processes, a machine whose update kernel flipped one bit trained to step 6, and another then differed at step 5. Started again on the first, the old code trained on and `verify` gave code 0. Now the start is refused, and `verify` gives code 2.
+
+The price is that a job on one machine no longer repairs itself after a bar, and that a sound machine can't settle a dispute over its own steps alone.
 
 ## What it costs
 
