@@ -46,3 +46,10 @@ Three details each close a hole:
 - Amendments have another order: a checkpoint's `run.json` has them before its manifest exists. One that no checkpoint has followed is lost with the log, as steps are.
 - `recover` repeats only voids that files beside the checkpoints show already. Its own choice of a step is in the log alone.
 - A failed self-test, or a step with two results, that has not led to a void has no file of its own beside the checkpoints. A restored log forgets that doubt.
+
+## Checked
+
+- `tests/store/test_intents.py` cuts a void and a rewind short at each request, with no restore and with two older logs. Without intents, all 12 of those cases fail.
+- The simulator ran seeds 5000 to 5599 of `wrong`, `search`, `machines` and `commands`. On odd seeds, a probe also cut voids short at a random request, and killed half of those leaders.
+  That made 3,086 voids and 1,184 cuts. Four schedules stalled, since the probe's kills left fewer than `min_hosts`. With each killed host replaced, they barred the bad one and finished right.
+- In 13 schedules that ended in a failure, the intent of a logged void was left. It does no harm, and the next start deletes it.
