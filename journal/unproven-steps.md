@@ -123,3 +123,23 @@ The price is that a job on one machine no longer repairs itself after a bar, and
 A bar costs one more generation, and the steps since the checkpoint are computed twice. A fault that had escaped the checks costs up to 1,000 steps.
 A recheck that release 0.4.0 had half done begins again. A rewind to before an old void makes its suspect's steps unproven again, until one recheck.
 Each start or export of a fork opens its parent's log, and reads all of it if that parent has had a void or a rewind.
+
+## No bound on a suspect's steps
+
+The bound of 1,000 steps was there for cost, and since `self_tests.saved` forgets older stays. But it also decided what was called proven. In a run of 1,010 steps, a machine
+computed steps 3 and 4 wrongly, and failed a self-test at the end. `export` passed the weights. So the bound is gone.
+
+| Option | Why not, or why |
+|---|---|
+| Recheck 1,000 steps, and leave older ones unproven | The refusal would have no way out. |
+| Only delete the bound | Old steps have no machine on record, so any newcomer's bad install would have the whole run rechecked. |
+| Let `self_tests.saved` forget nothing | A reader compares each stored state with its own fold, so long runs of 0.4.0 would be called damaged. |
+| **Let a generation's `authors` forget nothing** | Chosen. It is part of the entry, so no fold of an old log changes. |
+
+Agreements are kept for good too, or the first redone step after a recheck would drop those of old steps. A void still goes back at most 1,000 steps, and a recheck finds what is older.
+
+It costs time and space. A suspect's uncleared steps are all computed again: without spot checks, or on spot hosts, that is about all of its time in the job. With no suspect it can be the whole run.
+In a made-up state of 100,000 steps and 5,000 stays, `authors` takes 159 kB in each entry that has the state, and `unproven_steps` takes 0.07 s.
+If that size matters, each generation could log only its own stay, and the leader could collect a suspect's from the log when it logs the evidence.
+
+With `STEPS_REMEMBERED` set to 8, seeds 1000 to 1199 of `machines` broke none of the simulator's rules, before or after. 55 finished on wrong weights before, and 54 after.

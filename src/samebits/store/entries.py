@@ -167,7 +167,7 @@ class Generation(Struct, frozen=True, tag="generation"):
     marks: dict[str, Number] = {}
     cores: dict[str, tuple[str, ...]] = {}
     workers: tuple[str, ...] = ()  # the hostnames of those with ranks, spot-checked or not
-    authors: tuple[Gap, ...] = ()  # the recent steps that each machine committed before it
+    authors: tuple[Gap, ...] = ()  # the steps that each machine committed before it
 
     @property
     def hostnames(self) -> dict[str, None]:

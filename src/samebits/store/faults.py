@@ -19,8 +19,8 @@ from samebits.text import first_few
 Count = Annotated[int, Meta(ge=0, lt=2**62)]
 Span = tuple[Count, Count]  # a first and a last step
 
-# A machine that comes back and is then found wrong answers for what it did before it left, but not
-# for ever: its fault is far more likely to be new, and the whole run would be redone.
+# A machine that comes back and is then found wrong has its earlier steps voided, but only this far
+# back, since its fault is far more likely to be new. Its older steps are rechecked instead.
 STEPS_REMEMBERED = 1000
 MOST_NAMED = 40  # ranges of steps in one line
 

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from msgspec import Struct
 from msgspec.structs import replace
 
-from samebits.store.faults import STEPS_REMEMBERED, Count, Suspect, share_cores
+from samebits.store.faults import Count, Suspect, share_cores
 
 
 class Agreement(Struct, frozen=True, omit_defaults=True):
@@ -48,7 +48,7 @@ class Dispute(Struct, frozen=True):
 
 
 class Rechecks(Struct, frozen=True, omit_defaults=True):
-    """The recent agreements, and the last dispute since a step was committed.
+    """The agreements, and the last dispute since a step was committed.
 
     `given_up` is the first unproven step that training went on from, or 0.
     """
@@ -80,10 +80,6 @@ class Rechecks(Struct, frozen=True, omit_defaults=True):
             if not any(share_cores(one, other) for one in accused for other in each.machines)
         )
         return replace(self, agreements=tuple(trusted))
-
-    def after_commit(self, step: int) -> "Rechecks":
-        recent = (each for each in self.agreements if each.last >= step - STEPS_REMEMBERED)
-        return Rechecks(tuple(recent), None, self.given_up)
 
     def after_rewind(self, step: int, is_void: bool) -> "Rechecks":
         """A user's rewind checks nothing, so a dispute outlasts its step as evidence."""

@@ -125,7 +125,7 @@ def _advance(state: RunState, entry: Steps) -> RunState:
         state = replace(state, checks=state.checks.after_pass(passed, state.current.hostnames))
     if state.self_tests.failed:
         state = replace(state, self_tests=replace(state.self_tests, failed=()))
-    state = replace(state, rechecks=state.rechecks.after_commit(position), rechecked=None)
+    state = replace(state, rechecks=replace(state.rechecks, dispute=None), rechecked=None)
     if (fed := entry.records[-1].fed) and position >= state.step:
         state = replace(state, fed=(position, fed))
     checks = state.checks.after_step(position)

@@ -1,8 +1,8 @@
 """Which committed steps are unproven, after evidence of a wrong result. No I/O.
 
 The evidence is a void, a failed self-test, or a step with two results. It casts doubt on each of
-its suspects' recent steps that no spot check has cleared, and on their last step, since a fault
-may have escaped the checks. A step with no machine on record counts as theirs.
+its suspects' steps that no spot check has cleared, however old, and on their last step, since a
+fault may have escaped the checks. A step with no machine on record counts as theirs.
 
 Hosts recheck these steps before they commit another, and readers neither pass nor accuse them.
 """
@@ -23,15 +23,14 @@ def unproven_steps(state: RunState) -> set[int]:
     agreements = state.rechecks.agreements
     proven = _steps(Gap(each.first, each.proven) for each in agreements)
     covered = _steps(Gap(each.first, each.last) for each in agreements)
-    oldest = max(state.first_step, state.step - STEPS_REMEMBERED)
-    recent = set(range(oldest + 1, state.step + 1)) - (covered - proven)
+    steps = set(range(state.first_step + 1, state.step + 1)) - (covered - proven)
     suspects = _suspects(state)
-    theirs = recent - _work_of_others(state, suspects, oldest)
-    doubted = theirs & _unchecked(state, suspects, oldest)
+    theirs = steps - _work_of_others(state, suspects)
+    doubted = theirs & _unchecked(state, suspects)
     for last in state.step, *_last_saved_by_failed_machines(state):
         doubted.update(sorted(step for step in theirs if step <= last)[-1:])
     if (voids := open_voids(state)) and not voids[0].hosts:  # The step after it was wrong.
-        doubted.update(sorted(recent)[-1:])
+        doubted.update(sorted(steps)[-1:])
     if disputed := disputed_step(state):
         doubted.add(disputed)
     return doubted - covered
@@ -74,20 +73,24 @@ def why_unproven(state: RunState, step: int) -> str | None:
 
 
 def authors(state: RunState) -> tuple[Gap, ...]:
-    """The recent committed steps, saved or not, that each machine had a part in."""
+    """The committed steps, saved or not, that each machine had a part in.
+
+    Those with no machine may have had others, which release 0.4.0 has forgotten.
+    """
     stays = list(state.self_tests.saved)
     if current := state.current:
         first = current.checkpoint.step + 1 if current.checkpoint else 1
-        stays += current.authors
+        forgotten = Gap(state.first_step + 1, min(first - 1, state.step - STEPS_REMEMBERED))
+        stays += current.authors or [forgotten]
         stays += [Gap(first, state.position, name) for name in current.workers or current.hostnames]
-    recent = (stay for stay in stays if stay.last >= state.step - STEPS_REMEMBERED)
-    return joined(replace(stay, last=min(stay.last, state.step)) for stay in recent)
+    return joined(replace(stay, last=min(stay.last, state.step)) for stay in stays)
 
 
 def suspected_for(state: RunState, first: int, last: int) -> set[str]:
     """The machines that the evidence is against, and that computed an unproven step of these."""
     steps = {step for step in unproven_steps(state) if first <= step <= last}
-    machines = {machine_of(stay.machine) for stay in authors(state) if steps & _steps([stay])}
+    stays = (stay for stay in authors(state) if stay.first <= last and first <= stay.last)
+    machines = {machine_of(stay.machine) for stay in stays if steps & _steps([stay])}
     if _suspects(state) is None:
         return machines
     # A machine that was readmitted is repaired, and one that now passes its self-test is too.
@@ -114,17 +117,20 @@ def _is_suspect(hostname: str, suspects: Collection[str] | None) -> bool:
     return suspects is None or any(share_cores(hostname, other) for other in suspects)
 
 
-def _work_of_others(state: RunState, suspects: Collection[str] | None, oldest: int) -> set[int]:
+def _work_of_others(state: RunState, suspects: Collection[str] | None) -> set[int]:
     """The steps that the log knows no suspect to have had a part in."""
-    stays = [replace(stay, first=max(stay.first, oldest)) for stay in state.self_tests.saved]
-    return _steps(stays) - _steps(stay for stay in stays if _is_suspect(stay.machine, suspects))
+    stays = authors(state)
+    theirs = (stay for stay in stays if not stay.machine or _is_suspect(stay.machine, suspects))
+    # `self_tests.saved` says whose results the checkpoints hold, but only for recent steps.
+    old = (replace(stay, last=min(stay.last, state.step - STEPS_REMEMBERED)) for stay in stays)
+    return _steps([*state.self_tests.saved, *old]) - _steps(theirs)
 
 
-def _unchecked(state: RunState, suspects: Collection[str] | None, oldest: int) -> set[int]:
+def _unchecked(state: RunState, suspects: Collection[str] | None) -> set[int]:
     """The steps that no sweep has cleared, but for those that only await another machine's."""
     checks = state.checks
     gaps = (gap for gap in checks.gaps if not gap.machine or _is_suspect(gap.machine, suspects))
-    spans = replace(checks, gaps=tuple(gaps)).unchecked(oldest, state.step)
+    spans = replace(checks, gaps=tuple(gaps)).unchecked(state.first_step, state.step)
     return _steps(Gap(*span) for span in spans)
 
 

@@ -1,0 +1,74 @@
+"""Evidence against a machine casts doubt on its unchecked steps, however old they are."""
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits import nn
+from samebits.api import reference
+from samebits.cluster.protocol.self_tests import entry_for
+from samebits.reference.trainer import Reference
+from samebits.store import RunLog
+from samebits.store.faults import STEPS_REMEMBERED, Suspect
+from samebits.store.unproven import unproven_steps
+
+SETTINGS = {"cluster.spot_checks": 0}
+
+
+class Line(nn.Module):
+    def __init__(self):
+        self.layer = nn.Linear(4, 1)
+
+    def forward(self, batch):
+        return nn.mse_loss(self.layer(batch["x"]), batch["y"])
+
+
+@pytest.fixture
+def train_on(tmp_path, monkeypatch):
+    x, real = np.arange(64).reshape(16, 4) / 64, Reference._update
+    job = samebits.Job(Line(), {"x": x, "y": x[:, :1]}, samebits.Train(STEPS_REMEMBERED + 10, 4))
+
+    def train(machine, until=None, wrongly=False):
+        with monkeypatch.context() as patch:
+            patch.setenv("NODE_NAME", machine)
+            if wrongly:
+                patch.setattr(Reference, "_update", lambda *x: real(*x[:-1], x[-1] * np.float32(2)))
+            samebits.train_reference(job, tmp_path / "run", until=until, overrides=SETTINGS)
+        return tmp_path / "run"
+
+    return train
+
+
+def unproven_after_a_failed_self_test(run, machine):
+    log = RunLog.open(run)
+    if entry := entry_for(Suspect(machine, machine, False), log.state.generation, "", log.state):
+        assert log.append(entry)
+    return unproven_steps(log.state)
+
+
+def test_old_wrong_steps_do_not_pass(train_on, tmp_path):
+    train_on("first", 2)
+    train_on("bad", 4, wrongly=True)
+    run = train_on("good")
+    unproven = unproven_after_a_failed_self_test(run, "bad")
+    with pytest.raises(samebits.Refused, match="unproven"):
+        samebits.export(run, tmp_path / "export")
+    assert unproven == {3, 4}
+    with pytest.raises(samebits.Diverged, match="Step 3 was redone"):
+        train_on("good")
+    assert not samebits.verify(run).ok
+
+
+def test_old_sound_steps_pass_after_a_recheck(train_on):
+    train_on("bad", 4)
+    run = train_on("good")
+    assert not unproven_after_a_failed_self_test(run, "newcomer")
+    assert unproven_after_a_failed_self_test(run, "bad") == {1, 2, 3, 4}
+    assert not samebits.verify(run).ok
+    assert samebits.verify(train_on("good")).ok
+
+
+def test_old_steps_that_release_0_4_0_logged_may_be_any_machines(train_on, monkeypatch):
+    monkeypatch.setattr(reference, "authors", lambda state: ())
+    train_on("bad", 4)
+    assert unproven_after_a_failed_self_test(train_on("good"), "bad") == {1, 2, 3, 4}
