@@ -7,7 +7,7 @@ import pytest
 
 from samebits.errors import Refused
 from samebits.store import open_store
-from samebits.store.once import check_once
+from samebits.store.once import check_once, finish_in_turns
 
 
 def test_hosts_wait_for_the_first_even_past_the_time_out(tmp_path):
@@ -42,3 +42,20 @@ def test_a_host_that_died_in_its_check_is_not_waited_for(tmp_path):
     store.create("check", [b"3"])
     check_once(store, "check", 0.05, lambda: checked.append(True))
     assert checked
+
+
+@pytest.mark.parametrize("left", [b"3", b"failed", b"passed"])
+def test_a_single_host_takes_over_work_that_another_left_undone(left, tmp_path):
+    done, store = [], open_store(tmp_path)
+    store.create("copy.0", [left])
+
+    def work():
+        threading.Event().wait(0.3)
+        done.append(True)
+
+    def host(_):
+        finish_in_turns(store, "copy", 2.0, work, lambda: bool(done))
+        return len(done)
+
+    with ThreadPoolExecutor(4) as hosts:
+        assert list(hosts.map(host, range(4))) == [1] * 4

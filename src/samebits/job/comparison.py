@@ -16,9 +16,10 @@ from samebits.calls.gradients import Writer
 from samebits.calls.group import Alone
 from samebits.graph.graph import Graph, needed_nodes
 from samebits.graph.nodes import ParameterInfo
+from samebits.job.segment_passes import passes_by_segment
 from samebits.models.pytorch.calls import sample
 from samebits.results import metrics
-from samebits.runtime.program import Forward, Program
+from samebits.runtime.program import Forward
 from samebits.runtime.targets import any_target
 
 Results = dict[str, Array]  # by their names in the log, or by what a message calls them
@@ -89,43 +90,41 @@ def results_of(
     with_output: bool,
 ) -> Results:
     """Of a float32 graph whose leaves have one row. `rows_of` gives each parameter's values."""
-    working = {}
-    for info in graph.parameters:
-        rows = rows_of(info)
-        if info.shape != rows.shape:
-            rows = np.concatenate([rows, np.zeros_like(rows, shape=info.shape)[info.rows :]])
-        working[info.name] = np.require(rows, np.float32, ("C", "ALIGNED"))
     count = len(next(iter(batch.values())))
-    each = [{name: batch[name][at : at + 1] for name in batch} for at in range(count)]
+    rows = [{name: batch[name][at : at + 1] for name in batch} for at in range(count)]
+    names = {at: f"{CHOICES}{at}" for at in _tops(graph, [graph.loss])}
+    if with_output and graph.output is not None:
+        names[graph.output] = "output"
+    by_row: dict[str, list[Array]] = {name: [] for name in names.values()}
+
+    def take(node: int, row: int, value: Array) -> None:
+        kept = sample(value, row, count) if node == graph.output else value.copy()
+        by_row[names[node]].append(kept)
+
     sketches = _Sketches(graph)
-    program = Program(graph, 1, Alone(), working, recompute=True)
-    totals, named = [], []
-    for row in each:
-        totals.append(program.run(row, 0, 0, sketches))
-        named += metrics.of_pass(program.metrics())
-    del program
+    totals, named = passes_by_segment(graph, rows_of, rows, sketches, names, take)
     sums = metrics.add_by_name(named)
     targets = metrics.divisor(graph, sums, sum(count for _, count in totals)) or 1
     results = {"loss": np.array(sum(float(loss) for loss, _ in totals) / targets)}
     results |= {name: np.nan_to_num(np.array(x)) for name, x in metrics.means(graph, sums).items()}
-    if with_output and graph.output is not None:
-        forward = Forward(graph, [graph.output], 1, Alone(), working)
-        samples = [sample(forward.run(row)[0], at, count) for at, row in enumerate(each)]
-        results["output"] = np.concatenate(samples)
-    by_row = [choices_of(graph, working, row, [graph.loss]) for row in each]
-    results |= {f"{CHOICES}{at}": np.concatenate([x[at] for x in by_row]) for at in by_row[0]}
+    results |= {name: np.concatenate(values) for name, values in by_row.items()}
     trained = (x for x in graph.parameters if x.trainable)
     return results | {GRADIENT + x.name: sketches.sums[x.name][: x.rows] / targets for x in trained}
+
+
+def _tops(graph: Graph, results: Sequence[int]) -> list[int]:
+    """The `top` nodes that choose experts for these results."""
+    nodes = (graph.nodes[at] for at in needed_nodes(graph.nodes, results))
+    chosen = [node.inputs[2] for node in nodes if node.op == "expert_linear"]
+    behind = needed_nodes(graph.nodes, chosen) if chosen else []
+    return [at for at in behind if graph.nodes[at].op == "top"]
 
 
 def choices_of(
     graph: Graph, weights: Mapping[str, Array], row: Mapping[str, Array], results: Sequence[int]
 ) -> dict[int, Array]:
     """For one row, the value of each `top` node that chooses experts for these results."""
-    nodes = (graph.nodes[at] for at in needed_nodes(graph.nodes, results))
-    chosen = [node.inputs[2] for node in nodes if node.op == "expert_linear"]
-    behind = needed_nodes(graph.nodes, chosen) if chosen else []
-    if not (tops := [at for at in behind if graph.nodes[at].op == "top"]):
+    if not (tops := _tops(graph, results)):
         return {}
     return dict(zip(tops, Forward(graph, tops, 1, Alone(), weights).run(row), strict=True))
 

@@ -1,4 +1,4 @@
-"""Starting weights from arrays in memory. A run keeps its own copy, since no file holds them."""
+"""Starting weights from arrays by name, of which a run keeps its own copy."""
 
 import copy
 import math
@@ -19,6 +19,8 @@ from samebits.data import Memo
 from samebits.errors import Refused
 from samebits.graph.nodes import Data, ParameterInfo
 from samebits.models.architecture import built_in_part
+from samebits.models.hf.tensors import transposed
+from samebits.models.lazy_arrays import LazyArray, lazy_values
 from samebits.models.places import Placed, SourceRows, given_places
 from samebits.models.vocabulary import can_grow, grown
 from samebits.text import first_few
@@ -71,6 +73,11 @@ def as_array(value: Any) -> NDArray[Any]:
     return np.array(array, np.float32 if array.dtype.kind == "f" else None, order="C")
 
 
+def _copy_of(value: Any) -> NDArray[Any] | LazyArray:
+    """Like `as_array`, but what is still in its file stays there."""
+    return lazy_values(value) or as_array(value)
+
+
 def _is_quantized(value: Any) -> bool:
     """Numbers of 8 bits stand for weights only with their scales."""
     dtype = getattr(value, "dtype", None)
@@ -80,7 +87,11 @@ def _is_quantized(value: Any) -> bool:
 def _pieces(array: NDArray[Any]) -> tuple[int, Iterator[NDArray[Any]]]:
     array = np.atleast_1d(array)
     rows = max(1, _PIECE_BYTES // max(1, array.itemsize * math.prod(array.shape[1:])))
-    return rows, (np.ascontiguousarray(array[at : at + rows]) for at in range(0, len(array), rows))
+    return rows, (_in_c_order(array[at : at + rows]) for at in range(0, len(array), rows))
+
+
+def _in_c_order(array: NDArray[Any]) -> NDArray[Any]:
+    return array if array.flags.c_contiguous else transposed(array.T)
 
 
 def _entry(array: NDArray[Any]) -> StoredArray:
@@ -98,9 +109,10 @@ class FromArrays:
     def __init__(self, arrays: Mapping[str, Any], aliases: Mapping[str, str] | None = None) -> None:
         self.origin: Table = {"kind": "stored"}
         self._aliases = dict(aliases or {})
-        self._arrays = {k: as_array(value) for k, value in arrays.items() if k not in self._aliases}
+        self._arrays = {k: _copy_of(value) for k, value in arrays.items() if k not in self._aliases}
         self._places: dict[str, SourceRows] = {}
         self._rows: dict[str, int] = {}
+        self._last: tuple[str, NDArray[np.float32]] | None = None
         self._buffers: Collection[str] = ()
         self._quantized = {name for name, value in arrays.items() if _is_quantized(value)}
         self.new_tensors: set[str] = set()  # those that aren't as the base model has them
@@ -117,12 +129,13 @@ class FromArrays:
     def lacks(self, name: str) -> bool:
         return name not in self or self._places[name].tensor in self.new_tensors
 
-    def arrays(self) -> dict[str, NDArray[Any]]:
+    def arrays(self) -> dict[str, NDArray[Any] | LazyArray]:
         return self._arrays
 
     def _copy(self) -> Self:
         twin = copy.copy(self)
         vars(twin).pop("index", None)
+        twin._last = None
         return twin
 
     def renamed(self, names: Mapping[str, str]) -> Self:
@@ -153,7 +166,7 @@ class FromArrays:
             for name in {f"{prefix}embed.weight", f"{prefix}head.weight"} & meant._places.keys():
                 known = self._arrays[tensor := meant._places[name].tensor]
                 if can_grow(known.shape, needed):
-                    meant._arrays = meant._arrays | {tensor: grown(known, needed[0])}
+                    meant._arrays = meant._arrays | {tensor: grown(np.asarray(known), needed[0])}
                     meant.new_tensors = meant.new_tensors | {tensor}
         return meant
 
@@ -176,7 +189,7 @@ class FromArrays:
             )
 
     def _at(self, place: SourceRows) -> NDArray[Any]:
-        return place.rows_in(self._arrays[place.tensor])
+        return place.rows_in(np.asarray(self._arrays[place.tensor]))
 
     def fitted(self, parameters: Sequence[ParameterInfo]) -> "FromArrays":
         fitted = self._copy()
@@ -217,41 +230,45 @@ class FromArrays:
                     )
         return fitted
 
-    def _rest(self) -> dict[str, NDArray[Any]]:
+    def _rest(self) -> list[str]:
         taken = {part.tensor for part in self._places.values()}
-        return {name: array for name, array in self._arrays.items() if name not in taken}
+        return [name for name in self._arrays if name not in taken]
 
     def rest(self, name: str) -> NDArray[Any]:
         """One of the source's tensors that no parameter takes."""
-        return self._arrays[name]
+        return np.asarray(self._arrays[name])
 
     @property
     def unused(self) -> list[str]:
         tied = {place.tensor for name in self._rows for place in self.tied.get(name, ())}
-        return sorted(self._rest().keys() - set(self._buffers) - tied)
+        return sorted(set(self._rest()) - set(self._buffers) - tied)
 
     def _stored(self, name: str) -> NDArray[np.float32]:
         return self._at(self._places[name])[: self._rows[name]].astype(np.float32, copy=False)
 
     def read(self, name: str, start: int, stop: int) -> NDArray[np.float32]:
-        return np.array(self._stored(name)[start:stop], order="C")
+        """Callers go through a parameter in blocks, so it is kept until its last row is read."""
+        last = self._last
+        whole = last[1] if last and last[0] == name else self._stored(name)
+        self._last = (name, whole) if stop < len(whole) else None
+        return np.array(whole[start:stop], order="C")
 
     @cached_property
     def index(self) -> WeightsIndex:
         return WeightsIndex(
             {name: _entry(self._stored(name)) for name in self._rows},
             {name: self._places[name] for name in self._rows},
-            {name: _entry(array) for name, array in self._rest().items()},
+            {name: _entry(self.rest(name)) for name in self._rest()},
             {name: array.shape for name, array in self._arrays.items()},
             self._aliases,
         )
 
     def pieces(self) -> Iterator[tuple[str, NDArray[Any]]]:
         """The pieces that the index names, with their hashes."""
-        arrays = [(self.index.parameters[name], self._stored(name)) for name in self._rows]
-        arrays += [(self.index.rest[name], array) for name, array in self._rest().items()]
-        for entry, array in arrays:
-            yield from zip(entry.pieces, _pieces(array)[1], strict=True)
+        for name, entry in self.index.parameters.items():
+            yield from zip(entry.pieces, _pieces(self._stored(name))[1], strict=True)
+        for name, entry in self.index.rest.items():
+            yield from zip(entry.pieces, _pieces(self.rest(name))[1], strict=True)
 
     def seal(self, memo: Memo | None = None) -> str:
         return blake3(self.index.encode()).hexdigest()

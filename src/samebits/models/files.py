@@ -3,22 +3,20 @@
 from pathlib import Path
 from typing import Any
 
-import numpy as np
 from numpy.typing import NDArray
 
 from samebits.config import Table
 from samebits.data import hub
-from samebits.errors import Refused
 from samebits.models.arrays import QUANTIZED, FromArrays
 from samebits.models.hf.folder import CONFIG, PROVENANCE
 from samebits.models.hf.load import WEIGHTS, link_outside, weight_files
-from samebits.models.hf.tensors import ALL_TYPES, read_header, upcast
-from samebits.userfiles import opened
+from samebits.models.lazy_arrays import LazyArray, are_too_large_to_hold, arrays_in
 
 
 def from_files(path: Path) -> FromArrays:
     """Starting weights from a safetensors file, or from a folder of them."""
-    weights = FromArrays(read_arrays(path))
+    lazy = _lazy_arrays(path)
+    weights = FromArrays(lazy if are_too_large_to_hold(lazy.values()) else read_arrays(path))
     folder = path if path.is_dir() else path.parent
     provenance = _provenance(folder)
     exported = (path / WEIGHTS if path.is_dir() else path).name in provenance.get("files", ())
@@ -31,27 +29,22 @@ def from_files(path: Path) -> FromArrays:
 
 
 def read_arrays(path: Path) -> dict[str, NDArray[Any]]:
+    return {name: array.read() for name, array in _lazy_arrays(path).items()}
+
+
+def _lazy_arrays(path: Path) -> dict[str, LazyArray]:
     """Every tensor by name. An export's `RowLinear` weights are transposed to [outputs, inputs]."""
     folder = path if path.is_dir() else path.parent
     arrays = {}
     for file in weight_files(path) if path.is_dir() else [path]:
-        transposed = _by_inputs(folder, file)
-        with opened(file) as stream:
-            for name, entry in read_header(file)[1].items():
-                start, stop = entry.data_offsets
-                if entry.dtype not in ALL_TYPES:
-                    raise Refused(
-                        f"{name} in {file} is {entry.dtype}. Supported: {', '.join(ALL_TYPES)}."
-                    )
-                stream.seek(start)
-                try:
-                    array = np.frombuffer(stream.read(max(stop - start, 0)), ALL_TYPES[entry.dtype])
-                    array = array.reshape(entry.shape)
-                except ValueError:
-                    raise Refused(f"{file} has a damaged header, at {name}.") from None
-                array = upcast(array) if entry.dtype == "BF16" else array
-                arrays[name] = array.T if name in transposed else array
+        by_inputs = _by_inputs(folder, file)
+        for name, array in arrays_in(file).items():
+            arrays[name] = _transposed(array) if name in by_inputs else array
     return arrays
+
+
+def _transposed(array: LazyArray) -> LazyArray:
+    return LazyArray(array.shape[::-1], array.dtype, lambda: array.read().T)
 
 
 def _provenance(folder: Path) -> Table:

@@ -110,12 +110,13 @@ class FromAdapter(FromArrays):
             parts = [name for name, part in self._places.items() if part.tensor == tensor]
             parts.sort(key=lambda name: self._places[name].start)
             flipped = any(self._places[name].transposed != (name in by_inputs) for name in parts)
-            whole = self._arrays[tensor].T if flipped else self._arrays[tensor]
-            if (len(up), *down.shape[1:]) != whole.shape or up.shape[1:] != down.shape[:1]:
+            place = SourceRows(tensor, flipped)
+            shape = place.stored_shape(self._arrays[tensor].shape)
+            if (len(up), *down.shape[1:]) != shape or up.shape[1:] != down.shape[:1]:
                 raise Refused(f"The adapter in {self._folder} doesn't fit the shape of {tensor}.")
             scale = self._scale(lora.layer_of(tensor), len(down))
             if config is None:
-                product = np.empty(whole.shape, np.float32)
+                whole, product = self._at(place), np.empty(shape, np.float32)
                 kernels.matmul(product, up, down * np.float32(scale))
                 placed._arrays[tensor] = (whole + product).T if flipped else whole + product
                 continue

@@ -161,6 +161,8 @@ class Watch:
             return
         start = time.monotonic()
         again = self._changed_by(watched)
+        if again.keys().isdisjoint(changed):
+            return
         pause = 2 * (time.monotonic() - start) + _LEAST_PAUSE
         anyway = self._changed_by(partial(time.sleep, pause))
         for place, value in changed.items():

@@ -5,11 +5,13 @@ module's own mode, and the loss, the metrics and the output after `eval()`.
 """
 
 import copy
+import warnings
 from collections.abc import Mapping
 from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import ArrayLike
 
 from samebits import nn
 from samebits.arithmetic.floats import Array
@@ -34,6 +36,7 @@ from samebits.job.definition import Job
 from samebits.models.pytorch.calls import ONE_MODE
 from samebits.models.pytorch.model import Imported
 from samebits.nn.tape import REMEMBERS
+from samebits.reference.short_rows import cut_to, differ_only_in_length, short_fields
 from samebits.runtime.decoding import vocabulary
 from samebits.system import machine
 
@@ -53,10 +56,11 @@ def require_as_in_pytorch(job: Job) -> None:
         model.capture.require_any_batch(batch)
         if job.draft.train.ramp:
             _require_mean(job, model)
+    compared, graph = _for_short_rows(job, model) or (model, job.graph)
     threads = using_threads(machine.core_count())
     with model.eager.as_captured(), model.capture.in_linear_time(), threads:
-        check = partial(_check, job, model, model.eager.set_weights(job.draft.train.precision))
-        most = most_rows(job.graph)
+        check = partial(_check, job, compared, model.eager.set_weights(job.draft.train.precision))
+        most = most_rows(graph)
         for rows in sorted({min(most, 2), most}):
             try:
                 check(rows)
@@ -67,6 +71,28 @@ def require_as_in_pytorch(job: Job) -> None:
     with model.eager.as_captured():
         model.eager.require_one_mode(model.capture)
     job.unchecked.model = None
+
+
+def _for_short_rows(job: Job, model: Imported) -> tuple[Imported, Graph] | None:
+    """A large model of transformers on shorter rows, with its graph, if only the length differs."""
+    if not model.on_tokens or model.has_own_code():
+        return None
+    if not (fields := short_fields(job.graph, model.fields)):
+        return None
+    try:
+        short = model.with_fields(fields, job.graph.batch)
+        graph = _plain_graph(job, short, job.graph.batch)
+    except Refused:
+        return None
+    if not differ_only_in_length(_plain_graph(job, model, job.graph.batch), graph):
+        return None
+    lengths = [each["inputs"].shape[0] for each in (fields, model.fields)]
+    warnings.warn(
+        f"The model is large, so it is compared with PyTorch on {lengths[0]:,} of a row's "
+        f"{lengths[1]:,} tokens. Both lengths give the same operations and constants.",
+        stacklevel=2,
+    )
+    return short, graph
 
 
 def _require_documents_apart(graph: Graph) -> None:
@@ -103,9 +129,11 @@ def _resized(model: Imported, rows: int) -> Imported:
     return resized
 
 
-def _check(job: Job, model: Imported, weights: Mapping[str, Array], rows: int) -> None:
+def _check(job: Job, model: Imported, weights: Mapping[str, ArrayLike], rows: int) -> None:
     train, order = job.draft.train, job.draft.order(job.data, Span(0, ROWS_SEARCHED + rows))
     batch = rows_with_a_target(job.graph, job.data.read, order, rows)
+    if model.fields != job.data.fields:
+        batch = cut_to(model.fields["inputs"].shape[0], batch)
     if model.packs_rows(job.data.fields):  # PyTorch takes each row as one document.
         batch = {**batch, "documents": np.zeros_like(batch["documents"])}
     graph = _plain_graph(job, model, train.batch)
@@ -144,7 +172,7 @@ def _plain_graph(job: Job, model: Imported, batch: int) -> Graph:
     unbalanced = copy.copy(model)
     unbalanced.balancing_loss = 0.0
     plain = {"precision": "fp32", "gradients": "fp32", "delay": 0, "leaf_rows": 1, "ramp": ()}
-    graph = nn.trace(unbalanced, job.data.fields, replace(job.draft.train, batch=batch, **plain))
+    graph = nn.trace(unbalanced, model.fields, replace(job.draft.train, batch=batch, **plain))
     model.predicted = unbalanced.predicted  # PyTorch's output must be this graph's.
     nodes = [
         replace(node, floats=(*node.floats[:-1], 0.0))
@@ -160,12 +188,12 @@ def _as_stored(model: Imported, info: ParameterInfo, source: Array) -> Array:
 
 
 def _in_samebits(
-    graph: Graph, model: Imported, weights: Mapping[str, Array], batch: Mapping[str, Array]
+    graph: Graph, model: Imported, weights: Mapping[str, ArrayLike], batch: Mapping[str, Array]
 ) -> Results:
     """Without dropout, one pass gives the results of both modes."""
 
     def rows_of(info: ParameterInfo) -> Array:
-        return _as_stored(model, info, weights[model.places[info.name].tensor])
+        return _as_stored(model, info, np.asarray(weights[model.places[info.name].tensor]))
 
     return results_of(graph, rows_of, batch, with_output=bool(model.predicted))
 

@@ -1,4 +1,4 @@
-"""A check that one host makes for all that start together."""
+"""A check or a copy that one host makes for all that start together."""
 
 import threading
 import time
@@ -20,6 +20,24 @@ def check_once(store: Store, name: str, timeout: float, check: Callable[[], None
     """
     if not store.create(name, [b"0"]) and _passes(store, name, timeout):
         return
+    _with_beats(store, name, timeout, check)
+
+
+def finish_in_turns(
+    store: Store, name: str, timeout: float, work: Callable[[], None], is_done: Callable[[], bool]
+) -> None:
+    """Calls `work`, unless another host finishes it. If that fails, one other takes over."""
+    for turn in count():
+        if is_done():
+            return
+        if store.create(f"{name}.{turn}", [b"0"]):
+            _with_beats(store, f"{name}.{turn}", timeout, work)
+            return
+        _passes(store, f"{name}.{turn}", timeout)
+
+
+def _with_beats(store: Store, name: str, timeout: float, work: Callable[[], None]) -> None:
+    """The file `name` keeps changing while `work` runs, and then has its outcome."""
     done, outcome = threading.Event(), _FAILED
 
     def beat() -> None:
@@ -32,7 +50,7 @@ def check_once(store: Store, name: str, timeout: float, check: Callable[[], None
     beating = threading.Thread(target=beat)
     beating.start()
     try:
-        check()
+        work()
         outcome = _PASSED
     finally:
         done.set()

@@ -1,6 +1,7 @@
 """A run's own copy of starting weights that came from memory, in files named by their hashes."""
 
 from collections.abc import Iterator, Sequence
+from functools import partial
 from itertools import islice
 from typing import Any
 
@@ -17,8 +18,10 @@ from samebits.graph.nodes import ParameterInfo
 from samebits.models import Weights
 from samebits.models.arrays import FromArrays, StoredArray, WeightsIndex, kept_in_the_run
 from samebits.store.files import THREADS, Buffer, Store, as_bytes, in_threads, read_twice
+from samebits.store.once import finish_in_turns
 
 _MOST_BYTES = 1 << 32
+_FEW_PIECES = 256  # Copying so many takes less time than waiting for a host that has died.
 
 
 class StoredWeights:
@@ -110,23 +113,34 @@ def stored_weights(
 
 
 def keep_weights(store: Store, weights: Weights | None) -> Weights | None:
-    """Copies weights that no file holds to the run. The index goes last, which commits them."""
+    """Copies arrays, or another run's copy of them, to the run. One host copies large ones."""
     if not isinstance(weights, FromArrays | StoredWeights):
         return weights
-    fingerprint = weights.seal()
-    if store.size(f"weights/{fingerprint}") is None:
-        there = set(store.files("weights"))
+    fingerprint, copy = weights.seal(), partial(_copy, store, weights)
 
-        def keep(hash: str, data: Buffer) -> None:
-            name = f"weights/{hash}"
-            if hash in there:
-                if store.read(name, _MOST_BYTES) == bytes(as_bytes(data)):
-                    return
-                store.delete(name)
-            store.create(name, [data])
+    def is_kept() -> bool:
+        return store.size(f"weights/{fingerprint}") is not None
 
-        pieces: Iterator[tuple[str, Buffer]] = weights.pieces()
-        while some := dict(islice(pieces, THREADS)):
-            in_threads(lambda piece: keep(*piece), list(some.items()))
-        store.ensure(f"weights/{fingerprint}", weights.index.encode())
+    if sum(len(entry.pieces) for entry in weights.index.parameters.values()) > _FEW_PIECES:
+        finish_in_turns(store, f"cluster/weights/{fingerprint}", store.timeout, copy, is_kept)
+    elif not is_kept():
+        copy()
     return StoredWeights(store, fingerprint)
+
+
+def _copy(store: Store, weights: FromArrays | StoredWeights) -> None:
+    """The index goes last, which commits the pieces."""
+    there = set(store.files("weights"))
+
+    def keep(hash: str, data: Buffer) -> None:
+        name = f"weights/{hash}"
+        if hash in there:
+            if store.read(name, _MOST_BYTES) == bytes(as_bytes(data)):
+                return
+            store.delete(name)
+        store.create(name, [data])
+
+    pieces: Iterator[tuple[str, Buffer]] = weights.pieces()
+    while some := dict(islice(pieces, THREADS)):
+        in_threads(lambda piece: keep(*piece), list(some.items()))
+    store.ensure(f"weights/{weights.seal()}", weights.index.encode())

@@ -6,20 +6,21 @@ from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike
 
 from samebits.errors import Refused
 from samebits.models.arrays import as_array
+from samebits.models.lazy_arrays import unread_state
 
 
 @contextmanager
-def with_buffers(module: Any, arrays: Mapping[str, NDArray[Any]]) -> Iterator[None]:
+def with_buffers(module: Any, arrays: Mapping[str, ArrayLike]) -> Iterator[None]:
     """Inside this, `module` has the buffers that `load_state_dict(arrays)` would give it."""
-    saved = arrays.keys() & module.state_dict().keys()
+    saved = arrays.keys() & unread_state(module).keys()
     buffers = dict(module.named_buffers(remove_duplicate=False))
     loaded = {}
     for name in sorted(saved & buffers.keys()):
-        own, given = buffers[name], arrays[name]
+        own, given = buffers[name], np.asarray(arrays[name])
         if given.shape != own.shape:
             raise Refused(
                 f"The buffer {name} has the shape {given.shape} in the weights, but "

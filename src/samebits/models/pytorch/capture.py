@@ -378,8 +378,8 @@ class Capture:
             else:
                 self._sources.append(("input", {"name": next(names)}))
 
-    def again(self) -> "Capture":
-        return Capture(self._wrapped, self._fields)
+    def again(self, fields: Mapping[str, Field] | None = None) -> "Capture":
+        return Capture(self._wrapped, fields or self._fields)
 
     def calls(self, batch: int, known: Container[str]) -> tuple[Call, dict[str, Call]]:
         """The calls that give the module's loss and its metrics on `batch` rows."""

@@ -19,9 +19,11 @@ from torch.utils._python_dispatch import TorchDispatchMode
 
 from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
+from samebits.models.lazy_arrays import LazyArray, lazy_values
 from samebits.models.pytorch.calls import Call, sample
 from samebits.models.pytorch.capture import Capture, WithLoss, attributes_of, current_line
 from samebits.models.pytorch.gradients import steps_back
+from samebits.models.pytorch.lazy_tensors import LazyTensor
 from samebits.models.pytorch.memory import remembers
 from samebits.models.pytorch.near_ties import SameChoices
 from samebits.models.pytorch.own_loss import may_have_own_loss, require_causal, require_plain_loss
@@ -104,6 +106,8 @@ def _spilling(parameters: Iterable[Any]) -> Iterator[None]:
 
     def pack(x: Any) -> Callable[[], Any]:
         nonlocal room
+        if isinstance(x, LazyTensor):
+            return partial(torch.detach, x.detach())
         storage = x.untyped_storage()
         if storage not in kept and storage.nbytes() <= room:
             kept.add(storage)
@@ -279,7 +283,7 @@ class Eager:
             if any(map(may_have_own_loss, self._parts)):
                 require_plain_loss(self._wrapped.module, run, tensors)
 
-    def set_weights(self, precision: str) -> dict[str, Array]:
+    def set_weights(self, precision: str) -> dict[str, Array | LazyArray]:
         """Gives the module the weights for the comparison, and returns them."""
         self._ignored = {p.dtype for p in self._trains if precision == "fp32"} or _SHORT_FLOATS
         draws = torch.Generator().manual_seed(0)
@@ -292,7 +296,8 @@ class Eager:
                 _convert(p, torch.Tensor.float)
             if trains and not p.any():  # Zeros would hide the gradients of earlier layers.
                 p.data = torch.empty_like(p).normal_(0, 0.02, generator=draws)
-        return {name: p.detach().numpy() for name, p in self._wrapped.module.named_parameters()}
+        named = self._wrapped.module.named_parameters()
+        return {name: lazy_values(p) or p.detach().numpy() for name, p in named}
 
     def train(
         self, batch: Mapping[str, Array], take: Callable[[str, Array], None], jitter: bool

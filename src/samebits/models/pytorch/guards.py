@@ -9,6 +9,7 @@ import torch
 from samebits.errors import Refused
 from samebits.graph.ops.base import require
 from samebits.models.pytorch.calls import MIXES_ROWS
+from samebits.models.pytorch.lazy_tensors import LazyTensor
 
 HOOK = "A hook on gradients can't be captured. Write it with detach, as in `2 * x.detach() - x`."
 _HOOKS = ("_backward_hooks", "_backward_pre_hooks", "_post_accumulate_grad_hooks")
@@ -32,7 +33,7 @@ def require_capturable(module: Any) -> None:
 def require_own_memory(tensors: Mapping[str, Any]) -> None:
     spans = []
     for name, x in tensors.items():
-        if x.numel() and x.layout is torch.strided:
+        if x.numel() and x.layout is torch.strided and not isinstance(x, LazyTensor):
             last = sum((size - 1) * step for size, step in zip(x.shape, x.stride(), strict=True))
             spans.append((x.data_ptr(), x.data_ptr() + (last + 1) * x.element_size(), name))
     for (_, end, first), (start, _, second) in pairwise(sorted(spans)):

@@ -5,10 +5,8 @@ import math
 import sys
 from collections.abc import Container, Iterable, Mapping
 from contextlib import suppress
-from dataclasses import replace
 from typing import TYPE_CHECKING, Any
 
-import numpy as np
 from blake3 import blake3
 
 from samebits import nn
@@ -17,47 +15,34 @@ from samebits.config import Table, Train
 from samebits.errors import Refused
 from samebits.graph.nodes import Field
 from samebits.graph.ops.base import require
-from samebits.models.arrays import FromArrays, as_array
-from samebits.models.places import Placed, SourceRows
-from samebits.models.pytorch import attention, losses, patterns, recurrences, rotary, splits
+from samebits.models.arrays import FromArrays
+from samebits.models.lazy_arrays import LazyArray
+from samebits.models.places import Placed
+from samebits.models.pytorch import splits
 from samebits.models.pytorch.buffers import with_buffers
 from samebits.models.pytorch.calls import (
-    MIXES_ROWS,
     UNFORESEEN,
     Call,
-    behind,
-    depending_on_parameters,
-    in_order,
     unforeseen,
-    with_gradient,
 )
-from samebits.models.pytorch.elementwise import ELEMENTWISE, LOSSES
-from samebits.models.pytorch.experts import places_of_experts
-from samebits.models.pytorch.folding import fold, numbers_rows
 from samebits.models.pytorch.freezing import ModuleParameter
-from samebits.models.pytorch.layers import LAYERS
-from samebits.models.pytorch.losses import BatchTotal
-from samebits.models.pytorch.moves import MOVES
+from samebits.models.pytorch.module_weights import require_unchanged, weights_of
 from samebits.models.pytorch.origins import has_users_attention, is_users
+from samebits.models.pytorch.parameters import declared
+from samebits.models.pytorch.recognition import READ_WHOLE, recognized
 from samebits.models.pytorch.scope import Scope
 from samebits.models.pytorch.transformers_models import (
-    drawn_heads,
     layers_that_do_more,
     names_by_saved_name,
     recorded_configs,
 )
+from samebits.models.pytorch.translation import Translation
 from samebits.models.pytorch.unfed_arguments import OF_TOKENIZERS, UNFED, unfed_arguments
-from samebits.models.pytorch.values import Value
-from samebits.nn import tape
-from samebits.nn.metrics import metric_of_terms
 
 if TYPE_CHECKING:
     from samebits.models.pytorch.capture import Capture
 
 OWN_LINES = "own_lines"  # in the sources: a hash of the user's lines that call PyTorch
-_RULES = {**MOVES, **LAYERS, **recurrences.RECURRENCES, "features": rotary.features}
-_KNOWN = {*_RULES, *ELEMENTWISE, *LOSSES, "input", "parameter", "constant", "arange"}
-_RANDOM = ("rand", "bernoulli", "normal", "uniform", "multinomial")
 _NO_CACHE = (
     "It works without transformers' cache, which needs the layers numbered in their order. Set "
     "module.config.use_cache = False."
@@ -94,28 +79,9 @@ def from_torch(
     )
     model = Imported(module, splits or {}, arguments or {})
     model.balancing_loss = balancing_loss
-    weights = FromArrays(state := module.state_dict(), model.aliases)
-    model.copied, weights.new_tensors = weights.arrays(), drawn_heads(module)
-    for name, parameter in module.named_parameters():
-        if name in state and not _same_values(state[name], parameter):
-            weights.absent[name] = (
-                f"The module's state_dict has other values for {name} than the parameter has. "
-                "Remove the hook that changes them while you import it."
-            )
+    weights = weights_of(module, model.aliases)
+    model.copied = weights.arrays()
     return model, weights
-
-
-def _same_values(saved: Any, parameter: Any) -> bool:
-    if hasattr(saved, "is_set_to") and not saved.is_sparse and saved.is_set_to(parameter):
-        return True
-    return np.array_equal(as_array(saved), as_array(parameter), equal_nan=True)
-
-
-def _has_changed(value: Any, copied: Array) -> bool:
-    """A cast to another type is no change."""
-    if not hasattr(value, "new_tensor") or value.is_meta:
-        return False
-    return not _same_values(as_array(value.to_dense().new_tensor(copied)), value)
 
 
 class Imported(Placed):
@@ -137,7 +103,8 @@ class Imported(Placed):
         }
         for name, parameter in self._parameters.items():
             parameter.kept_name = name
-        self.copied: Mapping[str, Array] = {}  # from_torch's weights, until a Job has seen them
+        # from_torch's weights, until a Job has seen them
+        self.copied: Mapping[str, Array | LazyArray] = {}
         self.splits: dict[str, splits.Split] = {}
         self.places = {}
         # The loss function and its operand that `predict` returns, if laid out as in PyTorch.
@@ -184,12 +151,23 @@ class Imported(Placed):
 
         model = copy.copy(self)
         with ONE_AT_A_TIME:  # Another thread's job changes the module's flags for a while.
-            self._require_unchanged(weights)
+            # Only for the first job: after it, a script may load what it trained into the module.
+            if isinstance(weights, FromArrays) and weights.arrays() is self.copied:
+                require_unchanged(self._module, self.copied)
             model.copied = {}
             model._capture(fields, train, weights, adapted)
             vars(self).update(vars(model))
             self._show_the_modules_flags()
         return model
+
+    def with_fields(self, fields: Mapping[str, Field], batch: int) -> "Imported":
+        """A copy of a captured model, captured again for rows of other shapes."""
+        other = copy.copy(self)
+        other.fields = fields
+        with self.eager.as_captured():
+            other.capture = self.capture.again(fields)
+        other.read(batch)
+        return other
 
     def by_own_names(self, weights: FromArrays) -> FromArrays:
         """For weights from a file. They are renamed only if more parameters then have values."""
@@ -202,21 +180,6 @@ class Imported(Placed):
         renamed = weights.renamed(names_by_saved_name(self._module))
         return renamed if lacking(renamed.arrays()) < before else weights
 
-    def _require_unchanged(self, weights: object) -> None:
-        """Refuses a module whose values are no longer those that `from_torch` copied.
-
-        Only for the first job: after it, a script may load what it trained into the module.
-        """
-        if not isinstance(weights, FromArrays) or weights.arrays() is not self.copied:
-            return
-        for name, value in self._module.state_dict().items():
-            if name in self.copied and _has_changed(value, self.copied[name]):
-                raise Refused(
-                    f"The module's {name} has changed since from_torch copied the weights, so it "
-                    "isn't clear which values to start from. Call from_torch after the change. "
-                    "For the earlier values, give Job a copy of the state_dict as weights."
-                )
-
     def _capture(
         self, fields: Mapping[str, Field], train: Train, weights: object, adapted: bool
     ) -> None:
@@ -224,6 +187,7 @@ class Imported(Placed):
         from samebits.models.pytorch.eager import Eager
         from samebits.models.pytorch.experts_hook import naming_other_experts
 
+        self.fields = fields
         self._rounds = train.precision != "fp32"
         wrapped = WithLoss(self._module, fields, self._arguments, adapted)
         self.on_tokens = wrapped.arguments is None
@@ -263,7 +227,7 @@ class Imported(Placed):
         from samebits.models.pytorch.ignored import ignores
 
         names = unfed_arguments(self._module, {*fields, *self._arguments})
-        if self.on_tokens or not self._has_own_code():
+        if self.on_tokens or not self.has_own_code():
             return names
         for name in sorted(OF_TOKENIZERS.intersection(names)):
             wrapped = WithLoss(self._module, fields, self._arguments, adapted)
@@ -272,7 +236,7 @@ class Imported(Placed):
                     names.remove(name)
         return names
 
-    def _has_own_code(self) -> bool:
+    def has_own_code(self) -> bool:
         parts = self._module.modules()
         return any(is_users(type(part).forward) or has_users_attention(part) for part in parts)
 
@@ -280,7 +244,7 @@ class Imported(Placed):
         libraries = [name for name in ("samebits", "torch", "transformers") if name in sys.modules]
         versions = {name: str(sys.modules[name].__version__) for name in libraries}
         configs = recorded_configs(self._module)
-        own = {"own_code": True} if "transformers" in configs and self._has_own_code() else {}
+        own = {"own_code": True} if "transformers" in configs and self.has_own_code() else {}
         return {"captured_with": versions} | configs | own
 
     def read(self, batch: int) -> None:
@@ -295,33 +259,10 @@ class Imported(Placed):
             raise Refused(f"Can't import {name}. {unforeseen(error)}") from error
 
     def _read(self, batch: int) -> None:
-        known = {*_KNOWN, *patterns.PARTS}
-        root, self._metrics = self.capture.calls(batch, known)
-        buffers = [c["value"] for c in in_order(root) if c.op == "constant" and len(c.shape) == 1]
-        fold(root)
-        patterns.recognize(root, self._metrics.values())
-        self._choose_unrounded([root, *self._metrics.values()])
-        recurrences.recognize(root)
-        attention.recognize(root, buffers)
-        rotary.recognize_partial(root, buffers)
-        splits.cut_fused(root)
-        self._calls = in_order(root)
-        for call in self._calls:
-            _require_known(call)
-            if call.op == "attention" and call["causal"] and not call["window"]:
-                call.args["window"] = _unreached_window(self._module, call)
+        loss, self._metrics = self.capture.calls(batch, READ_WHOLE)
+        self._calls = recognized(self._module, loss, self._metrics.values(), self._rounds)
         self.splits = splits.choose(self._calls, self._wishes)
-        self._declare()
-
-    def _choose_unrounded(self, roots: list[Call]) -> None:
-        """Also the products of data and constants alone, such as rotary angles.
-
-        transformers turns autocast off for those only if it is on, so an export doesn't show it.
-        """
-        for calls in map(in_order, roots):
-            learned = depending_on_parameters(calls)
-            for call in calls:
-                call.unrounded = self._rounds and (call.unrounded or call not in learned)
+        self._parameters, self.places = declared(self._module, self._calls, self.splits)
 
     @property
     def positions(self) -> int | None:
@@ -337,190 +278,11 @@ class Imported(Placed):
         """Whether it is a transformers model whose layers get the data's `documents` from us."""
         return self.on_tokens and "documents" in fields
 
-    def _declare(self) -> None:
-        """Makes each parameter as it is stored, with its split axis first."""
-        layers = [call for call in self._calls if call.op == "dense"]
-        flipped = {call["weight"]["name"]: call["flipped"] for call in layers}
-        tables = {call[0]["name"] for call in self._calls if call.op == "embedding"}
-        chosen: dict[str, str] = dict(self.splits)
-        for call in layers:
-            name = call["weight"]["name"]
-            if call["flipped"] != flipped[name] or (call["flipped"] and name in tables):
-                raise call.refusal(f"{name} is multiplied from both sides. Use one way for it.")
-            if call["bias"] and chosen[name] != "row":
-                chosen[call["bias"]["name"]] = chosen[name]
-        trainable = {name: p.requires_grad for name, p in self._module.named_parameters()}
-        self._parameters, self.places = {}, {}
-        of_experts = places_of_experts(self._calls)
-        for call in self._calls:
-            if call.op == "parameter":
-                name, source = call["name"], call["of"] or call["name"]
-                split = chosen.get(name, "whole")
-                transposed = flipped.get(name, False) != (split == "row")
-                place = of_experts.get(name) or SourceRows(source, transposed, call["start"] or 0)
-                self.places[name] = place
-                parameter = self._parameters[name] = nn.Parameter(
-                    place.stored_shape(call.shape) or 1,
-                    split=split != "whole" or name in of_experts,
-                    padded=split == "vocabulary",
-                    requires_grad=trainable[source],
-                )
-                parameter.kept_name = name
-
     def forward(self, batch: Mapping[str, nn.Tensor]) -> nn.Loss:
         require(self._calls, "A model from from_torch can only be given to a Job, as it is.")
-        scope, on = Scope(batch, self._parameters, self.splits, self.balancing_loss), tape.current()
+        scope = Scope(batch, self._parameters, self.splits, self.balancing_loss)
         scope.documents = batch["documents"] if self.packs_rows(batch) else None
-        output, (predicting, choice) = None, self._predicting()
-        for call in self._calls:
-            if call.op != "constant" and not numbers_rows(call):
-                on.layer = call.layer
-                with call.read_whole():
-                    if output is None and call in predicting:
-                        output = self._mark_output(scope, call)
-                    scope.made[call] = self._translated(scope, call)
-        on.layer = ""
-        if self.balancing_loss and all(node.op != "add_gradient" for node in on.nodes):
-            raise Refused("balancing_loss is set, but the module trains no router of experts.")
-        total = scope.made.get(self._calls[-1])
-        if not isinstance(total, BatchTotal) or total.is_count:
-            raise Refused("The module's loss must be a mean or a sum over the rows of the batch.")
-        loss = total.whole()
-        for name, root in self._metrics.items():
-            self._report(scope, name, root)
-        on.output, on.choice, on.predictions = output, choice, []
+        translation = Translation(self._calls, self._metrics, self.places)
+        loss = translation.loss(scope)
+        self.predicted = translation.predicted
         return loss
-
-    def _predicting(self) -> tuple[list[Call], str]:
-        """The loss functions of which the first gives the graph its output, and the choice.
-
-        If possible they are not a frozen reference's or a distillation's.
-        """
-        functions = [call for call in self._calls if call.op in (*LOSSES, "cross_entropy_loss")]
-        thawed, reached = tape.current().thawed, with_gradient(self._calls[-1])
-        training = thawed or {name for name, x in self._parameters.items() if x.requires_grad}
-
-        def trains(function: Call) -> bool:
-            sources = with_gradient(function) if function in reached else ()
-            return any(call.op == "parameter" and call["name"] in training for call in sources)
-
-        trained = list(filter(trains, functions))
-        operands = {behind(x[0], "reshape", "permute", "cast") for x in trained or functions}
-        first = [x for x in trained if _softens(trained[0], x)] or trained or functions
-        return first, tape.SEVERAL if len(operands) > 1 else tape.ONLY
-
-    def _mark_output(self, scope: Scope, call: Call) -> int | None:
-        """Marks what the model gives to a loss function: rows first, then PyTorch's axes."""
-        operands = [scope.made.get(call[at]) for at in range(2)]
-        learns = [isinstance(x, Value) and x.tensor.type.learns for x in operands]
-        at = 1 if learns == [False, True] else 0
-        operand, value = call[at], operands[at]
-        if not isinstance(value, Value) or not value.tensor.type.batch:
-            return None
-        axes = list(value.axes)
-        as_in_pytorch, same_axes = True, ("cast", "log_softmax")
-        if call.op == "cross_entropy_loss" and len(axes) > 2:  # Its classes were moved last.
-            if scope.tokens is not None and behind(operand[0], *same_axes).op == "permute":
-                as_in_pytorch = False  # A language model generates from [rows, length, classes].
-            else:
-                axes.insert(1, axes.pop())
-        axes = [axis for axis in axes if axis != value.batch or value.shape[axis] > 1]
-        marked = nn.output(value.laid(axes))
-        order = tuple(axis for axis in axes if value.shape[axis] > 1)
-        scope.made[operand] = replace(value, tensor=marked, order=order)
-        if as_in_pytorch and (value.batch, value.outer) == (0, 1):
-            self.predicted = call, at
-        return tape.current().output
-
-    def _report(self, scope: Scope, name: str, root: Call) -> None:
-        """Means over different elements can't be added row by row, so the log adds them."""
-        fold(root)
-        terms = losses.summands(root)
-        means = [self._metric(scope, name, x) if isinstance(x, Call) else x for x, _ in terms]
-        if len(terms) > 1 and any(map(losses.counts_some, means)):
-            metric_of_terms(name, [x * factor for x, (_, factor) in zip(means, terms, strict=True)])
-        else:
-            nn.metric(name, self._metric(scope, name, root))
-
-    def _metric(self, scope: Scope, name: str, root: Call) -> Any:
-        """It is translated after the whole loss, which is thus recorded as it is without it."""
-        for call in in_order(root):
-            if call in scope.made or call.op == "constant" or numbers_rows(call):
-                continue
-            _require_known(call)
-            if call.op in ("dense", "embedding") or (
-                call.op == "parameter" and call["name"] not in self._parameters
-            ):
-                raise call.refusal(f"The metric {name} may read only layers that the loss reads.")
-            with call.read_whole(f"In the metric {name}: "):
-                source = scope.made.get(call[0]) if call.op == "detach" else None
-                if isinstance(source, BatchTotal):
-                    scope.made[call] = source
-                else:
-                    scope.made[call] = self._translated(scope, call)
-        found = scope.scalar(root)
-        if isinstance(found, BatchTotal) and found.is_count:
-            raise Refused(f"The metric {name} must be a mean or a sum over the rows of the batch.")
-        return found.whole() if isinstance(found, BatchTotal) else found
-
-    def _translated(self, scope: Scope, call: Call) -> Value | BatchTotal:
-        axes = range(len(call.shape))
-        tape.current().unrounded = call.unrounded
-        if call.op == "input":
-            return Value.of(scope.batch[call["name"]], axes, call)
-        if call.op == "parameter":
-            place = self.places[call["name"]]
-            turned = (0, 2, 1) if place.experts else axes[::-1]
-            return Value.of(
-                self._parameters[call["name"]], turned if place.transposed else axes, call
-            )
-        if any(isinstance(scope.made.get(each), BatchTotal) for each in call.inputs()):
-            x, y = (*call.args.values(), None)[:2]
-            return losses.combined(call, scope.scalar(x), scope.scalar(y))
-        if call.op in _RULES:
-            return _RULES[call.op](scope, call)
-        if call.op in ELEMENTWISE:
-            tensor, order, outer = scope.each(call, ELEMENTWISE[call.op])
-            return Value.of(tensor, order, call, outer)
-        whole = max(call[0], call[1], key=lambda operand: operand.size)
-        spread = replace(call, shape=whole.shape, batch=whole.batch)
-        each = scope.each(spread, LOSSES[call.op])
-        return losses.finished(call, *each)
-
-
-def _softens(first: Call, other: Call) -> bool:
-    """Whether a loss function takes the logits of an `other` with labels in another form."""
-    labelled = [x.op == "cross_entropy_loss" and x[1].dtype != "float32" for x in (first, other)]
-    if labelled != [False, True] or other[0].shape[1] not in first[0].shape[1:]:
-        return False
-    same_logits = "reshape", "permute", "cast", "slice", "log_softmax"
-    soft, logits = (behind(x[0], *same_logits) for x in (first, other))
-    between = set(in_order(soft)).difference(in_order(logits))
-    return bool(between) and logits in in_order(soft) and all(x.op != "dense" for x in between)
-
-
-def _unreached_window(module: Any, call: Call) -> int | None:
-    """A transformers layer's window, if the rows are too short for its mask to show it."""
-    layer = module.get_submodule(call.layer)
-    config: Any = getattr(layer, "config", None)
-    window = config.sliding_window if hasattr(type(config), "sliding_window") else None
-    kinds, index = getattr(config, "layer_types", None), getattr(layer, "layer_idx", None)
-    if kinds and index is not None and kinds[index] != "sliding_attention":
-        return None
-    return window if window and window >= call.shape[2] else None
-
-
-def _require_known(call: Call) -> None:
-    if call["flaw"] == "mixed" or (call.op == "arange" and not numbers_rows(call)):
-        raise call.refusal(MIXES_ROWS)
-    if call["flaw"]:
-        raise call.refusal(
-            "Its result is complex, or has a shape that depends on the data. Every shape must be "
-            "known before the run: use torch.where or a mask."
-        )
-    if not call.size and call.op != "constant":
-        raise call.refusal("Its result is empty. Leave out the code for a part of size 0.")
-    if call.op.startswith(_RANDOM):
-        raise call.refusal("Only dropout draws in a model. Put the noise in the dataset.")
-    if call.op not in _KNOWN:
-        raise call.refusal("samebits has no such operation. Write it with other operations.")

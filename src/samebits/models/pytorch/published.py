@@ -20,6 +20,7 @@ from samebits.models.hf.common import require_no_own_class
 from samebits.models.hf.folder import CONFIG
 from samebits.models.hf.load import INDEX, WEIGHTS, adapter_beside, link_outside, weight_files
 from samebits.models.hf.tensors import read_header
+from samebits.models.lazy_arrays import are_too_large_to_hold, arrays_in
 from samebits.models.pytorch.model import Imported, from_torch
 from samebits.models.vocabulary import grown
 from samebits.text import first_few
@@ -64,15 +65,7 @@ def _load(
             if strange := unknown.keys() & keys.keys():
                 raise Refused(f"model.{min(strange)} is no setting of {type(config).__name__}.")
             kind = _class_of(transformers, config, "num_labels" in keys)
-            module, report = kind.from_pretrained(
-                checked,
-                config=config,
-                dtype=torch.float32,
-                use_safetensors=True,
-                trust_remote_code=False,
-                output_loading_info=True,
-                ignore_mismatched_sizes=True,  # They are refused by name.
-            )
+            module, report = _from_pretrained(torch, kind, config, folder, checked)
     except (OSError, ValueError, RuntimeError) as error:
         reason = str(error).strip().partition("\n")[0]
         raise Refused(f"transformers can't load {origin['pretrained']}: {reason}") from error
@@ -98,6 +91,30 @@ def _load(
         weights.absent = _absent(published, module, report, origin)
         weights.flaw = weights.flaw or _left_over(published, report, origin)
     return model, weights
+
+
+def _from_pretrained(torch: Any, kind: Any, config: Any, folder: Path, checked: Path) -> Any:
+    """The module and transformers' report. A large one's parameters stay in the files."""
+    from samebits.models.pytorch.lazy_tensors import LazyTensor, keep_only_parameters_lazy
+
+    options = {
+        "dtype": torch.float32,
+        "use_safetensors": True,
+        "trust_remote_code": False,
+        "output_loading_info": True,
+        "ignore_mismatched_sizes": True,  # They are refused by name.
+    }
+    arrays = {name: x for file in weight_files(folder) for name, x in arrays_in(file).items()}
+    if not are_too_large_to_hold(arrays.values()):
+        return kind.from_pretrained(checked, config=config, **options)
+    if hasattr(kind, "from_config"):  # An Auto class loads only from a folder.
+        with torch.device("meta"):
+            empty = kind.from_config(config, dtype=torch.float32, trust_remote_code=False)
+        kind, config = type(empty), empty.config
+    tensors = {name: LazyTensor.of(array) for name, array in arrays.items()}
+    module, report = kind.from_pretrained(None, config=config, state_dict=tensors, **options)
+    keep_only_parameters_lazy(module)
+    return module, report
 
 
 def _require_same_shapes(report: Table, origin: Table) -> None:

@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 
 from samebits.config import Table
+from samebits.models.lazy_arrays import unread_state
 from samebits.models.pytorch.calls import Call
 
 MODELS = "transformers_models"  # in the sources: a list of `TransformersModel`
@@ -105,7 +106,7 @@ def names_by_saved_name(module: Any) -> dict[str, str]:
     if not saving or not isinstance(module, saving.PreTrainedModel):
         return {}
     empty_like = sys.modules["torch"].empty_like
-    state = {name: empty_like(x, device="meta") for name, x in module.state_dict().items()}
+    state = {name: empty_like(x, device="meta") for name, x in unread_state(module).items()}
     names = {id(x): name for name, x in state.items()}
     try:
         saved = saving.revert_weight_conversion(module, state)
