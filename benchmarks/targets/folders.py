@@ -26,7 +26,7 @@ _EXPERTS = {
     "shared_expert_intermediate_size": 512,
 }
 SHAPES = {
-    "0.8b": (
+    "1b": (
         "qwen3_5",
         (1024, 24, 8, 2),
         {"intermediate_size": 3584, "linear_num_value_heads": 16},
