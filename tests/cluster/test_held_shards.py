@@ -18,7 +18,6 @@ from samebits.layout.layout import Layout
 from samebits.planning.choose import choose_layout
 from samebits.planning.costs import checkpoint_bytes
 from samebits.store import Checkpoint, Generation, Steps, open_store
-from samebits.store.held import HeldFiles
 from samebits.system import local_disk, processes
 from tests.cluster.real import CONFIG, ROOT, kill, ranks_of
 from tests.processes import wait_for
@@ -77,7 +76,7 @@ class Host:
         monkeypatch.setattr(holding, "_unused_memory", lambda *_: self.memory * self.part)
         monkeypatch.setattr(local_disk, "free_bytes", lambda _: disk * self.part)
         monkeypatch.setattr(local_disk, "unnamed_file", lambda: disk and processes.memory_file())
-        self.slots = [HeldFiles(), HeldFiles()]
+        self.slots = holding.new_slots()
 
     def start(self, step=None):
         layout, peers = Layout((1, 1), 1, (1, 1), 1), (Peer("a", "", (1,)), Peer("b", "", (1,)))

@@ -8,7 +8,7 @@ import pytest
 
 from samebits.store import held as module
 from samebits.store import open_store
-from samebits.store.held import HeldFiles, HoldingStore
+from samebits.store.held import HeldFiles, HoldingStore, Slot
 from tests.processes import wait_for
 
 
@@ -24,7 +24,7 @@ def contents(held):
 def test_what_is_written_or_read_is_held_until_another_folder_replaces_it(tmp_path):
     store, held = open_store(tmp_path), HeldFiles()
     store.create("a/2", [b"0123456789"])
-    holding = HoldingStore(store, held)
+    holding = HoldingStore(store, Slot(held))
     holding.create("a/1", [b"ab", b"c"])
     holding.read_into("a/2", 4, [bytearray(2), bytearray(1)])
     assert contents(held) == [("a/1", 0, b"abc"), ("a/2", 4, b"456")]
@@ -58,7 +58,7 @@ def test_a_full_disk_loses_only_that_copy(tmp_path, monkeypatch):
 
     monkeypatch.setattr(os, "pwrite", one_byte)
     for name, data in ("a/1", b"a"), ("a/2", b"xy"), ("a/3", b"c"):
-        assert HoldingStore(open_store(tmp_path), held).create(name, [data])
+        assert HoldingStore(open_store(tmp_path), Slot(held)).create(name, [data])
     assert contents(held) == [("a/1", 0, b"a"), ("a/3", 0, b"c")]
 
 
@@ -72,7 +72,7 @@ def test_a_stalled_disk_holds_up_no_call_and_gets_only_the_backlog(tmp_path, mon
 
     monkeypatch.setattr(os, "pwrite", stall)
     monkeypatch.setattr(module, "BACKLOG_BYTES", 25)
-    store = HoldingStore(open_store(tmp_path), held)
+    store = HoldingStore(open_store(tmp_path), Slot(held))
     for number in range(9):
         assert store.create(f"a/{number}", [bytes(10)])
         assert stalled.wait(60)

@@ -29,6 +29,7 @@ from samebits.cluster.protocol.terms import (
 )
 from samebits.config import Checkpoints, Overrides, Settings
 from samebits.errors import Damaged, Diverged, NonFinite, Refused
+from samebits.graph.blocks import blocks_of
 from samebits.job import Job
 from samebits.job.amended import change_for, held_out_record
 from samebits.job.feeding import require_a_function, with_fed_rows
@@ -41,6 +42,7 @@ from samebits.store.endings import pin, sweep_finished
 from samebits.store.faults import Suspect, hostname_of
 from samebits.store.fed_rows import LoggedRows
 from samebits.store.folders import last_generation
+from samebits.store.frozen import FrozenWeights
 from samebits.store.heartbeat import Heartbeat
 from samebits.store.held_out import with_held_out
 from samebits.store.lease import require_idle
@@ -55,6 +57,7 @@ from samebits.training.loop import StepPart, take_steps
 
 _LOG_SECONDS = 0.25
 _SAVE_SECONDS = 300.0
+_Trainer = tuple[Reference, FrozenWeights]
 
 
 @fatal_by_default()
@@ -97,6 +100,7 @@ def train_reference(
                     generation.train(last, stop, guard, heartbeat)
                 if stop.asked or (reference.steps >= last and not generation.amended):
                     break
+            del generation, reference  # There may be no room for two states.
             generation = _Generation(job, place, settings, plain)
     reason = "finished" if reference.steps >= steps else "until"
     if until and reference.steps >= until:
@@ -154,7 +158,7 @@ class _Generation:
         self._damaged: dict[store.Checkpoint, str] = {}
         self.amended = False  # since it read the log
         self._job, self._plain = job, plain
-        self.reference, self._checkpoint = self._resume()
+        (self.reference, self._frozen), self._checkpoint = self._resume()
         self._settings = with_given(self._unamended, amended_settings(state, self._checkpoint))
         self._pending: list[StepRecord] = []
 
@@ -241,7 +245,8 @@ class _Generation:
         if damaged := tuple(c for c in self._damaged if c in state.checkpoints):
             self._append(store.Retired(damaged, damage))
         store.collect_garbage(self._log.store, self._log.state)
-        tell(events.Started(self._number, self.reference.steps, last, "one process", cause))
+        layout = self.reference.footprint.describe()
+        tell(events.Started(self._number, self.reference.steps, last, layout, cause))
         return store.in_force(self._settings.checkpoint, retention)
 
     def _search(self, stop: _Stop, tell: OnEvent) -> None:
@@ -278,9 +283,8 @@ class _Generation:
 
     def _recheck(self, recheck: search.Recheck, stop: _Stop) -> None:
         """It goes as far as its last step, or a save of its progress."""
-        log, trial = self._log, self._reference_for(recheck.amendments)
-        if recheck.checkpoint:
-            trial.load(log.store, store.read_manifest(log.store, recheck.checkpoint))
+        log = self._log
+        trial, frozen = self._trainer_for(self._job_for(recheck.amendments), recheck.checkpoint)
         comparison = search.Comparison(recheck.start, log.steps_after(recheck.start), log.state)
         save_at = time.monotonic() + (self._settings.checkpoint.seconds or _SAVE_SECONDS)
         for step in range(recheck.start + 1, recheck.last + 1):
@@ -291,7 +295,7 @@ class _Generation:
             if difference or step == recheck.last:
                 self._judge(comparison.agreement, step, difference)
             elif stop.asked or time.monotonic() >= save_at:
-                progress = write_manifest(log.store, self._write_shards(trial, record))
+                progress = write_manifest(log.store, self._write_shards(trial, frozen, record))
                 self._append(store.Retired((), rechecked=progress, agreed=comparison.agreement))
                 store.collect_garbage(log.store, log.state, ())
                 return
@@ -315,43 +319,52 @@ class _Generation:
         return [*records]
 
     def _save(self, record: StepRecord) -> events.Saved:
-        store.commit_checkpoint(self._log, self._write_shards(self.reference, record), self._append)
+        manifest = self._write_shards(self.reference, self._frozen, record)
+        store.commit_checkpoint(self._log, manifest, self._append)
         return events.Saved(record.step)
 
-    def _write_shards(self, reference: Reference, record: StepRecord) -> store.Manifest:
+    def _write_shards(
+        self, reference: Reference, frozen: FrozenWeights, record: StepRecord
+    ) -> store.Manifest:
         blocks = [(block.id, arrays) for block, arrays in reference.state()]
         name = record.step, self._number
-        shards = store.write_shards(self._log.store, *name, 0, blocks)
+        shards = store.write_shards(self._log.store, *name, 0, blocks, frozen)
         reference.check()
         return store.Manifest(reference.spec.hash, *name, record.digest, shards)
 
-    def _reference_for(self, amendments: tuple[store.Amended, ...]) -> Reference:
+    def _job_for(self, amendments: tuple[store.Amended, ...]) -> Job:
         change = change_for(self._job, self._log, amendments)
         log = self._log
-        job = with_fed_rows(
+        return with_fed_rows(
             change.applied(self._job), log.store, lambda: LoggedRows.of(log.steps(), log.state)
         )
-        return Reference(job, self._plain)
 
-    def _resume(self) -> tuple[Reference, store.Checkpoint | None]:
+    def _trainer_for(self, job: Job, checkpoint: store.Checkpoint | None) -> _Trainer:
         log = self._log
+        blocks = (block for own in blocks_of(job.graph).values() for block in own)
+        frozen = FrozenWeights(log.store, job.spec, job.weights, blocks)
+        if checkpoint is None:
+            return Reference(job, self._plain), frozen
+        manifest = store.read_manifest(log.store, checkpoint)
+        base = store.read_manifest(log.store, manifest.chain[0]) if manifest.chain else manifest
+        frozen.follow(base)
+        frozen.mend(base)
+        return Reference(job, self._plain, (log.store, manifest)), frozen
 
-        def after(step: int) -> Reference:
-            return self._reference_for(log.state.amendments_through(step))
-
+    def _resume(self) -> tuple[_Trainer, store.Checkpoint | None]:
+        log = self._log
         spares = find_spares(log) if has_lost_all(log.state) else Spares()
         while untried := [c for c in best_first(log.state, spares) if c not in self._damaged]:
             checkpoint = untried[0]
-            reference = after(checkpoint.step)
+            job = self._job_for(log.state.amendments_through(checkpoint.step))
             try:
-                reference.load(log.store, store.read_manifest(log.store, checkpoint))
-                return reference, checkpoint
+                return self._trainer_for(job, checkpoint), checkpoint
             except Damaged as error:
                 self._damaged[checkpoint] = str(error)
                 spares = find_spares(log)
         if self._damaged:
             raise none_whole(self._damaged.values(), log.state, spares)
-        return after(0), None
+        return self._trainer_for(self._job_for(log.state.amendments_through(0)), None), None
 
     def _append(self, entry: store.Entry) -> None:
         """It goes on past a prune, and past an amendment that leaves the entry true."""

@@ -1,10 +1,11 @@
 """Copies a run, which may be training, in an order that leaves a copy which resumes."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import cache, partial
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from samebits.audit.status import Run
 from samebits.errors import Damaged, Refused, Unavailable
@@ -26,6 +27,7 @@ from samebits.store.records import FOLDER_ENTRIES, entry_name, last_index, taken
 from samebits.store.restores import pending_rewind, require_not_voided
 from samebits.store.self_description import file_names
 from samebits.store.settling import open_settled, with_lasting_head
+from samebits.store.shards import Shard, check_shard
 from samebits.store.void_notes import NOTES
 
 _ROUNDS_FOR_ALL = 3  # after which the log's last checkpoint is enough
@@ -95,6 +97,7 @@ def _another_run(source: Store, target: Store) -> Refused:
 
 def _copy_checkpoints(source: Store, target: Store) -> tuple[RunLog, list[Checkpoint]]:
     """Returns the view of the log whose checkpoints were copied, and those that couldn't be."""
+    copy_frozen = cache(partial(_copy_frozen_shard, source, target))
     for round in range(1, ATTEMPTS + 1):
         log = with_lasting_head(open_settled(source))
         kept = log.state.checkpoints
@@ -102,7 +105,7 @@ def _copy_checkpoints(source: Store, target: Store) -> tuple[RunLog, list[Checkp
             raise Unavailable(f"Can't back up {source.url} yet, since {pending}")
         if log.state.latest:
             require_not_voided(source, log.state, log.state.latest)
-        copy = cache(partial(_copy_checkpoint, source, target))
+        copy = cache(partial(_copy_checkpoint, source, target, copy_frozen))
         chains = {each: chain_of(log.state, each) for each in reversed(kept)}
         lacking = [each for each, chain in chains.items() if not (chain and all(map(copy, chain)))]
         now = open_settled(source).state
@@ -120,8 +123,19 @@ def _copy_checkpoints(source: Store, target: Store) -> tuple[RunLog, list[Checkp
     )
 
 
-def _copy_checkpoint(source: Store, target: Store, checkpoint: Checkpoint) -> bool:
-    """Copies its own folder, and returns whether the target has that. The manifest goes last."""
+def _copy_frozen_shard(source: Store, target: Store, shard: Shard) -> None:
+    """Earlier backups rely on it too, so a whole copy is never replaced."""
+    try:
+        check_shard(target, shard)
+    except Damaged:
+        _copy(source, target, [shard.name])
+        check_shard(target, shard)
+
+
+def _copy_checkpoint(
+    source: Store, target: Store, copy_frozen: Callable[[Shard], None], checkpoint: Checkpoint
+) -> bool:
+    """Copies its files, and returns whether the target has them. The manifest goes last."""
     if has_own_files(target, checkpoint):
         return True
     with suppress(Damaged):
@@ -129,8 +143,10 @@ def _copy_checkpoint(source: Store, target: Store, checkpoint: Checkpoint) -> bo
             raise _another_run(source, target)
     with suppress(Damaged):
         manifest = read_manifest(source, checkpoint)
-        _copy(source, target, file_names(manifest))
-        if holds_its_blocks(target, manifest):
+        in_threads(copy_frozen, [shard for shard in manifest.shards if shard.frozen])
+        rest = replace(manifest, shards=tuple(x for x in manifest.shards if not x.frozen))
+        _copy(source, target, file_names(rest))
+        if holds_its_blocks(target, rest):
             _copy(source, target, [manifest_name(checkpoint)])
             return has_own_files(target, checkpoint)
     return False

@@ -2,6 +2,7 @@
 
 import operator
 import shlex
+import warnings
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from itertools import takewhile
@@ -10,10 +11,12 @@ from typing import NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
+from samebits.audit.inputs import Mismatch, starting_weights
 from samebits.audit.rewind import skip_damaged
 from samebits.audit.status import Run
 from samebits.config import Cluster
 from samebits.errors import Damaged, Refused, Unavailable
+from samebits.job.data_finder import era_after
 from samebits.store import Checkpoint, Entry, Rewound, RunLog, RunState, Store, fold, open_store
 from samebits.store.chains import with_needed
 from samebits.store.checkpoints import VOIDED, Manifest, amendments_hash, read_manifest
@@ -30,6 +33,7 @@ from samebits.store.folders import (
     list_folders,
     saved_past_the_log,
 )
+from samebits.store.frozen import Rebuilder, damaged_frozen_shards
 from samebits.store.intents import Outcome, outcome_of, read_intents
 from samebits.store.lease import require_idle
 from samebits.store.links import claim_checkpoints
@@ -77,6 +81,7 @@ def recover(run: Run, step: int | None = None, *, same_amendments: bool = False)
     changes += _finish_intents(store)
     changes += [f"Skipped: {problem}" for problem in skip_damaged(run)]
     log = RunLog.open(store.url)
+    changes += _rebuild_frozen_shards(log, found)
     lost = lost_faults(store, log.state, newest_with_a_manifest(store, log.state))
     state = log.state
     for fault in lost:
@@ -122,6 +127,24 @@ def _finish_intents(store: Store) -> Iterator[str]:
         if was_pending and isinstance(entry := intent.record.entry, Rewound):
             kind = "void" if entry.fault else "rewind"
             yield f"Finished a {kind} of the steps after {entry.step}. {entry.reason}".strip()
+
+
+def _rebuild_frozen_shards(log: RunLog, found: Sequence[_Found]) -> Iterator[str]:
+    """If one can't be rebuilt, the checkpoints that name it count as damaged."""
+    if not (damaged := damaged_frozen_shards(log.store, [each.manifest for each in found])):
+        return
+    try:
+        weights = starting_weights(era := era_after(log, ()), None, None)
+        rebuilder = Rebuilder(log.store, weights and weights.fitted(era.spec.graph.parameters))
+    except (Refused, Damaged, Mismatch) as error:
+        warnings.warn(f"Frozen weights can't be rebuilt. {error}", stacklevel=3)
+        return
+    for shard, damage in damaged.items():
+        try:
+            rebuilder.rebuild(shard, damage)
+            yield f"Rebuilt {shard.name} from the starting weights."
+        except Damaged as error:
+            warnings.warn(str(error), stacklevel=3)
 
 
 def _amendments_left_behind(log: RunLog, passed_over: Sequence[_Found]) -> Iterator[str]:

@@ -24,6 +24,7 @@ from samebits.store.borrowing import BorrowingStore
 from samebits.store.checkpoints import manifest_name
 from samebits.store.hashed import decode_hashed
 from samebits.store.records import entry_name
+from samebits.store.shards import FROZEN_FOLDER
 from samebits.system import machine
 from samebits.training.local import Start
 
@@ -153,6 +154,7 @@ class Hosts:
         borrowed = [start[1].folder, *(part.folder for part in start[1].chain)] if start else []
         if start:
             origin = _checkpoint_of(*start)
+            borrowed.append(FROZEN_FOLDER)
             store = BorrowingStore(store.url, start[0], *borrowed)
         try:
             if origin:

@@ -38,6 +38,7 @@ from samebits.models.lora import unclear_teacher, with_adapters
 from samebits.models.peft import FromAdapter
 from samebits.models.published_parts import led_by_the_trained
 from samebits.models.pytorch.model import Imported
+from samebits.models.weights import starting_rows
 from samebits.nn.tape import OUTPUT
 from samebits.nn.tracing import trace_with_choice
 from samebits.optim.quanta import too_many_terms
@@ -269,13 +270,7 @@ class Job:
         return self._spec
 
     def initial_rows(self, info: ParameterInfo, start: int, stop: int) -> NDArray[np.float32]:
-        """Rows of a stored parameter before the first step. Padding is zero."""
-        if self.weights is None or info.name not in self.weights:
-            return nn.initial_rows(info, self._spec.train.seed, start, stop)
-        rows = np.zeros((stop - start, *info.shape[1:]), np.float32)
-        if start < (real := min(stop, info.rows)):
-            rows[: real - start] = self.weights.read(info.name, start, real)
-        return rows
+        return starting_rows(self.weights, self._spec.train.seed, info, start, stop)
 
     def batch(self, step: int, leaves: Span) -> dict[str, NDArray[Any]]:
         """The rows of some leaves of a step's global batch."""

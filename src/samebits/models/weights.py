@@ -37,3 +37,15 @@ class Weights(Protocol):
 
     def read(self, name: str, start: int, stop: int) -> NDArray[np.float32]:
         """Rows of a parameter as it is stored: split axis first, and no padding."""
+
+
+def starting_rows(
+    weights: Weights | None, seed: int, info: ParameterInfo, start: int, stop: int
+) -> NDArray[np.float32]:
+    """Rows of a stored parameter before the first step. Padding is zero."""
+    if weights is None or info.name not in weights:
+        return nn.initial_rows(info, seed, start, stop)
+    rows = np.zeros((stop - start, *info.shape[1:]), np.float32)
+    if start < (real := min(stop, info.rows)):
+        rows[: real - start] = weights.read(info.name, start, real)
+    return rows

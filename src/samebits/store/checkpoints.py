@@ -1,7 +1,7 @@
 """Checkpoints: a manifest that names every shard, and reading blocks through it."""
 
 from bisect import bisect_left
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from blake3 import blake3
 from msgspec import Struct
@@ -17,6 +17,8 @@ MANIFEST = "manifest.json"
 PENDING = "pending"
 # Beside a manifest that a rewind voids, for a log that is restored to before the rewind.
 VOIDED = "voided"
+
+ShardReader = Callable[[Store, Shard, Mapping[int, Sequence[Buffer]]], None]  # as `read_shard` is
 
 
 class Manifest(Struct, frozen=True, omit_defaults=True):
@@ -97,12 +99,17 @@ def manifests_of(store: Store, manifest: Manifest) -> list[Manifest]:
     return [*store.each(lambda part: read_manifest(store, part), manifest.chain), manifest]
 
 
-def read_blocks(store: Store, manifest: Manifest, wanted: Mapping[int, Sequence[Buffer]]) -> None:
+def read_blocks(
+    store: Store,
+    manifest: Manifest,
+    wanted: Mapping[int, Sequence[Buffer]],
+    read: ShardReader = read_shard,
+) -> None:
     """Fills each wanted block's arrays, in any layout. After `Damaged` they hold rubbish."""
     count = manifest.block_count
     if absent := [id for id in wanted if not 0 <= id < count]:
         raise Damaged(f"The checkpoint {store.path(manifest.folder)} has no block {absent[0]}.")
-    in_threads(lambda shard: read_shard(store, shard, wanted), manifest.shards_with(wanted))
+    in_threads(lambda shard: read(store, shard, wanted), manifest.shards_with(wanted))
 
 
 def manifest_name(checkpoint: Checkpoint) -> str:
@@ -111,7 +118,8 @@ def manifest_name(checkpoint: Checkpoint) -> str:
 
 def problem_with(manifest: Manifest, blocks: int | None) -> str | None:
     for shard in manifest.shards:
-        if (shard.step, shard.generation) != (manifest.step, manifest.generation):
+        place = (0, 0) if shard.frozen else (manifest.step, manifest.generation)
+        if (shard.step, shard.generation) != place:
             return (
                 f"rank {shard.rank}'s shard is of step {shard.step}, generation {shard.generation}"
             )

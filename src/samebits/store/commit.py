@@ -115,10 +115,11 @@ def write_manifest(
 
 def _missing(store: Store, manifest: Manifest) -> list[str]:
     """A store may have lost power since it took a shard, or its writer may see another store."""
-    folder = manifest.folder
-    listed = {f"{folder}/{name}" for name in store.files(folder)}
+    names = file_names(manifest)
+    folders = {manifest.folder, *map(os.path.dirname, names)}
+    listed = {f"{folder}/{name}" for folder in sorted(folders) for name in store.files(folder)}
     # NFS can show an old listing, but looks up a name that it was never asked for.
-    unlisted = (name for name in file_names(manifest) if name not in listed)
+    unlisted = (name for name in names if name not in listed)
     return [name for name in unlisted if store.backend.remote or store.size(name) is None]
 
 

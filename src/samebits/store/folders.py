@@ -7,6 +7,7 @@ restore may bring back an older log.
 from bisect import bisect_left
 from collections.abc import Iterable
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 from samebits.errors import Damaged, SamebitsError
@@ -22,7 +23,7 @@ from samebits.store.entries import FOLDER_NAME, Checkpoint, RunState, Saved, che
 from samebits.store.files import Store
 from samebits.store.hashed import decode_hashed
 from samebits.store.records import STATE_EVERY, Record, read_ahead, read_record, scan
-from samebits.store.shards import Shard, check_header, read_shard
+from samebits.store.shards import check_header, check_shard
 
 Stored = tuple[Checkpoint, Manifest]
 
@@ -101,12 +102,8 @@ def is_whole(store: Store, checkpoint: Checkpoint) -> bool:
 
 
 def holds_its_blocks(store: Store, manifest: Manifest) -> bool:
-    def read(shard: Shard) -> None:
-        check_header(store, shard)  # Before any memory is spent on the manifest's word.
-        read_shard(store, shard, {block.id: [bytearray(block.size)] for block in shard.blocks})
-
     try:
-        store.each(read, manifest.shards)
+        store.each(partial(check_shard, store), manifest.shards)
     except Damaged:
         return False
     return True

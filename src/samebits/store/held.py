@@ -15,6 +15,7 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from samebits.store.files import Buffer, Store, as_bytes
+from samebits.store.shards import FROZEN_FOLDER
 from samebits.system import local_disk, processes
 
 BACKLOG_BYTES = 32 << 20  # that a rank keeps for a disk that is behind the store
@@ -147,26 +148,39 @@ class HeldFiles:
                 start += len(view)
 
 
-class HoldingStore(Store):
-    """`store`, but what is created in it, or read from it in ranges, is also added to `held`.
+class Slot(NamedTuple):
+    """Where copies go, until it has `most` bytes."""
 
-    No call waits for that. What the disk is too slow for is not held.
+    files: HeldFiles
+    most: float = math.inf
+
+
+class HoldingStore(Store):
+    """`store`, but what is created in it, or read from it in ranges, is also added to a slot.
+
+    Frozen shards go to `frozen`, and all else to `held`. No call waits for that. What the disk is
+    too slow for is not held.
     """
 
-    def __init__(self, store: Store, held: HeldFiles, most: float = math.inf) -> None:
+    def __init__(self, store: Store, held: Slot, frozen: Slot | None = None) -> None:
         super().__init__(store.url, store.patience, store.backend)
         self._accepted, self.timeout = store._accepted, store.timeout
         self.outages = store.outages
-        self._held, self._most = held, most
+        self._held, self._frozen = held, frozen or held
 
     def create(self, name: str, parts: Sequence[Buffer], private: bool = False) -> bool:
-        self._held.add_later(name, 0, parts, self._most)  # while the store has its turn
+        files, most = self._slot_for(name)
+        files.add_later(name, 0, parts, most)  # while the store has its turn
         created = super().create(name, parts, private)
-        self._held.shed(name)
+        files.shed(name)
         return created
 
     def read_into(self, name: str, offset: int, parts: Sequence[Buffer]) -> int:
         done = super().read_into(name, offset, parts)
-        self._held.add_later(name, offset, [b"".join(map(as_bytes, parts))], self._most)
-        self._held.shed(name)
+        files, most = self._slot_for(name)
+        files.add_later(name, offset, [b"".join(map(as_bytes, parts))], most)
+        files.shed(name)
         return done
+
+    def _slot_for(self, name: str) -> Slot:
+        return self._frozen if os.path.dirname(name) == FROZEN_FOLDER else self._held

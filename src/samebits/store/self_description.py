@@ -38,7 +38,7 @@ def description_name(manifest: Manifest) -> str:
 
 
 def file_names(manifest: Manifest) -> list[str]:
-    """Every file that the manifest names in its own folder."""
+    """Every file that the manifest names, but for those of its chain."""
     names = [shard.name for shard in manifest.shards]
     return [*names, description_name(manifest)] if manifest.run else names
 

@@ -15,6 +15,7 @@ from samebits.store.hashed import CHECKPOINT_FORMAT
 from samebits.system import pages
 
 SHARD_BYTES = 16 << 20
+FROZEN_FOLDER = "checkpoints/frozen"
 _READ_BYTES = 8 << 20
 _MAGIC = b"samebits shard\0\0"
 _HEADER = struct.Struct("<16s4Q16s")  # magic, format, step, generation, file size, checksum
@@ -72,6 +73,7 @@ class Shard(Struct, frozen=True, omit_defaults=True):
     ranges: tuple[BlockRange, ...] = ()
     table: tuple[StoredBlock, ...] = field(default=(), name="blocks")
     has_sums: bool = False  # if it is an increment's
+    frozen: bool = False  # if checkpoints share it. Its four numbers are then 0.
 
     def __post_init__(self) -> None:
         if bool(self.ranges) == bool(self.table):
@@ -91,6 +93,8 @@ class Shard(Struct, frozen=True, omit_defaults=True):
 
     @property
     def name(self) -> str:
+        if self.frozen:
+            return f"{FROZEN_FOLDER}/{self.checksum}.shard"
         folder = checkpoint_folder(self.step, self.generation, self.has_sums)
         return f"{folder}/rank-{self.rank:05d}-{self.part:03d}.shard"
 
@@ -120,28 +124,41 @@ class Draft:
                 end += len(view)
             self._blocks.append(StoredBlock(id, end - start, _checksum([self._bytes[start:end]])))
             end += _TAG_BYTES
+        self.checksum = _table_checksum(self._blocks)
 
     def write(
         self, store: Store, step: int, generation: int, rank: int, part: int, has_sums: bool = False
     ) -> Shard:
         """Makes it durable."""
-        checksum, ranges = _table_checksum(self._blocks), _ranges_of(self._blocks)
-        shard = Shard(step, generation, rank, part, checksum, ranges, has_sums=has_sums)
+        ranges = _ranges_of(self._blocks)
+        shard = Shard(step, generation, rank, part, self.checksum, ranges, has_sums=has_sums)
+        return self._write_as(store, shard, f"Rank {rank}'s")
+
+    def write_frozen(self, store: Store) -> Shard:
+        """Stores it under a name that its bytes decide, in place of any damaged file there."""
+        shard = Shard(0, 0, 0, 0, self.checksum, _ranges_of(self._blocks), frozen=True)
+        return self._write_as(store, shard, "The writer's")
+
+    def _write_as(self, store: Store, shard: Shard, whose: str) -> Shard:
         self._bytes[: _HEADER.size] = shard.header
         views = [
             [self._bytes[at : at + block.size], self._bytes[at + block.size :][:_TAG_BYTES]]
             for at, block in located(shard)
         ]
         for block, (_, tag) in zip(self._blocks, views, strict=True):
-            tag[:] = _tag(checksum, block.id, block.checksum)
+            tag[:] = _tag(self.checksum, block.id, block.checksum)
         is_new = store.create(shard.name, [self._bytes])
         # Checked last, so that a change during a slow upload is found too.
         if not all(map(StoredBlock.is_intact, shard.blocks, views)):
             raise Diverged(
-                f"Rank {rank}'s copy of {shard.name} changed in memory while it was being saved. "
+                f"{whose} copy of {shard.name} changed in memory while it was being saved. "
                 "No committed checkpoint holds the change. Test that host's memory, then resume."
             )
-        if not is_new:
+        if not is_new and shard.frozen:
+            data = bytes(self._bytes)
+            if store.size(shard.name) != shard.size or store.read(shard.name, shard.size) != data:
+                store.replace(shard.name, data)  # atomically, since others may be reading it
+        elif not is_new:
             # It should be this rank's own, after a lost reply.
             if store.size(shard.name) is None:
                 raise Unavailable(f"{store.path(shard.name)} is said to exist, but can't be read.")
@@ -164,6 +181,12 @@ def read_shard(store: Store, shard: Shard, wanted: Mapping[int, Sequence[Buffer]
     """Fills the arrays of those `wanted` blocks that `shard` holds, and checks every byte."""
     check_header(store, shard)
     read_located(store, shard, [at for at in located(shard) if at[1].id in wanted], wanted)
+
+
+def check_shard(store: Store, shard: Shard) -> None:
+    """Reads all of it, and raises `Damaged` unless every block has its checksum."""
+    check_header(store, shard)  # Before any memory is spent on the manifest's word.
+    read_shard(store, shard, {block.id: [bytearray(block.size)] for block in shard.blocks})
 
 
 def located(shard: Shard) -> list[tuple[int, StoredBlock]]:
@@ -266,4 +289,5 @@ def _table_checksum(blocks: Sequence[StoredBlock]) -> str:
 
 
 def _damaged(store: Store, shard: Shard, problem: str) -> Damaged:
-    return Damaged(f"The shard {store.path(shard.name)} {problem}.")
+    advice = " It holds frozen weights, which `samebits recover` rebuilds." * shard.frozen
+    return Damaged(f"The shard {store.path(shard.name)} {problem}.{advice}")

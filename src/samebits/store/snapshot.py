@@ -10,6 +10,7 @@ from collections.abc import Callable
 from contextlib import AbstractContextManager, nullcontext
 
 from samebits.store.files import THREADS, Store, in_threads
+from samebits.store.frozen import FrozenWeights
 from samebits.store.shards import Blocks, Draft, Shard, cut, size_of
 from samebits.system import machine
 from samebits.system.shared import Semaphore
@@ -39,10 +40,16 @@ def upload_slots(hosts: int) -> Semaphore:
 
 
 def write_shards(
-    store: Store, step: int, generation: int, rank: int, blocks: Blocks
+    store: Store,
+    step: int,
+    generation: int,
+    rank: int,
+    blocks: Blocks,
+    frozen: FrozenWeights | None = None,
 ) -> tuple[Shard, ...]:
     """For a lone writer, whose arrays don't change until this returns."""
-    return Snapshot(rank, 1, blocks, lambda: None, nullcontext()).write(store, step, generation)
+    snapshot = Snapshot(rank, 1, blocks, lambda: None, nullcontext(), frozen=frozen)
+    return snapshot.write(store, step, generation)
 
 
 class Snapshot:
@@ -50,6 +57,7 @@ class Snapshot:
 
     `check` raises if they were corrupted. It runs after the last copy, so that whatever had changed
     by then is found. The host's `ranks` copy ahead no more than `room` bytes in all.
+    With `frozen`, frozen weights get shards of their own, or none if the run has them already.
     """
 
     def __init__(
@@ -60,13 +68,16 @@ class Snapshot:
         check: Callable[[], None],
         slots: AbstractContextManager[None],
         room: int | None = None,
+        frozen: FrozenWeights | None = None,
     ) -> None:
         self.stall = 0.0  # seconds that `detach` held training up
         self._rank, self._ranks, self._check = rank, ranks, check
-        self._slots, self._room = slots, room
-        self._live = dict(enumerate(cut(blocks)))
-        self._parts = len(self._live)
-        self._live_bytes = sum(size_of(arrays) for _, arrays in blocks)
+        self._slots, self._room, self._frozen = slots, room, frozen
+        own, lasting = frozen.split(blocks) if frozen else (blocks, [])
+        own_parts = cut(own)
+        self._live = dict(enumerate([*own_parts, *cut(lasting)]))
+        self._own_parts, self._parts = len(own_parts), len(self._live)
+        self._live_bytes = sum(size_of(arrays) for _, arrays in (*own, *lasting))
         self._drafts: dict[int, Draft] = {}
         self._copied = threading.Condition()
 
@@ -79,10 +90,14 @@ class Snapshot:
                     if part in self._live:
                         self._copy(part)
                     draft = self._drafts.pop(part)
+                if part >= self._own_parts:
+                    return draft.write_frozen(store)
                 return draft.write(store, step, generation, self._rank, part)
 
         threads = min(THREADS, -(-SHARDS_A_HOST // self._ranks))
         shards = tuple(in_threads(write_part, range(self._parts), threads))
+        if self._frozen:
+            shards = self._frozen.completed(shards)
         with self._copied:  # so that `stall` is final
             return shards
 

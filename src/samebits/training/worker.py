@@ -27,6 +27,7 @@ from samebits.results.non_finite import naming_bad_data
 from samebits.results.record import StepRecord
 from samebits.results.spot_checks import Turns
 from samebits.store import Checkpoint, Manifest, Store, read_blocks, read_manifest
+from samebits.store.frozen import FrozenWeights
 from samebits.store.snapshot import Snapshot
 from samebits.system import shared
 from samebits.training.compute import ComputeSide
@@ -257,13 +258,15 @@ class Worker:
         self._all_gather_for(self._step + 1).wait_for_all()
         return self._memory.copies[self._memory.turn_of(self._step + 1)].weights
 
-    def snapshot(self) -> Snapshot:
+    def snapshot(self, frozen: FrozenWeights | None = None) -> Snapshot:
         """The owned blocks as they are now, whatever steps are taken before it is written."""
         self._detach_snapshot()
         blocks = sorted((block.id, arrays) for block, arrays in self.optimizer.blocks())
         ranks = self.layout.ranks[self._memory.host]
         check, slots = self.optimizer.check_all, self._memory.upload_slots
-        self._snapshot = Snapshot(self.rank, ranks, blocks, check, slots, self.layout.save_bytes)
+        self._snapshot = Snapshot(
+            self.rank, ranks, blocks, check, slots, self.layout.save_bytes, frozen
+        )
         return self._snapshot
 
     def close(self) -> None:

@@ -4,13 +4,12 @@ import os
 
 import pytest
 
-from samebits.cluster.host.holding import Holding
+from samebits.cluster.host.holding import Holding, new_slots
 from samebits.cluster.host.shard_exchange import ShardExchange
 from samebits.cluster.protocol.messages import GenerationPlan, Peer
 from samebits.config import Checkpoints
 from samebits.errors import Damaged
 from samebits.store import open_store, read_manifest
-from samebits.store.held import HeldFiles
 from samebits.store.loading import Loading
 from samebits.training import spawn
 from samebits.training.host_memory import HostMemory
@@ -38,7 +37,7 @@ class Recovery:
 
         results, shards = zip(*on_workers(self.job, layout_of([2, 2, 2], 2), save), strict=True)
         _, self.checkpoint = commit(self.job, folder, 1, gather(results).steps[0][3], shards)
-        self.slots = [[HeldFiles(), HeldFiles()] for _ in range(3)]
+        self.slots = [new_slots() for _ in range(3)]
         self.parts = [0] * 3
         for shard in (shard for each in shards for shard in each):
             self.slots[shard.rank // 2][0].add(shard.name, 0, [(folder / shard.name).read_bytes()])
@@ -54,7 +53,7 @@ class Recovery:
         plan = GenerationPlan(2, peers, layout.ranks, {}, checkpoint, 9, Checkpoints(), None, "")
 
         def prepare(host):
-            slots = [HeldFiles(), HeldFiles()]  # this may be another interpreter
+            slots = new_slots()  # this may be another interpreter
             for slot, path in zip(slots, paths[host], strict=True):
                 os.dup2(os.open(path, os.O_RDWR), slot.fd)
             held = Holding(slots, job.spec, plan, layout, host)
@@ -101,7 +100,7 @@ def test_a_block_that_two_hosts_hold_is_sent_once(tmp_path):
 
 def test_copies_that_changed_are_read_from_the_store(tmp_path):
     recovery = Recovery(tmp_path, delete=())
-    for held, _ in recovery.slots:
+    for held, *_ in recovery.slots:
         for extent in held.extents():
             for at in range(extent.start + 64, extent.start + extent.size, 997):
                 os.pwrite(held.fd, bytes([os.pread(held.fd, 1, at)[0] ^ 1]), at)

@@ -15,7 +15,7 @@ from itertools import groupby
 import msgspec
 from msgspec import Struct
 
-from samebits.cluster.host.holding import Holding
+from samebits.cluster.host.holding import Holding, new_slots
 from samebits.cluster.host.rank import Rank, RankContext, SharedOrders, Stopping
 from samebits.cluster.protocol.messages import (
     Failure,
@@ -37,7 +37,6 @@ from samebits.layout.layout import Layout
 from samebits.results import digest
 from samebits.store import Store
 from samebits.store.fed_rows import LoggedRows
-from samebits.store.held import HeldFiles
 from samebits.store.loading import Loading
 from samebits.store.snapshot import upload_slots
 from samebits.system import processes
@@ -104,7 +103,7 @@ class ForkServer:
         self._agent = Pipe(loop, sock, self._obey, self._close)
         self._orders = SharedOrders()
         self._disk_wait = cluster.timeout / 3  # twice in a start, which peers give a time-out
-        self._held = [HeldFiles(), HeldFiles()]
+        self._held = new_slots()
         self._children: list[Child] = []
         self._dying: list[Child] = []
         self._pipes: list[Pipe] = []

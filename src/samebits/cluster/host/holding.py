@@ -14,7 +14,8 @@ from samebits.planning.costs import CostModel, checkpoint_part
 from samebits.spec import Spec
 from samebits.store import Checkpoint, Manifest, Store
 from samebits.store.checkpoints import decode_manifest, manifest_name
-from samebits.store.held import Extent, HeldFiles, HoldingStore
+from samebits.store.frozen import frozen_share
+from samebits.store.held import Extent, HeldFiles, HoldingStore, Slot
 from samebits.store.shards import located
 from samebits.system import local_disk, processes
 from samebits.system.shared import Barriers
@@ -23,19 +24,26 @@ DISK_SHARE = 0.5  # of the free space, at most
 
 
 class HeldBlock(NamedTuple):
-    """Where a block, with its tag, lies in a `HeldFiles`."""
+    """Where a block, with its tag, lies in some held `files`."""
 
+    files: HeldFiles
     start: int
     size: int
 
 
-class Holding:
-    """One generation's use of the fork server's two `slots`, which its ranks inherit.
+def new_slots(disk: bool = True) -> list[HeldFiles]:
+    return [HeldFiles(disk) for _ in range(3)]
 
-    Saves take turns in them, so the last committed one stays whole while the next is written. With
+
+class Holding:
+    """One generation's use of the fork server's `slots`, which its ranks inherit.
+
+    Saves take turns in two, so the last committed one stays whole while the next is written. With
     room for only one they replace it, and with none nothing is held. `loaded` has what this host
     holds of the full checkpoint that the generation starts from. It serves the load, room or not.
     There are no `slots` while their disk is stalled.
+
+    Frozen shards are the same in every save, so the third slot is theirs.
     """
 
     def __init__(
@@ -47,14 +55,15 @@ class Holding:
         host: int,
     ) -> None:
         useless = not slots or len(plan.workers) == 1  # a lone host's loss takes its copies too
-        slots = slots or [HeldFiles(disk=False), HeldFiles(disk=False)]
+        slots = slots or new_slots(disk=False)
+        *for_saves, frozen = slots
         base = plan.chain[0] if plan.chain else plan.checkpoint
         folder = base and base.folder
-        other, self.loaded = sorted(slots, key=lambda slot: slot.folder == folder)
-        # Read before the ranks add to it, and cut so that they don't add behind a torn extent.
-        self._extents = list(self.loaded.extents()) if self.loaded.folder == folder else []
-        self.loaded.truncate(max((each.start + each.size for each in self._extents), default=0))
+        other, self.loaded = sorted(for_saves, key=lambda slot: slot.folder == folder)
         other.truncate()
+        if self.loaded.folder != folder:
+            self.loaded.truncate()
+        self._extents = [*_whole_extents(self.loaded), *_whole_extents(frozen)]
 
         if useless:
             room = 0
@@ -70,6 +79,8 @@ class Holding:
         else:
             turns, self._most_loaded = [], room
         self._turns = cycle(turns)
+        for_turns = len(turns) * part * (1 - frozen_share(spec))
+        self._frozen = Slot(frozen, room - for_turns if turns else 0)
 
         self._manifest, self._manifest_read = processes.memory_file(), Barriers([1])
         weakref.finalize(self, os.close, self._manifest)
@@ -84,12 +95,16 @@ class Holding:
         return decode_manifest(store, checkpoint, data or store.read(manifest_name(checkpoint)))
 
     def blocks(self, manifest: Manifest) -> dict[int, HeldBlock]:
-        """Those that are in `loaded`, by id. Of two copies, the later was read for a reason."""
+        """Those that are held, by id. Of two copies, the later was read for a reason."""
         extents: dict[str, list[Extent]] = defaultdict(list)
         for extent in self._extents:
             extents[extent.name].append(extent)
         return {
-            block.id: HeldBlock(extent.start + offset - extent.offset, block.stored_size)
+            block.id: HeldBlock(
+                self._frozen.files if shard.frozen else self.loaded,
+                extent.start + offset - extent.offset,
+                block.stored_size,
+            )
             for shard in manifest.shards
             for extent in extents.get(shard.name, ())
             for offset, block in located(shard)
@@ -98,17 +113,25 @@ class Holding:
 
     def for_load(self, store: Store) -> Store:
         """What only the store had is held from now on, for a second loss before the next save."""
-        return HoldingStore(store, self.loaded, self._most_loaded)
+        return HoldingStore(store, Slot(self.loaded, self._most_loaded), self._frozen)
 
     def after_load(self) -> None:
         """For one rank, once every rank of the job has loaded, and before the first step."""
         os.ftruncate(self._manifest, 0)
-        if self.loaded.nbytes > self._most_loaded:
-            self.loaded.truncate()
+        for files, most in (self.loaded, self._most_loaded), self._frozen:
+            if files.nbytes > most:
+                files.truncate()
 
     def for_next_save(self, store: Store) -> Store:
         slot = next(self._turns, None)
-        return HoldingStore(store, slot) if slot else store
+        return HoldingStore(store, Slot(slot), self._frozen) if slot else store
+
+
+def _whole_extents(files: HeldFiles) -> list[Extent]:
+    """Reads them before the ranks add any, and cuts off a torn one, which would hide those."""
+    extents = list(files.extents())
+    files.truncate(max((each.start + each.size for each in extents), default=0))
+    return extents
 
 
 def _unused_memory(spec: Spec, layout: Layout, host: int, memory: int) -> int:

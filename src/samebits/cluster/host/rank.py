@@ -31,6 +31,7 @@ from samebits.errors import Damaged
 from samebits.job import Job
 from samebits.layout.layout import Layout
 from samebits.store import Checkpoint, Store
+from samebits.store.frozen import FrozenWeights
 from samebits.store.loading import Loading, Source
 from samebits.store.snapshot import Snapshot, upload_ticket
 from samebits.store.sums import SumsRecorder
@@ -180,6 +181,8 @@ class Rank:
             worker = Worker(
                 context.job, context.layout, context.memory, process, *checks, self._make_rows
             )
+            owned = (block for block, _ in worker.optimizer.blocks())
+            self._frozen = FrozenWeights(context.store, worker.job.spec, worker.job.weights, owned)
         loading = None
         if plan.checkpoint:
             try:
@@ -248,7 +251,8 @@ class Rank:
             manifest = holding.manifest(context.store, checkpoint, first)
         decoded = time.perf_counter() - context.began
         owners = context.memory.relayed[self._rank]
-        exchange = ShardExchange(worker, owners, holding, context.began)
+        self._frozen.follow(manifest, self._rank, context.layout.size)
+        exchange = ShardExchange(worker, owners, holding, context.began, self._frozen.read_shard)
         left = StateExchange(worker, owners, context.memory.left, context.began)
         with self._span("kept state"):
             kept = left.read(increments[-1].step) if increments else None
@@ -270,7 +274,7 @@ class Rank:
             with self._span("save wait"):
                 self._writer.join()
         twin = self._increments.thread if self._increments else None
-        write = partial(self._write, worker.snapshot(), step, last, twin)
+        write = partial(self._write, worker.snapshot(self._frozen), step, last, twin)
         self._writer = processes.in_background(write, self._fail)
 
     def _write(

@@ -9,16 +9,25 @@ from functools import partial
 from samebits.cluster.host.block_exchange import BlockExchange, Wanted
 from samebits.cluster.host.holding import Holding
 from samebits.store import Manifest, Store, read_blocks
+from samebits.store.checkpoints import ShardReader
 from samebits.store.files import Buffer, in_threads
+from samebits.store.shards import read_shard
 from samebits.training.worker import Worker
 
 
 class ShardExchange(BlockExchange):
     """Every rank of a generation must `read` as often as the others."""
 
-    def __init__(self, worker: Worker, owners: list[int], holding: Holding, began: float) -> None:
+    def __init__(
+        self,
+        worker: Worker,
+        owners: list[int],
+        holding: Holding,
+        began: float,
+        read_shard: ShardReader = read_shard,
+    ) -> None:
         super().__init__(worker, owners, began)
-        self._holding = holding
+        self._holding, self._read_shard = holding, read_shard
 
     def read(self, store: Store, manifest: Manifest, wanted: Wanted) -> None:
         """Like `read_blocks`. Only the store's own bytes can show that a checkpoint is damaged."""
@@ -35,7 +44,7 @@ class ShardExchange(BlockExchange):
 
         def from_own() -> None:
             for id in own:
-                self._holding.loaded.read_into(here[id].start, buffers[id])
+                here[id].files.read_into(here[id].start, buffers[id])
             self.own = self._source(wanted, check(own))
 
         def from_peers() -> None:
@@ -46,12 +55,12 @@ class ShardExchange(BlockExchange):
             self.peers = self._source(wanted, intact)
 
         def from_store(ids: Collection[int]) -> None:
-            read_blocks(store, manifest, {id: wanted[id] for id in ids})
+            read_blocks(store, manifest, {id: wanted[id] for id in ids}, self._read_shard)
             self.store += self._source(wanted, ids)
 
         def copy_of(id: int) -> list[Buffer]:
             """Frames are copies, so that the mesh's thread never waits for a disk."""
-            self._holding.loaded.read_into(here[id].start, [block := bytearray(here[id].size)])
+            here[id].files.read_into(here[id].start, [block := bytearray(here[id].size)])
             return [block]
 
         def check(ids: list[int]) -> set[int]:
