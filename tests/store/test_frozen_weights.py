@@ -75,7 +75,7 @@ def test_every_checkpoint_of_every_layout_names_one_copy(store):
 def test_a_few_frozen_weights_stay_in_each_checkpoint(tmp_path):
     plain = small_job()
     model = samebits.models.from_table(plain.spec.model, tmp_path)[0]
-    model.norm.weight.trainable = False
+    model.norm.weight.requires_grad = False
     job = samebits.Job(model, plain.data, plain.spec.train)
     assert 0 < frozen_share(job.spec) < 0.01
     samebits.train_reference(job, tmp_path, until=2)
