@@ -62,6 +62,6 @@ Their author lists these. Nobody else has checked them yet.
 | `test_sound_steps_are_proven_by_a_sound_machines_recheck` | The steps' own machine settles a dispute. | `test_sound_steps_are_proven_by_a_machine_that_did_not_compute_them`: that machine is refused, and a third must then meet every old demand. |
 | `test_nor_can_the_other_hosts_of_the_barred_ones_machine` | They recheck, differ, and end with no step cleared. | They wait, with the run unproven and no step added. Sound machines must still mend it. |
 | `test_nothing_builds_on_the_wrong_steps_of_a_reference_that_failed` | The same machine differs twice, and finishes after a rewind. | Its second start is refused. Another machine differs, and finishes. |
-| `tests/cluster/test_voiding.py`, `bad_cores.py` | Hosts on the barred one's machine mend the run. | Sound hosts have other machines' names. In the test, one still shares the bad one's. |
+| `tests/cluster/test_voiding.py`, `test_live_commands.py`, `bad_cores.py` | Hosts on the barred one's machine mend the run. | Sound hosts have other machines' names. In the tests, one still shares the bad one's. |
 | The fixtures of `test_restores.py`, and one test in `test_old_views.py` | One machine goes on after a void that names nobody. | Each start has a new machine's name. No demand changed. |
 | The simulator's `machines` | Hosts in doubt don't train alone. | Stricter: it goes by machine, and no contradicted machine may prove a wrong step of its own. |

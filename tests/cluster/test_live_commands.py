@@ -2,7 +2,7 @@
 
 import samebits
 from samebits.system import machine
-from tests.cluster.test_voiding import OFTEN, bad_host, wrong_steps
+from tests.cluster.test_voiding import MACHINES, OFTEN, bad_host, wrong_steps
 
 RARE_SAVES = "--set=checkpoint.every=1000000"
 
@@ -19,8 +19,8 @@ def test_a_prune_starts_no_generation(run):
 
 
 def test_a_readmitted_host_joins_with_a_save(run):
-    for _ in range(3):
-        run.join(1, OFTEN, RARE_SAVES, "--min-hosts=3")
+    for each in MACHINES:
+        run.join(1, OFTEN, RARE_SAVES, "--min-hosts=3", prefix=each)
     run.wait(lambda: run.state.step, "a step")
     bad = bad_host(run, 1, RARE_SAVES)
     (fault,) = run.wait(lambda: run.state.checks.faults, "a wrong result")

@@ -11,6 +11,7 @@ from tests.processes import descendants
 OFTEN = "--set=cluster.spot_checks=1"
 BAD_CORE = [sys.executable, "-m", "tests.training.spot_checks.bad_core", "backward"]
 ALONE = ["--ranks=1", "--address=127.0.0.1"]
+MACHINES = (), ("env", "NODE_NAME=second"), ("env", "NODE_NAME=third")  # A bad host has the first.
 
 
 def bad_host(run, first_step, *arguments):
@@ -23,8 +24,7 @@ def wrong_steps(records):
 
 
 def test_the_host_is_left_out_until_it_is_readmitted_and_the_run_equals_the_reference(run):
-    machines = (), ("env", "NODE_NAME=second"), ("env", "NODE_NAME=third")
-    sound = [run.join(1, OFTEN, "--min-hosts=3", prefix=each) for each in machines]
+    sound = [run.join(1, OFTEN, "--min-hosts=3", prefix=each) for each in MACHINES]
     run.goes_on(3)
     bad = bad_host(run, 1)
     (fault,) = run.wait(lambda: run.state.checks.faults, "a wrong result")
