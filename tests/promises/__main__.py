@@ -35,7 +35,7 @@ KINDS["backups"] = Backups
 @click.option("--wrong", "kind", flag_value="wrong", help="One machine computes wrongly.")
 @click.option("--scratch", "kind", flag_value="scratch", help="Local disks fail. Not on a bucket.")
 @click.option("--steering", "kind", flag_value="steering", help="Amendments, and aimed faults.")
-@click.option("--sums", is_flag=True, help="Integer sums are saved, whatever else the seed sets.")
+@click.option("--sums/--no-sums", default=None, help="Save integer sums. [default: by the seed]")
 @click.option(
     "--backups", "kind", flag_value="backups", help="Backups, mixed copies and `recover`."
 )
@@ -46,7 +46,7 @@ def main(seed, minutes, stores, large, kind, sums, timeout, records):
     for index, store in enumerate(stores):
         with tempfile.TemporaryDirectory() as folder:
             storm = KINDS.get(kind, Storm)(Path(folder), seed + index, store, timeout, large)
-            storm.settings |= {"checkpoint.sums": True} if sums else {}
+            storm.settings |= {} if sums is None else {"checkpoint.sums": sums}
             record = storm.run(60 * minutes / len(stores))
         broken = broken_promises(record)
         print(summary(record), *broken[:30], f"{len(broken)} broken promises.", sep="\n")

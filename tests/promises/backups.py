@@ -4,6 +4,7 @@ The run is also amended and rewound, so that a copy's log can lack what its chec
 """
 
 import random
+import re
 import subprocess
 import threading
 import time
@@ -89,11 +90,14 @@ class Backups(Steering):
             client.send(SIGCONT)
         if gap == "no log":
             open_store(url).delete("log")
-        self._train_on(url, gap)
+        self._train_on(url, gap, copied)
 
-    def _train_on(self, url, how):
+    def _train_on(self, url, how, copied=()):
         """As the guide says: run `recover` if a start asks for it, or `verify` misses a file."""
-        self.note("fault", name="restore", how=how)
+        paths = "\n".join(map(str, copied))
+        entries = max(map(int, re.findall(r"/log/\d+/(\d+)\.json", paths)), default=-1) + 1
+        files = re.findall(r"/checkpoints/(.+)", paths)
+        self.note("fault", name="restore", how=how, entries=entries, files=files)
         until = max(self._until(self._status, "a status").step, self._highest()) + 5
         line = ["train", "--run", url, "--ranks=2", "--until", until]
         if how == "no log" or self.call("first start", *line) is None:

@@ -314,7 +314,7 @@ def damage_is_named_and_nothing_else_is(history):
     for call in history.of["call"]:
         named = any(f["file"].split("/")[1] in call["error"] for f in history.damaged.values())
         fine = call["code"] == 0 or (call["name"] == "verify" and call["code"] == 3 and named)
-        fine |= amendments.rightly_refused(call) or restores.asks_for_recover(call)
+        fine |= amendments.rightly_refused(call) or restores.asks_for_recover(history, call)
         fine |= call["code"] == 3 and any(name in call["error"] for name in wrong)
         fine |= voids.rightly_unproven(history, call)
         fine |= (

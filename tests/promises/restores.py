@@ -1,13 +1,30 @@
 """The promises of docs/guides/backups.md, as pure tests of a record."""
 
 import json
+import re
 
 BITS = ("digest", "loss", "grad_norm", "lr", "tokens_seen")
 
 
-def asks_for_recover(call):
-    words = {"first start": "recover", "first verify": "is missing"}.get(call["name"])
-    return call["code"] == 3 and bool(words) and words in call["error"]
+def asks_for_recover(history, call):
+    """Whether a copy's first start asked for it, or `verify` missed only what was never copied."""
+    if call["code"] != 3 or call["name"] not in ("first start", "first verify"):
+        return False
+    if call["name"] == "first start":
+        return "recover" in call["error"]
+    *_, copy = (fault for fault in history.faults("restore") if fault["at"] <= call["began"])
+    _, *problems = call["error"].splitlines()
+    return bool(problems) and all(_was_never_copied(history, copy, each) for each in problems)
+
+
+def _was_never_copied(history, copy, problem):
+    """Whether it names a file that the copy never had, of a checkpoint in the copied log."""
+    missing = re.search(r"/checkpoints/(step-(\d+)-gen-(\d+)(-sums)?/\S+) is missing\.$", problem)
+    if not missing or missing[1] in copy["files"]:
+        return False
+    saved = (e["checkpoint"] for e in history.logged("saved") if e["index"] < copy["entries"])
+    named = int(missing[2]), int(missing[3]), bool(missing[4])
+    return any((each["step"], each["generation"], "base" in each) == named for each in saved)
 
 
 def a_backup_is_the_run_at_one_moment(history):

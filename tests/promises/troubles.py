@@ -19,6 +19,10 @@ STRANGERS = {"layout.micro_batch": 5, "checkpoint.keep": 1, "cluster.timeout": 7
 EVAL = ["--seq=8", "--rows=4", "--json"]
 
 
+def agent_in(client):
+    return next((pid for pid, name in client.processes().items() if name == "sb-agent-0"), None)
+
+
 class Troubles(Storm):
     rounds = ("bad", "bad", "bad", "bad", "copy", "strangers", "forgetful", "rough")
 
@@ -69,15 +73,17 @@ class Troubles(Storm):
         """One host is ill, from its start or once it trains, until it is named and replaced."""
         self.illnesses.append(illness := self.illnesses.pop(0))
         file, early = self._path("illness"), self.random.random() < 0.4
-        if early := early and illness not in ("store errors", "flaps"):
+        # With saved sums, hosts get their state from survivors, and read nothing from the store.
+        is_cold = illness == "misreads" and self.settings.get("checkpoint.sums")
+        if early := is_cold or (early and illness not in ("store errors", "flaps")):
             file.write_text(illness)
+        if is_cold:
+            self._kill_everything()
         # With four ranks it is in a TP group of any size, so it can't be left idle.
         bad = self._host("bad", program=self._wrapped(file), ranks=4)
-
-        def agent():
-            return next((p for p, name in bad.processes().items() if name == "sb-agent-0"), None)
-
-        pid = self._until(agent, "the bad host to start")
+        if is_cold:
+            self._start_together([bad, self._host(), self._host()])
+        pid = self._until(lambda: agent_in(bad), "the bad host to start")
         if not early:
             self._progress(lambda hosts: pid in {agent_of(host.name) for host in hosts})
             file.write_text(illness)
@@ -103,6 +109,19 @@ class Troubles(Storm):
         self._ended([bad])
         for extra in self.running("host")[3:]:
             self._signal(extra, SIGTERM, "launcher", [extra.pid])
+
+    def _start_together(self, clients):
+        """Holds each new host until all have an agent, so that all are in the first generation."""
+
+        def all_are_held():
+            ready = [client for client in clients if agent_in(client)]
+            for client in ready:
+                client.send(SIGSTOP)
+            return ready == clients
+
+        self._until(all_are_held, "the new hosts to start", pause=0.002)
+        for client in clients:
+            client.send(SIGCONT)
 
     def _copy(self):
         """Someone copies the live run, with its lease and its secret, and trains the copy."""
