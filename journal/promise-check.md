@@ -798,7 +798,7 @@ That is 17 storms, 580 faults, 452 generations and 26,335 steps. 41 voids took b
 | `--wrong staged`, sums | directory | 9706 | `0465fda` | 20 | 37 | 367 | passed |
 | `--backups` | bucket | 9707 | `e0d32d6` | 34 | 9 | 3,685 | **failed: finding 1** |
 | `late`, sums | ext4 | 9708 | `e0d32d6` | 24 | 20 | 64 | passed |
-| `--troubles claimed`, sums | bucket | 9709 | `e0d32d6` | 3 | 4 | 506 | **failed: kit 9, open** |
+| `--troubles claimed`, sums | bucket | 9709 | `e0d32d6` | 3 | 4 | 506 | **failed: kit 9** |
 | `--wrong` | ext4 | 9710 | `e0d32d6` | 18 | 33 | 1,241 | passed |
 | `staged`, sums, with an outage | bucket | 9711 | `e0d32d6` | 16 | 12 | 357 | passed |
 
@@ -828,12 +828,19 @@ Each was judged from its record and the documents. The records that failed only 
 | 6 | Only planted damage is called damage | So may an increment be that holds a step which differs from the reference |
 | 7 | Its user ran `recover` only if a start asked | Also if `verify` misses a checkpoint of a mixed copy, as the guide says |
 | 8 | Its trap for an evaluation was in code that stages don't run, so it waited in vain while the job trained | The trap is in code that both run |
-| 9 | A join makes a host that misreads the store read it | **Open.** With sums a join reads nothing from the store, so the host never erred and was never named. The round needs a cold start. |
+| 9 | A join makes a host that misreads the store read it | With sums a join reads nothing from the store, so the host never erred and was never named. The round now starts cold: see below. |
 
 One more storm was thrown away, as its own config had the delay without Muon, which was refused.
 
 Not checked: uploads in turns, which need over 128 hosts; when joiners are made to wait; a change of release under a job; an outage's limit of 15 minutes; stages that are chosen for lack of memory; failed self-tests;
 that a fault costs no finished step, since these steps are so short that increments are batched; a misreading host with sums; and the tensors of an export.
+
+### The misreading host, with a cold start
+
+With sums, that round now kills all hosts, and starts the bad one together with two sound ones. Seed 9709 was played once, with two such rounds and a time-out of 8 s. Each named the bad host, and no other.
+
+It broke another promise, though: a `fork` of the live run was refused, as its new place held "part of another fork". The log suggests that it had begun to copy an increment, which the parent then retired for
+the full save of the same step. The two are copied in other pieces, under the same names. `tests/audit/test_live_fork.py` gave the same refusal, and an increment's copies now have numbers of their own. The storm was not played again.
 
 ## Tests that had been loosened
 

@@ -41,7 +41,8 @@ wherever a start advised one, and read each failure. That found the most. It als
 - A name for each sound machine in the storms. With one name, a storm in a bucket broke no promise on bits, but barred nobody, since that takes three machines.
 - The changed tests of tracing, exports and held-out data are no fault tests, and were not judged.
 
-Integer sums are now saved by default, with no test changed. So older fault tests that have such gradients, and set no interval, now redo fewer steps. That was not judged.
+Integer sums are now saved by default, with no test changed. The guess was that older kill tests now redo fewer steps. A later reading found none that does: the real hosts' config, the combinations and the one older
+integer storm in CI all set an interval, which turns that default off. But none of them demanded a redo, so `tests/cluster/test_integer_redo.py` now does. A storm whose seed draws no interval does save sums, unless it is given `--no-sums`.
 
 ## The limit: a void without its note
 
@@ -65,3 +66,5 @@ Their author lists these. Nobody else has checked them yet.
 | `tests/cluster/test_voiding.py`, `test_live_commands.py`, `bad_cores.py` | Hosts on the barred one's machine mend the run. | Sound hosts have other machines' names. In the tests, one still shares the bad one's. |
 | The fixtures of `test_restores.py`, and one test in `test_old_views.py` | One machine goes on after a void that names nobody. | Each start has a new machine's name. No demand changed. |
 | The simulator's `machines` | Hosts in doubt don't train alone. | Stricter: it goes by machine, and no contradicted machine may prove a wrong step of its own. |
+| The storms' `asks_for_recover` | A copy's first `verify` may miss any file. | Stricter: only files that were never copied, of checkpoints in the copied log. |
+| The storms' misreading host, with `--sums` | It is named after a join, which made it read nothing. | It is named after a cold start. Without `--sums`, nothing changed. |

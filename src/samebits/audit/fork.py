@@ -55,6 +55,10 @@ from samebits.store.steps import committed
 from samebits.store.void_notes import descent_of, lost_faults
 from samebits.text import printable
 
+# An increment and the full save of its step are copied in other pieces. A fork of a live run may
+# begin with one and end with the other, so their shards must not share a name.
+_FIRST_SHARD_OF_AN_INCREMENT = 50_000
+
 
 def fork(
     parent: Run,
@@ -252,11 +256,12 @@ def _copy(reader: CheckpointReader, store: Store, spec: str) -> Manifest:
     """Copies a checkpoint's shards as generation 0's, checking them on the way."""
     step, digest = reader.manifest.step, reader.manifest.digest
     shards: list[Shard] = []
+    first = _FIRST_SHARD_OF_AN_INCREMENT if reader.manifest.chain else 0
 
     def write(number: int, arrays: dict[int, Floats]) -> None:
         blocks = [(id, [array]) for id, array in arrays.items()]
         with _refusing_another_forks_files(store):
-            shards.extend(write_shards(store, step, 0, number, blocks))
+            shards.extend(write_shards(store, step, 0, first + number, blocks))
 
     reader.check(write)  # If it fails, the shards stay: the same fork may be running twice.
     return Manifest(spec, step, 0, digest, tuple(shards))
