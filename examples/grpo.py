@@ -78,7 +78,7 @@ example = empty_rows(2) | {"mask": np.ones((2, SEQ), bool)}
 job = samebits.Job(
     GRPO(lm),
     samebits.Feed(rollouts, example),
-    samebits.Train(steps=60, batch=8 * GROUP, leaf_rows=GROUP, precision="bf16"),
+    samebits.Train(steps=40, batch=8 * GROUP, leaf_rows=GROUP, precision="bf16"),
     samebits.Optimizer(lr=1e-5, weight_decay=0.0),
     samebits.Schedule(kind="constant"),
     weights=weights,

@@ -27,6 +27,7 @@ from samebits.store.checkpoints import read_manifest
 from samebits.store.contents import CheckpointReader
 from samebits.store.description import read_sources, read_spec
 from samebits.store.faults import Span
+from samebits.store.fed_rows import LoggedRows
 from samebits.store.held_out import held_out_in
 from samebits.store.log import NoCheckpoint, last_good_state
 from samebits.store.origins import unproven_origins
@@ -36,7 +37,7 @@ from samebits.store.restores import doubts, pending_rewind, require_not_voided
 from samebits.store.self_description import read_description
 from samebits.store.settling import settled_log, settled_survey, went_back
 from samebits.store.starting import StoredWeights
-from samebits.store.steps import drop_voided, with_lost_rewinds
+from samebits.store.steps import committed, drop_voided, with_lost_rewinds
 from samebits.store.unproven import why_unproven
 
 
@@ -64,7 +65,7 @@ class Verification(Struct, frozen=True):
 def verify(
     run: Run, head: str | None = None, *, on_checkpoint: Callable[[int], None] | None = None
 ) -> Verification:
-    """Checks the log, the spec and every byte of every kept checkpoint. It never writes.
+    """Checks the log, the spec, fed rows and all of every kept checkpoint. It never writes.
 
     `head` is a hash that the log's head once had. With it, any later change to the entries up to
     that one is found, even if the chain was rebuilt. `on_checkpoint` gets each intact one's step.
@@ -122,6 +123,8 @@ def check_run(
     for generation in {each.held_out: each for each in generations}.values():
         with _noted(problems):
             held_out_in(store, generation)
+    if weights and spec and spec.fed:
+        problems += dict.fromkeys(LoggedRows.of(committed(records), state).problems(store))
     intact = []
     for step in _intact_steps(store, spec, state, problems) if spec and weights else ():
         intact.append(step)

@@ -173,19 +173,10 @@ class FedRows(Dataset):
         self._used[step] = hash
 
     def provide(self, step: int, make: Callable[[int], Batch] | None) -> str | None:
-        """The hash of a step's durable rows: the log's, or else those that `make` returns now.
-
-        A committed file that is lost is written again, if `make` returns the very same rows.
-        """
-        if (logged := self.hash_of(step)) is None:
-            return self._write(step, self._encode(step, make(step))) if make else None
-        try:
-            self.batch(step)
-        except Damaged:
-            if not make or blake3(data := self._encode(step, make(step))).hexdigest() != logged:
-                raise
-            self._write(step, data)
-        return logged
+        """The hash of a step's durable rows: the log's, or else those that `make` returns now."""
+        if (logged := self.hash_of(step)) or not make:
+            return logged
+        return self._write(step, self._encode(step, make(step)))
 
     @cached_property
     def _logged(self) -> LoggedRows:

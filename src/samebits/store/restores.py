@@ -47,6 +47,7 @@ def doubts(store: Store, state: RunState) -> Iterator[str]:
     """What shows that training on from this state would not go on with the run as it was.
 
     A log that only lacks some steps is in no doubt, since they come again with the same bits.
+    A feed's may not, so their checkpoint must not be passed over unasked.
     """
     if (index := splice_in(store, state)) is not None:
         yield f"has two histories: entry {index} doesn't follow the one before it."
@@ -56,6 +57,8 @@ def doubts(store: Store, state: RunState) -> Iterator[str]:
         if _may_lack_an_amendment(store, state, manifest):
             lacks = "lacks" if manifest.run or manifest.amendments else "may lack"
             yield f"{lacks} an amendment that the checkpoint of step {checkpoint.step} has."
+        if (description := intact_description(store, manifest)) and description.state.fed:
+            yield f"lacks the checkpoint of step {checkpoint.step}, which a feed may not repeat."
     if later and not (state.latest and has_all_files(store, state.latest)):
         for checkpoint, _ in later:
             if has_all_files(store, checkpoint):
