@@ -7,7 +7,6 @@ from samebits import nn
 from samebits.arithmetic import kernels
 from samebits.arithmetic.precision import Format
 from samebits.calls.group import Alone
-from samebits.runtime.decoding import Decoder
 from tests.arithmetic import cases
 from tests.arithmetic.cases import CASES, F32, NON_FINITE, bits
 from tests.arithmetic.machine import INSTRUCTION_SETS
@@ -16,6 +15,7 @@ from tests.arithmetic.test_kernels import check
 from tests.nn import harness
 from tests.nn.test_random_models import LENGTH, VOCAB, Random
 from tests.reference import plain
+from tests.runtime.slots import Slots
 from tests.runtime.test_decoding import MODELS
 
 OVERFLOWING = [1e19, -1e19, 1e30, 1e37, -3e38]
@@ -130,7 +130,7 @@ def test_a_slot_is_untouched_by_the_nan_that_it_held_before(isa):
         if len(values) >= 90:  # The table of positions.
             values[30:] = np.nan
     copies = harness.working_copies(graph, weights)
-    fresh, used = (Decoder(graph, Alone(), copies, 2, 90) for _ in range(2))
+    fresh, used = (Slots(graph, Alone(), copies, 2, 90) for _ in range(2))
     assert np.isnan(used.extend([[1] * 80, [2] * 40])).all()
     used.reset(0)
     used.reset(1)

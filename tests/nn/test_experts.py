@@ -10,12 +10,12 @@ from samebits.arithmetic import grouped, kernels
 from samebits.arithmetic.precision import Format
 from samebits.errors import Refused
 from samebits.models.llama import ExpertsConfig, Llama, LlamaConfig
-from samebits.runtime.decoding import Decoder
 from samebits.runtime.passes import ALL
 from tests import needs
 from tests.arithmetic.machine import INSTRUCTION_SETS
 from tests.nn import harness
 from tests.reference import plain
+from tests.runtime.slots import Slots
 
 DIM, HIDDEN, EXPERTS, CHOICES = 40, 36, 12, 3
 
@@ -208,7 +208,7 @@ def test_decoded_logits_equal_the_training_forward_pass(precision, tp):
     expected, tokens = harness.predict(graph, copies, batch), batch["inputs"]
 
     def decode(group):
-        decoder = Decoder(graph, group, copies, 2, 60)
+        decoder = Slots(graph, group, copies, 2, 60)
         found = [decoder.extend(tokens[:, :50]).copy()]
         return found + [decoder.extend(tokens[:, at : at + 1]).copy() for at in range(50, 60)]
 

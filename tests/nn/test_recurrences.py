@@ -10,11 +10,12 @@ from samebits import nn
 from samebits.arithmetic import kernels
 from samebits.errors import Refused
 from samebits.reference.plain.interpreter import Leaf
-from samebits.runtime.decoding import Decoder, slot_bytes
+from samebits.runtime.decoding import cache_bytes
 from samebits.runtime.program import activation_bytes
 from tests.nn import harness
 from tests.nn.hybrid import DIM, KEY_DIM, VALUE_DIM, VOCAB, Hybrid, packed_batch
 from tests.reference import plain
+from tests.runtime.slots import Slots
 
 LENGTH = 140  # more than two of the delta rule's chunks
 
@@ -144,7 +145,7 @@ def test_decoded_logits_equal_the_training_forward_pass(precision, tp):
     expected = harness.predict(graph, copies, batch)
 
     def decode(group):
-        decoder = Decoder(graph, group, copies, 3, LENGTH)
+        decoder = Slots(graph, group, copies, 3, LENGTH)
         decoder.extend([tokens[1, :40], [], [5]])
         decoder.reset(0)
         decoder.reset(2)
@@ -165,7 +166,7 @@ def test_memory_and_arithmetic_grow_linearly_with_the_row():
         8 * activation_bytes(short, 1, 1, False, False).own
     )
     states = 2 * (8 * KEY_DIM * VALUE_DIM + 4 * KEY_DIM * 2 + 8 * VALUE_DIM * 4) + DIM * 3
-    assert slot_bytes(long, 1) == slot_bytes(long, 10**6) == 4 * states
+    assert cache_bytes(long, 1) == cache_bytes(long, 10**6) == 4 * states
 
 
 def test_a_state_that_only_decays_does_not_stay_subnormal():

@@ -5,9 +5,9 @@ import pytest
 
 from samebits import nn
 from samebits.errors import Refused
-from samebits.runtime.decoding import Decoder
 from tests.nn import harness
 from tests.reference import plain
+from tests.runtime.slots import Slots
 
 VOCAB, LENGTH, DIM, HEADS, KEY_DIM = 29, 45, 12, 6, 20
 
@@ -60,7 +60,7 @@ def test_ranks_and_decoding_give_the_plain_interpreters_bits(precision):
     expected = harness.predict(graph, copies, batch)
 
     def decode(group):
-        decoder = Decoder(graph, group, copies, 2, LENGTH)
+        decoder = Slots(graph, group, copies, 2, LENGTH)
         for start, stop in ((0, 40), (40, 41), (41, LENGTH)):
             logits = decoder.extend(batch["inputs"][:, start:stop])
             assert logits.tobytes() == expected[:, stop - 1].tobytes()

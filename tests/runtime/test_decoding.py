@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from samebits import nn
+from samebits.calls.caches import CachePool
 from samebits.calls.group import Alone
 from samebits.config import Train
 from samebits.errors import Refused
@@ -10,9 +11,9 @@ from samebits.graph.ops.base import WithoutProducts
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.runtime import decoding
-from samebits.runtime.decoding import Decoder, position_limit
-from samebits.runtime.ops import attention
+from samebits.runtime.decoding import position_limit
 from tests.nn import harness
+from tests.runtime.slots import Slots
 
 VOCAB, LENGTH = 37, 90
 
@@ -52,7 +53,7 @@ def test_decoded_logits_equal_the_training_forward_pass(name, precision, tp):
     expected = harness.predict(graph, copies, batch).reshape(3, LENGTH, VOCAB)
 
     def decode(group):
-        decoder = Decoder(graph, group, copies, 3, LENGTH)
+        decoder = Slots(graph, group, copies, 3, LENGTH)
         decoder.extend([tokens[1, :40], [], [5]])
         decoder.reset(0)
         decoder.reset(2)
@@ -76,14 +77,14 @@ def test_prompts_of_any_lengths_share_pieces_and_none_is_padded_to_another(monke
     graph = harness.trace(MODELS["llama"](), batch, precision=precision)
     copies = harness.working_copies(graph, harness.random_weights(graph))
     expected = harness.predict(graph, copies, batch)
-    computed, remember = [], attention._remember
+    computed, write = [], CachePool.write
 
-    def counted(cache, new, *where):
+    def counted(pool, name, new):
         computed.append(new.shape[0] * new.shape[1])
-        remember(cache, new, *where)
+        write(pool, name, new)
 
-    monkeypatch.setattr(attention, "_remember", counted)
-    decoder = Decoder(graph, Alone(), copies, len(lengths), 700)
+    monkeypatch.setattr(CachePool, "write", counted)
+    decoder = Slots(graph, Alone(), copies, len(lengths), 700)
     logits = decoder.extend([row[:n] for row, n in zip(batch["inputs"], lengths, strict=True)])
     for i in np.flatnonzero(lengths):
         assert logits[i].tobytes() == expected[i, lengths[i] - 1].tobytes()
@@ -104,7 +105,7 @@ def test_prompts_of_any_lengths_share_pieces_and_none_is_padded_to_another(monke
 def test_a_model_that_looks_across_positions_is_refused(mix):
     graph = harness.trace(Own(mix), harness.token_batch(2, 13, VOCAB))
     with pytest.raises(Refused, match="looks across positions"):
-        Decoder(graph, Alone(), harness.random_weights(graph), 1, 8)
+        Slots(graph, Alone(), harness.random_weights(graph), 1, 8)
 
 
 def test_only_learned_positions_limit_the_length():
@@ -112,8 +113,8 @@ def test_only_learned_positions_limit_the_length():
     llama, gpt2 = (harness.trace(MODELS[name](), batch) for name in ("llama", "gpt2"))
     assert (position_limit(llama), position_limit(gpt2)) == (None, LENGTH)
     with pytest.raises(Refused, match="has 90 positions"):
-        Decoder(gpt2, Alone(), harness.random_weights(gpt2), 1, LENGTH + 1)
-    decoder = Decoder(llama, Alone(), harness.random_weights(llama), 1, 200)
+        Slots(gpt2, Alone(), harness.random_weights(gpt2), 1, LENGTH + 1)
+    decoder = Slots(llama, Alone(), harness.random_weights(llama), 1, 200)
     assert np.isfinite(decoder.extend([[3] * 200])).all()
 
 

@@ -7,9 +7,9 @@ from samebits import nn
 from samebits.errors import Refused
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
-from samebits.runtime.decoding import Decoder
 from tests import needs
 from tests.nn import harness
+from tests.runtime.slots import Slots
 
 VOCAB, LENGTH, EDGES = 37, 70, [0, 1, 44, 70]
 DOCUMENTS = np.repeat(np.int32([5, 2, 5]), np.diff(EDGES))  # a number may come again
@@ -52,7 +52,7 @@ def test_a_packed_document_has_the_logits_that_decoding_gives_it_alone(name, pre
     tokens = [batch["inputs"][0, own] for own in map(slice, EDGES, EDGES[1:])]
 
     def decode(group):
-        decoder = Decoder(graph, group, copies, 3, LENGTH)
+        decoder = Slots(graph, group, copies, 3, LENGTH)
         decoder.extend([[], tokens[1][:20], tokens[2][:-1]])
         return decoder.extend([tokens[0], tokens[1][20:], tokens[2][-1:]])
 

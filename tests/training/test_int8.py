@@ -8,8 +8,8 @@ import pytest
 from samebits import nn
 from samebits.arithmetic.precision import Format
 from samebits.reference.trainer import Reference
-from samebits.runtime.decoding import Decoder
 from tests.nn import harness
+from tests.runtime.slots import Slots
 from tests.training.harness import job_of, layout_of, llama, reference, sharded
 
 LAYOUTS = [
@@ -86,7 +86,7 @@ def test_decoded_logits_equal_the_training_forward_pass(tp):
     whole = harness.predict(graph, copies, batch).reshape(2, 37, -1)
 
     def decode(group):
-        decoder = Decoder(graph, group, copies, 2, 37)
+        decoder = Slots(graph, group, copies, 2, 37)
         for start, stop in [(0, 20), (20, 21), (21, 22), (22, 37)]:
             logits = decoder.extend(list(batch["inputs"][:, start:stop]))
             assert logits.tobytes() == whole[:, stop - 1].tobytes()

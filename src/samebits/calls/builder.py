@@ -19,6 +19,7 @@ from numpy.typing import DTypeLike
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.precision import Precision
+from samebits.calls.caches import CachePool
 from samebits.calls.gradients import Accumulator
 from samebits.calls.group import Alone, Group, GroupRank
 from samebits.calls.switches import Passes
@@ -111,14 +112,11 @@ def call(function: Function, *args: Any, **options: Any) -> Call:
 
 
 class Decoding(NamedTuple):
-    """New tokens of `slots` sequences, whose past is in a key/value cache.
-
-    If `tokens` is 1, each sequence has a row. Otherwise all their tokens lie end to end in one.
-    """
+    """A row of so many new `tokens`, of sequences whose past is in the `pool`."""
 
     tokens: int
-    slots: int
-    capacity: int
+    pool: CachePool
+    angles: dict[bytes, tuple[View, View]]  # the tokens' cosines and sines, by rotary frequencies
 
 
 class Builder:
@@ -256,5 +254,5 @@ class Builder:
     def positions(self, sequences: int, length: int) -> View:
         """Each token's position in its sequence."""
         if self.decoding:
-            return self.outside(f"positions/{length}", (sequences, length), np.int32)
+            return self.outside("positions", (sequences, length), np.int32)
         return self.fixed(np.tile(np.arange(length, dtype=np.int32), (sequences, 1)))

@@ -13,13 +13,13 @@ from numpy.typing import NDArray
 
 from samebits.arithmetic import panels
 from samebits.arithmetic.precision import PRECISIONS, Format
+from samebits.calls.caches import Cache
 from samebits.config import PrecisionName, convert
 from samebits.data.chunks import fingerprint_of
 from samebits.data.messages import Messages
 from samebits.data.tokenizer import Tokenizer
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
-from samebits.graph.nodes import padded_size
 from samebits.inference.choices import chosen_output, with_output
 from samebits.inference.detokenizer import Detokenizer
 from samebits.inference.hidden_keys import HiddenKeys
@@ -28,18 +28,12 @@ from samebits.inference.prompts import Prompt, encode, has_text, listed, require
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, StrPath, runner_for
 from samebits.inference.sampling import Sampling, choose
-from samebits.runtime.decoding import (
-    Decoder,
-    position_limit,
-    slot_bytes,
-    vocabulary,
-)
+from samebits.runtime.decoding import cache_bytes, position_limit, vocabulary
 from samebits.runtime.log_probs import log_probs, softmax_leaves
 from samebits.system import shared
 
 DEFAULT_TOKENS = 100
 MAX_POSITIONS = 1 << 20
-_CACHE_POSITIONS = 256
 _SLOTS = 32  # prompts that one replica decodes together
 _WORTH_A_REPLICA = 16  # prompts; with fewer, reading the weights once more costs too much
 
@@ -68,14 +62,6 @@ class _Task(NamedTuple):
     prompt: tuple[int, ...]
     stream: str
     max_tokens: int
-
-
-class _Sequence(NamedTuple):
-    task: _Task
-    tokens: list[int]
-    log_probs: list[float]
-    logits: list[NDArray[np.float32]]
-    text: Detokenizer
 
 
 class _Request(NamedTuple):
@@ -124,8 +110,7 @@ def generate(
     counts = {"ranks": ranks, "tp": tp, "threads": threads}
     runner = runner_for(source, step=step, tokenizer=tokenizer, precision=precision, **counts)
     trained = runner.trained
-    node = chosen_output(trained, trained.graph, output)
-    trained = with_output(trained, node)
+    trained = with_output(trained, chosen_output(trained, trained.graph, output))
     graph = trained.graph
     vocab = vocabulary(graph)
     stop_tokens, strings = _stops(stop, vocab)
@@ -141,14 +126,14 @@ def generate(
     layout = runner.arrange(graph, -(-len(tasks) // _WORTH_A_REPLICA))
     by_replica = [tasks[replica :: layout.replicas] for replica in range(layout.replicas)]
     slots = min(_SLOTS, len(by_replica[0]))
-    cache = layout.replicas * slots * slot_bytes(graph, _capacity(tasks))
+    cache = layout.replicas * slots * cache_bytes(graph, _capacity(tasks))
     shared.require_memory(cache, "The cache for so many prompts and tokens")
     if PRECISIONS[graph.precision].linear is Format.INT8:
         layers = (info for info in graph.parameters if info.name not in graph.expert_weights)
         matrices = (info.shape for info in layers if info.downcast)
         sizes = (math.prod(panels.shape(n, [k], 1, Format.INT8)) for n, k in matrices)
         shared.require_memory(4 * layout.replicas * sum(sizes), "Quantizing the weights")
-    leaves = softmax_leaves(graph, node)
+    leaves = softmax_leaves(graph)
     request = _Request(
         graph, sampling, loaded, stop_tokens, strings, logits, leaves, slots, by_replica
     )
@@ -158,7 +143,7 @@ def generate(
             for each in new_tokens:
                 on_token(*each)
 
-    parts = runner.run(graph, layout, partial(_work, request), on_message)
+    parts = runner.run(graph, layout, partial(_work, request), on_message, exclusive=False)
     done = {number: completion for part in parts for number, completion in part.items()}
     completions = [done[task.number] for task in tasks]
     fed = [(*x.prompt, *x.sampled[:-1]) for x in completions]
@@ -166,53 +151,70 @@ def generate(
     return completions
 
 
+class _Sequence:
+    """A completion that is being made. `tokens` begins with the prompt."""
+
+    def __init__(self, request: _Request, task: _Task) -> None:
+        self.task, self.tokens = task, list(task.prompt)
+        self.stopped = False
+        self._request = request
+        self._log_probs: list[float] = []
+        self._logits: list[NDArray[np.float32]] = []
+        self._text = Detokenizer(request.tokenizer, task.prompt, request.stop_strings)
+
+    @property
+    def is_done(self) -> bool:
+        return self.stopped or len(self._log_probs) == self.task.max_tokens
+
+    def choose(self, logits: NDArray[np.float32]) -> int:
+        return choose(logits, self._request.sampling, self.task.stream, len(self._log_probs))
+
+    def add(self, token: int, log_prob: float, logits: NDArray[np.float32]) -> str:
+        """Returns the text that the token adds."""
+        self.tokens.append(token)
+        self._log_probs.append(log_prob)
+        if self._request.keep_logits:
+            self._logits.append(logits.copy())
+        added = None if token in self._request.stop_tokens else self._text.add(token)
+        self.stopped = added is None
+        return added or ""
+
+    def completion(self) -> Completion:
+        sampled = tuple(self.tokens[len(self.task.prompt) :])
+        return Completion(
+            prompt=self.task.prompt,
+            tokens=sampled[:-1] if self.stopped else sampled,
+            text=self._text.whole() if self._request.tokenizer else None,
+            stopped=self.stopped,
+            logits=np.array(self._logits) if self._logits else None,
+            sampled=sampled,
+            log_probs=tuple(self._log_probs),
+        )
+
+
 def _work(request: _Request, rank: RankState) -> dict[int, Completion]:
-    """Decodes this replica's prompts. One that waits takes a slot as soon as it is free."""
+    """Decodes this replica's prompts. One that waits takes a cache as soon as it is free."""
     waiting = deque(request.tasks[rank.replica])
-    # Rounded up, so that a loaded model's next request may fit the same decoder.
-    graph, capacity = request.graph, padded_size(_capacity(waiting), _CACHE_POSITIONS)
-    size = request.slots, min(capacity, position_limit(graph) or capacity)
-    make = partial(Decoder, graph, rank.group, rank.weights, *size)
-    decoder = rank.programs.get(("generate", graph.output, *size), make)
-    for slot in range(request.slots):
-        decoder.reset(slot)
-    running: dict[int, _Sequence] = {}
+    decoder = rank.decoders.get(request.graph)
+    running: dict[Cache, _Sequence] = {}
     done: dict[int, Completion] = {}
-    while waiting or running:
-        inputs: list[Sequence[int]] = [()] * request.slots
-        for slot in range(request.slots):
-            if slot in running:
-                inputs[slot] = running[slot].tokens[-1:]
-            elif waiting:
-                decoder.reset(slot)
-                task = waiting.popleft()
-                running[slot] = _Sequence(
-                    task,
-                    [],
-                    [],
-                    [],
-                    Detokenizer(request.tokenizer, task.prompt, request.stop_strings),
-                )
-                inputs[slot] = task.prompt
-        logits, new_tokens = decoder.extend(inputs), []
-        for slot, (task, tokens, scores, kept, text) in list(running.items()):
-            token = choose(logits[slot], request.sampling, task.stream, len(tokens))
-            scores += log_probs(logits[slot, None], [token], request.softmax_leaves).tolist()
-            if request.keep_logits:
-                kept.append(logits[slot].copy())
-            added = None if token in request.stop_tokens else text.add(token)
-            if added is not None:
-                tokens.append(token)
-                new_tokens.append((task.number, token, added))
-            if (stopped := added is None) or len(tokens) == task.max_tokens:
-                rows = np.array(kept) if kept else None
-                whole = text.whole() if request.tokenizer else None
-                sampled = (*tokens, token) if stopped else tuple(tokens)
-                done[task.number] = Completion(
-                    task.prompt, tuple(tokens), whole, stopped, rows, sampled, tuple(scores)
-                )
-                del running[slot]
-        rank.tell(new_tokens)
+    with decoder.join(request.slots, _capacity(waiting)) as caller:
+        while waiting or running:
+            for cache in caller.caches:
+                if waiting and cache not in running:
+                    running[cache] = _Sequence(request, waiting.popleft())
+            logits = decoder.next_logits(caller, [(c, each.tokens) for c, each in running.items()])
+            sequences, new_tokens = list(running.items()), []
+            tokens = [each.choose(logits[row]) for row, (_, each) in enumerate(sequences)]
+            scores = log_probs(logits, tokens, request.softmax_leaves).tolist()
+            for row, (cache, sequence) in enumerate(sequences):
+                text = sequence.add(tokens[row], scores[row], logits[row])
+                if not sequence.stopped:
+                    new_tokens.append((sequence.task.number, tokens[row], text))
+                if sequence.is_done:
+                    done[sequence.task.number] = running.pop(cache).completion()
+                    decoder.finish(cache)
+            rank.tell(new_tokens)
     return done if rank.group.index == 0 else {}
 
 

@@ -24,17 +24,13 @@ _MOST_ROWS = 4096  # that are made up, to find one that shows each position
 class HiddenKeys:
     def __init__(self, graph: Graph) -> None:
         self._graph, self._field = graph, tokens_field(graph)
-        dropped = {
-            index
-            for node, decoded in zip(graph.value_nodes, graph.decoded_nodes, strict=True)
-            for index in set(node.inputs).difference(decoded.inputs)
-        }
+        dropped = dropped_nodes(graph)
         self._masks = [
-            index
-            for index in sorted(dropped)
-            if self._reads_tokens(index) or self._has_fixed_edges(index)
+            index for index in dropped if self._reads_tokens(index) or self._has_fixed_edges(index)
         ]
-        tables = (index for index in dropped.difference(self._masks) if _has_table(graph, index))
+        tables = (
+            index for index in dropped if index not in self._masks and _has_table(graph, index)
+        )
         hidden = [at for index in tables for at in _never_shown(graph, index)]
         self._first_hidden = min(hidden, default=None)
 
@@ -71,7 +67,7 @@ class HiddenKeys:
                 piece = tokens[start : start + length]
                 # Which value of another field means "no padding" isn't known.
                 found = (masks.run(self._batch(piece, others)) for others in (1, 0))
-                if not any(all(_is_plain(x[0, : len(piece)]) for x in each) for each in found):
+                if not any(all(is_plain(x[0, : len(piece)]) for x in each) for each in found):
                     raise Refused(
                         f"{what.format(number)} has a token that the model hides from its "
                         "attention, or takes for the edge of a document, and generation can't do "
@@ -84,6 +80,12 @@ class HiddenKeys:
         batch[self._field][:] = piece[-1]
         batch[self._field][:, : len(piece)] = piece
         return batch
+
+
+def dropped_nodes(graph: Graph) -> list[int]:
+    """The masks and the numbers of documents that training reads, and decoding doesn't."""
+    pairs = zip(graph.value_nodes, graph.decoded_nodes, strict=True)
+    return sorted({i for node, decoded in pairs for i in node.inputs if i not in decoded.inputs})
 
 
 def _has_table(graph: Graph, index: int) -> bool:
@@ -117,6 +119,6 @@ def _never_shown(graph: Graph, mask: int) -> list[int]:
     return [at for at in range(length) if not shown[at]] if shown.any() else []
 
 
-def _is_plain(values: Array) -> bool:
+def is_plain(values: Array) -> bool:
     """A mask that hides nothing, or one document."""
     return bool(values.all() if values.dtype == bool else (values == values[0]).all())

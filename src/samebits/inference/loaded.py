@@ -1,6 +1,7 @@
 """A model that stays loaded between calls."""
 
 import dataclasses
+import threading
 from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any, Self
@@ -13,6 +14,7 @@ from samebits.config import PrecisionName
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference import evaluation, generation, prediction, scoring
+from samebits.inference.batching import Decoders
 from samebits.inference.ranks import Arrangement, Programs, RankState, Result, arrange
 from samebits.inference.runner import Runner, StrPath
 from samebits.inference.weights import Weights, load_weights
@@ -43,8 +45,13 @@ class LoadedModel(Runner):
         self._layout = arrange(self.trained.graph, 1, 1, threads, 1)
         if weights is None:
             weights = load_weights(self.trained.graph, self.trained.weights, self._layout.threads)
-        self._held: tuple[Weights, Programs] | None = weights, Programs()
-        self._busy = False
+        self._lock = partial(using_threads, self._layout.threads)
+        decoders = Decoders(Alone(), weights, self._lock)
+        self._rank: RankState | None = RankState(
+            0, Alone(), weights, lambda _: None, Programs(), decoders
+        )
+        self._calling: set[int] = set()  # the threads that are in a call
+        self._call_ended = threading.Condition()
 
     @classmethod
     def over(
@@ -62,34 +69,40 @@ class LoadedModel(Runner):
         layout: Arrangement,
         work: Callable[[RankState], Result],
         on_message: Callable[[Any], None] = lambda _: None,
+        exclusive: bool = True,
     ) -> list[Result]:
-        with using_threads(layout.threads):  # Calls from other threads wait here.
-            weights, programs = self._ready()
-            self._busy = True
-            try:
-                tell = partial(float_mode.OwnMode().call, on_message)
-                return [work(RankState(0, Alone(), weights, tell, programs))]
-            finally:
-                self._busy = False
+        rank = self._ready()._replace(tell=partial(float_mode.OwnMode().call, on_message))
+        try:
+            with self._call_ended:
+                self._calling.add(threading.get_ident())
+            with self._lock():  # Calls from other threads wait here.
+                selftest.check()
+                if exclusive:
+                    return [work(rank)]
+            return [work(rank)]
+        finally:
+            with self._call_ended:
+                self._calling.discard(threading.get_ident())
+                self._call_ended.notify_all()
 
     def weights_changed(self, step: int) -> None:
         """Drops all that came from the old values of the arrays that `over` was given."""
-        with using_threads(self._layout.threads):
-            weights, _ = self._ready()
+        rank = self._ready()
+        with self._call_ended:
+            self._call_ended.wait_for(lambda: not self._calling)
+            rank.decoders.weights_changed()
             self.trained = dataclasses.replace(self.trained, step=step, digest="")
-            self._held = weights, Programs()
 
-    def _ready(self) -> tuple[Weights, Programs]:
-        if self._held is None:
+    def _ready(self) -> RankState:
+        if (rank := self._rank) is None:
             raise Refused(f"{self.trained.name} was closed. Load it again.")
-        if self._busy:
+        if threading.get_ident() in self._calling:
             raise Refused("A loaded model can't be called from its own callback.")
-        selftest.check()
-        return self._held
+        return rank
 
     def close(self) -> None:
         """Frees the weights."""
-        self._held = None
+        self._rank = None
 
     def __enter__(self) -> Self:
         return self

@@ -10,6 +10,7 @@ from samebits.arithmetic import kernels, selftest
 from samebits.calls.group import Alone, Group
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
+from samebits.inference.batching import Decoders
 from samebits.inference.weights import Weights, load_apart
 from samebits.runtime.likelihood import Term
 from samebits.runtime.scoring import Scorer
@@ -20,7 +21,7 @@ from samebits.training.spawn import RankProcess, run_ranks
 
 Result = TypeVar("Result")
 _MICRO_BATCH_TARGETS = 512
-_PROGRAMS = 4  # each holds its activations, or its cached keys and values
+_PROGRAMS = 4  # each holds its activations
 
 
 class Arrangement(NamedTuple):
@@ -53,6 +54,7 @@ class RankState(NamedTuple):
     weights: Mapping[str, NDArray[Any]]
     tell: Callable[[Any], None]
     programs: Programs
+    decoders: Decoders
 
     def scorer(
         self,
@@ -120,7 +122,7 @@ def run_on_ranks(
         replica, index = divmod(rank, layout.tp)
         group = SharedGroup(groups[replica], index, process.spin) if layout.tp > 1 else Alone()
         tell = process.tell if index == 0 else lambda _: None
-        return work(RankState(replica, group, weights, tell, Programs()))
+        return work(RankState(replica, group, weights, tell, Programs(), Decoders(group, weights)))
 
     results = run_ranks([count], prepare, be_rank, threads=layout.threads, on_message=on_message)
     return results[:: layout.tp]

@@ -117,8 +117,9 @@ class Runner:
         layout: Arrangement,
         work: Callable[[RankState], Result],
         on_message: Callable[[Any], None] = lambda _: None,
+        exclusive: bool = True,
     ) -> list[Result]:
-        """What `work` returns for each replica."""
+        """What `work` returns for each replica. Only work that isn't `exclusive` may overlap."""
         return run_on_ranks(graph, self.trained.weights, layout, work, on_message)
 
     def over_rows(

@@ -19,7 +19,7 @@ def positions(b: Builder, sequences: int, length: int, documents: View | None) -
 def spans(b: Builder, positions: View, window: int) -> View:
     """The keys in each query's document and window: the first, and the one after the last."""
     out = b.new((2, *positions.shape), np.int32)
-    b.call(_in_the_cache if b.decoding else _in_the_row, out.written, positions, window)
+    b.call(_in_the_row, out.written, positions, window)
     return out
 
 
@@ -36,7 +36,3 @@ def _in_the_row(out: Array, positions: Array, window: int) -> None:
     out[0] = at - np.minimum(positions, reach - 1)
     ends = np.where(np.roll(positions, -1, 1) == 0, at + 1, length)
     out[1] = np.minimum(np.minimum.accumulate(ends[:, ::-1], 1)[:, ::-1], at + reach)
-
-
-def _in_the_cache(out: Array, positions: Array, window: int) -> None:
-    out[0], out[1] = positions - (window - 1), positions + 1

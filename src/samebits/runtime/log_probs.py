@@ -7,13 +7,17 @@ from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import padded_size
+from samebits.runtime.decoding import logits_node
 
 
-def softmax_leaves(graph: Graph, logits: int) -> int:
-    """Into how many leaves training's softmax cuts the vocabulary of the node `logits`."""
+def softmax_leaves(graph: Graph) -> int:
+    """Into how many leaves training's softmax cuts the vocabulary of the graph's output."""
+    logits = logits_node(graph)
     trained = (node.inputs[0] for node in graph.nodes if node.op == "cross_entropy")
-    same = (index for index in trained if _source(graph, index) == _source(graph, logits))
-    return 1 if graph.types[next(same, logits)].split is None else graph.grain
+    same = [index for index in trained if _source(graph, index) == _source(graph, logits)]
+    if same:
+        logits = min(same, key=lambda index: index != graph.output)
+    return 1 if graph.types[logits].split is None else graph.grain
 
 
 def _source(graph: Graph, index: int) -> int:

@@ -8,11 +8,11 @@ from samebits import Refused
 from samebits.calls.group import Alone
 from samebits.reference.imports import require_as_in_pytorch
 from samebits.reference.trainer import Reference
-from samebits.runtime.decoding import Decoder
 from tests import needs
 from tests.models.pytorch import modules
 from tests.models.pytorch.modules import VOCAB, small, torch
 from tests.models.pytorch.peers import agrees, job_of
+from tests.runtime.slots import Slots
 from tests.training.harness import tokens
 
 transformers = needs.module("transformers")
@@ -57,7 +57,7 @@ def test_a_family_has_pytorchs_loss_and_gradients_and_generates(kind):
     assert 2 in graph.degrees
     if kind in GENERATING:
         weights = {info.name: job.initial_rows(info, 0, info.shape[0]) for info in graph.parameters}
-        decoder, ids = Decoder(graph, Alone(), weights, 6, modules.LENGTH), modules.tokens()
+        decoder, ids = Slots(graph, Alone(), weights, 6, modules.LENGTH), modules.tokens()
         decoder.extend(ids[:, :-1].numpy())
         expected = module(input_ids=ids).logits[:, -1].detach()
         np.testing.assert_allclose(decoder.extend(ids[:, -1:].numpy()), expected, atol=1e-4)

@@ -9,10 +9,10 @@ import samebits
 from samebits import Refused
 from samebits.calls.group import Alone
 from samebits.reference.imports import require_as_in_pytorch
-from samebits.runtime.decoding import Decoder
 from tests.models.pytorch.hybrids import FAMILIES, VOCAB, made, torch, transformers
 from tests.models.pytorch.peers import agrees, job_of
 from tests.nn import harness
+from tests.runtime.slots import Slots
 
 LENGTH = 70  # more than a chunk of the delta rule
 
@@ -46,7 +46,7 @@ def test_a_family_has_pytorchs_gradients_and_generates_past_its_rows(family):
     if "deepseek" not in family:  # Its one rotated key serves all heads.
         assert not any(node.op == "gather" for node in job.graph.nodes)
 
-    longer, decoder = tokens(200), Decoder(job.graph, Alone(), weights_of(job), 4, 200)
+    longer, decoder = tokens(200), Slots(job.graph, Alone(), weights_of(job), 4, 200)
     expected = module(input_ids=longer).logits
     for start, stop in pairwise([0, 3, 4, 199, 200]):
         assert_close(decoder.extend(longer[:, start:stop].numpy()), expected[:, stop - 1])

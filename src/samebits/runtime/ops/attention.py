@@ -5,18 +5,17 @@ whole heads, it gathers the heads that its queries use, and gets the gradient of
 """
 
 from functools import lru_cache
-from itertools import pairwise
-from typing import Any
 
 import numpy as np
 
 from samebits.arithmetic import elementary, kernels, random, tree
 from samebits.arithmetic.floats import Array
-from samebits.calls.builder import Builder, Decoding, Function, Run
+from samebits.calls.builder import Builder, Decoding, Run
 from samebits.calls.site import Gradient, Lowered, Site
 from samebits.calls.views import View
 from samebits.graph.ops.attention import Settings, optional_inputs
 from samebits.runtime import documents
+from samebits.runtime.ops import cached_attention
 from samebits.tensor_parallel.collectives import all_gather, all_gather_stacked
 
 
@@ -32,31 +31,10 @@ def _dropout_seeds(out: Array, run: Run, name: str, per_row: int, heads: int, fi
     out[...] = words.reshape(-1, heads)[:, first : first + out.shape[1]]
 
 
-def _remember(cache: Array, new: Array, slots: Array, positions: Array) -> None:
-    cache[slots, positions] = new
-
-
-def _end_to_end(
-    out: Array,
-    q: Array,
-    k: Array,
-    v: Array,
-    scale: float,
-    edges: Array,
-    offsets: Array,
-    spans: Array | None = None,
-    **rest: Any,
-) -> None:
-    """Attention for one row of queries, in which sequence i runs from edge i to the next."""
-    for slot, (start, stop) in enumerate(pairwise(edges.tolist())):
-        if start < stop:
-            new, own = np.s_[:, start:stop], np.s_[slot : slot + 1]
-            rest |= {
-                "offsets": offsets[own],
-                "spans": None if spans is None else spans[..., start:stop],
-            }
-            kernels.attention(out[new], q[new], k[own], v[own], scale, **rest)
-    out[:, edges[-1] :] = 0
+def _angles_at(cos: Array, sin: Array, frequencies: bytes, positions: Array) -> None:
+    """The tables grow by doubling, so that few are made."""
+    tables = _rotary_tables(frequencies, max(256, 1 << int(positions.max()).bit_length()))
+    cos[...], sin[...] = (table[positions] for table in tables)
 
 
 def attention(b: Builder, site: Site) -> Lowered:
@@ -97,18 +75,13 @@ class _Heads:
             "operands": self.format,
             "causal": bool(self.causal),
         }
+        if b.decoding:
+            return self._decode(b.decoding, q, k, v, scale=scale, **options), None
         if self.window or self.documents:
             options["spans"] = documents.spans(b, self.positions, self.window)
         if self.mask:
             options["visible"] = visible = b.new(self.positions.shape, np.int32)
             b.call(np.not_equal, b.packed(self.mask).reshape(*visible.shape), 0, visible.written)
-        attend: Function = kernels.attention
-        if b.decoding:
-            k, v = self._cached(k, "keys", b.decoding), self._cached(v, "values", b.decoding)
-            options["offsets"] = b.outside("offsets/", (b.decoding.slots,), np.int32)
-            if b.decoding.tokens > 1:
-                attend = _end_to_end
-                options["edges"] = b.outside("edges/", (b.decoding.slots + 1,), np.int32)
         if rate and b.training:
             seeds = b.new((self.sequences, self.held), np.uint32)
             where = site.type.shape[0] // site.type.batch, self.heads, self.first
@@ -116,7 +89,7 @@ class _Heads:
             options |= {"dropout": rate, "seeds": seeds}
         operands = q.operand(self.format), k.operand(self.format), v.operand(self.format)
         out = b.new((*q.shape[:3], self.value_dim))
-        b.call(attend, out.result, *operands, scale, **options)
+        b.call(kernels.attention, out.result, *operands, scale, **options)
 
         def backward(dy: View) -> list[Gradient]:
             dy = b.packed(dy).reshape(*out.shape)
@@ -192,19 +165,34 @@ class _Heads:
         frequencies = self.frequencies.buffer.outside
         if not isinstance(frequencies, np.ndarray):
             raise TypeError("rotary frequencies must be a constant")
-        length = b.decoding.capacity if b.decoding else self.length
-        cos, sin = map(b.fixed, _rotary_tables(frequencies.tobytes(), length))
+        if b.decoding:
+            cos, sin = self._angles(b.decoding, frequencies.tobytes())
+            rows = b.fixed(np.arange(self.length, dtype=np.int32))
+        else:
+            cos, sin = map(b.fixed, _rotary_tables(frequencies.tobytes(), self.length))
+            rows = self.positions.reshape(-1)
         out = b.new(x.shape)
-        b.call(kernels.rotary, out.result, x, cos, sin, self.positions.reshape(-1), inverse)
+        b.call(kernels.rotary, out.result, x, cos, sin, rows, inverse)
         return out
 
-    def _cached(self, x: View, what: str, decoding: Decoding) -> View:
+    def _angles(self, decoding: Decoding, frequencies: bytes) -> tuple[View, View]:
+        """Rotary tables with a row for each new token, which all layers share."""
+        if frequencies not in decoding.angles:
+            cos, sin = (self.b.new((self.length, len(frequencies) // 4)) for _ in range(2))
+            positions = self.positions.reshape(-1)
+            self.b.call(_angles_at, cos.written, sin.written, frequencies, positions)
+            decoding.angles[frequencies] = cos, sin
+        return decoding.angles[frequencies]
+
+    def _decode(self, decoding: Decoding, q: View, k: View, v: View, **options: object) -> View:
         b, dtype = self.b, self.format.dtype
-        shape = (decoding.slots, decoding.capacity, *x.shape[2:])
-        cache = b.outside(f"{what}/{self.site.number}", shape, dtype)
-        if x.buffer.dtype != dtype:
-            x, exact = b.new(x.shape, dtype), x
-            b.call(kernels.convert, b.rows(x).written, b.rows(exact).operand(self.format))
-        slots = b.outside(f"slots/{self.length}", self.positions.shape, np.int32)
-        b.call(_remember, cache, x, slots, self.positions)
-        return cache
+        names = f"keys/{self.site.number}", f"values/{self.site.number}"
+        for name, x in zip(names, (k, v), strict=True):
+            if x.buffer.dtype != dtype:
+                x, exact = b.new(x.shape, dtype), x
+                b.call(kernels.convert, b.rows(x).written, b.rows(exact).operand(self.format))
+            b.call(decoding.pool.write, name, x)
+        out = b.new((*q.shape[:3], self.value_dim))
+        arguments = out.result, q.operand(self.format), decoding.pool, names, self.window
+        b.call(cached_attention.attend, *arguments, **options)
+        return out.reshape(*b.shape(self.site.type))

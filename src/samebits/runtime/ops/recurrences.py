@@ -1,16 +1,14 @@
 """The causal convolution and the gated delta rule. A TP rank needs no other for either.
 
-In decoding, each slot has a state that its new tokens move on.
+In decoding, each sequence has a state that its new tokens move on.
 """
-
-from collections.abc import Iterator
-from itertools import pairwise
 
 import numpy as np
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
 from samebits.calls.builder import Builder, Decoding, Function
+from samebits.calls.caches import CachePool
 from samebits.calls.site import Gradient, Lowered, Site
 from samebits.calls.views import View
 from samebits.graph.nodes import Shape
@@ -81,10 +79,8 @@ def _decode(
     by_token: list[View],
     *rest: View,
 ) -> None:
-    """Calls `advance` for each slot that has new tokens, with its `state` and those tokens."""
-    states = b.outside(f"states/{site.number}", (decoding.slots, *state), np.float32)
-    edges = b.outside("edges/", (decoding.slots + 1,), np.int32)
-    b.call(_each_slot, advance, states, edges, out.written, by_token, *rest)
+    """Calls `advance` for each sequence that has new tokens, with its `state` and those tokens."""
+    b.call(_each_sequence, advance, decoding.pool, site.number, state, out.written, by_token, *rest)
     b.call(_keep, out)
 
 
@@ -92,19 +88,20 @@ def _keep(out: Array) -> None:
     """Keeps a state's update alive in the last layer of a program that only fills the cache."""
 
 
-def _each_slot(
-    advance: Function, states: Array, edges: Array, out: Array, by_token: list[Array], *rest: Array
+def _each_sequence(
+    advance: Function,
+    pool: CachePool,
+    node: int,
+    state: Shape,
+    out: Array,
+    by_token: list[Array],
+    *rest: Array,
 ) -> None:
     out[...] = 0
-    for slot, new in _new_tokens(edges, out.shape[1] == 1):
-        advance(states[slot], out[new], *(x[new] for x in by_token), *rest)
-
-
-def _new_tokens(edges: Array, in_rows: bool) -> Iterator[tuple[int, tuple[slice, slice]]]:
-    """Where each slot's tokens lie: in its own row, or between its edges in the only row."""
-    for slot, (start, stop) in enumerate(pairwise(edges.tolist())):
-        if start < stop:
-            yield slot, np.s_[slot : slot + 1, :] if in_rows else np.s_[:, start:stop]
+    for cache, where in pool.new:
+        if node not in cache.states:
+            cache.states[node] = np.zeros(state, np.float32)
+        advance(cache.states[node], out[:, where], *(x[:, where] for x in by_token), *rest)
 
 
 def _continue_conv(recent: Array, out: Array, x: Array, positions: Array, taps: Array) -> None:

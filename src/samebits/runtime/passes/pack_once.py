@@ -45,7 +45,7 @@ def operands(b: Builder, calls: Sequence[Call]) -> list[Call]:
         shape = panels.shape(count, depths, x.leaves, x.format)
         settings = x.lines, x.right, x.leaves, x.format
         if b.decoding and _is_int8_weight(x) and (x.leaves == 1 or not x.common):
-            # A decoder's weights never change, so its programs share their panels for good.
+            # A decoder's weights seldom change, so its programs share their panels and keep them.
             places = [(at.buffer.outside, at.offset, at.shape, at.strides) for at in x.lines]
             name = places, x.leaves
             out = b.outside(f"panels/{name}", shape, "f4")

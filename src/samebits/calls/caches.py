@@ -1,0 +1,97 @@
+"""What decoding keeps of each sequence: its keys and values, and its recurrent states.
+
+All sequences have their keys in one array for each layer, each in a range of its own. So a program
+depends on neither their number nor their lengths, and any of them can share a pass.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+
+from samebits.arithmetic.floats import Array
+from samebits.system import pages
+
+
+@dataclass(eq=False)
+class Cache:
+    """One sequence's range of the pool. Setting `length` to 0 empties it for another sequence."""
+
+    start: int
+    capacity: int
+    length: int = 0
+    states: dict[int, Array] = field(default_factory=dict)  # by node
+
+    def places(self, first: int, stop: int) -> slice:
+        """Where some of its positions are in the pool."""
+        return slice(self.start + first, self.start + stop)
+
+
+class NewTokens(NamedTuple):
+    """Which tokens of a pass continue the sequence of `cache`."""
+
+    cache: Cache
+    where: slice
+
+
+class CachePool:
+    """`arrays` are [heads, places, features]. Calls read the current pass from `new`."""
+
+    def __init__(self) -> None:
+        self.arrays: dict[str, Array] = {}
+        self.new: Sequence[NewTokens] = ()
+        self.places: Array = np.empty(0, np.intp)  # of the new tokens
+        self._caches: list[Cache] = []  # by their starts
+        self._size = 0
+
+    def open(self, capacities: Sequence[int]) -> list[Cache]:
+        """An empty cache for each of these numbers of tokens."""
+        needed, caches = sum(capacities), []
+        starts = [0, *(each.start + each.capacity for each in self._caches)]
+        stops = [*(each.start for each in self._caches), self._size]
+        gaps = (start for start, stop in zip(starts, stops, strict=True) if stop - start >= needed)
+        if (start := next(gaps, None)) is None:
+            start = sum(each.capacity for each in self._caches)
+            self._move(2 * start + needed)
+        for capacity in capacities:
+            caches.append(Cache(start, capacity))
+            start += capacity
+        self._caches = sorted(self._caches + caches, key=lambda each: each.start)
+        return caches
+
+    def close(self, caches: Sequence[Cache]) -> None:
+        """The pool's memory is freed with its last cache."""
+        self._caches = [each for each in self._caches if each not in caches]
+        if not self._caches:
+            self._move(0)
+
+    def write(self, name: str, values: Array) -> None:
+        """Keeps the new tokens' keys or values, which are [1, tokens, heads, features]."""
+        if name not in self.arrays:
+            self.arrays[name] = self._array_like(values[0].swapaxes(0, 1))
+        self.arrays[name].swapaxes(0, 1)[self.places] = values[0, : len(self.places)]
+
+    def _array_like(self, other: Array) -> Array:
+        heads, _, features = other.shape
+        memory = pages.zeros(heads * self._size * features * other.itemsize)
+        return memory.view(other.dtype).reshape(heads, self._size, features)
+
+    def _move(self, size: int) -> None:
+        """Puts the caches end to end in arrays of `size` places. An interrupt leaves them empty."""
+        kept = [(each, each.length, each.places(0, each.length)) for each in self._caches]
+        for cache in self._caches:
+            cache.length = 0
+        old, start = self.arrays, 0
+        self.arrays, self.new = {}, ()
+        for cache in self._caches:
+            cache.start = start
+            start += cache.capacity
+        self._size = size
+        while kept and old:
+            name, before = old.popitem()
+            self.arrays[name] = after = self._array_like(before)
+            for cache, length, places in kept:
+                after[:, cache.places(0, length)] = before[:, places]
+        for cache, length, _ in kept:
+            cache.length = length

@@ -1,0 +1,143 @@
+"""Lets callers on several threads share a decoder's passes, which read all the weights anyway.
+
+There is no thread for it. Each caller asks for its next logits, and one of them computes all that
+have been asked for. A caller chooses its own tokens, and runs its own callbacks.
+"""
+
+import threading
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import AbstractContextManager, contextmanager, nullcontext
+
+import numpy as np
+
+from samebits.arithmetic.floats import Array
+from samebits.calls.caches import Cache
+from samebits.calls.group import Group
+from samebits.graph.graph import Graph
+from samebits.runtime.decoder import Decoder, Work
+from samebits.runtime.decoding import cache_bytes, logits_node
+from samebits.system import machine
+
+Lock = Callable[[], AbstractContextManager[object]]
+
+_MOST_SEQUENCES = 64  # Callers with more wait for others to finish.
+_PATIENCE = 0.01  # the seconds for which a pass waits for the callers of the one before
+
+
+class Caller:
+    """One call's caches, and its open question or the answer to it."""
+
+    def __init__(self, count: int, nbytes: int) -> None:
+        self.count, self.nbytes = count, nbytes
+        self.caches: list[Cache] = []
+        self.work: Work = ()
+        self.logits: Array | None = None
+
+
+class SharedDecoder:
+    """Whoever uses the `decoder` itself must hold the `lock`."""
+
+    def __init__(self, decoder: Decoder, lock: Lock) -> None:
+        self.decoder, self._lock = decoder, lock
+        self._changed = threading.Condition()
+        self._callers: list[Caller] = []
+        self._last_served: list[Caller] = []
+        self._computing: Caller | None = None
+
+    @contextmanager
+    def join(self, count: int, capacity: int) -> Iterator[Caller]:
+        """A caller with `count` caches, once there is room for them."""
+        caller = Caller(count, count * cache_bytes(self.decoder.graph, capacity))
+        try:
+            with self._changed:
+                self._changed.wait_for(lambda: self._has_room(caller))
+                self._callers.append(caller)
+            with self._lock():
+                caller.caches = self.decoder.open([capacity] * count)
+            yield caller
+        finally:
+            with self._changed:
+                self._callers = [each for each in self._callers if each is not caller]
+                self._changed.notify_all()
+            with self._lock():
+                self.decoder.pool.close(caller.caches)
+
+    def _has_room(self, caller: Caller) -> bool:
+        if not self._callers:
+            return True
+        together = [*self._callers, caller]
+        if sum(each.count for each in together) > _MOST_SEQUENCES:
+            return False
+        return sum(each.nbytes for each in together) <= machine.available_memory()
+
+    def next_logits(self, caller: Caller, work: Work) -> Array:
+        """The logits that follow each of these whole sequences, whose caches hold their starts."""
+        try:
+            with self._changed:
+                caller.work, caller.logits = work, None
+                self._changed.notify_all()
+                self._changed.wait_for(lambda: not (caller.work and self._computing))
+                if caller.logits is not None:
+                    return caller.logits
+                self._computing = caller
+                self._changed.wait_for(self._all_have_asked, _PATIENCE)
+            with self._lock():
+                return self._serve()[caller]
+        finally:
+            with self._changed:
+                if self._computing is caller:
+                    self._computing = None
+                    self._changed.notify_all()
+
+    def finish(self, cache: Cache) -> None:
+        """Empties a cache for another sequence."""
+        with self._lock():
+            cache.length = 0
+
+    def _all_have_asked(self) -> bool:
+        return all(each.work for each in self._last_served if each in self._callers)
+
+    def _serve(self) -> dict[Caller, Array]:
+        with self._changed:
+            self._last_served = served = [each for each in self._callers if each.work]
+        work = [sequence for each in served for sequence in each.work]
+        answers = {}
+        try:
+            logits = self._compute(work)
+            with self._changed:
+                for each in served:
+                    answers[each], logits = logits[: len(each.work)], logits[len(each.work) :]
+                    each.work, each.logits = (), answers[each]
+        except BaseException:  # as for this thread's interrupt. The others then compute anew.
+            for cache, _ in work:
+                cache.length = 0
+            raise
+        return answers
+
+    def _compute(self, work: Work) -> Array:
+        self.decoder.fill([(cache, tokens[cache.length : -1]) for cache, tokens in work])
+        parts = list(self.decoder.logits([(cache, tokens[-1:]) for cache, tokens in work]))
+        return parts[0] if len(parts) == 1 else np.concatenate(parts)
+
+
+class Decoders:
+    """A rank's decoder for each output of its model. They share one copy of quantized weights."""
+
+    def __init__(
+        self, group: Group, weights: Mapping[str, Array], lock: Lock = nullcontext
+    ) -> None:
+        self._group, self._weights, self._lock = group, weights, lock
+        self._quantized: dict[str, Array] = {}
+        self._made: dict[int, SharedDecoder] = {}
+
+    def get(self, graph: Graph) -> SharedDecoder:
+        if (key := logits_node(graph)) not in self._made:
+            decoder = Decoder(graph, self._group, self._weights, self._quantized)
+            self._made.setdefault(key, SharedDecoder(decoder, self._lock))
+        return self._made[key]
+
+    def weights_changed(self) -> None:
+        """Drops all that was computed from the weights. The programs stay."""
+        for key, array in self._quantized.items():
+            if key.startswith("packed/"):
+                array[...] = False

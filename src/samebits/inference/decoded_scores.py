@@ -1,0 +1,169 @@
+"""Scores items with the decoder, which pads none of them, to the bits that whole rows would get."""
+
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from samebits.arithmetic import kernels
+from samebits.arithmetic.floats import Array
+from samebits.calls.group import Alone
+from samebits.errors import Refused
+from samebits.graph.graph import Graph
+from samebits.inference.batching import SharedDecoder
+from samebits.inference.hidden_keys import dropped_nodes, is_plain
+from samebits.inference.ranks import RankState
+from samebits.runtime.decoding import cache_bytes, decoded_path
+from samebits.runtime.likelihood import Term, read_by
+from samebits.runtime.log_probs import log_probs, softmax_leaves
+from samebits.runtime.program import Forward
+from samebits.system import shared
+
+_GROUP_BYTES = 256 << 20  # of the caches of the items that are scored together
+_GROUP_TOKENS = 8192
+
+
+class Likelihood(msgspec.Struct, frozen=True):
+    """The natural logarithm of the probability of `tokens` targets together.
+
+    `greedy` says whether each of them is the likeliest token in its place, if that was asked for.
+    """
+
+    log_likelihood: float
+    tokens: int
+    greedy: bool | None = None
+
+
+class Row(NamedTuple):
+    tokens: Sequence[int]
+    targets: Array  # for each token, whether it is scored
+
+    @property
+    def scored(self) -> range:
+        """The positions from the first to the last whose logits are needed."""
+        found = np.flatnonzero(self.targets[1:])
+        return range(found[0], found[-1] + 1) if len(found) else range(0)
+
+
+def padded(rows: Sequence[Row], seq: int, documents: bool) -> dict[str, Array]:
+    """The fields of training rows of `seq` inputs."""
+    tokens, mask = np.zeros((len(rows), seq + 1), np.int32), np.zeros((len(rows), seq + 1), bool)
+    for place, row in enumerate(rows):
+        tokens[place, : len(row.tokens)] = row.tokens
+        mask[place, : len(row.tokens)] = row.targets
+    fields: dict[str, Array] = {
+        "inputs": tokens[:, :-1],
+        "targets": tokens[:, 1:],
+        "mask": mask[:, 1:],
+    }
+    if documents:
+        fields["documents"] = np.zeros((len(rows), seq), np.int32)
+    return fields
+
+
+def decodes_alike(graph: Graph, term: Term, rows: Sequence[Row]) -> bool:
+    """Whether decoding gives these rows the `term`, whose logits are the graph's output.
+
+    It runs all of the graph that decoding leaves out, which reads no weight. For each padded row,
+    that must count just the row's own targets, and hide none of its tokens from another.
+    """
+    try:
+        source, *_, logits = decoded_path(graph)
+    except Refused:
+        return False
+    masks, hiding = term.masks or (), dropped_nodes(graph)
+    nodes = [source, graph.nodes[term.node].inputs[1], *(mask.node for mask in masks), *hiding]
+    (seq,), size = graph.fields["inputs"].shape, graph.leaf_rows
+    given = padded([], seq, documents=True)
+    for name, field in graph.fields.items():
+        if name not in given or (field.shape, field.dtype) != ((seq,), given[name].dtype.name):
+            return False
+    for index in nodes:
+        kind = graph.types[index]
+        if not kind.batch or kind.size != graph.batch * seq or read_by(graph, index, "parameter"):
+            return False
+    if graph.types[logits].size != graph.types[term.logits].size:
+        return False
+    forward = Forward(graph, nodes, size, Alone(), {})
+    for row in rows:
+        batch = padded([row] * size, seq, documents=True)
+        inputs, targets, *rest = (each.reshape(size, seq)[0] for each in forward.run(batch))
+        counted, read = np.ones(seq, bool), row.scored.stop
+        for mask in masks:
+            counted &= (rest.pop(0) == 0) == mask.keeps_zeros
+        if not (
+            np.array_equal(inputs, batch["inputs"][0])
+            and np.array_equal(counted, batch["mask"][0])
+            and np.array_equal(targets[counted], batch["targets"][0, counted])
+            and all(is_plain(values[:read]) for values in rest if read)
+        ):
+            return False
+    return True
+
+
+def score_rows(
+    graph: Graph, by_replica: Sequence[dict[int, Row]], greedy: bool, rank: RankState
+) -> dict[int, Likelihood]:
+    """The likelihood of each of this replica's rows, by its number."""
+    decoder, rows = rank.decoders.get(graph), by_replica[rank.replica]
+    found: dict[int, Likelihood] = {}
+    for numbers in _groups(graph, rows):
+        scores = _score_together(decoder, graph, [rows[number] for number in numbers], greedy)
+        found.update(zip(numbers, scores, strict=True))
+        rank.tell(len(numbers))
+    return found
+
+
+def require_room(graph: Graph, rows: Sequence[Row], replicas: int) -> None:
+    longest = cache_bytes(graph, max(len(row.tokens) for row in rows))
+    shared.require_memory(longest * min(replicas, len(rows)), "Scoring rows of this length")
+
+
+def _groups(graph: Graph, rows: dict[int, Row]) -> Iterator[list[int]]:
+    states = cache_bytes(graph, 0)
+    per_token = cache_bytes(graph, 1) - states
+    group: list[int] = []
+    tokens = 0
+    for number, row in rows.items():
+        tokens += len(row.tokens)
+        nbytes = states * (len(group) + 1) + per_token * tokens
+        if group and (tokens > _GROUP_TOKENS or nbytes > _GROUP_BYTES):
+            yield group
+            group, tokens = [], len(row.tokens)
+        group.append(number)
+    if group:
+        yield group
+
+
+def _score_together(
+    shared: SharedDecoder, graph: Graph, rows: Sequence[Row], greedy: bool
+) -> Iterator[Likelihood]:
+    decoder, spans = shared.decoder, [row.scored for row in rows]
+    targets = np.array(
+        [row.tokens[at + 1] for row, span in zip(rows, spans, strict=True) for at in span], np.int32
+    )
+    values, hits = np.empty(len(targets), np.float32), np.empty(len(targets), bool)
+    leaves, done = softmax_leaves(graph), 0
+    caches = decoder.open([span.stop for span in spans])
+    try:
+        items = list(zip(caches, (row.tokens for row in rows), spans, strict=True))
+        decoder.fill([(cache, tokens[: span.start]) for cache, tokens, span in items])
+        work = [(cache, tokens[span.start : span.stop]) for cache, tokens, span in items]
+        for logits in decoder.logits(work):
+            own = slice(done, done + len(logits))
+            values[own] = log_probs(logits, targets[own], leaves)
+            if greedy:
+                hits[own] = logits.argmax(1) == targets[own]
+            done = own.stop
+    finally:
+        decoder.pool.close(caches)
+    for row, span in zip(rows, spans, strict=True):
+        counted = row.targets[span.start + 1 : span.stop + 1]
+        # Each value keeps its position, which decides its place in the order of the sum.
+        by_position, total = np.zeros(span.stop + 1, np.float32), np.empty(1, np.float32)
+        by_position[span.start : span.stop] = np.where(counted, values[: len(span)], 0)
+        kernels.row_sums(total, by_position)
+        is_greedy = bool(hits[: len(span)][counted].all()) if greedy else None
+        yield Likelihood(float(total[0]), int(counted.sum()), is_greedy)
+        values, hits = values[len(span) :], hits[len(span) :]

@@ -1,0 +1,25 @@
+"""Attention of new tokens to the keys and values that their sequences have in the cache."""
+
+from typing import Any
+
+import numpy as np
+
+from samebits.arithmetic import kernels
+from samebits.arithmetic.floats import Array
+from samebits.calls.caches import CachePool
+
+
+def attend(
+    out: Array, q: Array, pool: CachePool, names: tuple[str, str], window: int, **options: Any
+) -> None:
+    """`names` are those of the pool's keys and values, which already hold the new tokens' own."""
+    done = 0
+    for cache, where in pool.new:
+        positions = np.arange(where.stop - where.start, dtype=np.int32) + cache.length
+        places = cache.places(0, cache.length + len(positions))
+        k, v = (pool.arrays[name][None, :, places].swapaxes(1, 2) for name in names)
+        spans = np.stack([positions - (window - 1), positions + 1])[:, None] if window else None
+        own = out[:, where], q[:, where], k, v
+        kernels.attention(*own, offsets=positions[:1], spans=spans, **options)
+        done = where.stop
+    out[:, done:] = 0
