@@ -19,6 +19,7 @@ def short_memory(monkeypatch):
             run_stock(self, folder, *rest)
         used_files.append((folder / "parameters").exists())
 
+    monkeypatch.setattr("samebits.exporting.comparison._VALUES_AT_ONCE", 1)
     monkeypatch.setattr(Comparison, "_run_stock", with_no_memory)
     yield
     assert used_files and all(used_files)

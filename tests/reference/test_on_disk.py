@@ -167,3 +167,20 @@ def test_the_targets_fit_a_small_host(config, gib, monkeypatch):
     monkeypatch.setattr(machine, "available_memory", lambda: gib << 30)
     monkeypatch.setattr(local_disk, "free_bytes", lambda file: 2 << 40)
     assert footprint_for(spec, plain=False).disk > 4 * gib << 30
+
+
+EVALUATED = """
+import sys, samebits
+from samebits.system import machine
+evaluate, machine.available_memory = samebits.evaluate, lambda: 100_000
+print(evaluate(sys.argv[1], rows=8, ranks=2).loss)
+"""
+
+
+def test_eval_reads_weights_that_do_not_fit_from_the_disk(tmp_path):
+    samebits.train_reference(deep_job(), tmp_path)
+    forking = os.environ | {"OPENBLAS_NUM_THREADS": "1"}  # so that the ranks inherit the patch
+    command = [sys.executable, "-c", EVALUATED, tmp_path]
+    done = subprocess.run(command, env=forking, capture_output=True, text=True, check=True)
+    assert "kept on disk" in done.stderr
+    assert float(done.stdout) == samebits.evaluate(tmp_path, rows=8, ranks=2).loss

@@ -43,6 +43,7 @@ from samebits.system import local_disk, machine
 from samebits.trained_model.model import Trained
 
 TOLERANCE = 1e-3  # of the largest output
+_VALUES_AT_ONCE = 1 << 22
 
 
 @dataclass(frozen=True)
@@ -73,6 +74,7 @@ class Comparison:
                     ours = Forward(graph, nodes, 1, Alone(), working()).run(row)
                     theirs = _stock_outputs(folder, number, labels_of(graph, at))
                     gaps.append(_least_gap(ours, theirs, arguments[number]))
+                    del ours  # A row's logits can take gigabytes.
         return max(gaps)
 
     def _run_stock(
@@ -162,8 +164,10 @@ def _least_gap(
     return min((_gap(*pair) for pair in pairs), default=np.inf)
 
 
-def _aligned(ours: Array, theirs: Array, mask: Array | None) -> Iterator[tuple[Array, Array]]:
-    """Both by position, without padding. Ours may lack positions at the start or at the end."""
+def _aligned(
+    ours: Array, theirs: Array, mask: Array | None
+) -> Iterator[tuple[Array, Array, Array]]:
+    """Both by position, and the positions that aren't padding. Ours may lack some at either end."""
     width = theirs.shape[-1]
     counted = np.ones(theirs.size // width, bool)
     if mask is not None and theirs.shape[:-1] == mask.shape and mask.any():
@@ -173,19 +177,28 @@ def _aligned(ours: Array, theirs: Array, mask: Array | None) -> Iterator[tuple[A
         for start in {0, len(theirs) - len(ours)}:
             part = slice(start, start + len(ours))
             if counted[part].any():
-                yield ours[counted[part]], theirs[part][counted[part]]
+                yield ours, theirs[part], np.flatnonzero(counted[part])
 
 
-def _gap(ours: Array, theirs: Array) -> float:
+def _gap(ours: Array, theirs: Array, positions: Array) -> float:
     """Each difference counts against the highest value, or against its own if that is larger.
 
     So the very low logit of a token that is ruled out hides no other token's difference.
     """
+    count = max(1, _VALUES_AT_ONCE // theirs.shape[1])
+    parts = [positions[at : at + count] for at in range(0, len(positions), count)]
+    highest = max(x.max(where=np.isfinite(x), initial=-np.inf) for x in (theirs[p] for p in parts))
+    if not np.isfinite(highest):
+        return np.inf
+    scale = max(abs(highest), np.finfo(np.float32).tiny)
+    return max(_gap_against(scale, ours[part], theirs[part]) for part in parts)
+
+
+def _gap_against(highest: np.float32, ours: Array, theirs: Array) -> float:
     finite = np.isfinite(theirs)
-    if not finite.any() or not np.array_equal(ours[~finite], theirs[~finite]):
+    if not np.array_equal(ours[~finite], theirs[~finite]):
         return np.inf
     ours, theirs = ours[finite], theirs[finite]
-    highest = max(abs(theirs.max()), np.finfo(np.float32).tiny)
     with np.errstate(over="ignore"):
-        gap = (np.abs(ours - theirs) / np.maximum(np.abs(theirs), highest)).max()
+        gap = (np.abs(ours - theirs) / np.maximum(np.abs(theirs), highest)).max(initial=0)
     return float(gap) if np.isfinite(gap) else np.inf

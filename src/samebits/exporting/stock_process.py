@@ -31,13 +31,18 @@ def main(folder: Path, class_name: str) -> None:
         options |= {"use_safetensors": True, "trust_remote_code": False}
         model = stock.from_pretrained(folder / "model", **options)
     for path in folder.glob("[0-9]*.npz"):
-        arguments = {name: torch.from_numpy(x) for name, x in _arguments(model, path).items()}
-        with torch.no_grad(), _same_choices(folder / f"choices.{path.name}"):
-            output = model.eval()(**arguments, return_dict=True)
-        tensors = {name: x for name, x in output.items() if torch.is_tensor(x) and x.ndim}
-        logits = {name: x for name, x in tensors.items() if name.endswith("logits")}
-        for name, tensor in (logits or tensors).items():
-            np.save(folder / f"{path.stem}.{name}.npy", tensor.numpy())
+        _run_pass(model.eval(), path)
+
+
+def _run_pass(model: Any, path: Path) -> None:
+    torch = importlib.import_module("torch")
+    arguments = {name: torch.from_numpy(x) for name, x in _arguments(model, path).items()}
+    with torch.no_grad(), _same_choices(path.with_name(f"choices.{path.name}")):
+        output = model(**arguments, return_dict=True)
+    tensors = {name: x for name, x in output.items() if torch.is_tensor(x) and x.ndim}
+    logits = {name: x for name, x in tensors.items() if name.endswith("logits")}
+    for name, tensor in (logits or tensors).items():
+        np.save(path.with_suffix(f".{name}.npy"), tensor.numpy())
 
 
 def _load_into_files(stock: Any, folder: Path, options: dict[str, Any]) -> Any:

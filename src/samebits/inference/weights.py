@@ -4,6 +4,7 @@ import math
 import pickle
 import socket
 import threading
+import warnings
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -12,17 +13,19 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from samebits import text
 from samebits.arithmetic import kernels
 from samebits.errors import SamebitsError
 from samebits.graph.graph import Graph
 from samebits.runtime.program import private_arena
 from samebits.runtime.weights import copy_bytes, lay_out
-from samebits.system import processes, shared
+from samebits.system import disk_arrays, machine, processes
 from samebits.trained_model.model import WeightReader
 
 Weights = dict[str, NDArray[Any]]
 _LOAD_ELEMENTS = 1 << 20  # so that a part's temporary arrays are reused, and stay in cache
 _LOAD_THREADS = 4
+_MOST_OF_MEMORY = 0.9  # Larger weights would leave no room for a pass.
 
 
 class _Part(NamedTuple):
@@ -95,8 +98,16 @@ def _for_each_part(graph: Graph, function: Callable[[_Part], None], threads: int
 
 def _room_for(graph: Graph) -> Weights:
     nbytes = copy_bytes(graph.parameters)
-    shared.require_memory(nbytes, "Loading the model")
-    return lay_out(graph.parameters, private_arena(nbytes))
+    if nbytes <= _MOST_OF_MEMORY * (free := machine.available_memory()):
+        return lay_out(graph.parameters, private_arena(nbytes))
+    disk_arrays.require_disk(nbytes, f"With only {text.size(free)} of memory free, the model")
+    warnings.warn(
+        f"The weights take {text.size(nbytes)}, and this machine has {text.size(free)} of memory "
+        "free. So they are kept on disk, where each batch and each generated token reads them.",
+        stacklevel=2,
+    )
+    (room,) = disk_arrays.on_disk({"weights": (nbytes,)}, np.uint8).values()
+    return lay_out(graph.parameters, room)
 
 
 def _parts(graph: Graph) -> list[_Part]:
