@@ -8,7 +8,7 @@ import pytest
 import samebits
 from samebits import Refused, SamebitsError
 from samebits.arithmetic.tree import Span
-from tests import feeds
+from tests import feeds, needs
 from tests.feeds import EXAMPLE, history, never, sampled, unrepeatable
 
 DELAYED = {"gradients": "integer", "delay": 1, "optimizer": {"kind": "muon"}, "precision": "bf16"}
@@ -34,6 +34,55 @@ def test_the_function_samples_with_the_weights_of_its_step_in_every_layout(tmp_p
     assert len({record.fed for record in records}) == 6
     losses = [record.eval_loss for record in samebits.committed_steps(tmp_path / "alone")]
     assert [record.eval_loss for record in records] == losses and losses[1] is not None
+
+
+def test_the_function_samples_through_trained_adapters(tmp_path):
+    plain, adapters = feeds.job(precision="bf16"), samebits.LoRA(rank=2)
+    job = samebits.Job(feeds.Policy(), plain.data, plain.spec.train, lora=adapters)
+    samebits.train(job, tmp_path, ranks=1, until=3)
+    samebits.train(job, tmp_path, ranks=2, hosts=2)
+    records = samebits.committed_steps(tmp_path)
+    assert [record.metrics["train/off_policy"] for record in records] == [0] * 6
+
+
+def test_the_model_scores_rows_as_the_step_does(tmp_path):
+    def scored(model, step, count):
+        rows = sampled(model, step, count)
+        rows = {name: rows[name] for name in example}
+        with open(tmp_path / "losses", "a") as losses:
+            print(model.evaluate(rows).loss, file=losses)
+        return rows
+
+    example = {name: EXAMPLE[name] for name in ("inputs", "targets")}
+    spec = feeds.job().spec
+    job = samebits.Job(
+        feeds.Policy().lm, samebits.Feed(scored, example), spec.train, spec.optimizer
+    )
+    samebits.train(job, tmp_path / "run", ranks=2)
+    trained = [record.loss for record in samebits.committed_steps(tmp_path / "run")]
+    # A step adds its losses in float32, and `evaluate` exactly.
+    assert np.loadtxt(tmp_path / "losses") == pytest.approx(trained, rel=1e-6)
+
+
+def test_a_pytorch_model_learns_from_its_samples(tmp_path):
+    torch, transformers = needs.module("torch"), needs.module("transformers")
+    torch.manual_seed(0)
+    sizes = {"hidden_size": 32, "intermediate_size": 64, "num_hidden_layers": 1}
+    config = transformers.GPTNeoXConfig(vocab_size=feeds.VOCAB, num_attention_heads=2, **sizes)
+    model, weights = samebits.from_torch(transformers.GPTNeoXForCausalLM(config))
+    example = {name: EXAMPLE[name] for name in ("inputs", "targets", "mask")}
+
+    def best_half(model, step, count):
+        rows = sampled(model, step, 2 * count)
+        best = np.argsort(-rows["reward"][:, 0], kind="stable")[:count]
+        return {name: rows[name][best] for name in example}
+
+    train = samebits.Train(steps=3, batch=4)
+    job = samebits.Job(model, samebits.Feed(best_half, example), train, weights=weights)
+    samebits.train(job, tmp_path / "run", ranks=2)
+    samebits.train_reference(job, tmp_path / "alone")
+    assert history(tmp_path / "run") == history(tmp_path / "alone")
+    assert samebits.replay(tmp_path / "run", plain=True).equal == 3
 
 
 def test_the_function_gets_the_model_of_the_last_checkpoint(tmp_path):

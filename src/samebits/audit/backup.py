@@ -1,5 +1,6 @@
 """Copies a run, which may be training, in an order that leaves a copy which resumes."""
 
+import warnings
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import cache, partial
@@ -9,7 +10,15 @@ from msgspec.structs import replace
 
 from samebits.audit.status import Run
 from samebits.errors import Damaged, Refused, Unavailable
-from samebits.store import Checkpoint, RunLog, Store, collect_garbage, open_store, read_manifest
+from samebits.store import (
+    Checkpoint,
+    RunLog,
+    Store,
+    collect_garbage,
+    fed_rows,
+    open_store,
+    read_manifest,
+)
 from samebits.store.chains import chain_of
 from samebits.store.checkpoints import manifest_name
 from samebits.store.enclosures import restore_enclosed
@@ -58,6 +67,7 @@ def backup(run: Run, to: Run) -> Backup:
     for folder in "specs", "sources", "weights", NOTES:
         names = set(source.files(folder)) - set(target.files(folder))
         _copy(source, target, [f"{folder}/{name}" for name in sorted(names)])
+    _copy_fed_rows(source, target)
     _copy_log(log, target)
     if (copied := RunLog(target)).head != log.head:
         raise Unavailable(f"Something else is writing to {target.url}. Back up to a new place.")
@@ -150,6 +160,21 @@ def _copy_checkpoint(
             _copy(source, target, [manifest_name(checkpoint)])
             return has_own_files(target, checkpoint)
     return False
+
+
+def _copy_fed_rows(source: Store, target: Store) -> None:
+    """A damaged file is left out, so that a later backup takes it once it has been restored."""
+
+    def copy(name: str) -> bool:
+        data = source.read(name, _MOST_BYTES) or b""
+        if is_intact := fed_rows.has_its_hash(name, data):
+            target.create(name, [data])
+        return is_intact
+
+    names = sorted(set(fed_rows.list_files(source)) - set(fed_rows.list_files(target)))
+    for name, is_intact in zip(names, in_threads(copy, names), strict=True):
+        if not is_intact:
+            warnings.warn(f"{source.path(name)} is damaged, so the backup lacks it.", stacklevel=3)
 
 
 def _copy_log(log: RunLog, target: Store) -> None:

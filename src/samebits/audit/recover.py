@@ -22,6 +22,7 @@ from samebits.store.chains import with_needed
 from samebits.store.checkpoints import VOIDED, Manifest, amendments_hash, read_manifest
 from samebits.store.enclosures import unpacked
 from samebits.store.faults import Fault
+from samebits.store.fed_rows import last_common_step
 from samebits.store.folders import (
     committed_checkpoints,
     has_all_files,
@@ -286,8 +287,9 @@ def _go_forward(log: RunLog, chosen: _Found, lost: Sequence[Fault]) -> list[str]
     ours, theirs = (
         {(a.after or 0, a.spec): a for a in x.all_amendments} for x in (state, described)
     )
-    # The spec decides the bits, so the log's records hold up to a void or another amendment.
+    # The log's records hold up to a void, another amendment, or other rows from a feed.
     partings = [after for after, _ in ours.keys() ^ theirs.keys()] + [each.kept for each in lost]
+    partings.append(last_common_step(log, described, checkpoint.step))
     common = max(state.first_step, min(state.step, checkpoint.step, *partings))
     if common == checkpoint.step and _logged_digest(log, common) not in (None, checkpoint.digest):
         raise Damaged(
