@@ -17,7 +17,7 @@ import samebits
 from samebits.calls.group import Alone
 from samebits.reference.imports import require_as_in_pytorch
 from samebits.reference.trainer import Reference
-from samebits.runtime.decoding import Decoder
+from tests.runtime.slots import Slots
 
 OF_INTEREST = re.compile(r"class \w*(Expert|Mo[eE]|Mamba|Delta|Recurrent|Lightning)|Conv1d|kv_lora")
 SIZES = {
@@ -73,7 +73,7 @@ def stages(kind):
     Reference(samebits.Job(model, data, samebits.Train(1, 2), weights=weights, lora=lora)).step()
     yield "generate"
     values = {x.name: job.initial_rows(x, 0, x.shape[0]) for x in job.graph.parameters}
-    decoder = Decoder(job.graph, Alone(), values, 2, 12)
+    decoder = Slots(job.graph, Alone(), values, 2, 12)
     decoder.extend(ids[:, :11])
     np.testing.assert_allclose(decoder.extend(ids[:, 11:12]), theirs, atol=1e-3)
 
