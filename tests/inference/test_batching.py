@@ -1,5 +1,6 @@
 """Callers on several threads share passes, and get the bits that they would get alone."""
 
+import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -78,9 +79,22 @@ def test_callers_come_and_go_and_wait_for_room(run, monkeypatch):
 def test_weights_are_quantized_once_for_calls_of_all_sizes(published):
     model = samebits.load(published, precision="int8")
     model.generate([[5] * 40], max_tokens=2)
-    quantized = model._rank.decoders._quantized
+    quantized = model._rank.decoders.quantized
     before = {key: id(array) for key, array in quantized.items()}
     for count in 3, 9, 40:
         model.generate([[n + 1] * 9 * count for n in range(count)], max_tokens=2)
         model.score([[n + 1] * count for n in range(count)])
     assert before and before == {key: id(array) for key, array in quantized.items()}
+
+
+def test_replicas_share_one_quantized_copy(published, monkeypatch):
+    prompts, options = [[5] * 40, [6, 7]], {"precision": "int8"}
+    expected, parent = samebits.load(published, **options).score(prompts), os.getpid()
+    outside = Decoder._outside
+
+    def checked(decoder, key, view):
+        assert os.getpid() == parent or key in decoder._quantized or "panels/" not in key
+        return outside(decoder, key, view)
+
+    monkeypatch.setattr(Decoder, "_outside", checked)
+    assert samebits.score(published, prompts, ranks=2, tp=1, **options) == expected

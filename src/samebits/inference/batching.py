@@ -127,17 +127,17 @@ class Decoders:
         self, group: Group, weights: Mapping[str, Array], lock: Lock = nullcontext
     ) -> None:
         self._group, self._weights, self._lock = group, weights, lock
-        self._quantized: dict[str, Array] = {}
+        self.quantized: dict[str, Array] = {}
         self._made: dict[int, SharedDecoder] = {}
 
     def get(self, graph: Graph) -> SharedDecoder:
         if (key := logits_node(graph)) not in self._made:
-            decoder = Decoder(graph, self._group, self._weights, self._quantized)
+            decoder = Decoder(graph, self._group, self._weights, self.quantized)
             self._made.setdefault(key, SharedDecoder(decoder, self._lock))
         return self._made[key]
 
     def weights_changed(self) -> None:
         """Drops all that was computed from the weights. The programs stay."""
-        for key, array in self._quantized.items():
+        for key, array in self.quantized.items():
             if key.startswith("packed/"):
                 array[...] = False

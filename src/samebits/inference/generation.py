@@ -1,6 +1,5 @@
 """Generates text. A prompt's completion depends on neither the layout nor the other prompts."""
 
-import math
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
@@ -11,8 +10,6 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from samebits.arithmetic import panels
-from samebits.arithmetic.precision import PRECISIONS, Format
 from samebits.calls.caches import Cache
 from samebits.config import PrecisionName, convert
 from samebits.data.chunks import fingerprint_of
@@ -128,11 +125,6 @@ def generate(
     slots = min(_SLOTS, len(by_replica[0]))
     cache = layout.replicas * slots * cache_bytes(graph, _capacity(tasks))
     shared.require_memory(cache, "The cache for so many prompts and tokens")
-    if PRECISIONS[graph.precision].linear is Format.INT8:
-        layers = (info for info in graph.parameters if info.name not in graph.expert_weights)
-        matrices = (info.shape for info in layers if info.downcast)
-        sizes = (math.prod(panels.shape(n, [k], 1, Format.INT8)) for n, k in matrices)
-        shared.require_memory(4 * layout.replicas * sum(sizes), "Quantizing the weights")
     leaves = softmax_leaves(graph)
     request = _Request(
         graph, sampling, loaded, stop_tokens, strings, logits, leaves, slots, by_replica
@@ -143,7 +135,9 @@ def generate(
             for each in new_tokens:
                 on_token(*each)
 
-    parts = runner.run(graph, layout, partial(_work, request), on_message, exclusive=False)
+    parts = runner.run(
+        graph, layout, partial(_work, request), on_message, decodes=True, exclusive=False
+    )
     done = {number: completion for part in parts for number, completion in part.items()}
     completions = [done[task.number] for task in tasks]
     fed = [(*x.prompt, *x.sampled[:-1]) for x in completions]

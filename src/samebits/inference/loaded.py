@@ -15,6 +15,7 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference import evaluation, generation, prediction, scoring
 from samebits.inference.batching import Decoders
+from samebits.inference.quantized import require_room_to_quantize
 from samebits.inference.ranks import Arrangement, Programs, RankState, Result, arrange
 from samebits.inference.runner import Runner, StrPath
 from samebits.inference.weights import Weights, load_weights
@@ -69,9 +70,12 @@ class LoadedModel(Runner):
         layout: Arrangement,
         work: Callable[[RankState], Result],
         on_message: Callable[[Any], None] = lambda _: None,
+        decodes: bool = False,
         exclusive: bool = True,
     ) -> list[Result]:
         rank = self._ready()._replace(tell=partial(float_mode.OwnMode().call, on_message))
+        if decodes and not rank.decoders.quantized:
+            require_room_to_quantize(graph, 1)
         try:
             with self._call_ended:
                 self._calling.add(threading.get_ident())

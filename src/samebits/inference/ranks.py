@@ -11,6 +11,7 @@ from samebits.calls.group import Alone, Group
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference.batching import Decoders
+from samebits.inference.quantized import quantize, require_room_to_quantize
 from samebits.inference.weights import Weights, load_apart
 from samebits.runtime.likelihood import Term
 from samebits.runtime.scoring import Scorer
@@ -105,13 +106,20 @@ def run_on_ranks(
     layout: Arrangement,
     work: Callable[[RankState], Result],
     on_message: Callable[[Any], None],
+    decodes: bool = False,
 ) -> list[Result]:
     """What `work` returns for each replica."""
     count = layout.replicas * layout.tp
+    quantized: Weights = {}  # The ranks inherit it.
+    if decodes:
+        require_room_to_quantize(graph, 1 if layout.tp == 1 else layout.replicas)
 
     def prepare(host: int) -> tuple[Weights, list[GroupMemory]]:
         groups = [GroupMemory(layout.tp) for _ in range(layout.replicas)]
-        return load_apart(graph, source, count * layout.threads), groups
+        weights = load_apart(graph, source, count * layout.threads)
+        if decodes and layout.replicas > 1 and layout.tp == 1:
+            quantize(graph, weights, quantized)
+        return weights, groups
 
     def be_rank(
         host: int, rank: int, memory: tuple[Weights, list[GroupMemory]], process: RankProcess
@@ -122,7 +130,9 @@ def run_on_ranks(
         replica, index = divmod(rank, layout.tp)
         group = SharedGroup(groups[replica], index, process.spin) if layout.tp > 1 else Alone()
         tell = process.tell if index == 0 else lambda _: None
-        return work(RankState(replica, group, weights, tell, Programs(), Decoders(group, weights)))
+        decoders = Decoders(group, weights)
+        decoders.quantized.update(quantized)
+        return work(RankState(replica, group, weights, tell, Programs(), decoders))
 
     results = run_ranks([count], prepare, be_rank, threads=layout.threads, on_message=on_message)
     return results[:: layout.tp]

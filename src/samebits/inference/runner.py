@@ -117,10 +117,14 @@ class Runner:
         layout: Arrangement,
         work: Callable[[RankState], Result],
         on_message: Callable[[Any], None] = lambda _: None,
+        decodes: bool = False,
         exclusive: bool = True,
     ) -> list[Result]:
-        """What `work` returns for each replica. Only work that isn't `exclusive` may overlap."""
-        return run_on_ranks(graph, self.trained.weights, layout, work, on_message)
+        """What `work` returns for each replica.
+
+        Work that `decodes` uses the decoder of `graph`. `exclusive` work overlaps no other.
+        """
+        return run_on_ranks(graph, self.trained.weights, layout, work, on_message, decodes)
 
     def over_rows(
         self,

@@ -91,7 +91,9 @@ def _score_decoded(
         by_replica[(done + len(row.tokens) // 2) * layout.replicas // total][number] = row
         done += len(row.tokens)
     work = partial(score_rows, graph, by_replica, greedy)
-    return _in_order(runner.run(graph, layout, work, counting(on_progress, len(rows))))
+    return _in_order(
+        runner.run(graph, layout, work, counting(on_progress, len(rows)), decodes=True)
+    )
 
 
 def _score_padded(
