@@ -6,6 +6,7 @@ import samebits
 from samebits.store import Generation
 from tests.cluster.real import CONFIG, agent_of, kill, ranks_of, reference_digest
 from tests.jobs import samebits as command
+from tests.processes import descendants
 
 ADAMW = ("model.layers=3", "model.tied=true", "train.gradients=integer", "train.batch=6")
 DELAYED = (*ADAMW, "train.delay=1", "optimizer.kind=muon", "train.precision=bf16")
@@ -48,6 +49,39 @@ def test_stages_follow_unequal_hosts_that_come_and_go(run, overrides):
         assert stages(run)[-1] == ([1, 1] if hosts == 2 else [])
     launcher.wait()
     assert ranks_of(joiner.pid)
+    run.stop()
+
+
+def test_survivors_keep_their_stages_and_joiners_go_to_their_zones(run):
+    run.overrides, zones = DELAYED, {}
+
+    def join(zone, hosts):
+        prefix = "env", f"SAMEBITS_ZONE={zone}"
+        zones[run.join(1, f"--min-hosts={hosts}", prefix=prefix, layout__stages=2).pid] = zone
+
+    def by_stage(state):
+        generation = state.current
+        return [[generation.hosts[x].name for x in s["hosts"]] for s in generation.layout["stages"]]
+
+    def zones_of(names):
+        return "".join(
+            zones[pid] for x in names for pid in zones if agent_of(x) in descendants(pid)
+        )
+
+    for zone in "abab":
+        join(zone, 3)
+    state = run.goes_on(4)
+    first, second = by_stage(state)
+    assert sorted(map(zones_of, (first, second))) == ["aa", "bb"]
+    lost = state.current.leader
+    kill(agent_of(lost))
+    after_loss = run.goes_on(3, after=state.generation)
+    survivors = [[name for name in names if name != lost] for names in (first, second)]
+    assert by_stage(after_loss) == survivors
+    zone = zones_of(max(survivors, key=len))[0]  # which needs a host less than the other does
+    join(zone, 3)
+    after_join = run.goes_on(4, after=after_loss.generation)
+    assert 3 * zone in map(zones_of, by_stage(after_join))
     run.stop()
 
 

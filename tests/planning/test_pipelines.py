@@ -7,8 +7,9 @@ from hypothesis import strategies as st
 from samebits.config import LayoutWishes, Optimizer
 from samebits.errors import Refused
 from samebits.layout.layout import HostShape
-from samebits.planning.choose import HEADROOM, choose_layout
+from samebits.planning.choose import choose_layout
 from samebits.planning.costs import CostModel
+from samebits.planning.overhead import HEADROOM
 from samebits.planning.plan import plan
 from tests.planning.test_choose import ANYTHING, GIB, hosts_of
 from tests.training.harness import job_of, llama
@@ -91,3 +92,9 @@ def test_a_small_host_keeps_its_ranks_if_the_wished_stages_need_it_or_it_speeds_
     for hosts in [small_host, large], [small_host, large, large]:
         layout = choose_layout(spec, hosts, wishes, resizing=True)
         assert len(layout.stages) == 2 and all(layout.ranks)
+
+
+def test_hosts_that_cannot_hold_a_replica_for_each_tp_group_get_threads_instead():
+    hosts = [HostShape(64, 64, 31 * GIB)] * 24
+    layout = choose_layout(nine_billion().spec, hosts, LayoutWishes(tp=8, stages=12))
+    assert (set(layout.ranks), set(layout.threads)) == ({8}, {8})

@@ -1,4 +1,6 @@
 import json
+import re
+from functools import partial
 
 import pytest
 
@@ -235,3 +237,25 @@ def test_saved_sums_cost_bytes_and_make_a_preemption_cheaper():
     assert with_sums.increment_bytes < a_step <= with_sums.checkpoint_bytes / 6
     assert saving.seconds_a_preemption < without.saving[1].seconds_a_preemption
     assert with_sums.stored_bytes > without.stored_bytes
+
+
+@pytest.mark.parametrize(
+    ("arguments", "remedy", "changed"),
+    [
+        ({"hosts": 2, "memory": 18}, r"(\d+) such hosts", "hosts"),
+        ({"hosts": 1, "memory": 0.1}, r"(\d+) GiB a host", "memory"),
+    ],
+)
+def test_a_refusal_names_the_least_that_fits(arguments, remedy, changed):
+    planned = partial(samebits.plan, TARGET, cores=2, overrides=["train.batch=4"])
+    with pytest.raises(Refused) as refusal:
+        planned(**arguments)
+    least, layout = re.search(f"It fits with {remedy}, as (.*)\\.", str(refusal.value)).groups()
+    assert planned(**arguments | {changed: int(least)}).now.layout.describe() == layout
+    with pytest.raises(Refused, match="doesn't fit in memory"):
+        planned(**arguments | {changed: int(least) - 1})
+
+
+def test_a_refusal_says_if_only_a_wish_is_in_the_way():
+    with pytest.raises(Refused, match=r"It fits with \[layout\] left to samebits, as 64 ranks"):
+        samebits.plan(TARGET, hosts=8, cores=8, memory=40, tp=1)

@@ -8,7 +8,7 @@ import pytest
 from samebits import config, nn
 from samebits.arithmetic import kernels
 from samebits.arithmetic.precision import PRECISIONS, Format
-from samebits.calls.group import GroupRank
+from samebits.calls.group import Alone, GroupRank
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.runtime import program
@@ -105,6 +105,19 @@ def test_each_pass_saves_something(name, monkeypatch):
         for passes in (ALL, replace(ALL, **{name: False}))
     )
     assert cost(on) < cost(off)
+
+
+@pytest.mark.parametrize("precision", PRECISIONS)
+def test_a_held_out_pass_fits_in_the_training_arena_and_keeps_its_bits(precision):
+    batch = harness.token_batch(1, 1100, 8192)
+    graph = harness.trace(Llama(LlamaConfig(128, 1, 4, 32, 8192)), batch, precision=precision)
+    weights = harness.working_copies(graph, harness.random_weights(graph))
+    (logits,) = (node.inputs[0] for node in graph.nodes if node.op == "cross_entropy")
+    in_chunks = program.Forward(graph, [graph.loss], 1, Alone(), weights)
+    whole = program.Forward(graph, [graph.loss, logits], 1, Alone(), weights)
+    assert in_chunks.run(batch)[0].tobytes() == whole.run(batch)[0].tobytes()
+    assert in_chunks._bound.arena_bytes <= program.activation_bytes(graph, 1, 1).own
+    assert in_chunks._bound.arena_bytes < whole._bound.arena_bytes / 2
 
 
 def test_a_group_keeps_no_norms_result_for_backward():

@@ -19,6 +19,7 @@ class HostShape(msgspec.Struct, frozen=True, omit_defaults=True):
     cores: int
     memory: int
     diskless: bool = False
+    zone: str = ""
 
 
 class StageLayout(msgspec.Struct, frozen=True):
@@ -28,6 +29,13 @@ class StageLayout(msgspec.Struct, frozen=True):
     hosts: tuple[int, ...]  # in rising order
     slots: int = 1  # how many leaves a replica can keep activations for
     recompute: float = 0.0  # the share of its blocks that backward computes again
+
+
+class KnownSizes(msgspec.Struct, frozen=True):
+    """Entries of `Graph.known_sizes`. `source` is a hash of their graph and release."""
+
+    source: str
+    sizes: tuple[tuple[tuple[int, ...], tuple[int, int]], ...]
 
 
 class Layout(msgspec.Struct, frozen=True, dict=True):
@@ -50,6 +58,7 @@ class Layout(msgspec.Struct, frozen=True, dict=True):
     save_bytes: int | None = None  # for a host's copies of a slow save, if not all of it fits
     waves: bool = False  # whether a lone host's replicas take the micro-batches in turn
     stages: tuple[StageLayout, ...] = ()  # none, or at least two
+    known_sizes: KnownSizes | None = None  # which make the next choice of stages quick
 
     @cached_property
     def pipeline(self) -> tuple[StageLayout, ...]:

@@ -1,8 +1,7 @@
-"""The layout as a pure function of the spec, the hosts and the user's wishes."""
+"""The layout as a pure function of the spec, the hosts, the wishes and the last layout."""
 
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from statistics import median_high
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -14,35 +13,45 @@ from samebits.graph.graph import Graph
 from samebits.layout.assignment import MOST_SUBTREES, BatchAssignment, evenly, leaves_in
 from samebits.layout.layout import HostShape, Layout
 from samebits.planning.costs import CostModel
-from samebits.planning.pipelines import PipelineSearch, check_stages, usual_step_seconds
-from samebits.planning.ranking import rough_seconds
+from samebits.planning.known_sizes import recall_sizes, with_known_sizes
+from samebits.planning.moves import Earlier
+from samebits.planning.overhead import usable_bytes, with_usual_memory
+from samebits.planning.pipelines import PipelineSearch, check_stages
+from samebits.planning.ranking import rough_seconds, simulated_seconds
 from samebits.spec import Spec
+from samebits.zero.summed_gradients import summed_bytes
+from samebits.zero.working_copy import bytes_of_copies
 
 # Less work than this for each weight of a pass, and waking a thread costs more than it gains.
 FLOPS_A_THREAD = 2e7
 # Among layouts this close in speed, the smallest is taken.
 TIE = 1.03
-# This fraction of a host's memory is left for the estimate's errors, which would get a rank killed.
-HEADROOM = 0.05
 # More stack levels than this, above an even assignment's, are of no use in moving rows.
 SPARE_LEVELS = 2
 # Pipeline stages take the largest TP degree that leaves no more than this part of the ranks idle.
 MOST_IDLE = 0.1
-# A host with less than this part of the usual memory may force a slower layout on all.
-SMALL = 0.8
 
 
 def choose_layout(
-    spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes, *, resizing: bool = False
+    spec: Spec,
+    hosts: Sequence[HostShape],
+    wishes: LayoutWishes,
+    *,
+    resizing: bool = False,
+    earlier: Earlier | None = None,
 ) -> Layout:
     """The smallest layout that is nearly as fast as any that fits in every host's memory.
 
     A wish for a TP degree or for stages that can't work is refused, unless the job is `resizing`: a
     running job must go on with whichever hosts are left. It also gives no ranks to hosts whose
-    little memory would make it slower.
+    little memory would make it slower. Survivors keep their `earlier` stages, unless a move pays.
     """
     usual = with_usual_memory([host.memory for host in hosts]) if resizing and hosts else []
-    layout = _choose(spec, hosts, wishes, resizing)
+    if earlier:
+        recall_sizes(spec.graph, earlier.layout)
+    layout = _choose(spec, hosts, wishes, resizing, earlier)
+    if layout.stages and earlier and earlier.layout.stages:  # Each small joiner has been weighed.
+        return layout
     if 0 < len(usual) < len(hosts) and _is_cramped(spec, hosts, wishes, layout):
         offers = [replace(host, ranks=host.ranks * (i in usual)) for i, host in enumerate(hosts)]
         with suppress(Refused):
@@ -53,7 +62,13 @@ def choose_layout(
     return layout
 
 
-def _choose(spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes, resizing: bool) -> Layout:
+def _choose(
+    spec: Spec,
+    hosts: Sequence[HostShape],
+    wishes: LayoutWishes,
+    resizing: bool,
+    earlier: Earlier | None = None,
+) -> Layout:
     total = sum(host.ranks for host in hosts)
     if wishes.tp is not None:
         spec.graph.check_degree(wishes.tp)
@@ -68,14 +83,13 @@ def _choose(spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes, resizi
     if not resizing:
         with_a_group = sum(host.ranks >= (wishes.tp or 1) for host in hosts)
         check_stages(spec.graph, wishes.stages, with_a_group)
-    unwished = replace(wishes, tp=None, micro_batch=None, recompute=None, stages=None)
-    attempts = [wishes, unwished] if resizing else [wishes]
+    attempts = dict.fromkeys([wishes, unwished(wishes)]) if resizing else [wishes]
     tried: list[_Fit] = []
     for attempt in attempts:
-        if layout := _fitting(spec, hosts, attempt, resizing, tried):
+        if layout := _fitting(spec, hosts, attempt, resizing, earlier, tried):
             return layout
     best = max(tried, key=lambda fit: fit.room)
-    has = _usable(hosts[best.host])
+    has = usable_bytes(hosts[best.host])
     advice = ""
     if len(hosts) > 1 and not spec.graph.integer_sums:
         advice = ' With train.gradients = "integer", each host can hold only a stage of the model.'
@@ -84,6 +98,11 @@ def _choose(spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes, resizi
         f"{(has - best.room) / 2**30:.2f} GiB and can use {has / 2**30:.2f} GiB. Add hosts or "
         "memory, use shorter sequences or a smaller model, or leave [layout] to samebits." + advice
     )
+
+
+def unwished(wishes: LayoutWishes) -> LayoutWishes:
+    """Without the wishes that bear on memory."""
+    return replace(wishes, tp=None, micro_batch=None, recompute=None, stages=None)
 
 
 def _is_cramped(
@@ -106,18 +125,12 @@ def _is_as_fast(
         return not layout.stages
 
     def seconds(each: Layout) -> float:
-        if each.stages:  # The rough estimate doesn't cover them.
-            return usual_step_seconds(CostModel(spec, each))
+        if each.stages:
+            return simulated_seconds(CostModel(spec, each))
         busiest = max(evenly(each, spec.graph.leaves), key=leaves_in)
         return rough_seconds(spec, each, hosts, busiest, link_gbit)
 
     return seconds(layout) <= TIE * seconds(other)
-
-
-def with_usual_memory(memories: Sequence[int]) -> list[int]:
-    """The indices of the hosts that are not small beside the others."""
-    usual = median_high(memories)
-    return [index for index, memory in enumerate(memories) if memory >= SMALL * usual]
 
 
 class _Fit(NamedTuple):
@@ -129,13 +142,20 @@ class _Fit(NamedTuple):
 
 
 def _fitting(
-    spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes, resizing: bool, tried: list[_Fit]
+    spec: Spec,
+    hosts: Sequence[HostShape],
+    wishes: LayoutWishes,
+    resizing: bool,
+    earlier: Earlier | None,
+    tried: list[_Fit],
 ) -> Layout | None:
     """Adds what doesn't fit to `tried`. Unless they are wished for, stages are for a job that
     would otherwise not fit, or only with TP across hosts or with hosts left out."""
-    found, earlier = None, len(tried)
-    for ties in _ranked(spec, hosts, wishes, resizing) if wishes.stages in (None, 1) else ():
-        fits = [_fit(spec, layout, seconds, hosts) for layout, seconds in ties]
+    found, misfits = None, len(tried)
+    shapes = _shapes_for_stages(spec.graph, hosts, wishes, earlier)
+    needs_stages = (wishes.stages or 1) > 1 or (shapes and _outgrows_hosts(spec, hosts))
+    for ties in () if needs_stages else _ranked(spec, hosts, wishes, resizing):
+        fits = [_fit(CostModel(spec, layout), seconds, hosts) for layout, seconds in ties]
         if fitting := [fit for fit in fits if fit.room >= 0]:
             found = _best(fitting)
             break
@@ -144,33 +164,57 @@ def _fitting(
         is_plain = not _leaves_out(found, hosts) and all(
             map(found.groups_fit_on, range(len(hosts)))
         )
-        if is_plain or len(tried) == earlier or wishes.tp is not None:
+        if is_plain or len(tried) == misfits or wishes.tp is not None:
             return found
-    for layout in _pipelines(spec, hosts, wishes):
-        if (fit := _fit(spec, layout, 0.0, hosts)).room >= 0:
-            return fit.layout
+    for shape in shapes:
+        costs = PipelineSearch(spec, shape, hosts, wishes, earlier).best()
+        if (fit := _fit(costs, 0.0, hosts)).room >= 0:
+            return with_known_sizes(spec.graph, fit.layout)
         tried.append(fit)
     return found
 
 
-def _pipelines(spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes) -> Iterator[Layout]:
-    """A larger TP degree gives a host fewer accumulators, and a leaf a shorter time in a stage."""
-    graph, least = spec.graph, wishes.stages or 2
+def _outgrows_hosts(spec: Spec, hosts: Sequence[HostShape]) -> bool:
+    """Whether the weights and their integer sums alone fit on no host, at any TP degree."""
+    infos, tp = spec.graph.parameters, max(spec.graph.degrees)
+    whole = bytes_of_copies(infos, spec.train.delay) + summed_bytes(infos)
+    return all(whole * min(x.ranks, tp) / tp > usable_bytes(x) for x in hosts if x.ranks)
+
+
+def _shapes_for_stages(
+    graph: Graph, hosts: Sequence[HostShape], wishes: LayoutWishes, earlier: Earlier | None
+) -> list[Layout]:
+    """The ranks, threads and TP degrees to try, in order.
+
+    A larger degree gives a host fewer accumulators, and a leaf a shorter time in a stage.
+    The last resort is one replica a host, with more threads. A job that came to that stays with it.
+    """
     shapes = []
     for tp in graph.degrees if wishes.tp is None else (wishes.tp,):
         ranks = _whole_groups(hosts, tp)
-        with suppress(Refused):
-            check_stages(graph, least, sum(map(bool, ranks)))
-            threads = _threads_on(graph, hosts, ranks, tp, 1, wishes)
-            shapes.append(Layout(ranks, tp, threads, 1, isa=wishes.isa))
+        if sum(map(bool, ranks)) >= (wishes.stages or 2) > 1:
+            shapes.append(Layout(ranks, tp, (), 1, isa=wishes.isa))
+    try:
+        check_stages(graph, wishes.stages or 2)
+    except Refused:
+        return []
     most = max((shape.size for shape in shapes), default=0)
     shapes.sort(key=lambda shape: (-min(shape.size, (1 - MOST_IDLE) * most), -shape.tp))
-    largest = 0
-    for shape in shapes if least > 1 else ():
-        if shape.tp > largest:  # or it would need more memory than one that didn't fit
-            largest, usable = shape.tp, list(map(_usable, hosts))
-            search = PipelineSearch(spec, shape, usable, wishes.stages, wishes.recompute)
-            yield search.best()
+    rising: list[Layout] = []  # A smaller degree needs more memory than one that didn't fit.
+    for shape in shapes:
+        if not rising or shape.tp > rising[-1].tp:
+            rising.append(shape)
+    if rising and max((last := rising[-1]).ranks) > last.tp:
+        lean = replace(last, ranks=tuple(min(ranks, last.tp) for ranks in last.ranks))
+        rising.insert(0 if earlier and _had_fewer_ranks(earlier, last) else len(rising), lean)
+    return [replace(x, threads=_threads_on(graph, hosts, x.ranks, x.tp, 1, wishes)) for x in rising]
+
+
+def _had_fewer_ranks(earlier: Earlier, shape: Layout) -> bool:
+    """Whether all hosts had one replica, though some survivor could have had more."""
+    before = (0 if place is None else earlier.layout.ranks[place] for place in earlier.places)
+    has_grown = any(0 < old < new for old, new in zip(before, shape.ranks, strict=True))
+    return has_grown and max(earlier.layout.ranks) == earlier.layout.tp == shape.tp
 
 
 def _best(fitting: Sequence[_Fit]) -> Layout:
@@ -182,12 +226,11 @@ def _best(fitting: Sequence[_Fit]) -> Layout:
     return min(fastest.values(), key=lambda fit: fit.tensors).layout
 
 
-def _fit(spec: Spec, layout: Layout, seconds: float, hosts: Sequence[HostShape]) -> _Fit:
+def _fit(costs: CostModel, seconds: float, hosts: Sequence[HostShape]) -> _Fit:
     """Memory that is left over is for a copy of the host's part of a checkpoint, and without a
     disk for another to hold. Then it is for slower hosts' rows."""
-    costs = CostModel(spec, layout)
-    used = costs.hosts
-    room = {host: _usable(hosts[host]) - costs.memory(host).total for host in used}
+    layout, used = costs.layout, costs.hosts
+    room = {host: usable_bytes(hosts[host]) - costs.memory(host).total for host in used}
     spare = {host: _spare(costs, host, room[host], hosts[host]) for host in used}
     levels = _stack_levels(costs, spare)
     layout = replace(layout, stack_levels=levels)
@@ -214,10 +257,6 @@ def _stack_levels(costs: CostModel, spare: dict[int, int]) -> int | None:
         if all(costs.moving_bytes(host, levels) <= spare[host] for host in spare):
             return levels
     return None
-
-
-def _usable(host: HostShape) -> int:
-    return int(host.memory * (1 - HEADROOM))
 
 
 def _ranked(
@@ -311,12 +350,8 @@ def _threads_on(
     micro_batch: int,
     wishes: LayoutWishes,
 ) -> tuple[int, ...]:
+    flops = graph.flops * graph.leaf_rows * micro_batch / tp / max(1, len(graph.uses))
     return tuple(
-        wishes.threads or _threads(graph, tp, micro_batch, used and host.cores // used)
+        wishes.threads or max(1, min(used and host.cores // used, int(flops / FLOPS_A_THREAD)))
         for host, used in zip(hosts, ranks, strict=True)
     )
-
-
-def _threads(graph: Graph, tp: int, micro_batch: int, cores: int) -> int:
-    flops = graph.flops * graph.leaf_rows * micro_batch / tp / max(1, len(graph.uses))
-    return max(1, min(cores, int(flops / FLOPS_A_THREAD)))

@@ -3,8 +3,11 @@
 import math
 from collections import Counter
 from collections.abc import Container, Sequence
+from copy import copy
 from functools import cache, cached_property, partial
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from samebits.arithmetic import tree
 from samebits.graph.graph import Graph
@@ -67,6 +70,7 @@ class _StageBytes(NamedTuple):
     copies: int  # all working copies on one host
     split: float  # the part of those that TP divides
     held_tables: int
+    accumulator: int  # one rank's, for integer sums
     # The rest are for all its owners together.
     owned_copy: int
     state: int
@@ -76,7 +80,7 @@ class _StageBytes(NamedTuple):
 
 
 def _stage_bytes(
-    spec: Spec, stage: Stage, stages: Sequence[Stage], summed_elsewhere: Container[str]
+    spec: Spec, tp: int, stage: Stage, stages: Sequence[Stage], summed_elsewhere: Container[str]
 ) -> _StageBytes:
     held, owned, names = stage.held, stage.owned, {info.name for info in stage.owned}
     blocks = partial(overhead.block_count, spec.graph)
@@ -84,6 +88,7 @@ def _stage_bytes(
         copies=bytes_of_copies(held, spec.train.delay),
         split=copy_bytes([info for info in held if info.split]) / max(1, copy_bytes(held)),
         held_tables=overhead.HELD_BYTES_A_BLOCK * sum(map(blocks, held)),
+        accumulator=accumulator_bytes(stage.summed, tp),
         owned_copy=copy_bytes(owned),
         state=state_bytes(spec, owned) + summed_bytes(owned, summed_elsewhere),
         totals=summed_bytes([x for each in stages for x in each.summed if x.name in names]),
@@ -112,9 +117,19 @@ class CostModel:
         self._tp_ranks = [{rank % layout.tp for rank in layout.ranks_on(host)} for host in hosts]
         self.links = [traffic_of(spec.graph, layout, self.buckets, stage) for stage in stages]
         self._overhead = overhead.Overhead(spec.graph, layout)
-        self._sizes = [_stage_bytes(spec, stage, stages, elsewhere) for stage in stages]
+        self._sizes = [_stage_bytes(spec, layout.tp, stage, stages, elsewhere) for stage in stages]
         self.memory = cache(self._estimate_memory)
         self._most_waiting = cache(self._count_waiting)
+
+    def with_slots(self, stages: Sequence[Stage]) -> "CostModel":
+        """For the same stages, but for their slots and what they recompute."""
+        pairs = zip(self.layout.stages, stages, strict=True)
+        placed = (replace(x, slots=stage.slots, recompute=stage.recompute) for x, stage in pairs)
+        changed = copy(self)
+        changed.layout = replace(self.layout, stages=tuple(placed))
+        changed.stages = list(stages)
+        changed.memory = cache(changed._estimate_memory)
+        return changed
 
     def stage_of(self, host: int) -> Stage:
         return self.stages[self.layout.stage_of(host)]
@@ -158,7 +173,7 @@ class CostModel:
         """The bytes of the host's gradients, of its activations, and of sums on their way."""
         layout, stage = self.layout, self.stage_of(host)
         ranks, local = layout.ranks_on(host), layout.local_groups_on(host)
-        rank_bytes = accumulator_bytes(stage.summed, layout.tp)
+        rank_bytes = self._sizes[stage.number].accumulator
         rank_bytes += self._sparse_bytes(1, stage.number) * SPARSE_COPIES
         if layout.stages:
             replica = self.replica_activations(stage, self.stages[stage.number - 1])

@@ -1,9 +1,17 @@
 """The memory that a host takes beside its tensors. journal/counting-all-memory.md has the fits."""
 
+from collections.abc import Sequence
+from statistics import median_high
+
 from samebits.graph.blocks import BLOCK_ELEMENTS
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
-from samebits.layout.layout import Layout
+from samebits.layout.layout import HostShape, Layout
+
+# This fraction of a host's memory is left for the estimate's errors, which would get a rank killed.
+HEADROOM = 0.05
+# A host with less than this part of the usual memory may force a slower layout on all.
+SMALL = 0.8
 
 INTERPRETER_BYTES = 48 << 20  # with NumPy and the job loaded, which all processes inherit
 AGENT_BYTES = 64 << 20  # what the launcher and the agent add, with a store's client
@@ -18,6 +26,16 @@ SPOT_CHECK_BYTES = 64 << 20  # a rank's copies of its calls' operands, if those 
 PROGRAM_BYTES_A_NODE = 10_000
 CONNECTION_BYTES = 128 << 10  # in the kernel. The send window keeps the average under this.
 PAGE_TABLES = 512  # bytes of small pages that one byte of page table maps
+
+
+def usable_bytes(host: HostShape) -> int:
+    return int(host.memory * (1 - HEADROOM))
+
+
+def with_usual_memory(memories: Sequence[int]) -> list[int]:
+    """The indices of the hosts that are not small beside the others."""
+    usual = median_high(memories)
+    return [index for index, memory in enumerate(memories) if memory >= SMALL * usual]
 
 
 def block_count(graph: Graph, info: ParameterInfo) -> int:

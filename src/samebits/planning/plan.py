@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from samebits import config
 from samebits.arithmetic import kernels
 from samebits.config import Count, Decay, LayoutWishes, Overrides, Positive, Section, Settings
-from samebits.errors import Refused
+from samebits.errors import NoMemory, Refused
 from samebits.job import Job, resolve
 from samebits.layout.layout import HostShape, Layout
 from samebits.layout.stages import Stage
@@ -29,6 +29,8 @@ from samebits.planning.costs import (
     least_traffic,
     slowdown,
 )
+from samebits.planning.moves import Earlier
+from samebits.planning.remedies import MOST_HOSTS, remedy
 from samebits.planning.steps import expected_step
 from samebits.spec import Spec
 from samebits.store.chains import LONG_CHAIN, MOST_STEPS_FOR_BYTES, STEPS_A_FULL_SAVE, WRITES_APART
@@ -62,7 +64,7 @@ class Rates(Section, frozen=True):
 
 
 class _Hosts(Section, frozen=True):
-    hosts: Annotated[int, Meta(ge=1, le=1024)]
+    hosts: Annotated[int, Meta(ge=1, le=MOST_HOSTS)]
     ranks: Count | None
     cores: Count | None
     memory: Positive | None
@@ -189,11 +191,16 @@ def plan(
     usual = _GFLOPS_WITH_BF16_INSTRUCTIONS if has_bf16 else _GFLOPS
     gflops = rates.core_gflops or usual[spec.train.precision]
     rates = replace(rates, core_gflops=gflops, link_gbit=link or USUAL_LINK_GBIT)
-    now = _situation(spec, choose_layout(spec, shapes, wishes), shapes[0], rates)
+    try:
+        layout = choose_layout(spec, shapes, wishes)
+    except NoMemory as refusal:
+        raise NoMemory(f"{refusal} {remedy(spec, shapes, wishes)}") from None
+    now = _situation(spec, layout, shapes[0], rates)
     after_loss: Situation | str | None = None
     if hosts > 1:
         try:
-            smaller = choose_layout(spec, shapes[:-1], wishes, resizing=True)
+            earlier = Earlier(layout, tuple(range(hosts - 1)))
+            smaller = choose_layout(spec, shapes[:-1], wishes, resizing=True, earlier=earlier)
             after_loss = _situation(spec, smaller, shapes[0], rates)
         except Refused as refusal:
             after_loss = str(refusal)

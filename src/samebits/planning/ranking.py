@@ -5,9 +5,12 @@ from collections.abc import Sequence
 
 from samebits.arithmetic import tree
 from samebits.arithmetic.precision import PRECISIONS, Format
+from samebits.graph.graph import Graph
 from samebits.layout.assignment import leaves_in
 from samebits.layout.layout import HostShape, Layout
-from samebits.planning.costs import leaf_seconds, least_traffic, slowdown
+from samebits.layout.timing import Speeds
+from samebits.planning.costs import CostModel, leaf_seconds, least_traffic, slowdown
+from samebits.planning.steps import expected_step
 from samebits.spec import Spec
 from samebits.zero.buckets import dense_sizes
 
@@ -26,6 +29,11 @@ PASS_SECONDS_A_USE = 20e-6  # calls and waits around one layer
 # between cores, and waiting for the slowest rank in calls that are too small to steal from.
 COST_OF_DOUBLING_TP = 32
 COST_OF_SPANNING_HOSTS = 3.0
+JITTER = 0.1
+
+
+def usual_core_flops(graph: Graph) -> float:
+    return CORE_FLOPS * SPEEDUP[PRECISIONS[graph.precision].linear]
 
 
 def rough_seconds(
@@ -41,8 +49,7 @@ def rough_seconds(
     """
     graph, tp = spec.graph, layout.tp
     passes = sum(len(tree.split(node, layout.micro_batch)) for node in busiest)
-    seconds = leaves_in(busiest) * leaf_seconds(graph, layout, CORE_FLOPS)
-    seconds /= SPEEDUP[PRECISIONS[graph.precision].linear]
+    seconds = leaves_in(busiest) * leaf_seconds(graph, layout, usual_core_flops(graph))
     width = max(math.prod(info.shape[1:]) for info in graph.parameters)
     seconds *= 1 + COST_OF_DOUBLING_TP * math.log2(tp) / width
     elements = sum(dense_sizes(graph, tp))
@@ -63,3 +70,12 @@ def rough_seconds(
     link = LINK_BYTES if link_gbit is None else link_gbit * 1e9 / 8
     transfer = least_traffic(spec, len(cores)) / link
     return seconds + max(0, min(transfer, seconds) - seconds / passes)
+
+
+def simulated_seconds(costs: CostModel) -> float:
+    """What `plan` expects at usual rates. `rough_seconds` doesn't cover layouts with stages."""
+    graph, layout = costs.spec.graph, costs.layout
+    leaf = leaf_seconds(graph, layout, usual_core_flops(graph))
+    paces = tuple(leaf * slowdown(layout, threads) for threads in layout.threads)
+    speeds, cores = Speeds(paces, 1 / LINK_BYTES), max(layout.ranks) * max(layout.threads)
+    return expected_step(costs, speeds, JITTER, cores, graph.leaves).total

@@ -5,22 +5,35 @@ spread over the nodes by the sizes of their values. `CostModel` has the last wor
 """
 
 import math
+from bisect import bisect_right
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
 from samebits.graph import ops
-from samebits.graph.cuts import Cut, Cuts, leaf_size, whole
+from samebits.graph.cuts import Cut, Cuts, Segment, leaf_size, whole
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
+from samebits.optim import newton_schulz
+from samebits.optim.matrices import matrices_of
+from samebits.optim.optimizer import is_muon
+from samebits.planning.costs import CODED_BYTES, MOST_LOGGED_BYTES
+from samebits.planning.overhead import HELD_BYTES_A_BLOCK, OWNED_BYTES_A_BLOCK, block_count
 from samebits.runtime.crossing import frame_bytes
 from samebits.runtime.passes.recompute import repeated
 from samebits.runtime.program import activation_bytes
+from samebits.spec import Spec
+from samebits.zero.all_gather import sent_bytes
+from samebits.zero.sharded_optimizer import state_bytes
+from samebits.zero.working_copy import bytes_of_copies
 
 Table = NDArray[np.float64]  # [i, j] is of the segment from cut i to cut j
 
 MOST_CUTS = 200
+FIRST_CUTS = 9  # span every kind of block in a usual model
 FLOPS_AN_ELEMENT = 10  # for what isn't a product, so that no node is free
 # A cut that costs more bytes is considered only if it leaves this much less between two cuts.
 FINER = 1.25
@@ -36,47 +49,104 @@ def node_flops(graph: Graph, index: int) -> float:
 
 
 class SegmentCosts:
-    """`cuts` begins with the graph's start and ends with its end. Costs are of one leaf."""
+    """`cuts` begins with the graph's start and ends with its end. It has the narrow ones, and
+    `also` any legal ones at those nodes."""
 
-    def __init__(self, graph: Graph, least_cuts: int) -> None:
-        self._graph, self._whole, found = graph, whole(graph), Cuts(graph)
-        self._in_blocks = repeated(graph, self._whole, 1).keys() & self._whole.nodes
+    def __init__(self, spec: Spec, least_cuts: int, also: Iterable[int] = ()) -> None:
+        graph = self._graph = spec.graph
+        self._whole, found = whole(graph), Cuts(graph)
+        in_blocks = repeated(graph, self._whole, 1)
+        self._in_blocks = in_blocks.keys() & self._whole.nodes
         flops = self._by_node(self._whole.nodes, lambda index: node_flops(graph, index))
-        narrow = _narrow(graph, list(found.legal.values()), np.cumsum(flops), least_cuts)
-        self.cuts = [found.start, *narrow, found.end]
+        inner = set(_narrow(graph, list(found.legal.values()), np.cumsum(flops), least_cuts))
+        inner.update(found.legal[node] for node in also if node in found.legal)
+        self.cuts = [found.start, *sorted(inner), found.end]
+        self._first_blocks = found.between(found.start, self.cuts[:FIRST_CUTS][-1])
+        self._block_flops = self._by_node(self._in_blocks, flops.__getitem__)
+        self._block_ends = sorted({block.stop for block in in_blocks.values()})
+        # These are for one leaf.
         self.flops = self._table(flops)
-        self.block_flops = self._table(self._by_node(self._in_blocks, flops.__getitem__))
+        self.block_flops = self._table(self._block_flops)
         self.crossing = np.array([frame_bytes(graph, cut.values) for cut in self.cuts], float)
+        self.frames: Table = self.crossing[:, None] + self.crossing[None, :]
+        self.blocks = self._over_parts([(block, 1) for block in set(in_blocks.values())])
+        self._add_parameters(spec)
 
-    def parameters(
-        self, nbytes: Callable[[ParameterInfo], float], combine: np.ufunc = np.add
-    ) -> Table:
-        """`nbytes` of the parameters that each segment reads, combined: by default, their sum."""
-        graph, total = self._graph, np.zeros_like(self.flops)
-        readers: dict[str, list[int]] = {}
+    def _add_parameters(self, spec: Spec) -> None:
+        graph, delay = spec.graph, spec.train.delay
+        readers: dict[str, list[int]] = defaultdict(list)
         for index in self._whole.nodes:
             if graph.nodes[index].op == "parameter":
-                readers.setdefault(graph.nodes[index].name, []).append(index)
-        for info in graph.parameters:
-            before = np.searchsorted(readers.get(info.name, []), [cut.node for cut in self.cuts])
-            total = combine(total, nbytes(info) * (before[None, :] > before[:, None]))
-        return total
+                readers[graph.nodes[index].name].append(index)
 
-    def activations(self, tp: int) -> tuple[float, Table, Table]:
+        def total(of: Callable[[ParameterInfo], float], combine: np.ufunc = np.add) -> Table:
+            return self._over_parts([(readers[x.name], of(x)) for x in graph.parameters], combine)
+
+        def muon_flops(info: ParameterInfo) -> int:
+            matrices = matrices_of(graph, info) if is_muon(spec, info) else []
+            return len(matrices) and len(matrices) * newton_schulz.flops(matrices[0].shape)
+
+        trained = total(lambda info: info.real_size * info.trainable)
+        largest = total(lambda info: info.real_size * info.trainable, np.maximum)
+        in_matrices = total(lambda info: info.real_size * is_muon(spec, info))
+        blocks = total(partial(block_count, graph))
+        # These bytes are on each host, on each replica, and on all the owners together.
+        self.of_a_host = total(lambda x: bytes_of_copies([x], delay)) + HELD_BYTES_A_BLOCK * blocks
+        self.coded_sums = CODED_BYTES * trained
+        self.of_a_replica = 4 * (trained + largest)
+        self.state = total(lambda info: state_bytes(spec, [info]))
+        sums = (4 * (2 + delay) + MOST_LOGGED_BYTES) * trained
+        self.of_owners = self.state + sums + 2 * in_matrices + OWNED_BYTES_A_BLOCK * blocks
+        self.between_owners = total(lambda info: info.copy_bytes) + 2 * in_matrices
+        # These are for one step.
+        self.sums_and_weights = self.coded_sums + total(sent_bytes)  # from or to each host
+        self.muon_bytes = 4 * in_matrices
+        self.muon_flops = total(muon_flops)
+
+    def _over_parts(
+        self, parts: Iterable[tuple[Sequence[int], float]], combine: np.ufunc = np.add
+    ) -> Table:
+        """A part is some nodes and a number, which counts once for a segment with any of them."""
+        edges = [cut.node for cut in self.cuts]
+        by_gaps: dict[frozenset[int], list[float]] = defaultdict(list)  # between neighbouring cuts
+        for nodes, number in parts:
+            by_gaps[frozenset(bisect_right(edges, node) - 1 for node in nodes)].append(number)
+        table = np.zeros_like(self.flops)
+        for gaps, numbers in by_gaps.items():
+            before = np.searchsorted(sorted(gaps), np.arange(len(edges)))
+            table = combine(table, combine.reduce(numbers) * (before[None, :] > before[:, None]))
+        return table
+
+    def activations(self, tp: int) -> tuple[Table, Table, Table]:
         """A replica's bytes of scratch, of a slot, and of a slot if all blocks are recomputed."""
         graph = self._graph
 
-        def replica_bytes(recompute: float, slots: int) -> float:
-            own, shared = activation_bytes(graph, graph.leaf_rows, tp, recompute, slots=slots)
-            return own * tp + shared
+        def scratch_and_slot(segment: Segment, recompute: float) -> tuple[int, int]:
+            of = partial(activation_bytes, graph, graph.leaf_rows, tp, recompute, True, segment)
+            two, three = (own * tp + shared for own, shared in (of(2), of(3)))
+            return 3 * two - 2 * three, three - two
 
-        kept, least = (replica_bytes(share, 3) - replica_bytes(share, 2) for share in (0, 1))
+        most_scratch, kept = scratch_and_slot(self._whole, 0)
         learning = [index for index in self._whole.learning if graph.types[index].batch]
         sizes = self._by_node(learning, lambda index: leaf_size(graph, index))
-        slot = self._table(sizes * kept / max(sizes.sum(), 1))
-        saved = self._by_node(self._in_blocks, sizes.__getitem__)
-        smallest = slot - self._table(saved * max(kept - least, 0) / max(saved.sum(), 1))
-        return replica_bytes(0, 2) - 2 * kept, slot, np.maximum(smallest, 0)
+        sizes *= kept / max(sizes.sum(), 1)
+        slot = self._table(sizes)
+        saved = self._table(self._by_node(self._in_blocks, sizes.__getitem__))
+        inputs = self.blocks * np.median(self.crossing[1:-1])
+        # The largest values, such as the logits, need the most scratch. The first blocks show what
+        # the rest need.
+        usual_scratch, _ = scratch_and_slot(self._first_blocks, 1)
+        has_largest = self._table((sizes == sizes.max()).astype(float)) > 0
+        scratch = np.where(has_largest, most_scratch, usual_scratch).astype(float)
+        return scratch, slot, np.minimum(slot - saved + inputs, slot)
+
+    def share_of_work(self, at: tuple[int, int], share: float) -> float:
+        """The part of a segment's work in blocks that such a `share` of its blocks has."""
+        blocks = round(share * self.blocks[at])
+        start, end = (self.cuts[place].node for place in at)
+        ends = [min(each, end) for each in self._block_ends if each > start]
+        repeated_flops = self._block_flops[start : ends[blocks - 1]].sum() if blocks else 0
+        return float(repeated_flops / max(self.block_flops[at], 1))
 
     def _by_node(self, nodes: Iterable[int], value: Callable[[int], float]) -> Table:
         values = np.zeros(len(self._graph.nodes))

@@ -2,16 +2,19 @@
 
 import math
 from collections.abc import Sequence
+from itertools import pairwise
 
-from msgspec.structs import replace
-
-from samebits.layout.layout import Layout
+from samebits.layout.layout import Layout, StageLayout
 from samebits.layout.routing import SPARE_SLOTS, needed_slots
 from samebits.layout.stages import Stage
 from samebits.planning.costs import CostModel
 from samebits.planning.overhead import PAGE_TABLES
 from samebits.runtime.passes.recompute import blocks_of
 from samebits.spec import Spec
+
+# A host that gets another number of slots must touch their memory anew. So a stage keeps its number
+# while that is at least this part of what would fit.
+KEPT_SLOTS = 0.8
 
 
 def slot_limits(spec: Spec, replicas: Sequence[int]) -> tuple[int, int]:
@@ -26,18 +29,27 @@ def slot_limits(spec: Spec, replicas: Sequence[int]) -> tuple[int, int]:
     return min(needed, open_leaves), min(SPARE_SLOTS * needed, open_leaves)
 
 
-def fitted(costs: CostModel, usable: Sequence[int], recompute: bool | None) -> Layout:
-    """The layout, with each stage recomputing no more blocks than it must for the slots that it
-    needs. Memory that is left over is for spare slots. If all its blocks are too few, it gives up
-    slots. `recompute` is the user's wish."""
+def fitted(
+    spec: Spec,
+    layout: Layout,
+    usable: Sequence[int],
+    recompute: bool | None,
+    earlier: Sequence[StageLayout],
+) -> CostModel:
+    """The layout's costs, once each stage recomputes no more than it must for its needed slots.
+
+    Memory that is left over is for spare slots. If all its blocks are too few, it gives up slots.
+    `recompute` is the user's wish, and `earlier` are the last generation's stages.
+    """
+    costs, end = CostModel(spec, layout), len(spec.graph.nodes)
+    segments = pairwise([*(each.first_node for each in earlier), end])
+    by_segment = dict(zip(segments, earlier, strict=True))
     stages: list[Stage] = []
     for stage in costs.stages:
-        stages.append(
-            _Fitting(costs, usable, stage, stages[-1] if stages else stage).best(recompute)
-        )
-    placed = zip(costs.layout.stages, stages, strict=True)
-    changed = (replace(x, slots=stage.slots, recompute=stage.recompute) for x, stage in placed)
-    return replace(costs.layout, stages=tuple(changed))
+        was = by_segment.get((stage.segment.start.node, stage.segment.end.node))
+        fitting = _Fitting(costs, usable, stage, stages[-1] if stages else stage)
+        stages.append(fitting.best(recompute, was))
+    return costs.with_slots(stages)
 
 
 class _Fitting:
@@ -49,18 +61,20 @@ class _Fitting:
         nodes = range(stage.segment.start.node, stage.segment.end.node)
         self._blocks = len(blocks_of(costs.spec.graph, nodes))
 
-    def best(self, recompute: bool | None) -> Stage:
+    def best(self, recompute: bool | None, was: StageLayout | None) -> Stage:
         costs, stage = self._costs, self._stage
         replicas = [len(each.ranks) // costs.layout.tp for each in costs.stages[stage.number :]]
         needed, most = slot_limits(costs.spec, replicas)
         blocks = self._blocks * bool(recompute)
-        if recompute is None:  # Each try lowers the stage, so begin with the rough guess.
-            blocks = round(stage.recompute * self._blocks)
+        if recompute is None:  # Each try lowers the stage, so begin with a guess.
+            blocks = round((was or stage).recompute * self._blocks)
             while blocks and self._fits(blocks - 1, needed):
                 blocks -= 1
             while blocks < self._blocks and not self._fits(blocks, needed):
                 blocks += 1
         slots = next((count for count in range(most, 1, -1) if self._fits(blocks, count)), 1)
+        if was and max(needed, KEPT_SLOTS * slots) <= was.slots < slots:
+            slots = was.slots
         return self._with(blocks, slots)
 
     def _room_on(self, host: int, usable: int) -> float:

@@ -24,7 +24,7 @@ DRAWS = 8  # of the hosts' speeds, for the mean step
 # Fitted on 16 hosts. Muon's products, with the update, over their arithmetic at training's rate:
 COST_OF_MUON = 2
 BUSY = 0.96  # the part of the time in which hosts with a delay have work
-MOST_SIMULATED = 32  # leaves for each replica of a stage; further ones are taken to add alike
+MOST_SIMULATED = 12  # leaves for each replica. They fill the stages, so further ones add alike.
 
 
 class StepSeconds(NamedTuple):
@@ -108,12 +108,13 @@ def _in_stages(
     def simulated(count: int) -> float:
         return Simulation(pipeline, count, jitter).step_seconds()
 
-    some = min(leaves, MOST_SIMULATED * max(map(len, paces)))
+    some = min(leaves, MOST_SIMULATED * layout.replicas)
     total = simulated(some)
     if some < leaves:
         total += (leaves - some) * (total - simulated(some // 2)) / (some - some // 2)
     link = max(map(costs.traffic, costs.hosts)) * speeds.byte
-    return StepSeconds(compute, link, max(total, link), fmean(products.values()) if delay else muon)
+    total = max(total, link, compute)
+    return StepSeconds(compute, link, total, fmean(products.values()) if delay else muon)
 
 
 def _shares_of_a_leaf(costs: CostModel, stage: Stage) -> Pace:

@@ -1,6 +1,7 @@
 """Programs: a graph's calls, bound to memory and ready to run many times."""
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import replace
 from functools import partial
 from operator import indexOf
 from typing import NamedTuple
@@ -22,8 +23,6 @@ from samebits.runtime.passes.recompute import repeated
 from samebits.runtime.passes.scheduling import ONLY_SLOT, Slot, backward_begins, schedule
 from samebits.system import pages
 from samebits.tensor_parallel.collectives import bytes_to_a_peer
-
-_SCRATCH, _SLOT = range(2)  # in the keys of `Graph.known_sizes`
 
 
 def private_arena(nbytes: int) -> Array:
@@ -206,7 +205,10 @@ class Forward:
         arena: Array | None = None,
         segment: Segment | None = None,
     ) -> None:
-        lowering = Lowering(graph, rows, GroupRank.of(group))
+        # Logits that the caller wants exist whole anyway, and chunks would compute them again.
+        logits = {node.inputs[0] for node in graph.nodes if node.op == "cross_entropy"}
+        passes = replace(ALL, chunk_loss=logits.isdisjoint(nodes))
+        lowering = Lowering(graph, rows, GroupRank.of(group), passes=passes)
         if segment:
             lowering.forward_through(segment)
         else:
@@ -232,6 +234,19 @@ class PassBytes(NamedTuple):
     shared: int  # once for the group
 
 
+class SizeKey(NamedTuple):
+    """A key of `Graph.known_sizes`."""
+
+    rows: int
+    tp: int
+    shares: int
+    recompute: int  # in millionths
+    start: int
+    end: int
+    has_slots: int
+    is_slot: int  # or else it is the scratch
+
+
 def activation_bytes(
     graph: Graph,
     rows: int,
@@ -243,16 +258,17 @@ def activation_bytes(
 ) -> PassBytes:
     """For so many open passes. The scratch and a slot are remembered apart."""
     start, end = (segment.start.node, segment.end.node) if segment else (0, len(graph.nodes))
-    key = rows, tp, shares, round(recompute * 1e6), start, end, slots > 1
+    key = rows, tp, int(shares), round(recompute * 1e6), start, end, int(slots > 1)
+    of_scratch, of_slot = SizeKey(*key, is_slot=0), SizeKey(*key, is_slot=1)
     known = graph.known_sizes
-    if (*key, _SCRATCH) not in known:
+    if of_scratch not in known:
         ranks = (GroupRank(tp, i, shares) for i in range(tp if graph.ranks_differ(tp) else 1))
         lowered = (_for_training(graph, rows, rank, recompute, ALL, segment) for rank in ranks)
         plans = [schedule(each.b, Slot(0, slots)) for each in lowered]
         shared = plans[0].shared
-        known[*key, _SLOT] = max(x.arena.slot_bytes for x in plans), shared.slot_bytes
-        known[*key, _SCRATCH] = max(x.arena.scratch_bytes for x in plans), shared.scratch_bytes
-    sizes = zip(known[*key, _SCRATCH], known[*key, _SLOT], strict=True)
+        known[of_slot] = max(x.arena.slot_bytes for x in plans), shared.slot_bytes
+        known[of_scratch] = max(x.arena.scratch_bytes for x in plans), shared.scratch_bytes
+    sizes = zip(known[of_scratch], known[of_slot], strict=True)
     return PassBytes(*(scratch + slots * slot for scratch, slot in sizes))
 
 

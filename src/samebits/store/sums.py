@@ -8,6 +8,7 @@ import math
 import zlib
 from bisect import bisect_right
 from collections.abc import Mapping, Sequence
+from itertools import accumulate
 from typing import NamedTuple
 
 import msgspec
@@ -25,6 +26,7 @@ from samebits.spec import Spec
 from samebits.store.checkpoints import Manifest
 from samebits.store.files import Store, in_threads
 from samebits.store.shards import Blocks, read_shard
+from samebits.system import pages
 
 DECISIONS, SPEC = 2**40, 2**40 + 1  # the ids of those two blocks
 RUN_BLOCKS = 64  # A reader in another layout takes whole runs, and a manifest has a line for each.
@@ -158,7 +160,7 @@ class LoggedSteps:
         return [
             CodedRows(
                 piece[0].start,
-                [CodedRun(rows, memoryview(codes[id]), self._where) for id, rows in each.items()],
+                [CodedRun(rows, codes[id], self._where) for id, rows in each.items()],
             )
             for piece, each in zip(pieces, runs, strict=True)
         ]
@@ -177,10 +179,15 @@ class LoggedSteps:
     def _unpacked(self, id: int) -> bytes:
         return zlib.decompress(self._read([id])[id][: self._sizes[id]])
 
-    def _read(self, ids: Sequence[int]) -> dict[int, bytearray]:
-        """Each block's bytes, and the slack that a decoder needs."""
-        codes = {id: bytearray(self._sizes[id] + len(CODE_SLACK)) for id in ids}
-        wanted = {id: [memoryview(code)[: self._sizes[id]]] for id, code in codes.items()}
+    def _read(self, ids: Sequence[int]) -> dict[int, memoryview]:
+        """Each block's bytes, and the slack that a decoder needs.
+
+        They get pages of their own, since the allocator would keep so many small arrays' memory.
+        """
+        ends = list(accumulate((self._sizes[id] + len(CODE_SLACK) for id in ids), initial=0))
+        memory = pages.zeros(ends[-1]).data
+        codes = {id: memory[ends[at] : ends[at + 1]] for at, id in enumerate(ids)}
+        wanted = {id: [code[: self._sizes[id]]] for id, code in codes.items()}
         shards = [self.manifest.shards[at] for at in sorted({self._shard_of[id] for id in ids})]
         in_threads(lambda shard: read_shard(self._store, shard, wanted), shards)
         return codes

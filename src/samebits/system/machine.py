@@ -90,6 +90,11 @@ def name() -> str:
     return f"boot-{boot}" if contained and boot else hostname
 
 
+def zone() -> str:
+    """The cloud's zone that the machine is in, if the user has named it."""
+    return os.environ.get("SAMEBITS_ZONE", "").strip()
+
+
 def processor() -> str:
     """The processor's name, for the run's records."""
     with open("/proc/cpuinfo") as lines:

@@ -3,7 +3,7 @@
 import pytest
 
 from samebits.cluster.protocol.messages import Peer
-from samebits.cluster.protocol.placement import Placement, next_generation
+from samebits.cluster.protocol.placement import Placement, next_generation, resize_of
 from samebits.store import RunState
 from samebits.store.faults import Checks
 from tests.cluster.simulation.world import Host, World
@@ -33,3 +33,21 @@ def test_later_sweeps_do_not_clear_a_machine_that_lost_part_of_its_model(before,
     checks = Checks(machines=dict.fromkeys(NAMES, 0))
     state = RunState(current=generation(RunState(), before), checks=checks)
     assert generation(state, after).thinned == tuple(thinned)
+
+
+@pytest.mark.parametrize(
+    ("names", "is_recheck", "places", "may_move"),
+    [
+        ("bc", False, (1, 2), True),
+        ("axcy", False, (0, None, 2, None), True),
+        ("bca", False, (0, 1, 2), False),
+        ("bc", True, (0, 1), False),
+        ("abcx", True, (0, 1, 2, None), False),
+    ],
+)
+def test_work_stays_with_the_places_if_hosts_move_round_or_recheck(
+    names, is_recheck, places, may_move
+):
+    last = generation(RunState(), [(0, [0]), (9, [1, 2])])
+    resize = resize_of(last, [Peer(name, "", (1,)) for name in names], is_recheck)
+    assert (resize.places, resize.may_move) == (places, may_move)

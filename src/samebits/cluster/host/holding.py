@@ -9,8 +9,8 @@ from typing import NamedTuple
 from samebits.cluster.protocol.colocation import host_shapes
 from samebits.cluster.protocol.messages import GenerationPlan
 from samebits.layout.layout import Layout
-from samebits.planning.choose import HEADROOM
 from samebits.planning.costs import CostModel, checkpoint_part
+from samebits.planning.overhead import HEADROOM
 from samebits.spec import Spec
 from samebits.store import Checkpoint, Manifest, Store
 from samebits.store.checkpoints import decode_manifest, manifest_name

@@ -29,14 +29,17 @@ from samebits.cluster.host.store_client import StoreClient
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.agent import Agent, Setup
 from samebits.cluster.protocol.colocation import host_shapes
+from samebits.cluster.protocol.context import Resize
 from samebits.config import Settings
 from samebits.errors import Refused, SamebitsError, Unavailable
 from samebits.graph.blocks import blocks_of
 from samebits.job import Job
 from samebits.job.amended import Change, change_for, held_out_record, needs_change
 from samebits.job.feeding import require_a_whole_model
+from samebits.layout.layout import Layout
 from samebits.planning.choose import choose_layout
 from samebits.planning.costs import checkpoint_bytes
+from samebits.planning.moves import Earlier, until_next_change
 from samebits.spec import Spec, differences
 from samebits.store import Amended, Checkpoint, RunLog, Store, probe
 from samebits.store.faults import hostname_of
@@ -96,6 +99,7 @@ class Host:
         self._agent: Agent | None = None
         self._result: m.Outcome | m.Failure | None = None
         self._plan: m.GenerationPlan | None = None
+        self._starts: list[float] = []  # when this host heard of each generation
         self._stepped = 0
         self._last_step = self._slowest_step = 0.0  # in seconds
         self._stepping = False
@@ -171,6 +175,7 @@ class Host:
             diskless=not local_disk.exists(),
             hostname=hostname_of(machine.name(), None if alone else self._index),
             key=self._pair.public,
+            zone=machine.zone(),
         )
         setup = Setup(
             me=me,
@@ -221,12 +226,17 @@ class Host:
         )
 
     def _place(
-        self, hosts: Sequence[m.Peer], resizing: bool
+        self, hosts: Sequence[m.Peer], resize: Resize | None
     ) -> tuple[dict[str, Any], tuple[int, ...]]:
         spec, wishes = self._launch.job.spec, (self._agent or self._launch).settings.layout
         if self._agent and (amendments := self._agent.amendments):
             spec = RunLog(self._launch.store).spec_after(amendments)
-        layout = choose_layout(spec, host_shapes(hosts), wishes, resizing=resizing)
+        earlier = None
+        if resize and resize.layout.get("stages"):
+            seconds = until_next_change(self._starts, time.monotonic()) if resize.may_move else 0
+            earlier = Earlier(msgspec.convert(resize.layout, Layout), resize.places, seconds)
+        shapes = host_shapes(hosts)
+        layout = choose_layout(spec, shapes, wishes, resizing=bool(resize), earlier=earlier)
         require_a_whole_model(self._launch.job, map(layout.holds_whole_model, range(len(hosts))))
         return msgspec.to_builtins(layout), layout.ranks
 
@@ -249,6 +259,7 @@ class Host:
             case m.StartRanks():
                 self._plan, self._stepped, self._stepping = action.plan, action.plan.step, True
                 self._starting = action
+                self._starts.append(time.monotonic())
                 if needs_change(self._launch.job, action.plan.amendments):
                     opening = partial(self._open_amended, action.plan.amendments)
                     self._in_background(opening, partial(self._start_ranks, action.plan))

@@ -17,7 +17,7 @@ def host_shapes(hosts: Sequence[Peer]) -> list[HostShape]:
     def shape(peer: Peer) -> HostShape:
         ranks, total = len(peer.ports), offered[peer.computer]
         cores = max(peer.cores * ranks // total, 1)
-        return HostShape(ranks, cores, peer.memory * ranks // total, peer.diskless)
+        return HostShape(ranks, cores, peer.memory * ranks // total, peer.diskless, peer.zone)
 
     return [shape(peer) for peer in hosts]
 

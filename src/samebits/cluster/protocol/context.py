@@ -34,10 +34,22 @@ STORE_PATIENCE = 3  # time-outs
 LONGEST_OUTAGE = 900.0  # seconds for which a job waits for a bucket that fails all its hosts
 
 
+class Resize(Struct, frozen=True):
+    """For a job that must go on with whichever hosts it has: the last generation's `layout`.
+
+    `places` has, for each host, the index there whose work it takes over, or None for a joiner.
+    Only if the hosts `may_move` can they get other work for the sake of speed.
+    """
+
+    layout: dict[str, Any]
+    places: tuple[int | None, ...]
+    may_move: bool
+
+
 class Setup(Struct, frozen=True):
     """One agent's fixed facts.
 
-    `expected` hosts were launched together with this one, itself included. `place(hosts, resizing)`
+    `expected` hosts were launched together with this one, itself included. `place(hosts, resize)`
     gives a layout and the ranks that it uses on each host, or raises `Refused`. `differences`
     describes how two encoded specs differ. A host that is `joining` was started on its own, so
     more may follow it. `store` is where this host sees the run. It found the `damaged` checkpoints
@@ -52,7 +64,7 @@ class Setup(Struct, frozen=True):
     until: int | None
     settings: Settings
     expected: int
-    place: Callable[[Sequence[m.Peer], bool], tuple[dict[str, Any], tuple[int, ...]]]
+    place: Callable[[Sequence[m.Peer], Resize | None], tuple[dict[str, Any], tuple[int, ...]]]
     differences: Callable[[bytes, bytes], list[str]]
     versions: dict[str, str] = {}
     joining: bool = False

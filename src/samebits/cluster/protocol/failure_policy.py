@@ -17,7 +17,7 @@ from samebits.cluster.protocol.quarantine import Quarantine
 from samebits.cluster.protocol.restarts import Restarts
 from samebits.cluster.protocol.wrong_hosts import doubt_among, in_doubt
 from samebits.errors import Diverged, NonFinite, Unavailable
-from samebits.planning.choose import with_usual_memory
+from samebits.planning.overhead import with_usual_memory
 from samebits.store.chains import built_on
 from samebits.store.entries import Checkpoint, RunState
 from samebits.store.spares import Spares, best_first

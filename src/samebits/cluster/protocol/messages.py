@@ -36,6 +36,7 @@ class Peer(Struct, frozen=True):
     hostname: str = ""
     diskless: bool = False
     key: bytes = b""
+    zone: str = ""
 
 
 class Failure(Struct, frozen=True):

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from samebits.cluster.protocol import messages as m
-from samebits.cluster.protocol.context import Setup
+from samebits.cluster.protocol.context import Resize, Setup
 from samebits.cluster.protocol.search import Recheck
 from samebits.cluster.protocol.terms import not_default
 from samebits.cluster.protocol.wrong_hosts import JUDGES, doubt_among, has_worked_before
@@ -37,12 +37,28 @@ def choose(
     failures = {}
     for hosts in lineups:
         try:
-            placed = Placement(hosts, *setup.place(hosts, resizing))
+            resize = resize_of(state.current, hosts, bool(recheck)) if resizing else None
+            placed = Placement(hosts, *setup.place(hosts, resize))
             _require_judges(placed, state, recheck)
             return placed
         except (Refused, Diverged) as error:
             failures[len(hosts)] = m.Failure.of(error)
     return failures[max(failures)]
+
+
+def resize_of(last: Generation | None, hosts: Sequence[m.Peer], is_recheck: bool) -> Resize:
+    """Survivors go on with their own work, unless they must get each other's.
+
+    The failure policy moves the hosts round to tell a bad host from bad work, and a recheck takes a
+    host in another place to have had other work. So the work then stays with the places.
+    """
+    before = {host.name: place for place, host in enumerate(last.hosts if last else ())}
+    places = tuple(before.get(host.name) for host in hosts)
+    survivors = [place for place in places if place is not None]
+    by_place = is_recheck or survivors != sorted(survivors)
+    if by_place:
+        places = tuple(place if place < len(before) else None for place in range(len(hosts)))
+    return Resize(last.layout if last else {}, places, may_move=not by_place)
 
 
 def _require_judges(placed: Placement, state: RunState, recheck: Recheck | None) -> None:

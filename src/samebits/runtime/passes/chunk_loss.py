@@ -1,9 +1,10 @@
 """Takes the output layer, the cross-entropy and its gradient together, some rows at a time.
 
-The logits then stay in cache, and in bf16 only one chunk of them exists in float32.
+The logits then stay in cache, and in bf16 only one chunk of them exists in float32. A pass that
+only scores has no gradient, and keeps none of them.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 import numpy as np
 
@@ -19,29 +20,52 @@ from samebits.tensor_parallel.cross_entropy import SoftmaxRows, checked_targets
 _CHUNK_ROWS = 256
 _CHUNK_LOGITS = 1 << 21
 
+_Rows = tuple[int, int, int]  # the arguments of `View.cut`
+
 
 def lower(b: Builder, graph: Graph, site: Site, values: Mapping[int, View]) -> Lowered | None:
     """None unless `site` is the loss of a linear layer's logits. That layer's call is left dead."""
-    if not (site.node.op == "cross_entropy" and b.training and site.type.learns):
+    if site.node.op != "cross_entropy" or b.decoding:
         return None
     if sum(node.inputs.count(site.node.inputs[0]) for node in graph.nodes) > 1:
         return None  # A metric reads the logits, which would then be computed twice.
     shape, product = site.inputs[0].shape, _product_of(b, b.rows(site.inputs[0]))
-    if product is None or (mask := _known_gradient(b, graph, site, values)) is None:
+    if product is None:
         return None
-    logits, x, weight = product.args
-    count, width = logits.shape
-    targets, losses, mask = checked_targets(b, site), b.new((count,)), mask.reshape(-1)
-    dlogits, size = b.new(logits.shape), max(_CHUNK_ROWS, _CHUNK_LOGITS // width)
-    in_place = b.precision.linear is Format.FP32
-    for start in range(0, count, size):
-        rows = 0, start, min(start + size, count)
-        chunk = dlogits.cut(*rows) if in_place else b.new((rows[2] - start, width))
-        inputs = x.cut(*rows).operand(x.format)
-        b.call(kernels.matmul, chunk.written, inputs, weight, **product.options)
+    if not (b.training and site.type.learns):
+        return _losses_alone(b, site, product).reshape(*shape[:-1]), None
+    if (mask := _known_gradient(b, graph, site, values)) is None:
+        return None
+    logits = product.args[0]
+    targets, losses, mask = checked_targets(b, site), b.new(logits.shape[:1]), mask.reshape(-1)
+    dlogits = b.new(logits.shape)
+    in_place = dlogits if b.precision.linear is Format.FP32 else None
+    for rows, chunk in _chunks(b, product, in_place):
         softmax = SoftmaxRows(b, site, chunk, targets.cut(*rows))
         softmax.differentiate(dlogits.cut(*rows), losses.cut(*rows), mask.cut(*rows))
     return losses.reshape(*shape[:-1]), lambda _: [dlogits.reshape(*shape), None]
+
+
+def _losses_alone(b: Builder, site: Site, product: Call) -> View:
+    targets = checked_targets(b, site)
+    losses, ones = b.new(targets.shape), b.fixed(np.ones(targets.size, np.float32))
+    for rows, chunk in _chunks(b, product, None):
+        softmax = SoftmaxRows(b, site, chunk, targets.cut(*rows))
+        softmax.finish(losses.cut(*rows), ones.cut(*rows))
+    return losses
+
+
+def _chunks(b: Builder, product: Call, out: View | None) -> Iterator[tuple[_Rows, View]]:
+    """Computes the logits of some rows at a time, in those rows of `out` if it is given."""
+    logits, x, weight = product.args
+    count, width = logits.shape
+    size = max(_CHUNK_ROWS, _CHUNK_LOGITS // width)
+    for start in range(0, count, size):
+        rows = 0, start, min(start + size, count)
+        chunk = b.new((rows[2] - start, width)) if out is None else out.cut(*rows)
+        inputs = x.cut(*rows).operand(x.format)
+        b.call(kernels.matmul, chunk.written, inputs, weight, **product.options)
+        yield rows, chunk
 
 
 def _product_of(b: Builder, logits: View) -> Call | None:
