@@ -11,7 +11,7 @@ import samebits
 from samebits import Damaged, Refused
 from samebits.store import RunLog, Steps
 from samebits.store.records import entry_name
-from tests import feeds
+from tests import feeds, jobs
 from tests.feeds import history, unrepeatable
 from tests.store.servers import minio, s3_url  # noqa: F401
 
@@ -133,6 +133,11 @@ def test_a_bucket_holds_rows_as_a_directory_does(s3_url, tmp_path):  # noqa: F81
     assert samebits.replay(s3_url, ranks=2).equal == 6
     samebits.backup(s3_url, tmp_path / "copy")
     assert samebits.verify(tmp_path / "copy").ok
+
+
+def test_diff_says_that_the_rows_differ(run, tmp_path):
+    shown = jobs.samebits("diff", run, train(tmp_path / "other", until=1)).stdout
+    assert "differs is 1:" in shown and "Their feeds gave that step different rows." in shown
 
 
 def test_prune_deletes_no_rows(run):

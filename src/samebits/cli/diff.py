@@ -44,6 +44,8 @@ def _lines(found: Diff) -> Iterator[str]:
     for side, r in zip("AB", found.first, strict=True):
         computed = f"loss {r.loss}, grad norm {r.grad_norm}, " if r.seconds else ""
         yield f"  {side}: {computed}digest {r.digest[:16]}"
+    if len({record.fed for record in found.first if record.fed}) > 1:
+        yield "Their feeds gave that step different rows."
     if found.checkpoint is None:
         yield "From there on they have no checkpoint of the same step, so no tensors are compared."
         return
