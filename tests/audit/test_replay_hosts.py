@@ -61,13 +61,14 @@ def test_hosts_on_one_machine_replay_and_leave_nothing(
 ):
     (temporary := tmp_path / "tmp").mkdir()
     monkeypatch.setattr("tempfile.tempdir", str(temporary))
+    monkeypatch.setenv("TMPDIR", str(temporary))
     before, seen, events = untouched(run), [], []
     result = samebits.replay(
         run, first, last, on_step=seen.append, on_event=events.append, **layout
     )
     assert result.ok and [record.step for record in seen] == list(recomputed)
     assert len(events[0].hosts) == 2 and result.processors
-    assert untouched(run) == before and not list(temporary.glob("samebits-replay-*"))
+    assert untouched(run) == before and not list(temporary.glob("samebits-*"))
 
 
 def test_hosts_stop_at_a_forged_step_also_on_the_way_round_a_damaged_checkpoint(run):

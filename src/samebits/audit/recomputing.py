@@ -1,6 +1,5 @@
 """Computes a stretch again, from the nearest state that is whole, and compares it with the log."""
 
-import tempfile
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -30,6 +29,7 @@ from samebits.store.commit import write_manifest
 from samebits.store.contents import CheckpointReader
 from samebits.store.fed_rows import FedRows, LoggedRows
 from samebits.store.reading import was_retired
+from samebits.system import local_disk
 from samebits.training.local import OnBlock, Start
 
 # Computes a job's steps up to the given one, from a start. It reports each, and then the state.
@@ -68,7 +68,7 @@ class Recomputer:
         if before.log is not stretch.log:
             before.require_digest(before.last)
         job = self._job(stretch, stretch.floor)
-        with tempfile.TemporaryDirectory(prefix="samebits-replay-") as folder:
+        with local_disk.temporary_folder() as folder:
             return self._from(self._carried(before, job, folder), job, stretch, on_block)
 
     def _job(self, stretch: Stretch, after: int) -> Job:

@@ -4,7 +4,6 @@ So the hosts meet, save and recover as they do in training. The audited run is o
 """
 
 import os
-import tempfile
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack, nullcontext
 from dataclasses import dataclass, field
@@ -25,7 +24,7 @@ from samebits.store.checkpoints import manifest_name
 from samebits.store.hashed import decode_hashed
 from samebits.store.records import entry_name
 from samebits.store.shards import FROZEN_FOLDER
-from samebits.system import machine
+from samebits.system import local_disk, machine
 from samebits.training.local import Start
 
 _REQUEST = "replay.json"
@@ -115,9 +114,7 @@ class Hosts:
         # A fork and its parent have no step in common, so the steps name a stretch.
         name, tried = f"steps-{first}-to-{last}", _Tries(first - 1)
         with ExitStack() as stack:
-            scratch = self.scratch or open_store(
-                stack.enter_context(tempfile.TemporaryDirectory(prefix="samebits-replay-"))
-            )
+            scratch = self.scratch or open_store(stack.enter_context(local_disk.temporary_folder()))
             # A try that met a damaged checkpoint stays there, and another of that step needs room.
             began = RunLog(open_store(scratch.path(name))).state.origin
             if start and began and began != (origin := _checkpoint_of(*start)):

@@ -9,7 +9,6 @@ numbers behind the tolerance.
 import os
 import subprocess
 import sys
-import tempfile
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cache, partial
@@ -44,6 +43,10 @@ from samebits.trained_model.model import Trained
 
 TOLERANCE = 1e-3  # of the largest output
 _VALUES_AT_ONCE = 1 << 22
+_STOCK_SETTINGS = {
+    "HF_HUB_OFFLINE": "1",  # A config can name kernels to download.
+    "MALLOC_MMAP_THRESHOLD_": str(1 << 20),  # or glibc keeps much of the tensors that were freed
+}
 
 
 @dataclass(frozen=True)
@@ -59,7 +62,7 @@ class Comparison:
         graph = in_float32(self.trained.graph)
         passes = [(at, row) for at in predictions(graph) for row in self.rows]
         arguments = [_stock_arguments(graph, at, row) for at, row in passes]
-        with tempfile.TemporaryDirectory(prefix="samebits-", dir=local_disk.folder()) as name:
+        with local_disk.temporary_folder() as name:
             folder = Path(name)
             working = cache(partial(self._working_copy, graph, folder / "weights", dtype))
             for number, (at, row) in enumerate(passes if graph.expert_weights else ()):
@@ -90,7 +93,7 @@ class Comparison:
             np.savez(folder / f"{number}.npz", allow_pickle=False, **named)
         done = subprocess.run(
             [sys.executable, "-P", stock_process.__file__, folder, self.class_name],
-            env=os.environ | {"HF_HUB_OFFLINE": "1"},  # A config can name kernels to download.
+            env=os.environ | _STOCK_SETTINGS,
             stdin=subprocess.DEVNULL,
             capture_output=True,
             check=False,

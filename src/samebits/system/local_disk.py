@@ -1,14 +1,18 @@
 """Temporary files on this host's own disk. The kernel caches them in memory that nothing needs."""
 
+import fcntl
 import os
 import re
+import shutil
 import tempfile
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 # Not tmpfs, whose pages can't be dropped, and nothing that crosses a network.
 LOCAL_KINDS = frozenset({"ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "overlay"})
 FOLDERS = ("/tmp", "/var/tmp")  # unless TMPDIR names one
+_MARK = ".delete-if-unlocked"
 
 
 def folder() -> str | None:
@@ -26,6 +30,28 @@ def unnamed_file() -> int | None:
         with suppress(OSError), tempfile.TemporaryFile(dir=name) as file:
             return os.dup(file.fileno())
     return None
+
+
+@contextmanager
+def temporary_folder() -> Iterator[str]:
+    """A folder for large files that need names. The next call deletes any that a kill has left."""
+    local = folder()
+    root = Path(local or tempfile.gettempdir())
+    for other in root.glob("samebits-*"):
+        with suppress(OSError):
+            if other.lstat().st_uid == os.getuid():
+                with (other / _MARK).open("r+b") as mark:
+                    fcntl.flock(mark, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    shutil.rmtree(other)
+    with (
+        tempfile.TemporaryDirectory(prefix="samebits-", dir=root) as name,
+        Path(name, "new").open("wb") as own_mark,
+    ):
+        if local:  # Elsewhere a lock may be refused, or unseen by other machines.
+            fcntl.flock(own_mark, fcntl.LOCK_EX)
+            Path(name, "new").rename(Path(name, _MARK))  # so that nobody finds it unlocked
+        Path(name, "files").mkdir()
+        yield str(Path(name, "files"))
 
 
 def exists() -> bool:
