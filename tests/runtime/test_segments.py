@@ -174,3 +174,13 @@ def test_a_further_slot_takes_only_what_backward_needs():
 
     residual = 64 * 64 * 4
     assert 4 * residual <= slot_bytes(1) < 6 * residual < slot_bytes(0.5) < slot_bytes(0)
+
+
+def test_a_slot_of_a_stage_that_recomputes_keeps_no_packed_weights():
+    batch = harness.token_batch(1, 1024, 37)
+    graph = harness.trace(Llama(LlamaConfig(256, 2, 4, 4096, 37)), batch, precision="int8")
+    cuts = Cuts(graph)
+    node = next(node for node in cuts.legal if graph.nodes[node].layer.startswith("blocks.1"))
+    first_block = cuts.segments([node])[0]
+    two, three = (activation_bytes(graph, 1, 1, 1, True, first_block, x).own for x in (2, 3))
+    assert three - two < 1.5 * frame_bytes(graph, first_block.end.values)

@@ -54,6 +54,7 @@ class Moves:
         self._link = MOVED_BYTES_A_SECOND if link_gbit is None else link_gbit * 1e9 / 8
         self._seconds = earlier.seconds if earlier else CALM_SECONDS
         self.survivors = _survivors(costs, earlier, offered) if earlier else None
+        self.stayers = self.survivors.groups if self.survivors else ()
         self._segments = _segments_by_host(self.survivors) if self.survivors else {}
 
     def handicap(self, division: Division) -> float:

@@ -173,7 +173,17 @@ class PipelineSearch:
             if seconds(best := min(moves, key=seconds)) >= seconds(way[-1]):
                 break
             way.append(best)
-        return min(way, key=self._seconds)
+        return self._with_fewest_moved(min(way, key=self._seconds))
+
+    def _with_fewest_moved(self, division: Division) -> Division:
+        """A survivor that has left its stage changes places with a newcomer there, if that pays."""
+        for home, stayers in enumerate(self._moves.stayers):
+            for host in sorted(set(stayers) - set(division.groups[home])):
+                away = next(at for at, hosts in enumerate(division.groups) if host in hosts)
+                newcomers = (x for x in division.groups[home] if x not in stayers)
+                swaps = [division.with_host(x, away).with_host(host, home) for x in newcomers]
+                division = min([division, *swaps], key=self._seconds)
+        return division
 
     def _single_moves(self, division: Division) -> Iterator[Division]:
         """One host of each kind goes to the neediest stage of all, or of its zone.
@@ -184,7 +194,7 @@ class PipelineSearch:
         zones = [mode(self._hosts[x].zone for x in hosts) for hosts in division.groups]
         in_zone = {zones[stage]: stage for stage in reversed(ranked)}
         for stage, hosts in enumerate(division.groups):
-            stayers = self._moves.survivors.groups[stage] if self._moves.survivors else ()
+            stayers = self._moves.stayers[stage]
             # The last of a kind moves, so one that is new here goes before one that isn't.
             movers = sorted(hosts, key=stayers.__contains__, reverse=True) if hosts[1:] else ()
             kinds = {(self._hosts[x].zone, self._estimator.speed(x)): x for x in movers}

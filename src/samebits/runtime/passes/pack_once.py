@@ -11,7 +11,7 @@ from typing import Any
 from samebits.arithmetic import int8, kernels, panels
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.precision import Format
-from samebits.calls.builder import Builder, Call, call
+from samebits.calls.builder import Builder, Call, Function, call
 from samebits.calls.views import Buffer, View
 from samebits.tensor_parallel.grid import LEAST_ROWS
 
@@ -35,10 +35,13 @@ class _Operand:
     products: list[Call] = field(default_factory=list)
 
 
-def operands(b: Builder, calls: Sequence[Call]) -> list[Call]:
-    """With a call of `kernels.pack` before the first reader of each operand for which that pays."""
+def operands(b: Builder, calls: Sequence[Call], boundary: Function | None = None) -> list[Call]:
+    """With a call of `kernels.pack` before the first reader of each operand for which that pays.
+
+    No panels are kept past a call of `boundary`.
+    """
     packing: dict[int, list[Call]] = defaultdict(list)
-    for index, x in _operands(b, calls):
+    for index, x in _operands(b, calls, boundary):
         count, depths = x.lines[0].shape[0], [each.shape[1] for each in x.lines]
         if not panels.available(x.right, x.format):
             continue
@@ -95,7 +98,9 @@ def _once(done: Array, packer: Call) -> None:
         done[0] = True
 
 
-def _operands(b: Builder, calls: Sequence[Call]) -> list[tuple[int, _Operand]]:
+def _operands(
+    b: Builder, calls: Sequence[Call], boundary: Function | None
+) -> list[tuple[int, _Operand]]:
     """Each with the index of its first reader. Every rank of a group finds the same common ones."""
     found: list[tuple[int, _Operand]] = []
     latest: dict[Any, _Operand] = {}
@@ -103,6 +108,8 @@ def _operands(b: Builder, calls: Sequence[Call]) -> list[tuple[int, _Operand]]:
     in_common: dict[Buffer, bool] = {}
     number = 0
     for index, each in enumerate(calls):
+        if each.function is boundary:
+            latest.clear()
         for product, sides, leaves, format in _products(each):
             number += 1
             for right, lines in enumerate(sides):

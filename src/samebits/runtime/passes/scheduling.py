@@ -55,7 +55,7 @@ def backward_begins() -> None:
 def schedule(b: Builder, slot: Slot = ONLY_SLOT) -> Schedule:
     """With several slots, other passes may run between this one's forward and backward halves.
     So each half then has its own barriers and scratch."""
-    calls = _rewritten(b)
+    calls = _rewritten(b, slot)
     place = allocate.reusing if b.passes.allocate else allocate.side_by_side
     if b.shares and b.passes.divide:
         parts = divide.own_parts(b, calls)
@@ -94,14 +94,14 @@ def _in_slots(forward: Lives, backward: Lives, slot: Slot, place: Place) -> Plac
     return Placed(offsets, scratch_bytes, slot_bytes)
 
 
-def _rewritten(b: Builder) -> list[Call]:
+def _rewritten(b: Builder, slot: Slot) -> list[Call]:
     calls, passes = b.calls, b.passes
     if passes.recompute:
         calls = recompute.cheap_results(calls)
     if passes.dead_calls:
         calls = dead_calls.needed_calls(calls)
-    if passes.pack_once:
-        calls = pack_once.operands(b, calls)
+    if passes.pack_once:  # Packed weights that both halves read would be kept in every slot.
+        calls = pack_once.operands(b, calls, backward_begins if slot.of > 1 else None)
     if passes.defer and b.shares:
         calls = defer.weight_gradients(calls)
     if passes.fuse:
