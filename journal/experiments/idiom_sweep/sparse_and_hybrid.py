@@ -34,6 +34,15 @@ SIZES = {
     r"num_experts_per_tok(en)?|moe_topk|moe_k|top_k_experts|n_group": 2,
     r"topk_group|first_k_dense_replace|bos_token_id|eos_token_id|pad_token_id": 1,
 }
+OWN = {
+    "dots1": {"n_shared_experts": 1},
+    "hunyuan_v1_moe": {"head_dim": 8},
+    "kolibri1_1": {"head_dim": 16},
+    "lfm2_moe": {"layer_types": ["conv", "full_attention"] * 2},
+    "mimo_v2_flash": {"num_key_value_heads": 2},
+    "falcon_h1": {"mamba_d_ssm": 64},
+    "zaya": {"num_experts_per_tok": 1},
+}
 
 
 def tiny(kind):
@@ -45,7 +54,8 @@ def tiny(kind):
             keys[key] = size
     if "qk_rope_head_dim" in keys:
         keys = {key: x for key, x in keys.items() if key not in ("head_dim", "qk_head_dim")}
-    config = type(default)(**keys)
+    config = type(default)(**keys | OWN.get(kind, {}))
+    config.use_cache = False
     with torch.device("meta"):
         if transformers.AutoModelForCausalLM.from_config(config).num_parameters() > 3e7:
             raise ValueError("still too large")

@@ -26,7 +26,7 @@ from samebits.trained_model.naming import source_places, tensors_at
 # layers that an adapter holds.
 _SAME_BASE = re.compile(
     r"pretrained|revision|commits|ignore|fresh|beside|splits|vocab|init_std|initializer_range"
-    r"|balancing_loss"
+    r"|balancing_loss|bias_rate"
     r"|num_labels|id2label|label2id|problem_type|use_cache|pad_token(_id)?|\w*(drop|implementation)\w*"
 )
 _REWRITTEN = {"dtype", "torch_dtype", "transformers_version", "_name_or_path", "vocab_size"}

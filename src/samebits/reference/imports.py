@@ -49,6 +49,7 @@ def require_as_in_pytorch(job: Job) -> None:
     if (model := job.unchecked.model) is None:
         return
     batch = job.graph.batch
+    model = model.without_balancing(batch)
     if model.packs_rows(job.data.fields):
         _require_documents_apart(job.graph)
     with model.eager.as_captured():
@@ -165,15 +166,9 @@ def _check(job: Job, model: Imported, weights: Mapping[str, ArrayLike], rows: in
 
 
 def _plain_graph(job: Job, model: Imported, batch: int) -> Graph:
-    """The model's graph in float32, for one row at a time, without dropout or adapters.
-
-    It has no balancing loss either, since PyTorch's module has none.
-    """
-    unbalanced = copy.copy(model)
-    unbalanced.balancing_loss = 0.0
+    """The model's graph in float32, for one row at a time, without dropout or adapters."""
     plain = {"precision": "fp32", "gradients": "fp32", "delay": 0, "leaf_rows": 1, "ramp": ()}
-    graph = nn.trace(unbalanced, model.fields, replace(job.draft.train, batch=batch, **plain))
-    model.predicted = unbalanced.predicted  # PyTorch's output must be this graph's.
+    graph = nn.trace(model, model.fields, replace(job.draft.train, batch=batch, **plain))
     nodes = [
         replace(node, floats=(*node.floats[:-1], 0.0))
         if node.op in ("dropout", "attention")

@@ -44,7 +44,8 @@ def test_a_family_has_pytorchs_gradients_and_generates_past_its_rows(family):
     outputs = [name for name in model.splits if name.endswith(("o_proj.weight", "out_proj.weight"))]
     assert [model.splits[name] for name in outputs] == ["row", "row"]
     if "deepseek" not in family:  # Its one rotated key serves all heads.
-        assert not any(node.op == "gather" for node in job.graph.nodes)
+        gathered = [node.layer for node in job.graph.nodes if node.op == "gather"]
+        assert gathered == ["model.layers.1.self_attn.k_proj"]  # so that TP may exceed its heads
 
     longer, decoder = tokens(200), Slots(job.graph, Alone(), weights_of(job), 4, 200)
     expected = module(input_ids=longer).logits

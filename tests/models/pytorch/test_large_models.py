@@ -16,7 +16,8 @@ from samebits.models import lazy_arrays
 from samebits.reference.imports import require_as_in_pytorch
 from samebits.reference.short_rows import cut_to
 from tests.models.pytorch.hybrids import FAMILIES, VOCAB, made, torch, transformers
-from tests.models.pytorch.modules import small
+from tests.models.pytorch.modules import small, tokens
+from tests.models.pytorch.peers import agrees
 
 LENGTH, SHORT = 40, 12
 SHORTENED = f"compared with PyTorch on {SHORT} of a row's {LENGTH} tokens"
@@ -98,6 +99,13 @@ def test_a_model_that_stays_in_its_files_is_the_same_job_and_passes_the_check(
     require_as_in_pytorch(job)
 
 
+def test_tp_may_exceed_the_key_heads_that_are_normalized():
+    """Else a host has several replicas, and has no room for a gradient for each."""
+    module = MODULES["experts"]()
+    _, job = agrees(module, {"input_ids": tokens(), "labels": tokens()})
+    assert max(job.graph.degrees) == 2 * module.config.num_key_value_heads
+
+
 def test_hashing_checking_and_storing_hold_only_a_few_layers(large, held, tmp_path):
     module = small("granite", num_hidden_layers=6)
     large()
@@ -125,6 +133,19 @@ def test_a_run_in_stages_goes_on_without_the_folder_and_exports_the_whole_model(
     loaded = type(base).from_pretrained(tmp_path / "out", dtype=torch.float32).state_dict()
     for name, before in base.state_dict().items():
         assert torch.equal(loaded[name], before.float()) == (".visual." in name), name
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_the_text_model_of_a_multimodal_folder_is_taken_by_its_class(is_large, large, tmp_path):
+    published(base := with_a_vision_tower(), tmp_path)
+    if is_large:
+        large()
+    model, weights = samebits.pretrained(tmp_path, architectures=["Qwen3_5ForCausalLM"])
+    assert not job_of(model, weights).weights.unused
+    assert model.module.config.model_type == "qwen3_5_text"
+    ours = weights.arrays()["model.layers.1.mlp.up_proj.weight"]
+    theirs = base.model.language_model.layers[1].mlp.up_proj.weight.detach().float()
+    assert np.array_equal(ours, theirs)
 
 
 def test_a_file_that_changes_before_the_run_begins_is_refused(large, tmp_path):

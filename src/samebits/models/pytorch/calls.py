@@ -29,6 +29,12 @@ def unforeseen(error: Exception) -> str:
     return f"samebits doesn't handle it in this form ({error!r}). Write it in another way."
 
 
+class RefusedCall(Refused):
+    """One operation can't be imported."""
+
+    layer = ""  # the name of the module that called it
+
+
 @dataclass(eq=False, repr=False)
 class Call:
     """An ATen operation with its arguments by name. `batch` is the axis that grows with the batch.
@@ -91,7 +97,9 @@ class Call:
 
     def refusal(self, reason: object) -> Refused:
         where = f" at {self.line}" if self.line else ""
-        return Refused(f"Can't import {self.op}{where}. {reason}")
+        refusal = RefusedCall(f"Can't import {self.op}{where}. {reason}")
+        refusal.layer = self.layer
+        return refusal
 
 
 def is_op(value: object, *ops: str) -> bool:

@@ -374,7 +374,10 @@ class Capture:
                 name = first_names[id(parameters[spec.target])]
                 self._sources.append(("parameter", {"name": name}))
             elif spec.target in held:
-                self._sources.append(("constant", {"value": steady(as_array(held[spec.target]))}))
+                constant: dict[str, Any] = {"value": steady(as_array(held[spec.target]))}
+                if spec.persistent:
+                    constant["buffer"] = spec.target.removeprefix("module.")
+                self._sources.append(("constant", constant))
             else:
                 self._sources.append(("input", {"name": next(names)}))
 

@@ -29,16 +29,17 @@ def places_of_experts(calls: Sequence[Call]) -> dict[str, SourceRows]:
     return places
 
 
-def _router_of(chosen: Call) -> Call | None:
+def router_of(chosen: Call) -> Call | None:
     """The last product before the choice. Experts that a token's id chooses have none."""
     return next((call for call in reversed(in_order(chosen)) if call.op in _PRODUCTS), None)
 
 
 def _balanced(s: Scope, c: Call, x: nn.Tensor, chosen: nn.Tensor) -> nn.Tensor:
-    """Logs the loads, and adds the balancing loss. Like transformers', it takes a softmax."""
-    experts, router = c["weight"].shape[0], _router_of(c["chosen"])
+    """Logs the loads, and evens them out. The balancing loss takes a softmax, as transformers'."""
+    experts, router = c["weight"].shape[0], router_of(c["chosen"])
     scores = s[router].laid(s[router].axes) if router else None
     if scores is None or scores.shape != (*chosen.shape[:-1], experts) or not scores.type.learns:
+        require(not c["router_bias"], "bias_rate needs a router with one score for each expert.")
         return x
     tokens = chosen.shape[:-1]
     masks = [s.batch[name] for name in ("mask", "labels") if name in s.batch]
@@ -46,10 +47,13 @@ def _balanced(s: Scope, c: Call, x: nn.Tensor, chosen: nn.Tensor) -> nn.Tensor:
     by_token = "targets" in s.batch if counted is None else counted.shape == tokens
     loads = Loads(chosen, experts, counted if by_token else None)
     loads.log()
-    if not s.balancing_loss:
-        return x
-    require(by_token, "balancing_loss needs data with a target or a label for each token.")
-    return loads.with_loss(x, scores.softmax(-1), s.balancing_loss)
+    if s.balancing_loss:
+        require(by_token, "balancing_loss needs data with a target or a label for each token.")
+        x = loads.with_loss(x, scores.softmax(-1), s.balancing_loss)
+    if bias := c["router_bias"]:
+        require(by_token, "bias_rate needs data with a target or a label for each token.")
+        x = loads.with_counts_for(x, s.parameters[bias], s.bias_rate)
+    return x
 
 
 def expert_linear(s: Scope, c: Call) -> Value:

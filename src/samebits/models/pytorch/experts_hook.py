@@ -14,7 +14,6 @@ from samebits.errors import Refused
 
 _NAME = "samebits"
 _CHOSEN = "_experts_implementation_internal"  # The property would change the sub-configs too.
-_OF_THE_DATA = ("depends on the data", "a tensor's value")  # in refusals
 
 # It has only a shape, since nothing but an export ever calls it.
 _LIBRARY = torch.library.Library(_NAME, "FRAGMENT")
@@ -58,7 +57,7 @@ def _forward(experts: Any, x: Any, chosen: Any, weights: Any) -> Any:
     )
 
 
-def _is_shared(part: Any) -> bool:
+def has_shared_interface(part: Any) -> bool:
     """Whether the decorator made this module."""
     return {"config", "has_bias", "is_transposed"}.issubset(vars(part))
 
@@ -66,7 +65,9 @@ def _is_shared(part: Any) -> bool:
 @contextmanager
 def experts_as_one_operation(module: Any) -> Iterator[None]:
     moe: Any = sys.modules.get("transformers.integrations.moe")
-    configs = {id(part.config): part.config for part in module.modules() if _is_shared(part)}
+    configs = {
+        id(part.config): part.config for part in module.modules() if has_shared_interface(part)
+    }
     with ExitStack() as undo:
         if moe and configs:
             moe.ALL_EXPERTS_FUNCTIONS[_NAME] = _forward
@@ -76,23 +77,6 @@ def experts_as_one_operation(module: Any) -> Iterator[None]:
                 undo.callback(setattr, config, _CHOSEN, getattr(config, _CHOSEN))
                 setattr(config, _CHOSEN, _NAME)
         yield
-
-
-@contextmanager
-def naming_other_experts(module: Any) -> Iterator[None]:
-    """Experts that route tokens in their own way fail at some operation inside. This names them."""
-    try:
-        yield
-    except Refused as error:
-        kinds = (type(part).__name__ for part in module.modules() if not _is_shared(part))
-        name = next((kind for kind in kinds if "Expert" in kind), None)
-        if name is None or not any(words in str(error) for words in _OF_THE_DATA):
-            raise
-        raise Refused(
-            f"Can't import the experts in {name}, which route tokens with their own code. Only "
-            "those that use transformers' `use_experts_implementation` are supported. Or write "
-            f"the model with samebits.nn.Experts. The first obstacle: {error}"
-        ) from error
 
 
 def _require_no_batch_loss(config: Any) -> None:

@@ -30,7 +30,8 @@ def _dense(s: Scope, c: Call) -> Value:
     if s.splits[name] == "row":
         tensor = nn.gather(tensor) if tensor.type.padded else tensor
         return Value.of(record("row_linear", tensor, weight, *bias), order, c, x.outer)
-    return Value.of(nn.linear(tensor, weight, *bias), order, c, x.outer)
+    result = nn.linear(tensor, weight, *bias)
+    return Value.of(nn.gather(result) if c["gathered"] else result, order, c, x.outer)
 
 
 def _contracted(c: Call, operands: list[tuple[Value, list[Any]]], result: list[Any]) -> Value:

@@ -18,7 +18,7 @@ from samebits.graph.ops.base import require
 from samebits.models.arrays import FromArrays
 from samebits.models.lazy_arrays import LazyArray
 from samebits.models.places import Placed
-from samebits.models.pytorch import splits
+from samebits.models.pytorch import router_biases, splits
 from samebits.models.pytorch.buffers import with_buffers
 from samebits.models.pytorch.calls import (
     UNFORESEEN,
@@ -55,6 +55,7 @@ def from_torch(
     splits: Mapping[str, str] | None = None,
     arguments: Mapping[str, str] | None = None,
     balancing_loss: float = 0.0,
+    bias_rate: float = 0.0,
 ) -> tuple["Imported", FromArrays]:
     """A PyTorch module as a model for `Job`, and a copy of its weights.
 
@@ -62,7 +63,7 @@ def from_torch(
     That output's `metrics`, a dict of means over the batch, go to the log.
     `arguments` gives the field for an argument of another name. `splits` maps patterns of layer
     names to "column", "row", "vocabulary" or "whole", in place of what `print(model)` shows.
-    `balancing_loss` gives the routers of its experts that coefficient, as in `nn.Router`.
+    `balancing_loss` and `bias_rate` even out the loads of its experts, as in `nn.Router`.
     """
     torch = sys.modules.get("torch")
     if torch is None or not isinstance(module, torch.nn.Module):
@@ -73,12 +74,14 @@ def from_torch(
         not any(p.is_inference() and p.requires_grad for p in module.parameters()),
         "The module was made under torch.inference_mode(), so it can't train. Make it outside.",
     )
-    require(
-        isinstance(balancing_loss, int | float) and 0 <= balancing_loss < math.inf,
-        f"balancing_loss must be a number of at least 0, not {balancing_loss!r}.",
-    )
+    for name, value in {"balancing_loss": balancing_loss, "bias_rate": bias_rate}.items():
+        require(
+            isinstance(value, int | float) and 0 <= value < math.inf,
+            f"{name} must be a number of at least 0, not {value!r}.",
+        )
     model = Imported(module, splits or {}, arguments or {})
     model.balancing_loss = balancing_loss
+    model.bias_rate = bias_rate
     weights = weights_of(module, model.aliases)
     model.copied = weights.arrays()
     return model, weights
@@ -88,6 +91,7 @@ class Imported(Placed):
     """It is captured when a `Job` gives it its data's shapes. `splits` then shows the choice."""
 
     balancing_loss = 0.0
+    bias_rate = 0.0
 
     def __init__(
         self, module: Any, wishes: Mapping[str, str], arguments: Mapping[str, str]
@@ -122,15 +126,17 @@ class Imported(Placed):
         return self._module
 
     @property
-    def options(self) -> tuple[Mapping[str, str], Mapping[str, str]]:
-        """The `splits` and `arguments` that `from_torch` was given."""
-        return self._wishes, self._arguments
+    def options(self) -> tuple[object, ...]:
+        """What `from_torch` was given beside the module."""
+        balancing = self.balancing_loss, self.bias_rate
+        return self._wishes, self._arguments, *(balancing if any(balancing) else ())
 
     def _show_the_modules_flags(self) -> None:
         sources = {name: place.tensor for name, place in self.places.items()}
         self._parameters = {
             name: ModuleParameter(plain, self._module, sources.get(name, name))
             for name, plain in self._parameters.items()
+            if name not in self.buffers
         }
 
     def __repr__(self) -> str:
@@ -169,6 +175,14 @@ class Imported(Placed):
         other.read(batch)
         return other
 
+    def without_balancing(self, batch: int) -> "Imported":
+        """A copy of a captured model that computes only what PyTorch's module does."""
+        other = copy.copy(self)
+        other.balancing_loss = other.bias_rate = 0.0
+        if self.bias_rate:
+            other.read(batch)
+        return other
+
     def by_own_names(self, weights: FromArrays) -> FromArrays:
         """For weights from a file. They are renamed only if more parameters then have values."""
 
@@ -185,7 +199,7 @@ class Imported(Placed):
     ) -> None:
         from samebits.models.pytorch.capture import WithLoss
         from samebits.models.pytorch.eager import Eager
-        from samebits.models.pytorch.experts_hook import naming_other_experts
+        from samebits.models.pytorch.unsupported import naming_the_layer
 
         self.fields = fields
         self._rounds = train.precision != "fp32"
@@ -194,7 +208,7 @@ class Imported(Placed):
         arrays = weights.arrays() if isinstance(weights, FromArrays) else {}
         with with_buffers(self._module, arrays):
             self.eager = Eager(wrapped)
-        with naming_other_experts(self._module):
+        with naming_the_layer(self._module):
             self.capture = self._exported(wrapped, fields)
             self.read(train.batch)
         with self.eager.as_captured():
@@ -260,6 +274,8 @@ class Imported(Placed):
 
     def _read(self, batch: int) -> None:
         loss, self._metrics = self.capture.calls(batch, READ_WHOLE)
+        if self.bias_rate:
+            router_biases.recognize(self._module, loss)
         self._calls = recognized(self._module, loss, self._metrics.values(), self._rounds)
         self.splits = splits.choose(self._calls, self._wishes)
         self._parameters, self.places = declared(self._module, self._calls, self.splits)
@@ -279,10 +295,13 @@ class Imported(Placed):
         return self.on_tokens and "documents" in fields
 
     def forward(self, batch: Mapping[str, nn.Tensor]) -> nn.Loss:
+        from samebits.models.pytorch.unsupported import naming_the_layer
+
         require(self._calls, "A model from from_torch can only be given to a Job, as it is.")
-        scope = Scope(batch, self._parameters, self.splits, self.balancing_loss)
+        scope = Scope(batch, self._parameters, self.splits, self.balancing_loss, self.bias_rate)
         scope.documents = batch["documents"] if self.packs_rows(batch) else None
         translation = Translation(self._calls, self._metrics, self.places)
-        loss = translation.loss(scope)
+        with naming_the_layer(self._module):
+            loss = translation.loss(scope)
         self.predicted = translation.predicted
         return loss

@@ -39,7 +39,7 @@ def declared(
                 place.stored_shape(call.shape) or 1,
                 split=split != "whole" or name in of_experts,
                 padded=split == "vocabulary",
-                requires_grad=trainable[source],
+                requires_grad=call["balances"] or trainable[source],
             )
             parameter.kept_name = name
     return parameters, places

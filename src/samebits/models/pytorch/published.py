@@ -53,7 +53,7 @@ def _load(
     require_no_own_class(hub.read_json(folder / CONFIG), folder / CONFIG, origin.get("ignore", ()))
     keys = dict(keys)
     splits, vocab = keys.pop("splits", None), keys.pop("vocab", None)
-    balancing_loss = keys.pop("balancing_loss", 0.0)
+    balancing = {name: keys.pop(name, 0.0) for name in ("balancing_loss", "bias_rate")}
     try:
         with _checked_files(folder) as checked:
             read = partial(
@@ -65,6 +65,9 @@ def _load(
             if strange := unknown.keys() & keys.keys():
                 raise Refused(f"model.{min(strange)} is no setting of {type(config).__name__}.")
             kind = _class_of(transformers, config, "num_labels" in keys)
+            text = getattr(config, "text_config", config)
+            if getattr(kind, "config_class", None) is type(text):
+                config = text  # of a multimodal folder, whose text model alone is wanted
             module, report = _from_pretrained(torch, kind, config, folder, checked)
     except (OSError, ValueError, RuntimeError) as error:
         reason = str(error).strip().partition("\n")[0]
@@ -78,7 +81,7 @@ def _load(
     shapes = {name: parameter.shape for name, parameter in module.named_parameters()}
     if vocab is not None:
         _grow(torch, module, vocab)
-    model, weights = from_torch(module.train(), splits=splits, balancing_loss=balancing_loss)
+    model, weights = from_torch(module.train(), splits=splits, **balancing)
     weights.origin = origin
     resized = {name for name, value in module.named_parameters() if value.shape != shapes[name]}
     weights.drawn = set(report["missing_keys"])

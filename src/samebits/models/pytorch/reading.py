@@ -149,7 +149,9 @@ class Reader:
             or op in _READ
             or op.removeprefix("new_").removesuffix("_like") in _FILLED
         )
-        if not native and not in_place and (results := self._decomposed(node, twin, given)):
+        is_complex = "complex" in str(getattr(node.meta.get("val"), "dtype", ""))
+        stays_whole = native or in_place or is_complex
+        if not stays_whole and (results := self._decomposed(node, twin, given)):
             return self._linked(results, node, given(node.all_input_nodes, twin.all_input_nodes))
         for key, value in args.items():
             args[key] = given(value, others[key])

@@ -25,6 +25,7 @@ def recognized(module: Any, loss: Call, metrics: Collection[Call], rounds: bool)
     attention.recognize(loss, buffers)
     rotary.recognize_partial(loss, buffers)
     splits.cut_fused(loss)
+    splits.gather_shared_heads(loss)
     calls = in_order(loss)
     for call in calls:
         require_known(call)

@@ -20,9 +20,11 @@ class Scope:
         batch: Mapping[str, nn.Tensor],
         parameters: Mapping[str, nn.Parameter],
         splits: Mapping[str, str],
-        balancing_loss: float = 0.0,
+        balancing_loss: float,
+        bias_rate: float,
     ) -> None:
         self.balancing_loss = balancing_loss
+        self.bias_rate = bias_rate
         self.batch, self.parameters, self.splits = batch, parameters, splits
         self.made: dict[Call, Value | BatchTotal] = {}
         self.tokens: nn.Tensor | None = None  # what the first embedding looked up

@@ -77,6 +77,24 @@ def _cut(part: Call, index: int, chain: Sequence[tuple[Call, int]]) -> None:
     part.become("reshape", x=x)
 
 
+def gather_shared_heads(root: Call) -> None:
+    """Marks the layers of keys or values whose few heads are worked on, as by a norm on each.
+
+    Their results are gathered, so that a TP degree may exceed those heads. That gives another
+    grain, and other bits. So it is only for experts and hybrids, and other models keep their bits.
+    """
+    calls = in_order(root)
+    if not any(call.op in ("expert_linear", "causal_conv", "gated_delta_rule") for call in calls):
+        return
+    for call in calls:
+        if call.op != "attention" or call["k"].shape[1] == call["q"].shape[1]:
+            continue
+        for x in (call["k"], call["v"]):
+            layer = next((each for each in reversed(in_order(x)) if each.op == "dense"), None)
+            if layer and layer.size == x.size and behind(x, "reshape", "permute") is not layer:
+                layer.args["gathered"] = True
+
+
 def _by_rule(calls: Sequence[Call]) -> dict[str, Split]:
     """Megatron's pairs: a layer is a row if it reads only columns, through local operations."""
     chosen: dict[str, Split] = {}
