@@ -22,6 +22,7 @@ from samebits.zero.integer import coding
 from samebits.zero.tree import exponents
 from tests.arithmetic.cases import CASES, run
 from tests.mutations import NUMBERS, mutate_bytes, mutate_msgpack
+from tests.zero.frames import frame_of
 
 
 @contextmanager
@@ -89,7 +90,7 @@ def integer_sums(_, choose):
     def attempt():
         kernels.configure(choose.choice(kernels.instruction_sets()))
         sent = choose.sample(arrays, 2)
-        frame = memoryview(mutate_bytes(choose, b"".join(encoder.encode(sent))))
+        frame = memoryview(mutate_bytes(choose, frame_of(sent, encoder)))
         with refusing():
             coding.add([np.zeros_like(values) for values in sent], frame)
 

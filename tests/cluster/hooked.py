@@ -15,14 +15,17 @@ from pathlib import Path
 os.environ["OPENBLAS_NUM_THREADS"] = "1"  # so that the ranks are forks, and inherit the hooks
 
 from samebits.cli import main
-from samebits.cluster.host import shard_exchange
+from samebits.cluster.host import increments, shard_exchange
+from samebits.cluster.host.leaf_keeper import LeafKeeper
 from samebits.cluster.host.state_exchange import StateExchange
 from samebits.errors import Damaged
 from samebits.job import Job
 from samebits.optim import muon, optimizer
 from samebits.store.directory import Directory
 from samebits.training.going_forward import GoingForward
+from samebits.training.kept_leaves.ledger import Closed, Ledger, Opened, Passed
 from samebits.userfiles import opened
+from samebits.zero.integer.progress import Progress
 from samebits.zero.sharded_optimizer import ShardedOptimizer
 
 PAUSE = 0.01  # in each batch: steps then take time, but hardly any CPU
@@ -97,6 +100,36 @@ def install(traps):
             for master, *_ in list(exchange._here.values())[:1]:
                 master.reshape(-1)[0] = 7
 
+    def count_leaves(ledger, note):
+        """Each of a rank's notes is a line of the file `notes`, if a test has made that."""
+        if isinstance(note, Opened):
+            ledger.step = note.step
+        if isinstance(note, Passed | Closed) and (traps / "notes").exists():
+            with (traps / "notes").open("a") as file:
+                file.write(f"{type(note).__name__} {ledger.step} {os.getpid()}\n")
+
+    def flip_weights_read(keeper):
+        if (traps / "flip read").exists() and keeper._memory:
+            keeper._memory.weight_bytes[0] ^= 1
+
+    def flip_sealed_sums(keeper, *_):
+        for sealed in keeper._sealed:
+            if (traps / "flip sealed").exists():
+                sealed.parcels[-1][45] ^= 1
+            if (traps / "flip offer").exists():
+                sealed.offer.terms.popitem()
+
+    def at_a_term(place):
+        """In the midst of some backward pass."""
+        return lambda progress, rank: progress.done(rank) % 97 == 50 and place
+
+    if (traps / "save every step").exists():  # as jobs with longer steps do
+        increments.MOST_HELD_BYTES = 0
+    hook(Ledger, "note", count_leaves)
+    hook(LeafKeeper, "seal", flip_weights_read)
+    hook(LeafKeeper, "begin", flip_sealed_sums)
+    hook(Progress, "begin", at_a_term("between terms"))
+    hook(Progress, "end", at_a_term("within a term"))
     hook(StateExchange, "read", flip_what_was_left)
     hook(GoingForward, "apply_next", lambda *_: "go forward")
     hook(Job, "batch", batch)

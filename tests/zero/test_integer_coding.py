@@ -7,6 +7,7 @@ from samebits.arithmetic import kernels
 from samebits.arithmetic._native import add_integers, encode_integers
 from samebits.zero.integer.coding import Encoder, add
 from tests.arithmetic.machine import INSTRUCTION_SETS
+from tests.zero.frames import frame_of
 
 
 @pytest.fixture(autouse=True, params=INSTRUCTION_SETS)
@@ -19,7 +20,7 @@ def writer(request):
 
 def round_trip(arrays, encoder=None):
     """The size of the frame, which must add these values to any sums."""
-    frame = b"".join((encoder or Encoder()).encode(arrays))
+    frame = frame_of(arrays, encoder)
     random, writer = np.random.default_rng(1), kernels.instruction_set()
     before = [random.integers(-(2**31), 2**31, array.shape, np.int32) for array in arrays]
     for reader in (None, writer):
@@ -56,9 +57,9 @@ def test_every_instruction_set_writes_the_same_bytes():
     random = np.random.default_rng(0)
     scales = np.repeat(2.0 ** random.uniform(-2, 24, 400), 256)[:-77]
     values = np.rint(random.standard_t(3, len(scales)).clip(-99, 99) * scales).astype(np.int32)
-    ours = Encoder().encode([values])
+    ours = frame_of([values])
     kernels.configure("plain")
-    assert Encoder().encode([values]) == ours
+    assert frame_of([values]) == ours
 
 
 def test_small_sums_take_about_their_entropy():
@@ -72,7 +73,7 @@ def test_an_array_of_several_runs_comes_back():
 
 @pytest.mark.parametrize("size", [0, 500, 1100])
 def test_a_frame_for_other_sums_is_refused(size):
-    frame = b"".join(Encoder().encode([np.arange(1000, dtype=np.int32)]))
+    frame = frame_of([np.arange(1000, dtype=np.int32)])
     with pytest.raises(ValueError):
         add([np.zeros(size, np.int32)], memoryview(frame))
 

@@ -62,6 +62,9 @@ class Router:
         """What to tell which replicas. The arguments are those of `Dispatcher.claim`."""
         place = self._replicas[0].index(replica)
         leaf = self._dispatcher.claim(place, step, leaves, now, busy, leaf_seconds)
+        if not leaves and place == 0:  # All were kept, so no last leaf closes the later stages.
+            later = [each for stage in self._replicas[1:] for each in stage]
+            return [(each, Closed(step, 0)) for each in (replica, *later)]
         if leaf is None:
             return [(replica, Closed(step, self._claimed.pop((step, replica), 0)))]
         self._claimed[step, replica] += 1

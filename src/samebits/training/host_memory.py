@@ -9,6 +9,8 @@ from samebits.spec import Spec
 from samebits.store.snapshot import upload_slots
 from samebits.system import shared
 from samebits.tensor_parallel.shared_memory import GroupMemory
+from samebits.training.kept_leaves.ledger import Ledger
+from samebits.training.kept_leaves.sealed import SealedSums
 from samebits.training.kept_memory import KeptMemory
 from samebits.training.kept_state import KeptState
 from samebits.training.totals import TotalsMemory
@@ -35,6 +37,10 @@ class HostMemory(ZeroMemory):
         self.even_assignment = BatchAssignment.even(layout, graph.leaves)
         kept = kept or KeptMemory()
         self.speeds = kept.speeds
+        # A fed step may get other rows at its next try.
+        keeps_leaves = keeps_state and layout.groups_fit_on(host) and not spec.fed
+        self.ledgers = {rank: Ledger(graph) for rank in ranks if keeps_leaves}
+        self.sealed: list[SealedSums] = []  # of earlier generations, for these ranks to offer
         self.board = shared.WorkBoard(len(ranks))
         with self.board.recording():
             weights = partial(kept.weights, whole=len(ranks) >= layout.tp)
@@ -43,7 +49,8 @@ class HostMemory(ZeroMemory):
                 nbytes = accumulator_bytes(self.stage.summed, layout.tp)
                 spaces = kept.accumulators(len(ranks), nbytes)
                 buckets = len(self.buckets.buckets)
-                self.integers = IntegerMemory(self.stage, layout, host, buckets, spaces)
+                outboxes = keeps_leaves and spec.train.delay > 0 and not layout.on_one_host
+                self.integers = IntegerMemory(self.stage, layout, host, buckets, spaces, outboxes)
             else:
                 self.tree = TreeMemory(spec, layout, host, self.buckets)
             self._place_activations(layout, kept)

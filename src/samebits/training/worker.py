@@ -179,6 +179,12 @@ class Worker:
         self._start(checkpoint.step, ours, checkpoint.digest)
         return True
 
+    def take_kept_leaves(self) -> None:
+        """After a load, agree on the sums that hosts have kept of the next steps."""
+        if isinstance(self.compute, IntegerCompute):
+            with self._span("kept leaves"):
+                self._checks.answer_for(self.compute.take_kept_leaves(self._step))
+
     def all_reduce(self, part: Totals) -> Totals:
         return self._totals.all_reduce(part)
 

@@ -16,6 +16,7 @@ import msgspec
 from msgspec import Struct
 
 from samebits.cluster.host.holding import Holding, new_slots
+from samebits.cluster.host.leaf_keeper import LeafKeeper
 from samebits.cluster.host.rank import Rank, RankContext, SharedOrders, Stopping
 from samebits.cluster.protocol.messages import (
     Failure,
@@ -112,6 +113,7 @@ class ForkServer:
         self._step = self._generation = self._stalls = 0
         self._stacks: dict[int, str] = {}
         self._kept = KeptMemory()
+        self._leaves = LeafKeeper()
         self._rotation = CpuRotation(loop, [])
 
     def check(self) -> None:
@@ -149,6 +151,7 @@ class ForkServer:
         layout = msgspec.convert(plan.layout, Layout)
         self._kept.take_over_state(plan.step if plan.chain[1:] else 0)
         memory = HostMemory(job.spec, layout, start.host, self._kept, plan.saves_sums)
+        self._leaves.begin(plan, job.spec, layout, memory)
         slots = self._held if all(slot.answers(self._disk_wait) for slot in self._held) else None
         context = RankContext(
             job,
@@ -188,6 +191,7 @@ class ForkServer:
 
     def _kill(self) -> None:
         self._rotation.stop()
+        self._leaves.pause(self._cluster.timeout / 5)
         for child in self._children:
             child.signal(signal.SIGKILL)
         # One that is writing to a stalled disk runs no more, but ends only once the disk answers.
@@ -198,21 +202,27 @@ class ForkServer:
             pipe.close()
         self._children, self._pipes, self._child_monitors = [], [], []
         self._reports.clear()
+        self._leaves.seal()
         gc.collect()  # the next generation needs the shared memory that this one's objects hold
 
     def _close(self) -> None:
+        self._leaves.abandon()
         self._kill()
         self.closed = True
 
     def _lost(self, generation: int, rank: int, child: Child, how: str) -> None:
-        self._agent.send(loss_of(generation, self._step, f"rank {rank}", child, how))
+        self._report(loss_of(generation, self._step, f"rank {rank}", child, how))
+
+    def _report(self, report: Report | Trouble) -> None:
+        self._agent.send(report)
+        self._leaves.hear(report)
 
     def _collect(self, rank: int, ranks: int, report: Report | Trouble | Stack) -> None:
         if isinstance(report, Stack):
             self._stacks[rank] = report.text
             return
         if isinstance(report, Trouble):
-            self._agent.send(report)
+            self._report(report)
             return
         step = report.record.step if isinstance(report, Stepped) else getattr(report, "step", 0)
         reports = self._reports[type(report), step]
@@ -220,7 +230,7 @@ class ForkServer:
         if len(reports) == ranks:
             del self._reports[type(report), step]
             self._step = max(self._step, step)
-            self._agent.send(merge([reports[rank] for rank in sorted(reports)]))
+            self._report(merge([reports[rank] for rank in sorted(reports)]))
             if isinstance(report, Stepped):
                 self._rotation.after_step(report.record.seconds)
 

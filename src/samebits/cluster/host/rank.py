@@ -193,6 +193,8 @@ class Rank:
                 return
         else:
             worker.initialize()
+        if plan.kept_leaves:
+            worker.take_kept_leaves()
         self._report(Ready(plan.generation, loading))
         tracer.after(plan.step)
         last_saved = plan.step

@@ -5,8 +5,8 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from samebits.cluster.protocol import kept_leaves, requests, self_tests, wrong_hosts
 from samebits.cluster.protocol import messages as m
-from samebits.cluster.protocol import requests, self_tests, wrong_hosts
 from samebits.cluster.protocol.admission import Admission
 from samebits.cluster.protocol.context import Context, Setup
 from samebits.cluster.protocol.ending import Ending
@@ -233,6 +233,8 @@ class Gatherer:
         if recheck:  # It commits nothing, so its entry still names the run's own checkpoint.
             plan = self._referee.plan_for(recheck, plan)
             entry = replace(entry, cause=plan.cause)
+        else:
+            plan = replace(plan, kept_leaves=kept_leaves.permit_for(plan, state, pongs))
         begin = m.Begin(plan, self._admission.given(state), amended_settings(state, checkpoint))
 
         def begin_with(past: tuple[dict[int, StepRecord], Times]) -> None:

@@ -65,6 +65,13 @@ class Outcome(Struct, frozen=True):
 Result = Outcome | Failure
 
 
+class LeafPermit(Struct, frozen=True):
+    """Hosts whose last ranks were of `generation` may offer their sums of the steps `after` one."""
+
+    generation: int
+    after: int
+
+
 class GenerationPlan(Struct, frozen=True):
     """All that a generation's ranks need. They are numbered host by host, `ranks[i]` on host i."""
 
@@ -82,6 +89,7 @@ class GenerationPlan(Struct, frozen=True):
     amendments: tuple[Amended, ...] = ()  # those that its steps have
     chain: tuple[Checkpoint, ...] = ()  # the parts to load `checkpoint` from, if the log has them
     saves_sums: bool = False
+    kept_leaves: LeafPermit | None = None
 
     @property
     def step(self) -> int:

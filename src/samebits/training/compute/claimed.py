@@ -24,7 +24,7 @@ class _Pace(NamedTuple):
 
 class ClaimedCompute(IntegerCompute):
     def _set_up(self) -> None:
-        self._claims = Claims(self._spec, self._layout, self._mesh)
+        self._claims = Claims(self._kept.missing, self._layout, self._mesh)
         self._pace = _Pace()
         self._unreported = 0.0  # the last pass's seconds, until a claim has told rank 0
         self._halted = threading.Event()
@@ -59,10 +59,7 @@ class ClaimedCompute(IntegerCompute):
         self._stop_if_halted()
         answer = self._claim(step, busy=self._pace.backward)
         forward_ended = clock.seconds()
-        self._accumulator.begin_leaf(
-            leaf, self._spec.leaves(step), is_last=lambda: answer() is None
-        )
-        result = replica.backward(program, step, leaves, self._accumulator)
+        result = self._backward(program, step, leaf, is_last=lambda: answer() is None)
         if self._pace.whole:  # The first pass also touches memory, and says little of the next.
             self._unreported = clock.seconds() - began
         self._pace = _Pace(clock.seconds() - forward_ended, clock.seconds() - began)

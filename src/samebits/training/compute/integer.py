@@ -14,13 +14,18 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from samebits.arithmetic.tree import Span
+from samebits.calls.builder import UNCUT, Crossing
 from samebits.data import Dataset
 from samebits.layout.layout import Layout
 from samebits.optim import quanta
+from samebits.runtime.program import Program
 from samebits.spec import Spec
 from samebits.training.compute.replica import PassResult, Replica
 from samebits.training.host_memory import HostMemory
-from samebits.training.totals import Totals, TotalsAllReduce, in_decimal
+from samebits.training.kept_leaves import ledger, offers
+from samebits.training.kept_leaves.exchange import KeptLeaves
+from samebits.training.totals import Totals, TotalsAllReduce, in_decimal, named
 from samebits.transport.mesh import Mesh
 from samebits.zero.integer.accumulator import IntegerAccumulator, PeakFinder
 from samebits.zero.integer.reduce_scatter import IntegerReduceScatter
@@ -48,6 +53,8 @@ class IntegerCompute(ABC):
         sums = memory.integers
         self._accumulator = IntegerAccumulator(spec, layout, mesh.rank, memory, sums, replica.clock)
         self._reduce_scatter = IntegerReduceScatter(spec, layout, memory, sums, optimizer, mesh)
+        self._kept = KeptLeaves(spec, layout, memory, mesh, self._reduce_scatter)
+        self._ledger = memory.ledgers.get(mesh.rank)
         self._computing = ThreadPoolExecutor(1, "passes", self._begin_thread)
         self._shipping = ThreadPoolExecutor(1, "gradients")
         self._shipping.submit(sums.sums[mesh.rank].will_use)
@@ -75,14 +82,23 @@ class IntegerCompute(ABC):
     @abstractmethod
     def halt(self) -> None: ...
 
+    def take_kept_leaves(self, loaded: int) -> int:
+        """As `KeptLeaves.agree`. The sums then travel while the missing leaves are computed."""
+        last_kept = self._kept.agree(loaded)
+        self._reduce_scatter.kept_leaves = self._kept.finished()
+        if last_kept:
+            self._shipping.submit(self._ship, self._kept.deliver)
+        return last_kept
+
     def allow(self, step: int) -> None:
         self._running[step] = self._submit(partial(self._compute_step, step))
-        self._shipping.submit(self._ship, step)
+        self._shipping.submit(self._ship, partial(self._reduce_scatter.ship, step))
 
     def passes(self, step: int) -> Totals:
-        return self._running.pop(step).result()
+        return self._kept.with_results(step, self._running.pop(step).result())
 
     def reduce(self, step: int, part: Totals) -> Totals:
+        self._kept.wait_for_sums(step)
         squares, peaks = self._reduce_scatter.collect(step)
         finite = part.squares is not None
         return replace(part, squares=in_decimal(squares if finite else None), peaks=peaks)
@@ -91,7 +107,9 @@ class IntegerCompute(ABC):
         return self._not_finite.pop(step)
 
     def all_reduce(self, step: int, part: Totals) -> Totals:
-        return self._totals.all_reduce(part)
+        total = self._totals.all_reduce(part)
+        self._reduce_scatter.agreed = step
+        return total
 
     def score(self, dataset: Dataset, batches: int, step: int) -> Totals:
         return self.between_passes(partial(self._score, dataset, batches, step))
@@ -99,6 +117,29 @@ class IntegerCompute(ABC):
     def between_passes(self, function: Callable[[], Result]) -> Result:
         """Run something that needs the replica, after all the steps that are allowed."""
         return self._submit(function).result()
+
+    def _backward(
+        self,
+        program: Program,
+        step: int,
+        leaf: int,
+        is_last: Callable[[], bool],
+        crossing: Crossing = UNCUT,
+        inputs: int | None = None,
+    ) -> PassResult:
+        """Add a leaf to the accumulator. `inputs` is the hash of what other stages sent for it."""
+        self._kept.require_same_inputs(step, leaf, inputs)
+        kept, accumulator = self._kept.terms(step, leaf), self._accumulator
+        position = self._memory.integers.progress.done(self._mesh.rank)
+        self._note(ledger.Began(leaf, position, kept, inputs))
+        accumulator.begin_leaf(leaf, self._spec.leaves(step), is_last, offers.from_bytes(kept))
+        result = self._replica.backward(program, step, Span(leaf, leaf + 1), accumulator, crossing)
+        self._note(ledger.Passed(leaf, _for_the_record(result)))
+        return result
+
+    def _note(self, note: ledger.Note) -> None:
+        if self._ledger:
+            self._ledger.note(note)
 
     def _peak_finder(self) -> PeakFinder:
         return PeakFinder(self._spec.graph, self._memory.integers.sums[self._mesh.rank])
@@ -127,8 +168,10 @@ class IntegerCompute(ABC):
     def _compute_step(self, step: int) -> Totals:
         self._mesh.timeline.since("step wait", self._idle_since)
         self._accumulator.begin_step(self._memory.copies[self._memory.turn_of(step)].quanta)
+        self._note(ledger.Opened(step, self._kept.sources(step)))
         part = self._replica.finish(step, self._run_passes(step))
         flags = self._accumulator.end_step()
+        self._note(ledger.Closed(flags))
         self._idle_since = time.perf_counter()
         saturated = frozenset(name for name in flags if flags[name] & quanta.SATURATED)
         self._not_finite[step] = {name for name in flags if flags[name] & quanta.NOT_FINITE}
@@ -136,8 +179,14 @@ class IntegerCompute(ABC):
         # `reduce` fills in the sum of squares. None stands for a gradient that is not finite.
         return replace(part, squares="0" if finite else None, saturated=saturated)
 
-    def _ship(self, step: int) -> None:
+    def _ship(self, send: Callable[[], None]) -> None:
         try:
-            self._reduce_scatter.ship(step)
+            send()
         except BaseException as error:
             self._mesh.fail(error)  # the owners are waiting for this thread, and would never ask
+
+
+def _for_the_record(result: PassResult) -> offers.LeafResult | None:
+    if result.loss is None:
+        return None
+    return offers.LeafResult(float(result.loss), result.targets, named(result.sums), result.worst)

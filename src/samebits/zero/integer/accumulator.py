@@ -4,8 +4,6 @@ import math
 from collections.abc import Callable, Mapping
 from functools import partial
 
-import numpy as np
-
 from samebits.arithmetic import grouped, kernels
 from samebits.arithmetic.kernels import Array
 from samebits.arithmetic.oracle import Rounding
@@ -45,6 +43,7 @@ class IntegerAccumulator:
                 self._rows[info.name] = slice(start, start + count)
         self._offset, self._flags = self._sums.offset, self._sums.flags
         self._calls: dict[tuple[Writer, bool, int], list[Callable[[], object]]] = {}
+        self._rank, self._progress = rank, memory.progress
         self._steps = 0
 
     def begin_step(self, quanta: Mapping[str, Array]) -> None:
@@ -55,28 +54,38 @@ class IntegerAccumulator:
         for flags in self._flags.values():
             flags.fill(0)
 
-    def begin_leaf(self, leaf: int, leaves: int, is_last: Callable[[], bool]) -> None:
-        """`is_last` is asked as late as possible, since its answer may come from another host."""
+    def begin_leaf(self, leaf: int, leaves: int, is_last: Callable[[], bool], kept: int) -> None:
+        """`is_last` is asked as late as possible, since its answer may come from another host.
+
+        `kept` has a bit for each use that an earlier generation has added for this leaf.
+        """
+        self._kept = kept
         self._leaves += 1
         self._offset_of = partial(self._offsets.of, leaf=leaf, leaves=leaves)
         self._is_last = is_last
 
     def dense(self, use: int, writer: Writer) -> None:
+        if self._kept >> use & 1:
+            self._skip(use)
+            return
         name = self._uses[use].parameter
         first, sizes = self._touch(name), self._quanta[name]
         key = writer, first, sizes.ctypes.data  # steps take turns with their copies of the quanta
         if key not in self._calls:
             self._calls[key] = self._bind(name, writer, self._rounding(name, slice(None), first))
         self._offset[0] = self._offset_of(use)
+        self._progress.begin(self._rank)
         for call in self._calls[key]:
             call()
         self._done(use)
 
     def sparse(self, use: int, rows: Array, values: Array) -> None:
+        if self._kept >> use & 1:
+            self._skip(use)
+            return
         name = self._uses[use].parameter
         sums = self._sums.of[name]
-        if self._touch(name):
-            sums.fill(0)
+        self._begin_from_zero(name)
         shape = len(rows), math.prod(sums.shape[1:])
         some, rounding = sums[rows], self._rounding(name, rows, first=False)
         flags = rounding.flags
@@ -89,8 +98,18 @@ class IntegerAccumulator:
         """Returns the flags of each parameter that has any."""
         while self._unfinished in self._own_buckets:  # all of them, after no leaves
             self._finish_bucket()
-        flags = {name: int(np.bitwise_or.reduce(rows)) for name, rows in self._flags.items()}
-        return {name: each for name, each in flags.items() if each}
+        return self._sums.raised_flags()
+
+    def _skip(self, use: int) -> None:
+        self._begin_from_zero(self._uses[use].parameter)
+        self._done(use)
+
+    def _begin_from_zero(self, name: str) -> None:
+        """Begin a term that doesn't write all of a parameter's sums."""
+        first = self._touch(name)
+        self._progress.begin(self._rank)
+        if first:
+            self._sums.of[name].fill(0)
 
     def _bind(self, name: str, writer: Writer, rounding: Rounding) -> list[Callable[[], object]]:
         """A product rounds its own result. Other gradients go through the scratch memory."""
@@ -118,6 +137,7 @@ class IntegerAccumulator:
         return True
 
     def _done(self, use: int) -> None:
+        self._progress.end(self._rank)
         if use != self._buckets.buckets[self._buckets.bucket_of[use]].uses[-1]:
             return
         with self._clock.paused("claim wait"):

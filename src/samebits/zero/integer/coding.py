@@ -13,22 +13,30 @@ from samebits.arithmetic.kernels import Array
 from samebits.store.sums import CODE_SLACK, most_code_bytes
 from samebits.zero.integer import operations
 
-_AT_ONCE = 1 << 20  # values
+AT_ONCE = 1 << 20  # values
 
 
 class Encoder:
     """For one thread."""
 
     def __init__(self) -> None:
-        self._room = np.empty(most_code_bytes(_AT_ONCE), np.uint8)
+        self._room = np.empty(most_code_bytes(AT_ONCE), np.uint8)
+        self._sum = np.empty(AT_ONCE, np.int32)
 
-    def encode(self, arrays: Sequence[Array]) -> list[bytes]:
-        """A frame for contiguous arrays of int32."""
-        frame = []
-        for run in _runs(arrays):
+    def encode(self, *addends: Array) -> Iterator[tuple[int, memoryview]]:
+        """Codes the sum of contiguous arrays of int32, and leaves them as they are.
+
+        Yields each run's number of values and its code, which the next one writes over. A frame
+        has such codes end to end, and then `CODE_SLACK`.
+        """
+        for run, *others in zip(*(_runs([each]) for each in addends), strict=True):
+            if others:
+                self._sum[: len(run)] = run
+                run = self._sum[: len(run)]
+            for more in others:
+                operations.add(run[None], more[None])
             room = self._room[: most_code_bytes(len(run))]
-            frame.append(room[: operations.encode(room, run)].tobytes())
-        return [*frame, CODE_SLACK]
+            yield len(run), room[: operations.encode(room, run)].data
 
 
 def add(sums: Sequence[Array], frame: memoryview) -> None:
@@ -54,4 +62,4 @@ def meaning(code: Array, values: int) -> Array:
 
 def _runs(arrays: Iterable[Array]) -> Iterator[Array]:
     for flat in (array.reshape(-1) for array in arrays):
-        yield from (flat[start : start + _AT_ONCE] for start in range(0, len(flat), _AT_ONCE))
+        yield from (flat[start : start + AT_ONCE] for start in range(0, len(flat), AT_ONCE))

@@ -11,9 +11,12 @@ from samebits.layout.layout import Layout
 from samebits.layout.stages import Stage
 from samebits.system import shared
 from samebits.system.shared import Barriers
+from samebits.system.tape import Tape
 from samebits.zero.buckets import local_shape
+from samebits.zero.integer.progress import Progress
 
 _LINE = 16  # values in a cache line
+_OUTBOX_SLACK = 1 << 20  # bytes, for the labels of a small model's parcels
 
 
 def accumulator_bytes(summed: Sequence[ParameterInfo], tp: int) -> int:
@@ -48,22 +51,36 @@ class Sums:
     def will_use(self) -> None:
         shared.will_use(self._memory)
 
+    def raised_flags(self) -> dict[str, int]:
+        """The flags of each parameter that has any."""
+        flags = {name: int(np.bitwise_or.reduce(rows)) for name, rows in self.flags.items()}
+        return {name: each for name, each in flags.items() if each}
+
 
 class IntegerMemory:
     """`spaces` has `accumulator_bytes` of shared memory for each of the host's ranks.
 
     For each `tp_rank` and bucket, `written` opens in each step once every replica here has added
-    its last leaf, and `read` once their sums may be written over.
+    its last leaf, and `read` once their sums may be written over. A rank that has one of the
+    `outboxes` leaves a step's sums there as it sends them.
     """
 
     def __init__(
-        self, stage: Stage, layout: Layout, host: int, buckets: int, spaces: list[Array]
+        self,
+        stage: Stage,
+        layout: Layout,
+        host: int,
+        buckets: int,
+        spaces: list[Array],
+        has_outboxes: bool = False,
     ) -> None:
         ranks = layout.ranks_on(host)
         self.sums = {
             rank: Sums(stage.summed, layout.tp, buckets, space)
             for rank, space in zip(ranks, spaces, strict=True)
         }
+        self.progress = Progress(ranks, layout.tp)
+        self.outboxes = {x: Tape(len(spaces[0]) + _OUTBOX_SLACK) for x in ranks if has_outboxes}
         groups = {rank % layout.tp: layout.dp_group_on(host, rank % layout.tp) for rank in ranks}
         self.written = {at: Barriers([len(group)] * buckets) for at, group in groups.items()}
         self.read = {at: Barriers([len(group)] * buckets) for at, group in groups.items()}

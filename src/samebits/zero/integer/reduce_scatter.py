@@ -6,10 +6,10 @@ a bucket is whole when its leaves add up to the step's. A parameter with uses in
 stages is in a bucket of each, and its owner adds those totals.
 """
 
+import math
 import struct
 import threading
 from collections import defaultdict
-from functools import reduce
 from typing import NamedTuple
 
 import numpy as np
@@ -18,10 +18,12 @@ from samebits.arithmetic.kernels import Array
 from samebits.layout.layout import Layout
 from samebits.optim import clipping, quanta
 from samebits.spec import Spec
+from samebits.store.sums import CODE_SLACK
 from samebits.system.loop import Callback
+from samebits.system.tape import Tape
 from samebits.transport.frames import BadFrame
 from samebits.transport.mesh import Mesh, Transfer
-from samebits.zero.integer import coding, operations
+from samebits.zero.integer import coding, operations, parcels
 from samebits.zero.integer.memory import IntegerMemory
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.partition import Piece
@@ -52,7 +54,11 @@ class _Total:
 
 
 class IntegerReduceScatter:
-    """One rank's part: `ship` as a relay for other hosts' owners, and `collect` as an owner."""
+    """One rank's part: `ship` as a relay for other hosts' owners, and `collect` as an owner.
+
+    `kept_leaves` says, by step, how many leaves come through `add_kept` and not in frames.
+    `agreed` is the last step whose sums all owners are known to have.
+    """
 
     def __init__(
         self,
@@ -83,16 +89,31 @@ class IntegerReduceScatter:
         self._leaving: list[list[Transfer]] = [[] for _ in sums]
         self._encoder = coding.Encoder()
         self._steps = 0
+        self.kept_leaves: dict[int, int] = {}
+        self.agreed = 0
+        self._outbox, self._step_in_outbox = memory.outboxes.get(mesh.rank), 0
+        self._numbers = {info.name: at for at, info in enumerate(spec.graph.parameters)}
         mesh.listen(_OPERATION, self._room_for)
 
     def ship(self, step: int) -> None:
         """Send each bucket once this host has finished it. For one thread, step after step."""
         self._steps += 1
-        for bucket in self._relayed:
+        outbox = None
+        for at, bucket in enumerate(self._relayed):
             self._written.wait(bucket, self._steps)
+            if at == 0:
+                outbox = self._outbox_for(step)
             with self._mesh.timeline.span("encode", step=step, bucket=bucket):
-                self._ship_bucket(step, bucket)
+                self._ship_bucket(step, bucket, outbox)
             self._read.arrive(bucket)
+
+    def add_kept(self, step: int, piece: Piece, start: int, values: Array) -> None:
+        """Add an earlier generation's sums to a piece of this rank's, from its value `start` on."""
+        bucket = self._bucket_of[piece.info.name]
+        total = self._totals[step % self._in_flight, bucket]
+        with total.changed:
+            sums = total.parts[self._own[bucket].index(piece)]
+            sums.reshape(-1)[start : start + len(values)] += values
 
     def collect(self, step: int) -> Reduced:
         """Wait for the step's sums, and leave their values in the optimizer's gradients."""
@@ -101,7 +122,7 @@ class IntegerReduceScatter:
         for bucket, pieces in self._own.items():
             total = self._totals[step % self._in_flight, bucket]
             with total.changed:
-                while total.leaves < self._spec.leaves(step):
+                while total.leaves < self._leaves_in_frames(step):
                     total.changed.wait()
                 for piece, sums in zip(pieces, total.parts, strict=True):
                     name = piece.info.name
@@ -121,7 +142,19 @@ class IntegerReduceScatter:
             squares.append(self._optimizer.squares(bucket))
         return Reduced(clipping.add_squares(squares), peaks)
 
-    def _ship_bucket(self, step: int, bucket: int) -> None:
+    def _leaves_in_frames(self, step: int) -> int:
+        return self._spec.leaves(step) - self.kept_leaves.get(step, 0)
+
+    def _outbox_for(self, step: int) -> Tape | None:
+        """None while it has the step before, whose sums may yet be needed. The step after can't
+        begin until then, so this one's are safe in the accumulators."""
+        if not self._outbox or self._step_in_outbox > self.agreed:
+            return None
+        self._outbox.clear()
+        self._step_in_outbox = step
+        return self._outbox
+
+    def _ship_bucket(self, step: int, bucket: int, outbox: Tape | None) -> None:
         if not (leaves := sum(int(each.leaves[bucket]) for each in self._replicas)):
             return
         for transfer in self._leaving[bucket]:  # so at most one gradient waits for the link
@@ -129,20 +162,35 @@ class IntegerReduceScatter:
         self._leaving[bucket].clear()
         label = _LABEL.pack(step, bucket, leaves)
         for owner, pieces in self._relayed[bucket].items():
-            coded = self._encoder.encode([self._host_sum(bucket, piece) for piece in pieces])
-            transfer = self._mesh.send(owner, step, _OPERATION, [label, *coded], bulk=True)
-            self._leaving[bucket].append(transfer)
+            frame = [label, *self._encode(step, bucket, pieces, outbox), CODE_SLACK]
+            self._leaving[bucket].append(self._mesh.send(owner, step, _OPERATION, frame, bulk=True))
         if total := self._totals.get((step % self._in_flight, bucket)):
             with total.changed:
                 for piece, sums in zip(self._own[bucket], total.parts, strict=True):
-                    operations.add(sums, self._host_sum(bucket, piece))
+                    for more in self._addends(bucket, piece):
+                        operations.add(sums, more)
                 total.count(leaves)
+            if outbox:
+                self._encode(step, bucket, self._own[bucket], outbox)
 
-    def _host_sum(self, bucket: int, piece: Piece) -> Array:
-        """No other rank reads a piece's rows, so their sum can overwrite the first replica's."""
+    def _encode(
+        self, step: int, bucket: int, pieces: list[Piece], outbox: Tape | None
+    ) -> list[bytes | memoryview]:
+        """The codes of the host's sums of these pieces. They lie in the outbox, if there is one."""
+        codes: list[bytes | memoryview] = []
+        for piece in pieces:
+            start = piece.rows.start * math.prod(piece.shape[1:])
+            for size, code in self._encoder.encode(*self._addends(bucket, piece)):
+                label = parcels.Label(step, self._numbers[piece.info.name], start, size)
+                parcel = outbox.append(*parcels.pack(label, code)) if outbox else None
+                codes.append(parcels.code_of(parcel) if parcel else code.tobytes())
+                start += size
+        return codes
+
+    def _addends(self, bucket: int, piece: Piece) -> list[Array]:
+        """The piece's sums in each of the host's replicas that took leaves."""
         rows, name = piece.local_rows(self._tp), piece.info.name
-        parts = [each.of[name][rows] for each in self._replicas if each.leaves[bucket]]
-        return reduce(operations.add, parts)
+        return [each.of[name][rows] for each in self._replicas if each.leaves[bucket]]
 
     def _room_for(self, size: int) -> tuple[list[object], Callback]:
         frame = np.empty(size, np.uint8).data
@@ -160,7 +208,7 @@ class IntegerReduceScatter:
         if not (total := self._totals.get((step % self._in_flight, bucket))):
             raise ValueError(f"rank {self._mesh.rank} owns nothing in bucket {bucket}")
         with total.changed:
-            if total.leaves + leaves > self._spec.leaves(step):
+            if total.leaves + leaves > self._leaves_in_frames(step):
                 raise ValueError(f"step {step} has fewer than {total.leaves + leaves} leaves")
             coding.add(total.parts, frame[_LABEL.size :])
             total.count(leaves)

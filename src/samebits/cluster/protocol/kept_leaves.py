@@ -1,0 +1,42 @@
+"""Whether hosts may bring their sums of the steps under way into the next generation.
+
+No commit vouches for such sums. So only a host that works in both generations may, and the log
+names it for those steps anyway. Any doubt about the run or the last generation drops them all.
+"""
+
+from collections.abc import Iterable
+
+from samebits.cluster.protocol import messages as m
+from samebits.store.entries import RunState
+from samebits.store.unproven import evidence
+
+
+def spoils_sums(trouble: m.Trouble) -> bool:
+    """Whether a rank may have gone wrong by itself, and was not just ended or cut off."""
+    return trouble.kind not in ("link", "killed", "paused")
+
+
+def permit_for(
+    plan: m.GenerationPlan, state: RunState, pongs: Iterable[m.Pong]
+) -> m.LeafPermit | None:
+    """`state` is the log's before the plan. A void, a rewind or a recovery leaves it not live."""
+    if not (plan.saves_sums and plan.checkpoint and state.live) or state.unfollowed:
+        return None
+    if evidence(state) or any(not host.confirmed for host in state.checks.suspects):
+        return None
+    troubles = (pong.trouble for pong in pongs if pong.trouble)
+    if any(each.generation == state.generation and spoils_sums(each) for each in troubles):
+        return None
+    return m.LeafPermit(state.generation, state.step)
+
+
+def steps_kept(last: m.GenerationPlan, new: m.GenerationPlan, delay: int) -> range:
+    """The steps whose sums a host may offer, given the plans of its last ranks and its next."""
+    permit, checkpoint = new.kept_leaves, new.checkpoint
+    if not (permit and checkpoint and last.saves_sums) or permit.generation != last.generation:
+        return range(0)
+    # The last ranks must have had this very state: they either saved it, or began with it.
+    began_with_it = last.checkpoint is not None and last.checkpoint.digest == checkpoint.digest
+    if not (began_with_it or checkpoint.generation == last.generation):
+        return range(0)
+    return range(permit.after + 1, checkpoint.step + 2 + delay)

@@ -1,0 +1,87 @@
+"""A rank's notes of the leaves in its accumulator, which its host reads once the rank is dead."""
+
+from typing import NamedTuple
+
+import msgspec
+from msgspec import Struct
+
+from samebits.graph.graph import Graph
+from samebits.results import metrics
+from samebits.system.tape import Tape
+from samebits.training.kept_leaves.offers import LeafResult, Source
+from samebits.training.totals import ROOM_A_NAME
+
+_ROOM = 1 << 20
+_ROOM_A_LEAF = 256  # and its metrics', and a bit for each use
+
+
+class Opened(Struct, frozen=True, array_like=True, tag=0):
+    step: int
+    built_on: tuple[Source, ...]
+
+
+class Began(Struct, frozen=True, array_like=True, tag=1):
+    """A leaf's backward pass, after `position` terms in all. It adds none of the `kept` uses."""
+
+    leaf: int
+    position: int
+    kept: bytes
+    inputs: int | None
+
+
+class Passed(Struct, frozen=True, array_like=True, tag=2):
+    leaf: int
+    result: LeafResult | None
+
+
+class Closed(Struct, frozen=True, array_like=True, tag=3):
+    """The step's passes are done, with these flags for each parameter."""
+
+    flags: dict[str, int]
+
+
+Note = Opened | Began | Passed | Closed
+_DECODER = msgspec.msgpack.Decoder(Note)
+
+
+class StepNotes(NamedTuple):
+    built_on: tuple[Source, ...]
+    began: list[Began]
+    passed: dict[int, LeafResult | None]
+    flags: dict[str, int] | None  # unless the accumulator still has them
+
+
+NOT_OPENED = StepNotes((), [], {}, {})
+
+
+class Ledger:
+    """It has the notes of the last two steps."""
+
+    def __init__(self, graph: Graph) -> None:
+        named = sum(ROOM_A_NAME + len(name.encode()) for name in metrics.names(graph))
+        room = _ROOM + graph.leaves * (_ROOM_A_LEAF + len(graph.uses) // 8 + named)
+        self._tapes = [Tape(room), Tape(room)]
+        self._tape = self._tapes[0]
+
+    def note(self, note: Note) -> None:
+        if isinstance(note, Opened):
+            self._tape = self._tapes[note.step % 2]
+            self._tape.clear()
+        self._tape.append(msgspec.msgpack.encode(note))
+
+    def read(self) -> dict[int, StepNotes] | None:
+        """By step, or None if any notes are missing."""
+        steps = {}
+        for tape in self._tapes:
+            if (records := tape.records()) is None:
+                return None
+            if records:
+                opened = msgspec.msgpack.decode(records[0], type=Opened)
+                notes = [_DECODER.decode(record) for record in records[1:]]
+                steps[opened.step] = StepNotes(
+                    opened.built_on,
+                    [note for note in notes if isinstance(note, Began)],
+                    {note.leaf: note.result for note in notes if isinstance(note, Passed)},
+                    next((note.flags for note in notes if isinstance(note, Closed)), None),
+                )
+        return steps

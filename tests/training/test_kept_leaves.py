@@ -1,0 +1,221 @@
+"""Ranks are killed after so many terms, and other layouts finish the step from their sums."""
+
+import random
+import threading
+import time
+from functools import partial
+from typing import NamedTuple
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from samebits import Unavailable, nn
+from samebits.config import Optimizer
+from samebits.layout.layout import Layout
+from samebits.models.llama import Llama
+from samebits.reference.trainer import Reference
+from samebits.results import digest
+from samebits.training import spawn
+from samebits.training.host_memory import HostMemory
+from samebits.training.kept_leaves.offers import Offer, combine, usable
+from samebits.training.kept_leaves.sealing import Sealer
+from samebits.training.worker import Worker
+from samebits.transport.pipes import run_clean
+from samebits.zero import buckets
+from samebits.zero.integer import coding
+from tests.training.harness import job_of, layout_of, llama, staged
+from tests.training.test_experts import sparse_job
+from tests.training.test_integer_sums import line_job
+
+STEP = 3  # the one that is cut short
+LAYOUTS = [
+    layout_of([1, 1, 1], micro_batch=1),
+    layout_of([4, 2], tp=2, micro_batch=1),
+    layout_of([3], tp=3, micro_batch=1, recompute=True),
+    layout_of([2, 1], micro_batch=1),
+]
+
+
+class Cut(NamedTuple):
+    """A generation that ends once it has added this `part` of a step's terms.
+
+    The `lost` hosts keep nothing, and the `wrong` host computes with a changed weight.
+    """
+
+    layout: Layout
+    part: float
+    lost: tuple = ()
+    wrong: int | None = None
+
+
+class Measured(Llama):
+    def forward(self, batch):
+        nn.metric("token", batch["inputs"], batch["mask"])
+        return super().forward(batch)
+
+
+def small_job(delay=0, precision="bf16"):
+    model, data = llama(layers=3)
+    rule = Optimizer("muon", lr=3e-3) if delay else None
+    train = {"gradients": "integer", "precision": precision, "delay": delay}
+    return job_of(Measured(model.config), data, rule, **train)
+
+
+def at_the_step(job, layout, memory, process):
+    worker = Worker(job, layout, memory, process)
+    worker.initialize()
+    for step in range(1, STEP):
+        worker.step(step, scored=step == STEP - 1)  # so that none of STEP is done ahead
+    worker.take_kept_leaves()
+    return worker
+
+
+def memories_for(job, layout, sealed):
+    """Where the sums lie doesn't matter to their owners, so the hosts get them in turn."""
+    hosts = range(len(layout.ranks))
+    memories = [HostMemory(job.spec, layout, host, keeps_state=True) for host in hosts]
+    for host, memory in enumerate(memories):
+        memory.sealed = sealed[host :: len(hosts)]
+    return memories
+
+
+def cut_short(job, cut, generation, sealed):
+    """Returns what its surviving hosts seal."""
+    layout, graph = cut.layout, job.spec.graph
+    memories = memories_for(job, layout, sealed)
+    ranks = [(x.integers.progress, rank) for x in memories for rank in layout.ranks_on(x.host)]
+    enough = (STEP - 1 + cut.part) * graph.leaves * len(graph.uses) * layout.tp
+
+    def is_over():
+        return sum(progress.done(rank) for progress, rank in ranks) >= enough
+
+    def work(host, rank, memory, process):
+        worker, begin = at_the_step(job, layout, memory, process), memory.integers.progress.begin
+
+        def begin_unless_over(rank):
+            if is_over():
+                memory.integers.progress.pause()
+            begin(rank)
+
+        memory.integers.progress.begin = begin_unless_over
+        worker.compute.reduce = lambda *_: threading.Event().wait()
+        if host == cut.wrong:
+            worker.weights()[memory.stage.held[-1].name].reshape(-1).view("u2")[1] ^= 64
+        threading.Thread(target=worker.step, args=[STEP], daemon=True).start()
+        while not (is_over() and all(progress.is_between_terms(x) for progress, x in ranks)):
+            time.sleep(0.01)
+
+    spawn.run_ranks(layout.ranks, memories.__getitem__, work)
+    found = []
+    for memory in (each for each in memories if each.host not in cut.lost):
+        notes = {rank: ledger.read() for rank, ledger in memory.ledgers.items()}
+        sealer = Sealer(job.spec, layout, memory, notes)
+        found += filter(None, (sealer.seal(step, generation) for step in (STEP, STEP + 1)))
+    return found
+
+
+def _through(job, cuts, layout, _):
+    def work(host, rank, memory, process):
+        worker = at_the_step(job, layout, memory, process)
+        parts = [worker.step(step) for step in range(STEP, STEP + 3)]
+        worker.close()
+        return parts
+
+    sealed = []
+    with (  # many buckets, and several parcels for each parameter
+        patch.dict(vars(buckets), {"OWNER_ELEMENTS": 256, "FLOPS_A_MESSAGE": 0}),
+        patch.object(coding, "AT_ONCE", 1000),
+        patch("samebits.training.kept_leaves.sealing.AT_ONCE", 1000),
+    ):
+        for generation, cut in enumerate(cuts, 1):
+            sealed += cut_short(job, cut, generation, sealed)
+        return spawn.run_ranks(layout.ranks, memories_for(job, layout, sealed).__getitem__, work)
+
+
+def leaves_computed(job, cuts, layout):
+    """By `layout` after the cuts, in `STEP` and the next. Their records must be the reference's."""
+    results = run_clean(partial(_through, job, cuts, layout), lambda _: None)
+    trainer, computed = Reference(job), []
+    expected = [trainer.step() for _ in range(STEP + 2)][STEP - 1 :]
+    alike = {"seconds": 0.0, "compute": (), "rows": ()}
+    for parts, right in zip(zip(*results, strict=True), expected, strict=True):
+        total = digest.finish(digest.add_encoded(part.partial_digest for part in parts))
+        assert replace(parts[0].record, digest=total, **alike) == replace(right, **alike)
+        computed.append(sum(parts[0].record.rows) // len(layout.pipeline))
+    return computed[:2]
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_any_layout_finishes_a_step_that_two_others_began(seed):
+    choose = random.Random(seed)
+    job = small_job(seed % 2, ("fp32", "bf16", "int8")[seed % 3])
+    first, second, last = choose.sample(LAYOUTS, 3)
+    cuts = [Cut(first, choose.uniform(0.35, 0.5)), Cut(second, choose.uniform(0.1, 0.4))]
+    assert leaves_computed(job, cuts, last)[0] < job.spec.graph.leaves
+
+
+def test_the_leaf_in_hand_is_computed_again_and_the_finished_ones_are_not():
+    job = sparse_job("integer", seq=4)
+    spanning = layout_of([3, 0, 1], tp=2, micro_batch=1)
+    assert leaves_computed(job, [Cut(LAYOUTS[2], 7.5 / 11)], spanning) == [4, 11]
+
+
+@pytest.mark.parametrize("stages", [False, True])
+def test_with_a_delay_sums_that_were_sent_and_written_over_are_kept_too(stages):
+    job = small_job(delay=1)
+    layout = staged(job, [2, 2, 2], [[0], [1, 2]], tp=2) if stages else LAYOUTS[1]
+    this, following = leaves_computed(job, [Cut(layout, 1.6)], layout if stages else LAYOUTS[0])
+    assert this == 0 and following < job.spec.graph.leaves
+
+
+def test_a_kept_leaf_s_saturation_is_in_the_record():
+    job, layout = line_job(1.0, wild=1e12), layout_of([2, 2], tp=2, micro_batch=1)
+    trainer = Reference(job)
+    assert [trainer.step() for _ in range(STEP)][-1].saturated
+    assert leaves_computed(job, [Cut(layout, 1.0)], LAYOUTS[0])[0] < job.spec.graph.leaves
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_stages_finish_a_step_after_two_losses(seed):
+    choose, job = random.Random(seed), small_job(delay=seed % 2)
+    layout = staged(job, [1] * 6, [[0, 1], [2, 3], [4, 5]])
+    cuts = [Cut(layout, part, lost=(choose.randrange(6),)) for part in (0.6, 0.3)]
+    leaves_computed(job, cuts, staged(job, [1, 2, 1, 1], [[0], [1], [2, 3]]))
+
+
+def test_leaves_that_passed_only_through_survivors_are_not_computed_again():
+    job = small_job()
+    cut = Cut(staged(job, [1, 1, 1], [[0], [1, 2]]), 1.0, lost=(2,))
+    assert 0 < leaves_computed(job, [cut], staged(job, [1, 1], [[0], [1]]))[0] < 11
+
+
+@pytest.mark.parametrize("wrong", [0, 1])
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_one_stage_s_sums_do_not_count_if_another_sent_it_wrong_values(wrong, is_lost):
+    job = small_job()
+    layout = staged(job, [1, 1], [[0], [1]])
+    with pytest.raises(Unavailable, match=f"Stage {1 - wrong} received other values for leaf"):
+        leaves_computed(job, [Cut(layout, 0.6, (wrong,) * is_lost, wrong)], layout)
+
+
+def offer(source, terms, passed=(), stage=0, stages=1, built_on=()):
+    terms = {leaf: bytes([uses]) for leaf, uses in terms.items()}
+    return Offer(source, STEP, built_on, stage, stages, (0,), 7, (0,), terms, dict.fromkeys(passed))
+
+
+def test_an_offer_is_refused_if_any_of_its_terms_is_counted_already():
+    old, new = offer((1, 0), {0: 0b11, 1: 0b01}), offer((2, 0), {1: 0b11}, built_on=((1, 0),))
+    assert usable([old, new, new], {0: 7}) == [new]
+
+
+def test_an_offer_that_the_last_generation_went_without_stays_out():
+    old, new = offer((1, 0), {0: 0b11}), offer((2, 0), {1: 0b11})
+    assert usable([old, new], {0: 7}) == [new]
+
+
+def test_a_leaf_is_not_finished_until_one_generation_has_passed_it_through_all_stages():
+    first = offer((1, 0), {0: 0b10}, [0], stage=0, stages=2)
+    last = offer((2, 1), {0: 0b01}, [0], stage=1, stages=2)
+    assert not combine([last, first], 2).finished
+    assert combine([last, offer((2, 0), {}, [0], stages=2), first], 2).finished == {0}
