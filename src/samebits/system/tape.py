@@ -24,7 +24,8 @@ class Tape:
             return None
         end = start
         for part in size.to_bytes(_LENGTH, "little"), *parts:
-            self._bytes[end : end + len(part)] = part
+            # NumPy lets other threads run while it copies, and touches new pages.
+            self._memory[end : end + len(part)] = np.frombuffer(part, np.uint8)
             end += len(part)
         self._end[0] = end
         return self._bytes[start + _LENGTH : end]

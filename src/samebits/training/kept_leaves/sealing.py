@@ -5,10 +5,8 @@ outboxes, as they were sent.
 """
 
 import math
-import threading
 from collections import defaultdict
 from collections.abc import Iterable
-from functools import partial
 from itertools import chain, compress
 from typing import NamedTuple
 
@@ -80,8 +78,9 @@ class Sealer:
         if not (terms or passed) or any(len(hashes) < layout.tp for hashes in inputs.values()):
             return None
         kernels.configure(layout.isa)  # whose encoder the spot checks know
-        tape = _code(runs)
-        if (coded := tape.records()) is None:
+        tapes = _code(runs)
+        coded = [parcel for tape in tapes for parcel in tape.records() or ()]
+        if len(coded) < len(runs):
             return None
         blocks, copy = blocks_of(self._graph), memory.copies[memory.turn_of(step)]
         weights = sum(offers.weights_hash(copy, blocks[info.name]) for info in stage.held)
@@ -99,7 +98,7 @@ class Sealer:
             inputs=inputs,
             saturated=frozenset(name for name, each in flags.items() if each & quanta.SATURATED),
         )
-        return SealedSums(offer, [*sent, *coded], [tape, *outboxes])
+        return SealedSums(offer, [*sent, *coded], [*tapes, *outboxes])
 
     def _find_sums(
         self, step: int, replicas: list[_Replica], held: Iterable[memoryview]
@@ -178,21 +177,18 @@ class Sealer:
         return runs
 
 
-def _code(runs: list[_Run]) -> Tape:
+def _code(runs: list[_Run]) -> list[Tape]:
     """On all of the host's cores, which have nothing else to do."""
-    most = sum(most_code_bytes(run.label.size) for run in runs)
-    tape = Tape(min(most, int(_FREE_MEMORY_USED * machine.available_memory())))
-    cores = machine.core_count()
-    shares = [runs[at::cores] for at in range(cores)]
-    in_threads(partial(_code_share, tape, threading.Lock()), shares, cores)
-    return tape
+    cores = min(machine.core_count(), len(runs))
+    free = int(_FREE_MEMORY_USED * machine.available_memory())
+    return in_threads(lambda at: _code_share(runs[at::cores], free // cores), range(cores), cores)
 
 
-def _code_share(tape: Tape, lock: threading.Lock, runs: list[_Run]) -> None:
+def _code_share(runs: list[_Run], most_bytes: int) -> Tape:
+    tape = Tape(min(sum(most_code_bytes(run.label.size) for run in runs), most_bytes))
     room, scratch = np.empty(most_code_bytes(AT_ONCE), np.uint8), np.empty(AT_ONCE, np.int32)
     for label, (values, *others) in runs:
         for more in others:
             values = np.add(values, more, out=scratch[: label.size])
-        parts = parcels.pack(label, room[: _native.encode_integers(values, room)].data)
-        with lock:
-            tape.append(*parts)
+        tape.append(*parcels.pack(label, room[: _native.encode_integers(values, room)].data))
+    return tape
