@@ -39,13 +39,22 @@ Three details each close a hole:
 
 - That readers should give code 75 for an intent with no entry. On MinIO a rewind's entry can be forgotten in a loss of power, and `verify` then had no answer at all. An old test showed it.
 - That an intent can be read back like any file. A live leader had deleted it as a loser by then, and `rewind` gave code 75. Three of the simulator's schedules found that.
+- That intents could have a folder of their own. It stayed behind, empty, and three storms counted it as garbage. They are now plain files in `checkpoints/`, which no copy skips as hidden.
 - That the entry must always wait for its intent. If only the checkpoints' disk is full or broken, the finding would end with the job, and the run would go on from wrong weights with no restore at all. So there the entry still goes first.
 
 ## What it leaves
 
 - Amendments have another order: a checkpoint's `run.json` has them before its manifest exists. One that no checkpoint has followed is lost with the log, as steps are.
 - `recover` repeats only voids that files beside the checkpoints show already. Its own choice of a step is in the log alone.
-- A failed self-test, or a step with two results, that has not led to a void has no file of its own beside the checkpoints. A restored log forgets that doubt.
+
+## Evidence that is not yet a void
+
+A failed self-test and a step with two results had no file beside the checkpoints at all, so it took no kill to lose them. In a probe, steps 1 to 4 were unproven, and after a restore none was.
+
+They now have an intent too, which stays until the run has no unproven step. By then a recheck has agreed, or a void's note has taken over. A note for good would make every older log recheck steps that were proven long ago.
+`recover` logs a lost one again, and then deletes it. The new entry has its own intent, so the state needn't remember what was repeated.
+
+A repeated dispute may be of a step that this log lacks, or has from another history. So it doubts all unchecked steps of any machine, even if its own step then agrees.
 
 ## Checked
 

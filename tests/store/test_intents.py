@@ -1,4 +1,4 @@
-"""A void or a rewind that is cut short at each request to the store, with and without a restore."""
+"""Voids, rewinds and evidence that are cut short at each request, with and without a restore."""
 
 import errno
 import itertools
@@ -10,12 +10,16 @@ from msgspec.structs import replace
 
 import samebits
 from samebits.errors import Damaged, Refused, Unavailable
+from samebits.reference.trainer import Reference
 from samebits.store import Retired, Rewound, RunLog, collect_garbage, open_store
 from samebits.store.faults import Fault
-from samebits.store.intents import INTENTS
+from samebits.store.intents import INTENT_PREFIX, intent_names
 from samebits.store.reading import read_whole
+from samebits.store.rechecks import Agreement, Dispute
 from samebits.store.records import entry_name
 from samebits.store.restores import require_consistent
+from samebits.store.self_tests import FailedTest
+from samebits.store.unproven import unproven_steps
 from tests.jobs import small_job
 from tests.store.test_catching_up import BAD_HOSTS
 from tests.store.test_restores import files_of, kept, unchanged
@@ -83,7 +87,7 @@ def traces(store):
     """What any void or rewind has left beside the checkpoints."""
     folders = (f"checkpoints/{name}" for name in store.list("checkpoints"))
     marked = [folder for folder in folders if "voided" in store.files(folder)]
-    return marked + store.files(INTENTS) + store.files("checkpoints/.voids")
+    return marked + intent_names(store) + store.files("checkpoints/.voids")
 
 
 def last_readable_step(store):
@@ -121,7 +125,7 @@ def test_no_cut_and_no_restore_undoes_a_logged_entry(tmp_path, entry, error, old
         took_effect = kept(run) == [1, 2]
         assert took_effect or not (was_logged or traces(store))
         assert state.checks.suspects == (BAD_HOSTS if took_effect and entry.fault else ())
-        assert unchanged(files) and not store.files(INTENTS)
+        assert unchanged(files) and not intent_names(store)
         outcomes.add((was_logged, took_effect))
         if not was_cut:
             break
@@ -162,7 +166,7 @@ def test_a_start_beside_a_live_writer_fences_nobody(store, entry):
     log = with_a_rival(store, lambda: require_consistent(store))
     assert log.append(entry)
     assert (log.state.entries, log.head) == (slot + 1, RunLog(store).head)
-    assert not store.files(INTENTS)
+    assert not intent_names(store)
 
 
 @entries
@@ -203,7 +207,7 @@ def test_if_it_dies_too_its_intent_takes_nothing_back(store, entry):
 
 def test_an_intent_that_is_deleted_before_it_is_read_back_is_no_outage(local):
     def around(method, name, call):
-        if method == "settle" and name.startswith(INTENTS):
+        if method == "settle" and name.startswith(INTENT_PREFIX):
             collect_garbage(local, leader.train(5).log.state)
         return call()
 
@@ -235,11 +239,72 @@ def test_its_steps_are_unproven_until_it_is_finished(local, tmp_path):
     for run in local.url, tmp_path / "fork":
         found = samebits.verify(run)
         assert found.unproven and not found.problems
-    with pytest.raises(Refused, match="unproven: a void or a rewind of step 3 was cut short"):
+    with pytest.raises(Refused, match="unproven: an entry against step 3 was cut short"):
         samebits.export(local.url, tmp_path / "export")
     with pytest.raises(Unavailable, match="was cut short"):
         samebits.backup(local.url, tmp_path / "backup")
     samebits.export(local.url, tmp_path / "export", step=2)
+
+
+FAILED = Retired((), failed=FailedTest(BAD_HOSTS[0], 1, 3, "It failed."))
+DISPUTED = Retired((), disputed=Dispute(4, "It differed.", (("b-1", "b"),)))
+evidence = pytest.mark.parametrize("entry", [FAILED, DISPUTED], ids=["self-test", "dispute"])
+
+
+@evidence
+@pytest.mark.parametrize("older_by", [0, 1, 3])
+def test_no_cut_and_no_restore_forgets_logged_evidence(tmp_path, entry, older_by):
+    slot = trained(open_store(tmp_path / "before")).log.state.entries
+    for request in itertools.count():
+        run = shutil.copytree(tmp_path / "before", tmp_path / str(request))
+        was_cut = cut_short(store := open_store(run), entry, at_request(request))
+        was_logged = RunLog(store).state.entries > slot
+        for _ in range(2 * was_logged):  # The repeated entry must outlast a restore too.
+            cut_log(store, slot - older_by)
+            with pytest.raises((Damaged, Refused), match="samebits recover"):
+                last_readable_step(store)
+            start(run)
+            assert unproven_steps(RunLog(store).state) >= {1, 2, 3}
+            assert samebits.recover(run).changes == ()
+        if not was_cut:
+            break
+    assert was_logged
+
+
+@evidence
+def test_evidence_stays_until_its_steps_are_proven(store, entry):
+    trained(store).append(entry)
+    writer = Writer(store)
+    assert intent_names(store)
+    writer.append(Retired((), agreed=Agreement(1, 4, 4)))
+    collect_garbage(store, writer.log.state)
+    assert not traces(store)
+
+
+@pytest.mark.parametrize("error", [1, 1.5])
+@evidence
+def test_a_restored_run_trains_on_only_from_steps_that_agree(tmp_path, monkeypatch, entry, error):
+    def train(machine, until):
+        monkeypatch.setenv("NODE_NAME", machine)
+        samebits.train_reference(small_job(), run, until=until)
+
+    run, update = tmp_path / "run", Reference._update
+    with monkeypatch.context() as patch:
+        patch.setattr(Reference, "_update", lambda *given: update(*given[:-1], given[-1] * error))
+        train("bad", 3)
+        older = RunLog.open(run).state.entries
+        samebits.fork(run, small_job(), tmp_path / "fork")
+        train("bad", 4)
+    assert RunLog.open(run).append(entry)
+    cut_log(open_store(run), older)
+    assert samebits.verify(tmp_path / "fork").unproven
+    with pytest.raises(Damaged, match="lacks the evidence that"):
+        train("sound", 6)
+    samebits.recover(run, 3)
+    with suppress(samebits.Diverged):
+        train("sound", 6)
+    assert RunLog.open(run).state.step == (6 if error == 1 else 3)
+    assert samebits.verify(run).ok == (error == 1)
 
 
 def test_recover_says_what_it_finished(local):
@@ -252,7 +317,7 @@ def test_recover_says_what_it_finished(local):
 def test_an_emptied_or_damaged_intent_keeps_no_other_out(local, left):
     trained(local)
     assert cut_short(local, REWIND, at_the_entry)
-    local.replace(f"{INTENTS}/{local.files(INTENTS)[0]}", left)
+    local.replace(intent_names(local)[0], left)
     assert cut_short(local, VOID, at_the_entry)
     require_consistent(local)
     assert RunLog(local).state.checks.faults == (FAULT,)

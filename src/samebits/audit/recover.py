@@ -35,9 +35,10 @@ from samebits.store.folders import (
     saved_past_the_log,
 )
 from samebits.store.frozen import Rebuilder, damaged_frozen_shards
-from samebits.store.intents import Outcome, outcome_of, read_intents
+from samebits.store.intents import Outcome, delete_intent, evidence_in, outcome_of, read_intents
 from samebits.store.lease import require_idle
 from samebits.store.links import claim_checkpoints
+from samebits.store.lost_evidence import evidence_intents, in_words, repetition_of
 from samebits.store.records import last_index
 from samebits.store.restores import doubts, newest_with_a_manifest
 from samebits.store.self_description import SelfDescription, intact_description
@@ -99,6 +100,7 @@ def recover(run: Run, step: int | None = None, *, same_amendments: bool = False)
     else:
         changes += _repeat_voids(log, lost)
         changes += _keep_the_log(log, chosen.checkpoint if chosen else None, broken)
+    changes += _repeat_evidence(log)
     changes += _amendments_left_behind(log, passed_over)
     return Recovery(log.state.saved, tuple(changes))
 
@@ -117,7 +119,7 @@ def _restore_files(store: Store, descriptions: Sequence[SelfDescription]) -> Ite
 
 
 def _finish_intents(store: Store) -> Iterator[str]:
-    """Leaves no intent, since one could later mark a checkpoint that this recovery takes up."""
+    """Finishes every intent, since one could later mark a checkpoint that this takes up."""
     for intent in read_intents(store, *Outcome):
         was_pending = outcome_of(store, intent) is Outcome.PENDING
         if not finish_intent(store, intent):
@@ -128,6 +130,16 @@ def _finish_intents(store: Store) -> Iterator[str]:
         if was_pending and isinstance(entry := intent.record.entry, Rewound):
             kind = "void" if entry.fault else "rewind"
             yield f"Finished a {kind} of the steps after {entry.step}. {entry.reason}".strip()
+        elif was_pending and (evidence := evidence_in(intent.record.entry)):
+            yield f"Logged that {in_words(evidence)}."
+
+
+def _repeat_evidence(log: RunLog) -> Iterator[str]:
+    """Logs the lost self-tests and disputes again. Each new entry has an intent of its own."""
+    for intent, entry in evidence_intents(log.store, Outcome.LOST):
+        _append(log, repetition_of(entry, log.state))
+        delete_intent(log.store, intent)
+        yield f"Logged that {in_words(entry)}."
 
 
 def _rebuild_frozen_shards(log: RunLog, found: Sequence[_Found]) -> Iterator[str]:

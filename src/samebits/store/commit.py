@@ -41,6 +41,7 @@ from samebits.store.hashed import CHECKPOINT_FORMAT, encode_hashed
 from samebits.store.intents import Outcome
 from samebits.store.links import claim_checkpoints
 from samebits.store.log import RunLog
+from samebits.store.lost_evidence import delete_settled_evidence
 from samebits.store.records import entry_name, pack_folders, parse
 from samebits.store.retention import is_garbage, to_retire
 from samebits.store.self_description import SelfDescription, description_name, file_names
@@ -169,6 +170,7 @@ def collect_garbage(store: Store, state: RunState, retired: Collection[str] | No
         if retired is None:  # A writer may have died just after its commit, or emptied the mark.
             ours.each(ours.delete, [f"{each.folder}/{PENDING}" for each in state.with_files])
             finish_intents(ours, Outcome.LOGGED, Outcome.OVERTAKEN)
+            delete_settled_evidence(ours, state)
         # A rewind's writer may have been killed, or found the disk full, before its note and marks.
         # Notes cost one listing, so every collection writes them.
         marked = state.voided if retired is None else ()

@@ -1,7 +1,8 @@
-"""Intents: copies of voids' and rewinds' log entries, stored beside the checkpoints beforehand.
+"""Intents: copies of log entries that are stored beside the checkpoints before they are logged.
 
-So wherever its writer dies, no log from a backup can forget such an entry. An intent is deleted
-once the entry's notes and marks are written, or another entry has won its slot.
+Voids, rewinds, failed self-tests and disputes have them. So wherever its writer dies, no log from a
+backup can forget such an entry. An intent is deleted once another entry has won its slot, the
+entry's notes and marks are written, or the steps that it doubts are proven.
 """
 
 from collections.abc import Iterator
@@ -12,12 +13,13 @@ import msgspec
 from msgspec import Struct
 
 from samebits.errors import Damaged, Refused, Unavailable
+from samebits.store.entries import Entry, Retired
 from samebits.store.files import Store, read_twice
 from samebits.store.folders import Folder
 from samebits.store.hashed import decode_hashed, encode_hashed
 from samebits.store.records import Record, entry_name, read_record
 
-INTENTS = "checkpoints/.intents"
+INTENT_PREFIX = "checkpoints/intent-"
 
 
 class Intent(Struct, frozen=True):
@@ -41,9 +43,19 @@ class Outcome(Enum):
     LOST = auto()  # The log no longer leads to its slot, so it may have taken effect.
 
 
+def evidence_in(entry: Entry) -> Retired | None:
+    """The entry, if it tells of a failed self-test or a disputed step."""
+    return entry if isinstance(entry, Retired) and (entry.failed or entry.disputed) else None
+
+
 def intent_name(head: str) -> str:
     """Only one intent can follow the entry whose hash is `head`."""
-    return f"{INTENTS}/{head}.json"
+    return f"{INTENT_PREFIX}{head}.json"
+
+
+def intent_names(store: Store) -> list[str]:
+    names = (f"checkpoints/{name}" for name in store.files("checkpoints"))
+    return [name for name in names if name.startswith(INTENT_PREFIX)]
 
 
 def is_taken(store: Store, index: int) -> bool:
@@ -96,10 +108,10 @@ def read_intent(store: Store, name: str) -> Intent | None:
 
 
 def read_intents(store: Store, *outcomes: Outcome) -> Iterator[Intent]:
-    """The store's intents that have one of these outcomes."""
-    for name in store.files(INTENTS):
-        intent = read_intent(store, f"{INTENTS}/{name}")
-        if intent and outcome_of(store, intent) in outcomes:
+    """The store's intents that have one of these outcomes, in the order of their slots."""
+    intents = [read_intent(store, name) for name in intent_names(store)]
+    for intent in sorted(filter(None, intents), key=lambda each: each.record.index):
+        if outcome_of(store, intent) in outcomes:
             yield intent
 
 

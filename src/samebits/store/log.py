@@ -36,7 +36,14 @@ from samebits.store.files import MAX_DOCUMENT_BYTES, Store, open_store
 from samebits.store.folders import Folder, has_all_files, is_pending, list_folders
 from samebits.store.hashed import encode_hashed
 from samebits.store.holes import missing_entries
-from samebits.store.intents import Intent, Outcome, delete_intent, intent_name, read_intent
+from samebits.store.intents import (
+    Intent,
+    Outcome,
+    delete_intent,
+    evidence_in,
+    intent_name,
+    read_intent,
+)
 from samebits.store.links import claim_checkpoints, note_mount, note_own_folder
 from samebits.store.records import (
     STATE_EVERY,
@@ -133,6 +140,8 @@ class RunLog:
             # Listed before the run can save anew.
             voided = [folder for folder in list_folders(self.store) if folder.step > entry.step]
             intent = write_intent(self.store, ours, voided)
+        elif evidence_in(entry):
+            intent = write_intent(self.store, ours, [])
         record = _claim(self.store, ours)
         if record is None:
             if intent:
@@ -143,12 +152,12 @@ class RunLog:
                 self._unmark(f"{saved.folder}/{PENDING}")
         self._accept(record)
         self._written = record.hash
-        if intent or voided or (isinstance(entry, Rewound) and entry.fault):
+        if isinstance(entry, Rewound) and (intent or voided or entry.fault):
             self._mark_voided(voided, intent)
         return True
 
     def _finish_earlier_intent(self) -> None:
-        """Gives the next slot to a void or a rewind that may have had it before a restore."""
+        """Gives the next slot to an intent's entry, which may have had it before a restore."""
         if intent := read_intent(self.store, intent_name(self.head)):
             finish_intent(self.store, intent)
 

@@ -19,7 +19,9 @@ from samebits.store.entries import (
 )
 from samebits.store.faults import Fault
 from samebits.store.folders import checkpoint_in, is_marked_wrong, list_folders
+from samebits.store.intents import Outcome
 from samebits.store.log import RunLog
+from samebits.store.lost_evidence import unlogged_evidence
 from samebits.store.unproven import why_unproven
 from samebits.store.void_notes import has_fault, lost_faults, noted_faults
 
@@ -101,7 +103,9 @@ def doubt_about_rewound(log: RunLog, head: str, checkpoint: Checkpoint) -> str |
 
 
 def _noted_doubt(log: RunLog, head: str, origin: Checkpoint, descent: Descent | None) -> str | None:
-    """The same for a parent whose log was restored, by the notes of its voids."""
+    """The same for a parent whose log was restored, by its intents and the notes of its voids."""
+    if evidence := unlogged_evidence(log.store, Outcome.PENDING, Outcome.LOST):
+        return f"{evidence}, which its log lacks."
     faults = list(noted_faults(log.store, descent, origin.step)) if descent else []
     lost = [
         fault

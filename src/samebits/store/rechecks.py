@@ -32,6 +32,7 @@ class Dispute(Struct, frozen=True):
     `places` has the name and hostname of each host with ranks in that redo, in order, and `idle`
     the names of the others. `flips` counts how often these same hosts have changed their result.
     Once the `difference` is `confirmed`, the log's result is the wrong one.
+    `recover` has `repeated` one that a restored log lacked, which may be of another history's step.
     """
 
     step: Count
@@ -41,6 +42,7 @@ class Dispute(Struct, frozen=True):
     agreed: bool = False  # if that redo gave the log's result, and an earlier one the difference
     flips: Count = 0
     confirmed: bool = False
+    repeated: bool = False
 
     @property
     def hosts(self) -> set[str]:

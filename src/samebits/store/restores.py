@@ -1,6 +1,6 @@
 """Checks that a run's log and its checkpoints agree, as after a restore they may not.
 
-Readers never change the log, and a start only finishes a void or a rewind that was cut short.
+Readers never change the log, and a start only finishes an intent that was cut short.
 `samebits recover` does the rest.
 """
 
@@ -17,8 +17,10 @@ from samebits.store.folders import has_all_files, saved_past_the_log
 from samebits.store.intents import Outcome, read_intents
 from samebits.store.links import claim_checkpoints
 from samebits.store.log import RunLog
+from samebits.store.lost_evidence import unlogged_evidence
 from samebits.store.self_description import intact_description
 from samebits.store.splices import splice_in
+from samebits.store.unproven import why_unproven
 from samebits.store.void_notes import finish_intents, lost_faults
 
 _LOOKS = 3
@@ -75,18 +77,18 @@ def require_not_voided(store: Store, state: RunState, checkpoint: Checkpoint) ->
 
 
 def pending_rewind(store: Store, step: int) -> str | None:
-    """Tells of a void or a rewind of `step` whose intent is stored, and whose entry is not.
+    """Tells of an intent that takes back or doubts `step`, and whose entry is not yet logged.
 
     It first waits a moment for that entry, since the writer may be alive.
     """
     for _ in range(_INTENT_LOOKS):
         after = (intent.record.state for intent in read_intents(store, Outcome.PENDING))
-        if all(state.step >= step for state in after if state):
+        if not any(state.step < step or why_unproven(state, step) for state in after if state):
             return None
         time.sleep(_LOOK_SECONDS)
     return (
-        f"a void or a rewind of step {step} was cut short. The job's next start finishes it, and "
-        "so does `samebits recover`."
+        f"an entry against step {step} was cut short. The job's next start finishes it, and so "
+        "does `samebits recover`."
     )
 
 
@@ -121,6 +123,8 @@ def _lost_voids(
     for fault in lost_faults(store, state, checkpoint):
         if fault.apart or fault.kept < step or step == state.step:
             yield f"lacks a void of the steps after {fault.kept}: {fault.text}"
+    if evidence := unlogged_evidence(store, Outcome.LOST):
+        yield f"lacks the evidence that {evidence}."
     if checkpoint and _is_given_up(store, checkpoint):
         yield f"lacks a rewind that gave up the checkpoint of step {checkpoint.step}."
 

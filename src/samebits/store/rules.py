@@ -172,7 +172,8 @@ def _note_recheck(state: RunState, entry: Retired) -> RunState:
             agreed = replace(agreed, machines=state.current.workers)
         state = replace(state, rechecks=state.rechecks.after_agreement(agreed))
     if disputed := entry.disputed:
-        _require(disputed.step <= state.step, f"step {disputed.step} is not committed")
+        is_committed = disputed.step <= state.step
+        _require(is_committed or disputed.repeated, f"step {disputed.step} is not committed")
         state = replace(state, rechecks=state.rechecks.after_dispute(disputed))
     return state
 

@@ -104,7 +104,8 @@ def _suspects(state: RunState) -> set[str] | None:
     """Their hostnames, or None if any machine may be the wrong one."""
     hostnames = {host.hostname for void in open_voids(state) for host in void.hosts}
     dispute = state.rechecks.dispute
-    is_undecided = disputed_step(state) or (dispute and dispute.step > state.step)
+    is_elsewhere = dispute and (dispute.repeated or dispute.step > state.step)
+    is_undecided = disputed_step(state) or is_elsewhere
     if is_undecided or (open_voids(state) and not hostnames):
         return None
     hostnames.update(test.host.hostname for test in state.self_tests.failed)

@@ -25,6 +25,7 @@ from samebits.store.intents import (
     Outcome,
     claim_intent,
     delete_intent,
+    evidence_in,
     is_taken,
     outcome_of,
     read_intents,
@@ -68,7 +69,7 @@ def own_folders(store: Store, folders: Iterable[Folder]) -> list[Folder] | None:
 
 
 def write_intent(store: Store, record: Record, folders: Sequence[Folder]) -> Intent | None:
-    """Stores the intent of a void or a rewind. If another has the slot first, it finishes that.
+    """Stores the intent of a record. If another has the slot first, it finishes that.
 
     A disk of checkpoints that is full, or fails apart from the log's, must not keep a void out of
     the log, since the finding would then end with the job. The entry is its only record until a
@@ -106,6 +107,8 @@ def finish_intent(store: Store, intent: Intent) -> bool:
     if outcome is Outcome.PENDING:  # The store has just lost the slot's entry.
         return False
     if outcome is not Outcome.OVERTAKEN:
+        if evidence_in(record.entry):  # `lost_evidence` says when that may go.
+            return True
         notes = list(_notes_of([intent]))
         if not mark_voided(store, own, record.state, notes):
             return False

@@ -6,7 +6,7 @@ from functools import partial
 
 import pytest
 
-from samebits.store.intents import INTENTS
+from samebits.store.intents import intent_names
 from samebits.store.void_notes import NOTES
 from tests.cluster.protocol.test_wrong_hosts import checked
 from tests.cluster.simulation.scenes import TIMEOUT, goes_on_undisturbed, pick
@@ -52,7 +52,7 @@ def test_the_job_logs_one_void_and_goes_on_without_the_host(fault):
         world.run(6 * TIMEOUT)
         assert len(world.promises.faults) == 1 and world.promises.barred == {bad.address}
         assert not world.promises.wrong_steps and goes_on_undisturbed(world, TIMEOUT)
-        assert len(world.store.files(NOTES)) == 1 and not world.store.files(INTENTS)
+        assert len(world.store.files(NOTES)) == 1 and not intent_names(world.store)
         if not struck:
             break
     assert request > 10

@@ -1,0 +1,52 @@
+"""Failed self-tests and disputed steps that a restored log lacks.
+
+Their entries have no note. Instead each keeps its intent until the run has no unproven step.
+"""
+
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from samebits.store.entries import Retired, RunState
+from samebits.store.files import Store
+from samebits.store.intents import Intent, Outcome, delete_intent, evidence_in, read_intents
+from samebits.store.unproven import why_unproven
+
+
+def evidence_intents(store: Store, *outcomes: Outcome) -> Iterator[tuple[Intent, Retired]]:
+    """The intents with these outcomes that hold evidence, each with its entry."""
+    for intent in read_intents(store, *outcomes):
+        if entry := evidence_in(intent.record.entry):
+            yield intent, entry
+
+
+def unlogged_evidence(store: Store, *outcomes: Outcome) -> str | None:
+    """What the first of those found, if there is one."""
+    return next((in_words(entry) for _, entry in evidence_intents(store, *outcomes)), None)
+
+
+def in_words(entry: Retired) -> str:
+    findings = []
+    if entry.failed:
+        findings.append(f"{entry.failed.host.hostname} failed a self-test")
+    if entry.disputed:
+        findings.append(f"step {entry.disputed.step} had two results")
+    return " and ".join(findings)
+
+
+def repetition_of(entry: Retired, state: RunState) -> Retired:
+    """The entry that gives a restored log this evidence. It voids nothing before a recheck."""
+    test, dispute = entry.failed, entry.disputed
+    if test:
+        generation = min(test.generation, state.generation)
+        test = replace(test, generation=generation, step=min(test.step, state.saved))
+    if dispute:
+        dispute = replace(dispute, places=(), idle=(), agreed=False, confirmed=False, repeated=True)
+    return Retired((), failed=test, disputed=dispute)
+
+
+def delete_settled_evidence(store: Store, state: RunState) -> None:
+    """Deletes the intents of the evidence in this state's log, unless it has an unproven step."""
+    for intent, _ in evidence_intents(store, Outcome.LOGGED):
+        if intent.record.index < state.entries and not why_unproven(state, state.step):
+            delete_intent(store, intent)
