@@ -244,6 +244,11 @@ class Graph(Data, frozen=True, dict=True):
         """The memory of programs that were planned, which choosing a layout asks for often."""
         return {}
 
+    @cached_property
+    def known_cuts(self) -> list[tuple[int, tuple[int, ...], tuple[int, ...]]]:
+        """The legal cuts, once `Cuts` has found them."""
+        return []
+
     def check_degree(self, tp: int) -> None:
         """Raises Refused, naming a layer, unless `tp` ranks can split this model."""
         if tp in self.degrees:

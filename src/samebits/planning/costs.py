@@ -111,6 +111,7 @@ class CostModel:
         self.assignment = BatchAssignment.even(layout, spec.graph.leaves)
         self._ramp = [BatchAssignment.even(layout, leaves) for leaves in spec.ramp_leaves]
         self.homes = whole_matrices.homes(spec, layout, stages)
+        self._known_homes: dict[tuple[object, ...], int] = {}
         self._matrix_bytes = [2 * sum(math.prod(x.shape) for x in each) for each in self.homes]
         hosts = range(len(layout.ranks))
         self.hosts = [host for host in hosts if layout.ranks[host]]  # those in use
@@ -150,7 +151,7 @@ class CostModel:
         gradients, activations, exchange = for_sums(host)
         if owned < 1:
             exchange += owned * sizes.owned_copy
-        exchange += whole_matrices.home_bytes(self.homes[host], layout, host)
+        exchange += self._home_bytes(host)
         exchange += self.matrix_traffic(host)[0]
         # A host touches only its own ranks' slices of the weights.
         unread = sizes.split * (1 - len(self._tp_ranks[host]) / layout.tp)
@@ -168,6 +169,14 @@ class CostModel:
         tables = sizes.held_tables + int(owned * sizes.owned_tables)
         page_tables = tensors.total // overhead.PAGE_TABLES
         return tensors._replace(processes=self._overhead.on(host) + tables + page_tables)
+
+    def _home_bytes(self, host: int) -> int:
+        """Many hosts have the same shapes, and with experts each has hundreds."""
+        layout, matrices = self.layout, self.homes[host]
+        key = layout.ranks[host], layout.threads[host], *(matrix.shape for matrix in matrices)
+        if key not in self._known_homes:
+            self._known_homes[key] = whole_matrices.home_bytes(matrices, layout, host)
+        return self._known_homes[key]
 
     def _for_integer_sums(self, host: int) -> tuple[int, int, float]:
         """The bytes of the host's gradients, of its activations, and of sums on their way."""

@@ -30,6 +30,7 @@ MOST_STAGES = 32  # that are tried, unless the user asks for more
 MOST_FITTED = 4  # divisions, for which the sizes are worked out exactly
 MOST_ROUNDS = 3  # of correcting the rough sizes
 MEMORY_STEP = 1.25  # the ratio between two classes of hosts
+SMALLEST_ZONE = 0.4  # that gets a stage of its own, as a part of a usual stage's hosts
 NEARBY = 2  # A running job first tries up to so many stages more or fewer, and half as many.
 ESTIMATES_ERROR = 1.06  # At a job's start, a simulated step picks among divisions this close.
 
@@ -149,8 +150,9 @@ class PipelineSearch:
         self._fitted[division] = _Fitted(max(-min(free), 0), seconds, costs)
 
     def _with_joiners(self, division: Division) -> Division:
-        """Each host without a stage goes where it helps most. A small one may help nowhere.
+        """Each host without a stage goes where it helps most in its zone.
 
+        A small one may help nowhere, and then gets no ranks.
         A stage that has lost all its hosts takes a joiner, or else one from the largest stage.
         """
         placed = set().union(*division.groups)
@@ -160,8 +162,10 @@ class PipelineSearch:
             largest = max(division.groups, key=len)
             if not hosts and (joiners or len(largest) > 1):
                 division = division.with_host(joiners.pop(0) if joiners else largest[-1], stage)
+        zones = self._main_zones(division)
         for host in joiners:
-            options = [division.with_host(host, stage) for stage in range(len(division.groups))]
+            stages = self._stages_for(host, zones, range(len(zones)))
+            options = [division.with_host(host, stage) for stage in stages]
             options += [] if host in usual else [division]
             division = min(options, key=self._estimator.seconds)
         return division
@@ -186,33 +190,38 @@ class PipelineSearch:
         return division
 
     def _single_moves(self, division: Division) -> Iterator[Division]:
-        """One host of each kind goes to the neediest stage of all, or of its zone.
-
-        From the least needy stage, it may go to any.
-        """
-        ranked = self._estimator.neediest_first(division)
-        zones = [mode(self._hosts[x].zone for x in hosts) for hosts in division.groups]
-        in_zone = {zones[stage]: stage for stage in reversed(ranked)}
+        """A host of each kind goes to its zone's neediest stage, or from the least needy to any."""
+        ranked, zones = self._estimator.neediest_first(division), self._main_zones(division)
         for stage, hosts in enumerate(division.groups):
             stayers = self._moves.stayers[stage]
             # The last of a kind moves, so one that is new here goes before one that isn't.
             movers = sorted(hosts, key=stayers.__contains__, reverse=True) if hosts[1:] else ()
             kinds = {(self._hosts[x].zone, self._estimator.speed(x)): x for x in movers}
-            for (zone, _), host in kinds.items():
-                targets = ranked if stage == ranked[-1] else [ranked[0], in_zone.get(zone, stage)]
-                for target in set(targets) - {stage}:
+            for host in kinds.values():
+                targets = self._stages_for(host, zones, ranked)
+                for target in set(targets if stage == targets[-1] else targets[:1]) - {stage}:
                     yield division.with_host(host, target)
 
+    def _main_zones(self, division: Division) -> list[str]:
+        return [mode([self._hosts[x].zone for x in hosts] or [""]) for hosts in division.groups]
+
+    def _stages_for(self, host: int, zones: Sequence[str], stages: Sequence[int]) -> Sequence[int]:
+        """Those in the host's zone, or all if it has none."""
+        return [stage for stage in stages if zones[stage] == self._hosts[host].zone] or stages
+
     def _divisions(self, hosts: Sequence[int], counts: Iterable[int]) -> Iterator[Division]:
-        """For each number of stages an even division, and one that keeps each within a zone."""
+        """One for each number of stages. Each stage lies in one zone, but the largest zone takes in
+        the hosts of those that are too small for a stage."""
         lined_up = self._line_up(hosts)
         zones = [list(run) for _, run in groupby(lined_up, lambda host: self._hosts[host].zone)]
-        for stages in counts:
-            if stages <= len(hosts):
-                yield self._estimator.cut(self._runs(lined_up, stages))
-            if 1 < len(zones) <= stages <= len(hosts):
-                runs = map(self._runs, zones, self._stages_by_zone(zones, stages))
-                yield self._estimator.cut(list(chain(*runs)))
+        largest, *others = sorted(zones, key=len, reverse=True)
+        for stages in (each for each in counts if each <= len(hosts)):
+            least = SMALLEST_ZONE * len(hosts) / stages
+            large = [largest, *(zone for zone in others[: stages - 1] if len(zone) >= least)]
+            guests = [host for zone in others[len(large) - 1 :] for host in zone]
+            own = [zone + guests * (zone is largest) for zone in zones if zone in large]
+            runs = map(self._runs, own, self._stages_by_zone(own, stages))
+            yield self._estimator.cut(list(chain(*runs)))
 
     def _line_up(self, hosts: Sequence[int]) -> list[int]:
         """Zone by zone. A stage's tightest host limits it, so like also goes with like.
