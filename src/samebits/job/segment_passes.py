@@ -12,6 +12,7 @@ from samebits.calls.group import Alone
 from samebits.graph.cuts import Cuts, Segment
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
+from samebits.models.arrays import in_c_order
 from samebits.nn.purity import without_collections
 from samebits.results import metrics
 from samebits.runtime.program import Forward, Program
@@ -90,7 +91,7 @@ def _weights(graph: Graph, segment: Segment, rows_of: RowsOf) -> dict[str, Array
             rows = rows_of(info)
             if info.shape != rows.shape:
                 rows = np.concatenate([rows, np.zeros(info.shape, rows.dtype)[info.rows :]])
-            weights[info.name] = np.require(rows, np.float32, ("C", "ALIGNED"))
+            weights[info.name] = np.require(in_c_order(rows), np.float32, ("C", "ALIGNED"))
     return weights
 
 

@@ -87,10 +87,10 @@ def _is_quantized(value: Any) -> bool:
 def _pieces(array: NDArray[Any]) -> tuple[int, Iterator[NDArray[Any]]]:
     array = np.atleast_1d(array)
     rows = max(1, _PIECE_BYTES // max(1, array.itemsize * math.prod(array.shape[1:])))
-    return rows, (_in_c_order(array[at : at + rows]) for at in range(0, len(array), rows))
+    return rows, (in_c_order(array[at : at + rows]) for at in range(0, len(array), rows))
 
 
-def _in_c_order(array: NDArray[Any]) -> NDArray[Any]:
+def in_c_order(array: NDArray[Any]) -> NDArray[Any]:
     return array if array.flags.c_contiguous else transposed(array.T)
 
 
