@@ -8,6 +8,17 @@ INLINE Operand positions(const Array *x, long b, long h, long from, long count) 
     return (Operand){at, count, x->size[3], x->step[1], x->step[3], x->half};
 }
 
+// Copies a float for each of a block's `count` queries. They lie `step` bytes apart in `x`.
+INLINE void move_lanes(Line *line, const Array *x, long b, long h, long first, long count,
+                       long step, int stores) {
+    char *at = x->at + b * x->step[0] + first * x->step[1] + h * x->step[2];
+    for (long i = 0; i < (stores ? count : BLOCK); i++) {
+        float *lane = (float *)line + i, *value = (float *)(at + min(i, count - 1) * step);
+        if (stores) *value = *lane + 0.0f;
+        else *lane = *value;
+    }
+}
+
 // Takes `floats` of working memory at `*at`.
 INLINE void *carve(uintptr_t *at, long floats) {
     void *part = (void *)*at;
@@ -42,7 +53,9 @@ INLINE int attend(const Job *job, int backward, Mode mode) {
     const long first_head = job->integer[FIRST_HEAD] + job->start['H' - 'A'];
     const long widest = max(SIZE('D'), SIZE('E')); // keys and values get equal room
     Kept band[BAND_BLOCKS];
+    Line sinks;
     Head head = {
+        .sinks = x[SINKS].at ? &sinks : NULL,
         .mode = mode,
         .uncached = capacity > CACHED_KEYS,
         .causal = job->integer[CAUSAL],
@@ -81,9 +94,14 @@ INLINE int attend(const Job *job, int backward, Mode mode) {
                 head.position = offset + first;
                 const long nth = backward ? first / BLOCK % BAND_BLOCKS : 0;
                 aim(&head, &band[nth].sight, job, b, first, q.width, keys);
+                if (head.sinks)
+                    move_lanes(&sinks, &x[SINKS], b, h, first, q.width, x[SINKS].step[1], 0);
                 if (backward) {
                     Operand d_out = positions(&x[D_OUT], b, h, first, q.width);
                     backward_block(head, band + nth, out, q, d_out);
+                    const Array *d_sinks = &x[D_SINKS];
+                    if (head.sinks && d_sinks->at)
+                        move_lanes(&sinks, d_sinks, b, h, first, q.width, d_sinks->step[1], 1);
                     if (nth == BAND_BLOCKS - 1 || first + BLOCK >= length)
                         sum_over_queries(&head, band, nth + 1);
                     continue;
@@ -93,6 +111,8 @@ INLINE int attend(const Job *job, int backward, Mode mode) {
                     q.line_step = x[QUERY].step[2];
                     out.line_step = x[OUT].step[2];
                     q.width = out.width = min(sharing, BLOCK);
+                    if (head.sinks)
+                        move_lanes(&sinks, &x[SINKS], b, h, 0, q.width, x[SINKS].step[2], 0);
                     h += q.width - 1;
                 }
                 Line inverse = exponentiate(head, score(head, q, 0), NULL);

@@ -15,8 +15,8 @@ enum {
     CACHED_KEYS = 512,     // with more, a head's buffers outgrow the second-level cache,
     SOON = 3 * TILE_ROWS,  // and are asked for so many keys ahead
 };
-enum { OUT, QUERY, KEY, VALUE, SEEDS, STARTS, STOPS, VISIBLE, OFFSETS }; // the arrays
-enum { D_KEY = OFFSETS, D_VALUE, D_OUT };
+enum { OUT, QUERY, KEY, VALUE, SEEDS, STARTS, STOPS, VISIBLE, SINKS, OFFSETS }; // the arrays
+enum { D_KEY = OFFSETS, D_VALUE, D_OUT, D_SINKS };
 
 #define QUERIES(j) UNROLLED(j, TILE_VECTORS) // a Line has a value for each query of a block
 
@@ -38,6 +38,7 @@ typedef struct {
     float scale, kept;
     int32_t drop_under;
     const uint32_t *seed; // NULL without dropout
+    Line *sinks;          // NULL, or the block's sinks. They become e, then their gradient.
     const Sight *sight;
     long position; // of the block's first query
     long from, to; // the keys that the block sees. Scores begin at `from`, the start of a tile.
@@ -205,10 +206,22 @@ INLINE void put_words(Line *words, long key, const Line *x, Mode mode) {
     }
 }
 
+// Turns the sinks into their e. Not inlined, so that attention without sinks keeps its registers.
+static __attribute__((noinline)) void exponentiate_sinks(Line *sinks, Line top, float scale) {
+    Floats x[FEW][TILE_VECTORS];
+    CELLS(i, j, FEW) x[i][j] = (sinks->at[j] - top.at[j]) * scale;
+    exp_together(*x, SOFTMAX_FLOOR);
+    QUERIES(j) sinks->at[j] = x[0][j];
+}
+
 // Turns scores into e = exp((score - top) * scale), and returns 1 / their sum in key order. With
 // `dots`, also takes the chain of e times the d_probs. Without, leaves e dropped and as words.
 INLINE Line exponentiate(Head head, Line top, Line *dots) {
     Line sum = {0}, e[FEW], *scores = head.scores;
+    if (head.sinks) {
+        QUERIES(j) top.at[j] = maximum(head.sinks->at[j], top.at[j]);
+        exponentiate_sinks(head.sinks, top, head.scale);
+    }
     for (long key = 0; key < round_up(head.to - head.from, TILE_ROWS); key += FEW) {
         Floats x[FEW][TILE_VECTORS];
         CELLS(i, j, FEW) x[i][j] = (scores[key + i].at[j] - top.at[j]) * head.scale;
@@ -227,6 +240,7 @@ INLINE Line exponentiate(Head head, Line top, Line *dots) {
         put_words(scores, key, e, dots ? AS_IS : head.mode);
     }
     QUERIES(j) {
+        if (head.sinks) sum.at[j] += head.sinks->at[j];
         Mask any = head.sight->start.at[j] < head.sight->stop.at[j]; // else it gives zeros
         sum.at[j] = (Floats)((Mask)(1 / sum.at[j]) & any);
     }
@@ -414,6 +428,8 @@ INLINE void backward_block(Head head, Kept *kept, Operand dq, Operand q, Operand
     score(head, d_out, 1);
     Line inverse = exponentiate(head, top, &mean);
     QUERIES(j) mean.at[j] *= inverse.at[j];
+    if (head.sinks)
+        QUERIES(j) head.sinks->at[j] = head.sinks->at[j] * inverse.at[j] * mean.at[j] * -head.scale;
     for (long at = 0; at < round_up(head.to - head.from, TILE_ROWS); at += FEW) {
         CELLS(i, j, FEW) p[i].at[j] = head.scores[at + i].at[j] * inverse.at[j];
         CELLS(i, j, FEW)

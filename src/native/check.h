@@ -94,7 +94,7 @@ static const char *check_values(int kernel, const Job *job) {
         NEED(n[GROUP] > 0 && n[FIRST_HEAD] >= 0, "the group or the first head is out of range");
         NEED(n[FIRST_HEAD] + SIZE('H') <= n[GROUP] * SIZE('G'), "a query head has no key head");
         if (kernel == KERNEL_attention && n[CAUSAL])
-            NEED(spare_keys >= 0 && all_within(&job->array[8], spare_keys), "past the last key");
+            NEED(spare_keys >= 0 && all_within(&job->array[9], spare_keys), "past the last key");
     } else if (kernel == KERNEL_delta_rule || kernel == KERNEL_delta_rule_backward) {
         NEED(SIZE('R') && SIZE('W') % SIZE('R') == 0, "the value heads don't divide the values");
         NEED(SIZE('Z') < 0 || SIZE('Z') == SIZE('K') * (SIZE('W') / SIZE('R')),

@@ -45,9 +45,10 @@ typedef struct {
     X(norm, "!x:RC f:RC f:C ?f:C", 1, 1, "R")                                                      \
     X(norm_backward, "!x:RC !f:RC f:RC f:RC f:C ?f:RC", 1, 1, "R")                                 \
     X(rotary, "!x:RHD f:RHD f:PE f:PE ~i:R", 1, 0, "R")                                            \
-    X(attention, "!x:BTHE x:BTHD x:BSGD x:BSGE ?~i:BH ?~i:BT ?~i:BT ?~i:BS ?~i:B", 5, 2, "BH")     \
+    X(attention, "!x:BTHE x:BTHD x:BSGD x:BSGE ?~i:BH ?~i:BT ?~i:BT ?~i:BS ?f:BTH "               \
+                 "?~i:B", 5, 2, "BH")                                                              \
     X(attention_backward, "!x:BTHD x:BTHD x:BTGD x:BTGE ?~i:BH ?~i:BT ?~i:BT ?~i:BT "              \
-                          "!x:BTHD !x:BTHE x:BTHE", 5, 2, "BH")                                    \
+                          "?f:BTH !x:BTHD !x:BTHE x:BTHE !?f:BTH", 5, 2, "BH")                     \
     X(causal_conv, "!f:BTC f:BTC f:WC ~i:BT", 0, 0, "BC")                                          \
     X(causal_conv_backward, "!f:BTC f:BTC f:WC ~i:BT !f:BWC f:BTC", 0, 0, "BC")                    \
     X(delta_rule, "!f:BTGW f:BTGK f:BTGK f:BTGW f:BTGR f:BTGR ~i:BT !?f:BTGW !?f:BGRZ", 0, 0, "BG")\

@@ -29,13 +29,16 @@ def test_every_kernel_equals_the_oracle(name, special):
 
 
 @pytest.mark.parametrize("name", ["attention", "attention_backward"])
-def test_masked_attention_equals_the_oracle(name):
+@pytest.mark.parametrize("with_sinks", [False, True])
+def test_masked_attention_equals_the_oracle(name, with_sinks):
     def case(d):
         arguments = CASES[name](d)
         batch, length = arguments[0].shape[:2]
         keys = arguments[2 if name == "attention" else 5].shape[1]
         spans = d.choice(None, np.sort(d.indices(-5, keys + 5, 2, batch, length), 0))
-        return *arguments, spans, d.choice(None, d.indices(0, d.choice(2, 9), batch, keys))
+        visible = d.choice(None, d.indices(0, d.choice(2, 9), batch, keys))
+        count = with_sinks * (1 if name == "attention" else 2)  # the sinks, and their gradient
+        return *arguments, spans, visible, *(d.f32(*arguments[0].shape[:3]) for _ in range(count))
 
     for seed in range(60):
         largest = 150 if seed % 10 == 0 else 50  # Backward has several bands in the longer ones.

@@ -267,15 +267,17 @@ def attention(
     seeds: Array | None = None,
     spans: Array | None = None,
     visible: Array | None = None,
+    sinks: Array | None = None,
 ) -> Call:
     """Queries [B, T, H, D] against keys [B, S, G, D] and values [B, S, G, E].
 
     Query head h uses key head (first + h) // group. Query t of sequence b is at position
     offsets[b] + t, so k and v may be a cache. With seeds[B, H], probabilities are dropped.
     It sees only the keys j from spans[0, b, t] up to spans[1, b, t] whose visible[b, j] is not 0.
+    sinks[B, T, H] are the unscaled scores of one more key, which has no value.
     """
     under, kept = oracle.dropout_rule(dropout)
-    arrays = (out, q, k, v, seeds, *_limits(spans), visible, offsets)
+    arrays = (out, q, k, v, seeds, *_limits(spans), visible, sinks, offsets)
     return _bind("attention", arrays, (group, first, operands, causal, under), (scale, kept))
 
 
@@ -297,10 +299,12 @@ def attention_backward(
     seeds: Array | None = None,
     spans: Array | None = None,
     visible: Array | None = None,
+    sinks: Array | None = None,
+    dsinks: Array | None = None,
 ) -> Call:
     """dk and dv have a head for each query head, for the caller to add by the tree."""
     under, kept = oracle.dropout_rule(dropout)
-    arrays = (dq, q, k, v, seeds, *_limits(spans), visible, dk, dv, dout)
+    arrays = (dq, q, k, v, seeds, *_limits(spans), visible, sinks, dk, dv, dout, dsinks)
     return _bind(
         "attention_backward", arrays, (group, first, operands, causal, under), (scale, kept)
     )

@@ -249,12 +249,17 @@ def _seen(
     return seen
 
 
-def _exponentials(q: Array, k: Array, seen: Array, scale: float) -> tuple[Array, Array]:
-    """A softmax's numerators, and the reciprocal of their sum in key order."""
+def _exponentials(
+    q: Array, k: Array, seen: Array, scale: float, sinks: Array | None
+) -> tuple[Array, Array, Array]:
+    """A softmax's numerators for the keys and for any sinks, and the reciprocal of their sum."""
     scores = np.where(seen, chain(q, k.mT), F32(-np.inf))
+    if sinks is not None:
+        scores = np.concatenate([scores, sinks.T[..., None]], -1)
     e = exp((scores - largest(scores)) * F32(scale), SOFTMAX_FLOOR)
     inverse = 1 / chain(e, np.ones((e.shape[-1], 1), F32))
-    return e, np.where(seen.any(1, keepdims=True), inverse, _ZERO)
+    of_keys, of_sinks = np.split(e, [seen.shape[1]], -1)
+    return of_keys, of_sinks, np.where(seen.any(1, keepdims=True), inverse, _ZERO)
 
 
 @_quiet
@@ -273,6 +278,7 @@ def attention(
     seeds: Array | None = None,
     spans: Array | None = None,
     visible: Array | None = None,
+    sinks: Array | None = None,
 ) -> None:
     heads = np.arange(q.shape[2])
     for b in range(len(q)):
@@ -280,7 +286,8 @@ def attention(
         keys = np.arange(queries[-1] + 1 if causal else k.shape[1])
         ks, vs = (_heads(x[b, keys], (first + heads) // group, operands) for x in (k, v))
         seen = _seen(b, queries, keys, causal, spans, visible)
-        e, inverse = _exponentials(_heads(q[b], heads, operands), ks, seen, scale)
+        qs = _heads(q[b], heads, operands)
+        e, _, inverse = _exponentials(qs, ks, seen, scale, None if sinks is None else sinks[b])
         if seeds is not None:
             e = e * _kept(seeds[b], queries, keys, dropout)
         sums = chain(_operand(e, operands), vs, where=seen)
@@ -305,16 +312,20 @@ def attention_backward(
     seeds: Array | None = None,
     spans: Array | None = None,
     visible: Array | None = None,
+    sinks: Array | None = None,
+    dsinks: Array | None = None,
 ) -> None:
     heads, at = np.arange(q.shape[2]), np.arange(q.shape[1])
     for b in range(len(q)):
         seen = _seen(b, at, at, causal, spans, visible)
         qs, douts = (_heads(x[b], heads, operands) for x in (q, dout))
         ks, vs = (_heads(x[b], (first + heads) // group, operands) for x in (k, v))
-        e, inverse = _exponentials(qs, ks, seen, scale)
+        e, sunk, inverse = _exponentials(qs, ks, seen, scale, None if sinks is None else sinks[b])
         kept = F32(1) if seeds is None else _kept(seeds[b], at, at, dropout)
         dp = np.where(seen, chain(douts, vs.mT), _ZERO) * kept
         mean = chain(e[..., None, :], dp[..., None])[..., 0] * inverse
+        if sinks is not None and dsinks is not None:
+            dsinks[b] = (sunk * inverse * mean * -F32(scale) + _ZERO)[..., 0].T
         p = e * inverse
         ds = _operand(p * (dp - mean) * F32(scale), operands)
         _put(dq[b].swapaxes(0, 1), chain(ds, ks, where=seen) + _ZERO)

@@ -192,6 +192,7 @@ def attention(
     documents: Tensor | None = None,
     mask: Tensor | None = None,
     window: int | None = None,
+    sinks: Tensor | None = None,
 ) -> Tensor:
     """Self-attention on tensors of shape [batch, length, heads * head_dim].
 
@@ -202,6 +203,8 @@ def attention(
     document: a query sees only its own, and rotary positions start from 0 in each. No query sees a
     key whose `mask` is false or 0, nor one that is `window` or more positions away. A query that
     sees no key gives zeros. Generation takes a sequence as one document with no padding.
+
+    `sinks` has a logit for each head. It joins the scores in the softmax, but has no value.
     """
     require(
         window is None or (type(window) is int and 0 < window < 2**31),
@@ -212,9 +215,18 @@ def attention(
     frequencies = [] if rotary is None else [Fixed(rotary).float()]
     name = tape.current().stream() if dropout else ""
     masks = [] if mask is None else [as_tensor(mask).bool()]
-    inputs = q, k, v, *frequencies, *_documents(documents), *masks
+    sunk = [] if sinks is None else [_sinks_by_query(sinks / scale, q, heads)]
+    inputs = q, k, v, *sunk, *frequencies, *_documents(documents), *masks
     ints = (heads, causal, window) if window else (heads, causal)
     return record("attention", *inputs, ints=ints, floats=(scale, dropout), name=name)
+
+
+def _sinks_by_query(sinks: Tensor, q: Tensor, heads: int) -> Tensor:
+    require(
+        tuple(sinks.shape) == (heads,),
+        f"The sinks of attention need the shape [heads], here ({heads},), not {sinks.shape}.",
+    )
+    return sinks.expand_as(q.reshape(*q.shape[:2], heads, -1)[..., 0])
 
 
 def output(x: Tensor) -> Tensor:

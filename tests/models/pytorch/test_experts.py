@@ -31,7 +31,6 @@ FAMILIES = {
     "aria_text": {"moe_num_experts": 8, "moe_topk": 3},  # Its weights are transposed.
     "gpt_oss": {"num_local_experts": 8, "head_dim": 8},  # and these have biases and other gates
 }
-GENERATING = [kind for kind in FAMILIES if kind != "gpt_oss"]
 
 
 def sparse(kind, **keys):
@@ -55,12 +54,11 @@ def test_a_family_has_pytorchs_loss_and_gradients_and_generates(kind):
     assert module.config._experts_implementation == before
     assert len(graph.expert_weights) == 2 * len(graph.routers) > 0
     assert 2 in graph.degrees
-    if kind in GENERATING:
-        weights = {info.name: job.initial_rows(info, 0, info.shape[0]) for info in graph.parameters}
-        decoder, ids = Slots(graph, Alone(), weights, 6, modules.LENGTH), modules.tokens()
-        decoder.extend(ids[:, :-1].numpy())
-        expected = module(input_ids=ids).logits[:, -1].detach()
-        np.testing.assert_allclose(decoder.extend(ids[:, -1:].numpy()), expected, atol=1e-4)
+    weights = {info.name: job.initial_rows(info, 0, info.shape[0]) for info in graph.parameters}
+    decoder, ids = Slots(graph, Alone(), weights, 6, modules.LENGTH), modules.tokens()
+    decoder.extend(ids[:, :-1].numpy())
+    expected = module(input_ids=ids).logits[:, -1].detach()
+    np.testing.assert_allclose(decoder.extend(ids[:, -1:].numpy()), expected, atol=1e-4)
 
 
 @pytest.mark.parametrize("kind", ["qwen3_moe", "mixtral", "granitemoe", "deepseek_v3", "aria_text"])

@@ -17,32 +17,41 @@ class Settings(NamedTuple):
     window: int = 0
 
 
+def learning_inputs(types: Sequence[Type]) -> int:
+    """How many inputs come before the `optional_inputs`: 3, or with sinks 4."""
+    return 4 if types[3:] and len(types[3].shape) == 3 and types[3].dtype == "float32" else 3
+
+
 def optional_inputs(
     types: Sequence[Type], inputs: Sequence[Value]
 ) -> tuple[Value | None, Value | None, Value | None]:
     """The rotary frequencies, the documents and the mask, which their dtypes tell apart."""
-    given = {kind.dtype: x for kind, x in zip(types[3:], inputs[3:], strict=True)}
+    given = {types[at].dtype: inputs[at] for at in range(learning_inputs(types), len(types))}
     return given.get("float32"), given.get("int32"), given.get("bool")
 
 
 class Attention(Op):
-    """Inputs: queries, keys and values as [batch, length, columns]; then `optional_inputs`.
+    """Inputs: queries, keys and values as [batch, length, columns]; any sinks, which are
+    unscaled scores of [batch, length, heads]; then `optional_inputs`.
 
     Ints: `Settings`. Floats: the scale of the scores, and the dropout rate.
     """
 
     def constants(self, types: Sequence[Type]) -> Sequence[int]:
-        return [at for at in range(3, len(types)) if types[at].dtype == "float32"]
+        optional = range(learning_inputs(types), len(types))
+        return [at for at in optional if types[at].dtype == "float32"]
 
     def decoded(self, node: Node, types: Sequence[Type]) -> tuple[int, ...]:
-        return (*node.inputs[:3], *(node.inputs[at] for at in self.constants(types)))
+        read = (*range(learning_inputs(types)), *self.constants(types))
+        return tuple(node.inputs[at] for at in read)
 
     def place(self, node: Node, types: Sequence[Type]) -> Sequence[int | None]:
         split = 2 if types[0].even_split == 2 else None
-        return [split if at < 3 else None for at in range(len(types))]
+        return [split if at < learning_inputs(types) else None for at in range(len(types))]
 
     def infer(self, node: Node, types: Sequence[Type]) -> Type:
-        (q, k, v, *rest), (scale, rate) = types, node.floats
+        q, k, v, *sinks = types[: learning_inputs(types)]
+        rest, (scale, rate) = types[learning_inputs(types) :], node.floats
         heads, _, window = Settings(*node.ints)
         rotary = [x for x in rest if x.dtype == "float32"]
         require_dtype("The inputs of attention", "float32", q, k, v)
@@ -55,6 +64,10 @@ class Attention(Op):
         require(
             heads > 0 and q.shape[2] % heads == 0,
             f"{q.shape[2]} query columns are not {heads} equal heads.",
+        )
+        require(
+            all(x.batch and x.shape == (*q.shape[:2], heads) and not x.padded for x in sinks),
+            f"attention needs a sink for each query and head, not {sinks and sinks[0].shape}.",
         )
         dim = q.shape[2] // heads
         require(

@@ -37,6 +37,8 @@ class _Mask:
     keys: list[Call] = field(default_factory=list)
     padding: list[Call] = field(default_factory=list)
     finite: bool = False  # whether a masked score is only lowered, and not to minus infinity
+    takes_sinks: bool = False
+    sinks: Call | None = None  # each head's logit for one more key, which has no value
 
     def excludes(self, penalty: object) -> bool:
         """Whether a key with this score gets no weight beside one that is seen."""
@@ -124,14 +126,37 @@ def _fused(call: Call, mask: _Mask) -> tuple[Call, Call, Call, float, float]:
     return call[0], call[1], call[2], scale, call["dropout_p"]
 
 
+def _before_softmax(weights: Call) -> Any:
+    if weights.op != "softmax" or weights["dim"] not in (-1, 3):
+        raise _Unfit
+    return weights[0]
+
+
+def _beside_sinks(weights: Call) -> tuple[Any, Call]:
+    """The scores and the sinks in `softmax(cat(scores, sinks))[..., :-1]`."""
+    both = _before_softmax(weights[0])
+    for x, top in either_way(both, "sub")[:1]:  # Taking off the largest changes no softmax.
+        if is_op(top, "max", "amax") and top[0] is x and top.shape == (*x.shape[:3], 1):
+            both = x
+    if both.op != "cat" or both["dim"] not in (-1, 3) or len(both[0]) != 2:
+        raise _Unfit
+    scores, sinks = both[0][0], behind(both[0][1], "expand")
+    keeps_the_scores = (weights["start"], weights["step"], weights.shape) == (0, 1, scores.shape)
+    one_a_head = sinks.shape == (1, scores.shape[1], 1, 1) and both[0][1].shape[3] == 1
+    if not keeps_the_scores or not one_a_head:
+        raise _Unfit
+    return scores, sinks
+
+
 def _written_out(call: Call, mask: _Mask) -> tuple[Call, Call, Call, float, float]:
     """softmax(q @ k.mT, scaled and masked) @ v"""
     weights, rate, scale = call[0], 0.0, 1.0
     if weights.op == "dropout":
         weights, rate = weights[0], weights["p"]
-    if weights.op != "softmax" or weights["dim"] not in (-1, 3):
-        raise _Unfit
-    scores = weights[0]
+    if weights.op == "slice" and mask.takes_sinks:
+        scores, mask.sinks = _beside_sinks(weights)
+    else:
+        scores = _before_softmax(weights)
     while scores.op != "matmul":
         if not isinstance(scores[0], Call):
             raise _Unfit
@@ -180,6 +205,8 @@ def recognize(root: Call, buffers: list[Array]) -> None:
     """`buffers` are the module's own, among which its rotary frequencies may be."""
     calls = in_order(root)
     read_by = readers(calls)
+    # Other models keep the separate operations, and so the bits, that their sinks always had.
+    has_experts = any(call.op == "expert_linear" for call in calls)
     for call in calls:
         fused = call.op == "scaled_dot_product_attention"
         # The kernel would draw for itself, and the other readers again.
@@ -187,7 +214,7 @@ def recognize(root: Call, buffers: list[Array]) -> None:
         if call.unrounded or shared:
             continue
         if (fused or call.op == "matmul") and len(call.shape) == 4 and call.batch == 0:
-            mask = _Mask(call.shape[2])
+            mask = _Mask(call.shape[2], takes_sinks=has_experts)
             try:
                 _rewrite(call, mask, buffers, *(_fused if fused else _written_out)(call, mask))
             except _Unfit:
@@ -213,4 +240,5 @@ def _rewrite(
     causal, window = mask.pattern()
     q, k, scale, rotary = without_rotary(q, k, scale, buffers)
     settings = {"causal": causal, "window": window, "rotary": rotary, "scale": scale, "rate": rate}
-    call.become("attention", q=q, k=k, v=v, keys=mask.keys, padding=mask.padding, **settings)
+    seen = {"keys": mask.keys, "padding": mask.padding, "sinks": mask.sinks}
+    call.become("attention", q=q, k=k, v=v, **seen, **settings)

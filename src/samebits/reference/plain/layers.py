@@ -8,7 +8,7 @@ import numpy as np
 from samebits.arithmetic import elementary, kernels, random
 from samebits.arithmetic.floats import F32, Array
 from samebits.graph.nodes import Shape
-from samebits.graph.ops.attention import Settings, optional_inputs
+from samebits.graph.ops.attention import Settings, learning_inputs, optional_inputs
 from samebits.reference.plain.primitives import (
     attend,
     attend_backward,
@@ -113,6 +113,9 @@ def attention(c: Context, q: Array, k: Array, v: Array, *rest: Array) -> Result:
             np.minimum(spans[1], at + window),
         )
     settings |= {"spans": spans, "visible": None if mask is None else mask.astype(np.int32)}
+    sinks = [np.ascontiguousarray(x) for x in rest[: learning_inputs(c.input_types) - 3]]
+    if sinks:
+        settings["sinks"] = sinks[0]
     if rate and c.step is not None:
         first = c.start // (length * c.shape[2]) * heads
         seeds = random.words(c.seed, c.node.name, c.step, first, sequences * heads)
@@ -129,13 +132,15 @@ def attention(c: Context, q: Array, k: Array, v: Array, *rest: Array) -> Result:
     values = by_head(v, heads // group).repeat(group, 2)
 
     def backward(dy: Array) -> list[Gradient]:
+        dsinks = [np.empty_like(x) for x in sinks]
+        written = {"dsinks": dsinks[0]} if sinks else {}
         dq, dk, dv = attend_backward(
-            by_head(dy), queries, keys, values, c.precision.attention, **settings
+            by_head(dy), queries, keys, values, c.precision.attention, **settings, **written
         )
         dq = _rotary(dq, frequencies, positions, inverse=True).reshape(q.shape)
         dk = _rotary(add_sharers(dk), frequencies, positions, inverse=True).reshape(k.shape)
         dv = add_sharers(dv).reshape(v.shape)
-        return [dq, dk, dv, *[None] * len(rest)]
+        return [dq, dk, dv, *dsinks, *[None] * (len(rest) - len(sinks))]
 
     y = attend(queries, keys, values, c.precision.attention, **settings)
     return y.reshape(c.shape), backward

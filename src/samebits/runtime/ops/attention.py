@@ -13,7 +13,7 @@ from samebits.arithmetic.floats import Array
 from samebits.calls.builder import Builder, Decoding, Run
 from samebits.calls.site import Gradient, Lowered, Site
 from samebits.calls.views import View
-from samebits.graph.ops.attention import Settings, optional_inputs
+from samebits.graph.ops.attention import Settings, learning_inputs, optional_inputs
 from samebits.runtime import documents
 from samebits.runtime.ops import cached_attention
 from samebits.tensor_parallel.collectives import all_gather, all_gather_stacked
@@ -75,6 +75,9 @@ class _Heads:
             "operands": self.format,
             "causal": bool(self.causal),
         }
+        sinks = [b.packed(x) for x in site.inputs[3 : learning_inputs(site.types)]]
+        if sinks:
+            options["sinks"] = sinks[0].reshape(*q.shape[:3])
         if b.decoding:
             return self._decode(b.decoding, q, k, v, scale=scale, **options), None
         if self.window or self.documents:
@@ -95,6 +98,7 @@ class _Heads:
             dy = b.packed(dy).reshape(*out.shape)
             each = [b.new(x.shape) for x in (q, q, out)]
             results = (x.result for x in each)
+            dsinks = [b.new(x.shape) for x in sinks]
             b.call(
                 kernels.attention_backward,
                 *results,
@@ -102,6 +106,7 @@ class _Heads:
                 *operands,
                 scale,
                 **options,
+                **({"dsinks": dsinks[0].reshape(*q.shape[:3]).written} if sinks else {}),
             )
             dq, dk, dv = (x.reshape(-1, *x.shape[2:]) for x in each)
             dq = self._rotated(dq, inverse=True)
@@ -110,7 +115,8 @@ class _Heads:
             dv = self._own_columns(self._shared(dv, "values"), site.inputs[2])
             shapes = (x.shape for x in site.inputs)
             gradients: list[Gradient] = [b.packed(x).reshape(*next(shapes)) for x in (dq, dk, dv)]
-            return gradients + [None] * (len(site.inputs) - 3)
+            gradients += dsinks
+            return gradients + [None] * (len(site.inputs) - len(gradients))
 
         return out.reshape(*b.shape(site.type)), backward
 

@@ -10,7 +10,13 @@ from samebits.calls.caches import CachePool
 
 
 def attend(
-    out: Array, q: Array, pool: CachePool, names: tuple[str, str], window: int, **options: Any
+    out: Array,
+    q: Array,
+    pool: CachePool,
+    names: tuple[str, str],
+    window: int,
+    sinks: Array | None = None,
+    **options: Any,
 ) -> None:
     """`names` are those of the pool's keys and values, which already hold the new tokens' own."""
     done = 0
@@ -20,6 +26,7 @@ def attend(
         k, v = (pool.arrays[name][None, :, places].swapaxes(1, 2) for name in names)
         spans = np.stack([positions - (window - 1), positions + 1])[:, None] if window else None
         own = out[:, where], q[:, where], k, v
+        options["sinks"] = None if sinks is None else sinks[:, where]
         kernels.attention(*own, offsets=positions[:1], spans=spans, **options)
         done = where.stop
     out[:, done:] = 0
