@@ -68,14 +68,24 @@ class CachePool:
 
     def write(self, name: str, values: Array) -> None:
         """Keeps the new tokens' keys or values, which are [1, tokens, heads, features]."""
-        if name not in self.arrays:
-            self.arrays[name] = self._array_like(values[0].swapaxes(0, 1))
-        self.arrays[name].swapaxes(0, 1)[self.places] = values[0, : len(self.places)]
+        by_head = values[0, : len(self.places)].swapaxes(0, 1)
+        self._array(name, by_head)[:, self.places] = by_head
 
-    def _array_like(self, other: Array) -> Array:
-        heads, _, features = other.shape
-        memory = pages.zeros(heads * self._size * features * other.itemsize)
-        return memory.view(other.dtype).reshape(heads, self._size, features)
+    def read(self, cache: Cache, first: int, stop: int) -> dict[str, Array]:
+        """Views of the keys and values at some of a cache's positions."""
+        return {name: x[:, cache.places(first, stop)] for name, x in self.arrays.items()}
+
+    def copy_into(self, cache: Cache, first: int, stop: int, arrays: dict[str, Array]) -> None:
+        """Fills some of a cache's positions from arrays that begin at the `first` of them."""
+        for name, x in arrays.items():
+            self._array(name, x)[:, cache.places(first, stop)] = x[:, : stop - first]
+
+    def _array(self, name: str, like: Array) -> Array:
+        if name not in self.arrays:
+            heads, _, features = like.shape
+            memory = pages.zeros(heads * self._size * features * like.itemsize)
+            self.arrays[name] = memory.view(like.dtype).reshape(heads, self._size, features)
+        return self.arrays[name]
 
     def _move(self, size: int) -> None:
         """Puts the caches end to end in arrays of `size` places. An interrupt leaves them empty."""
@@ -90,7 +100,7 @@ class CachePool:
         self._size = size
         while kept and old:
             name, before = old.popitem()
-            self.arrays[name] = after = self._array_like(before)
+            after = self._array(name, before)
             for cache, length, places in kept:
                 after[:, cache.places(0, length)] = before[:, places]
         for cache, length, _ in kept:

@@ -14,13 +14,15 @@ from samebits.arithmetic.floats import Array
 from samebits.calls.caches import Cache
 from samebits.calls.group import Group
 from samebits.graph.graph import Graph
-from samebits.runtime.decoder import Decoder, Work
+from samebits.inference.prefixes import Prefixes
+from samebits.runtime.decoder import Decoder, Tokens, Work
 from samebits.runtime.decoding import cache_bytes, logits_node
 from samebits.system import machine
 
 Lock = Callable[[], AbstractContextManager[object]]
 
 _MOST_SEQUENCES = 64  # Callers with more wait for others to finish.
+_PREFIX_BYTES = 256 << 20  # or an eighth of the weights' bytes, if that is more
 _PATIENCE = 0.01  # the seconds for which a pass waits for the callers of the one before
 
 
@@ -35,10 +37,10 @@ class Caller:
 
 
 class SharedDecoder:
-    """Whoever uses the `decoder` itself must hold the `lock`."""
+    """Whoever uses the `decoder` or the `prefixes` directly must hold the `lock`."""
 
-    def __init__(self, decoder: Decoder, lock: Lock) -> None:
-        self.decoder, self._lock = decoder, lock
+    def __init__(self, decoder: Decoder, prefixes: Prefixes, lock: Lock) -> None:
+        self.decoder, self.prefixes, self._lock = decoder, prefixes, lock
         self._changed = threading.Condition()
         self._callers: list[Caller] = []
         self._last_served: list[Caller] = []
@@ -89,9 +91,10 @@ class SharedDecoder:
                     self._computing = None
                     self._changed.notify_all()
 
-    def finish(self, cache: Cache) -> None:
-        """Empties a cache for another sequence."""
+    def finish(self, cache: Cache, tokens: Tokens) -> None:
+        """Empties a cache for another sequence. Its own is kept, as a chat may go on from it."""
         with self._lock():
+            self.prefixes.keep(cache, tokens)
             cache.length = 0
 
     def _all_have_asked(self) -> bool:
@@ -115,7 +118,7 @@ class SharedDecoder:
         return answers
 
     def _compute(self, work: Work) -> Array:
-        self.decoder.fill([(cache, tokens[cache.length : -1]) for cache, tokens in work])
+        self.prefixes.fill([(cache, x[:-1]) for cache, x in work if cache.length < len(x) - 1])
         parts = list(self.decoder.logits([(cache, tokens[-1:]) for cache, tokens in work]))
         return parts[0] if len(parts) == 1 else np.concatenate(parts)
 
@@ -124,20 +127,29 @@ class Decoders:
     """A rank's decoder for each output of its model. They share one copy of quantized weights."""
 
     def __init__(
-        self, group: Group, weights: Mapping[str, Array], lock: Lock = nullcontext
+        self,
+        group: Group,
+        weights: Mapping[str, Array],
+        lock: Lock = nullcontext,
+        replicas: int = 1,
     ) -> None:
         self._group, self._weights, self._lock = group, weights, lock
         self.quantized: dict[str, Array] = {}
+        nbytes = sum(each.nbytes for each in weights.values())
+        self._prefix_bytes = max(_PREFIX_BYTES, nbytes // 8) // replicas
         self._made: dict[int, SharedDecoder] = {}
 
     def get(self, graph: Graph) -> SharedDecoder:
         if (key := logits_node(graph)) not in self._made:
             decoder = Decoder(graph, self._group, self._weights, self.quantized)
-            self._made.setdefault(key, SharedDecoder(decoder, self._lock))
+            prefixes = Prefixes(decoder, self._prefix_bytes)
+            self._made.setdefault(key, SharedDecoder(decoder, prefixes, self._lock))
         return self._made[key]
 
     def weights_changed(self) -> None:
         """Drops all that was computed from the weights. The programs stay."""
+        for each in self._made.values():
+            each.prefixes.clear()
         for key, array in self.quantized.items():
             if key.startswith("packed/"):
                 array[...] = False

@@ -148,7 +148,7 @@ def _score_together(
     caches = decoder.open([span.stop for span in spans])
     try:
         items = list(zip(caches, (row.tokens for row in rows), spans, strict=True))
-        decoder.fill([(cache, tokens[: span.start]) for cache, tokens, span in items])
+        shared.prefixes.fill([(cache, tokens[: span.start]) for cache, tokens, span in items])
         work = [(cache, tokens[span.start : span.stop]) for cache, tokens, span in items]
         for logits in decoder.logits(work):
             own = slice(done, done + len(logits))

@@ -207,7 +207,7 @@ def _work(request: _Request, rank: RankState) -> dict[int, Completion]:
                     new_tokens.append((sequence.task.number, tokens[row], text))
                 if sequence.is_done:
                     done[sequence.task.number] = running.pop(cache).completion()
-                    decoder.finish(cache)
+                    decoder.finish(cache, sequence.tokens)
             rank.tell(new_tokens)
     return done if rank.group.index == 0 else {}
 

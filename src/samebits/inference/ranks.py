@@ -130,7 +130,7 @@ def run_on_ranks(
         replica, index = divmod(rank, layout.tp)
         group = SharedGroup(groups[replica], index, process.spin) if layout.tp > 1 else Alone()
         tell = process.tell if index == 0 else lambda _: None
-        decoders = Decoders(group, weights)
+        decoders = Decoders(group, weights, replicas=layout.replicas)
         decoders.quantized.update(quantized)
         return work(RankState(replica, group, weights, tell, Programs(), decoders))
 

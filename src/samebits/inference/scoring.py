@@ -82,12 +82,12 @@ def score(
 def _score_decoded(
     runner: Runner, graph: Graph, rows: Sequence[Row], greedy: bool, on_progress: _Progress
 ) -> list[Likelihood]:
-    """Each replica gets about as many tokens."""
+    """Each replica gets about as many tokens. Rows that begin alike stay together."""
     layout = runner.arrange(graph, len(rows))
     require_room(graph, rows, layout.replicas)
     by_replica: list[dict[int, Row]] = [{} for _ in range(layout.replicas)]
     total, done = sum(len(row.tokens) for row in rows) + 1, 0
-    for number, row in enumerate(rows):
+    for number, row in sorted(enumerate(rows), key=lambda each: tuple(each[1].tokens)):
         by_replica[(done + len(row.tokens) // 2) * layout.replicas // total][number] = row
         done += len(row.tokens)
     work = partial(score_rows, graph, by_replica, greedy)
