@@ -5,15 +5,18 @@ It works on a group of blocks at a time, and never holds the whole state.
 """
 
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import nullcontext
 
 import numpy as np
 
+from samebits.arithmetic.machine import using_threads
 from samebits.graph.blocks import Block
 from samebits.graph.nodes import ParameterInfo
 from samebits.optim import optimizer
 from samebits.optim.optimizer import Floats
 from samebits.spec import Spec
 from samebits.store.sums import LoggedSteps
+from samebits.system import machine
 
 GROUP_BLOCKS = 256
 
@@ -33,9 +36,11 @@ def go_forward(
     if not info.trainable:
         return
     (sums,), gradient = logged.read([group]), np.empty_like(state[0])
-    for decision in logged.decisions:
-        sums.write_next(gradient, state)
-        optimizer.update_alone(logged.spec, info, decision, state, gradient)
+    has_products = optimizer.is_muon(logged.spec, info)  # They then take nearly all of the time.
+    with using_threads(machine.core_count()) if has_products else nullcontext():
+        for decision in logged.decisions:
+            sums.write_next(gradient, state)
+            optimizer.update_alone(logged.spec, info, decision, state, gradient)
 
 
 def by_block(group: Sequence[Block], state: Sequence[Floats]) -> dict[Block, list[Floats]]:
