@@ -19,7 +19,7 @@ import threading
 import time
 import traceback
 import zlib
-from collections import ChainMap, UserDict, UserList, deque
+from collections import ChainMap, OrderedDict, UserDict, UserList, deque
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
@@ -74,6 +74,7 @@ _DEEPEST, _MOST_ITEMS, _MOST_VALUES = 10, 1000, 20_000  # of a container, and be
 _LEAST_PAUSE = 0.1  # seconds, in which another thread's changes show
 _LARGEST_ARRAY, _LONGEST_CONTAINER = 1 << 26, 1 << 20
 _PLAIN = (bool, int, float, str, bytes, type(None))
+_CONTAINERS = (dict, OrderedDict, list, set, tuple)
 _CACHED = type(cache(len))
 
 _Result = TypeVar("_Result")
@@ -139,7 +140,7 @@ class Watch:
         module = _module_of(frame)
         if _UNWATCHED.fullmatch(module):
             self._unwatched = frame
-        elif not _is_library(module):
+        elif not _is_library(module) and not module.startswith("namedtuple_"):
             self._code[frame.f_code] = frame.f_globals
         elif frame.f_globals is vars(random) and frame.f_code in _SEEDING:
             self._unseeded.discard(generator := frame.f_locals["self"])
@@ -258,13 +259,20 @@ class _Walker:
     def values(
         self, place: str, name: str, value: object, depth: int
     ) -> Iterator[tuple[str, _Value]]:
+        if id(value) in self.seen:
+            return
+        if type(value) in _CONTAINERS and not value:  # Each module of PyTorch has a dozen.
+            if depth:
+                self.seen[id(value)] = value
+                yield place, _Value(name, (0, _plain_contents(value, ())))
+            return
         if (state := _generator_state(value)) is not None:
             yield place, _Value(_generator_name(value, name), state, draws=True)
             return
         if (summary := _summary(value)) is not None:
             yield place, _Value(name, summary)
             return
-        if not depth or id(value) in self.seen or _is_opaque(value):
+        if not depth or _is_opaque(value):
             return
         self.seen[id(value)] = value
         if any(map(_is_clock, held := _held_by_compiled_code(value))):

@@ -14,6 +14,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from torch.fx._lazy_graph_module import _use_lazy_graph_module
 from torch.fx.experimental.proxy_tensor import make_fx
 
 from samebits.arithmetic.floats import Array
@@ -284,7 +285,12 @@ def export(wrapped: Any, fields: Mapping[str, Field], rows: int) -> Any:
     torch.fx.config.do_not_emit_stack_traces = True
     try:
         # Export makes many objects that all stay alive, so collecting only costs time.
-        with without_collections(), compiling_only_here(), torch.fx.traceback.preserve_node_meta():
+        with (
+            without_collections(),
+            compiling_only_here(),
+            torch.fx.traceback.preserve_node_meta(),
+            _use_lazy_graph_module(True),  # Nothing runs the graph, so it needs no Python code.
+        ):
             return torch.export.export(wrapped, (batch,), strict=False)
     except Refused:
         raise

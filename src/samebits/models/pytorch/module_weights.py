@@ -1,5 +1,6 @@
 """The copy of a module's weights that `from_torch` makes."""
 
+import sys
 from collections.abc import Mapping
 from typing import Any
 
@@ -51,4 +52,6 @@ def _has_changed(value: Any, copied: Array | LazyArray) -> bool:
         return False
     if isinstance(copied, LazyArray) and copied == lazy_values(value):
         return False
-    return not _same_values(as_array(value.to_dense().new_tensor(np.asarray(copied))), value)
+    dense = value.to_dense()
+    before = sys.modules["torch"].from_numpy(np.asarray(copied)).to(dense)
+    return not (before.equal(dense) or _same_values(before, value))  # which takes NaN as equal
