@@ -65,3 +65,4 @@ Such a manifest names every file of its chain through those hashes, and shares t
 
 **Frozen weights, stored once.** Each shard in a manifest already has its own step and generation, which give its folder. So a manifest can name the shards of the run's first save for frozen blocks.
 `problem_with` must then allow that, frozen and trained blocks must not share a shard, and garbage collection must keep the folder. `HeldFiles` holds one folder at a time, so it needs a slot for them.
+[What was built](frozen-weights-once.md) gives them a folder of their own instead.

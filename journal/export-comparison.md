@@ -57,6 +57,10 @@ file of 4 bytes a parameter. transformers maps a float32 export too, but holds a
 and will need its class named in bfloat16, unless that process learns to widen one layer at a time. Each side also holds a few copies of one row's logits, which are 5 GB at
 8,192 tokens and 150,000 classes.
 
+Later, both were cut. Logits are compared a few positions at a time. Where memory is short, transformers reads one tensor at a time, and each parameter moves to a mapped file. That serves float32 too,
+since Linux by default refuses a private mapping that is larger than its memory. For 274M parameters in bfloat16, both processes together went from 1,389 MiB only to 972, since glibc kept the freed tensors.
+With a fixed threshold for its mappings it was 400. Two tries under a real limit showed nothing: User-Mode Linux ran out of mappings on its host, and killed the process.
+
 The source didn't shrink, as had been expected. The guesses were about 740 lines, and the comparison, the kept rows, DPO and the flag are about 900.
 
 ## Two holes that a tester found
