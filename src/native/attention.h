@@ -1,19 +1,14 @@
 // Attention, one head at a time: its working memory, and the loop over its blocks of queries.
 #pragma once
 #include "attention_block.h"
+#include "attention_step.h"
 
-// Some positions of one head, as lines of features.
-INLINE Operand positions(const Array *x, long b, long h, long from, long count) {
-    char *at = x->at + b * x->step[0] + from * x->step[1] + h * x->step[2];
-    return (Operand){at, count, x->size[3], x->step[1], x->step[3], x->half};
-}
-
-// Copies a float for each of a block's `count` queries. They lie `step` bytes apart in `x`.
+// Copies a float for each of a block's `count` queries.
 INLINE void move_lanes(Line *line, const Array *x, long b, long h, long first, long count,
-                       long step, int stores) {
+                       int stores) {
     char *at = x->at + b * x->step[0] + first * x->step[1] + h * x->step[2];
     for (long i = 0; i < (stores ? count : BLOCK); i++) {
-        float *lane = (float *)line + i, *value = (float *)(at + min(i, count - 1) * step);
+        float *lane = (float *)line + i, *value = (float *)(at + min(i, count - 1) * x->step[1]);
         if (stores) *value = *lane + 0.0f;
         else *lane = *value;
     }
@@ -77,7 +72,6 @@ INLINE int attend(const Job *job, int backward, Mode mode) {
         for (long h = 0; h < SIZE('H'); h++) {
             long offset = !backward && x[OFFSETS].at ? index_at(&x[OFFSETS], b) : 0;
             long keys = head.causal ? offset + length : capacity;
-            long sharing = min(group - (first_head + h) % group, SIZE('H') - h);
             if (seeds->at)
                 head.seed = (void *)(seeds->at + b * seeds->step[0] + h * seeds->step[1]);
             if (h == 0 || (first_head + h) % group == 0) {
@@ -95,25 +89,16 @@ INLINE int attend(const Job *job, int backward, Mode mode) {
                 const long nth = backward ? first / BLOCK % BAND_BLOCKS : 0;
                 aim(&head, &band[nth].sight, job, b, first, q.width, keys);
                 if (head.sinks)
-                    move_lanes(&sinks, &x[SINKS], b, h, first, q.width, x[SINKS].step[1], 0);
+                    move_lanes(&sinks, &x[SINKS], b, h, first, q.width, 0);
                 if (backward) {
                     Operand d_out = positions(&x[D_OUT], b, h, first, q.width);
                     backward_block(head, band + nth, out, q, d_out);
                     const Array *d_sinks = &x[D_SINKS];
                     if (head.sinks && d_sinks->at)
-                        move_lanes(&sinks, d_sinks, b, h, first, q.width, d_sinks->step[1], 1);
+                        move_lanes(&sinks, d_sinks, b, h, first, q.width, 1);
                     if (nth == BAND_BLOCKS - 1 || first + BLOCK >= length)
                         sum_over_queries(&head, band, nth + 1);
                     continue;
-                }
-                if (length == 1 && !head.seed) {
-                    // A decoding step fills its lanes with the heads that share these keys.
-                    q.line_step = x[QUERY].step[2];
-                    out.line_step = x[OUT].step[2];
-                    q.width = out.width = min(sharing, BLOCK);
-                    if (head.sinks)
-                        move_lanes(&sinks, &x[SINKS], b, h, 0, q.width, x[SINKS].step[2], 0);
-                    h += q.width - 1;
                 }
                 Line inverse = exponentiate(head, score(head, q, 0), NULL);
                 sum_over_keys(head, out, head.scores, (float *)&inverse, 1);
@@ -130,6 +115,7 @@ INLINE int attend(const Job *job, int backward, Mode mode) {
 
 // Each precision and direction gets its own copy of the loops.
 static int attention(const Job *job) {
+    if (is_step(job)) return attention_step(job);
     return job->integer[ATTEND_BF16] ? attend(job, 0, mode_of(1)) : attend(job, 0, AS_IS);
 }
 

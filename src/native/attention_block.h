@@ -77,6 +77,12 @@ INLINE void pack_by_key(float *to, long stride, Operand x, Mode mode) {
     }
 }
 
+// Some positions of one head, as lines of features.
+INLINE Operand positions(const Array *x, long b, long h, long from, long count) {
+    char *at = x->at + b * x->step[0] + from * x->step[1] + h * x->step[2];
+    return (Operand){at, count, x->size[3], x->step[1], x->step[3], x->half};
+}
+
 // Row b of an optional array of integers.
 INLINE Array integers_of(const Array *x, long b) {
     return (Array){x->at ? x->at + b * x->step[0] : NULL, {x->step[1]}};

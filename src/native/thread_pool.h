@@ -36,7 +36,12 @@ void *scratch(size_t bytes) {
     return at;
 }
 
-static long part_unit(char axis) { return axis == 'C' || axis == 'N' ? 32 : axis == 'M' ? 16 : 1; }
+// In decoding, the heads that share keys stay together, unless that would leave threads idle.
+static long part_unit(const Job *job, char axis, long threads) {
+    if (axis == 'H' && SIZE('T') == 1 && SIZE('B') * SIZE('G') >= threads)
+        return job->integer[GROUP];
+    return axis == 'C' || axis == 'N' ? 32 : axis == 'M' ? 16 : 1;
+}
 
 // The grid whose largest part is cheapest. A part of a product also packs its rows and columns.
 static void choose_grid(long parts[2], const long units[2], const char *axes, long threads) {
@@ -53,10 +58,10 @@ static void choose_grid(long parts[2], const long units[2], const char *axes, lo
 }
 
 // Steps run along the longer side, and there are at most `most`. Returns how many.
-static long choose_steps(Part *part, const char *axes, long most) {
+static long choose_steps(Part *part, const char *axes, const long least[2], long most) {
     long unit[2], units[2];
     for (int i = 0; i < 2; i++) {
-        unit[i] = axes[0] == 'M' ? STEP_LINES : part_unit(axes[i]);
+        unit[i] = axes[0] == 'M' ? STEP_LINES : least[i];
         if (axes[0] == 'N') unit[i] = PACK_STEP_LINES;
         units[i] = ceil_div(part->size[i], unit[i]);
     }
@@ -70,20 +75,22 @@ static void publish(Work *work, long threads, long elements, int offered, uint32
     const Job *job = &work->job;
     const char *axes = work->axes;
     long size[2] = {1, 1}, units[2] = {1, 1}, grid[2] = {1, 1}, total = 0;
+    const long least[2] = {part_unit(job, axes[0], threads), part_unit(job, axes[1], threads)};
     for (int i = 0; i < 2 && axes[i]; i++) {
         size[i] = SIZE(axes[i]);
-        units[i] = ceil_div(size[i], part_unit(axes[i]));
+        units[i] = ceil_div(size[i], least[i]);
     }
     choose_grid(grid, units, axes, threads);
     const long parts = grid[0] * grid[1];
     for (long index = 0; index < parts; index++) {
         Part *part = &work->part[index];
         for (int i = 0; i < 2; i++) {
-            const long at = i ? index % grid[1] : index / grid[1], unit = part_unit(axes[i]);
+            const long at = i ? index % grid[1] : index / grid[1], unit = least[i];
             part->start[i] = units[i] * at / grid[i] * unit;
             part->size[i] = min(units[i] * (at + 1) / grid[i] * unit, size[i]) - part->start[i];
         }
-        total += steps[index] = choose_steps(part, axes, max(1, elements / parts / STEP_ELEMENTS));
+        const long most = max(1, elements / parts / STEP_ELEMENTS);
+        total += steps[index] = choose_steps(part, axes, least, most);
         part->packed = axes[0] == 'M' && job->array[part->cut ? LEFT_PANELS : RIGHT_PANELS].at;
     }
     work->unfinished = total;

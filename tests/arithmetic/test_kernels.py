@@ -145,3 +145,27 @@ def test_a_decoding_step_with_many_heads_for_each_key(operands):
         return d.f32(*q.shape), q, k, v, 0.25, 37, 5, operands, True, np.int32([299, 4])
 
     check("attention", 0, (1, 4), case=case)
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_a_decoding_step_equals_the_oracle_and_reads_only_its_span(seed):
+    random, d = np.random.default_rng(seed), Draw(seed)
+    group, keys = [1, 2, 3, 5, 8, 19][seed % 6], int(random.integers(4, 300))
+    wide, deep = random.choice([1, 7, 32, 64, 81], 2)
+    q, k, v = d.f32(4, 1, 2 * group, deep), d.f32(4, keys, 3, deep), d.f32(4, keys, 3, wide)
+    offsets = np.int32([keys - 1, *random.integers(0, keys, 3)])
+    starts = [-3, offsets[1] + 1, *random.integers(0, offsets[2:] + 1)]  # The second is empty.
+    spans = np.int32([starts, offsets + 1])[:, :, None]
+    outside = (np.arange(keys) < spans[0]) | (np.arange(keys) >= spans[1])
+    k[outside] = v[outside] = np.nan
+    (k, v)[seed % 2][3, offsets[3], 0, 0] = np.inf
+    if seed % 8 == 7:
+        k, v = kernels.to_bf16(k), kernels.to_bf16(v)
+    options = 0.3, group, seed % group, Format.BF16 if seed >= 7 else Format.FP32, True, offsets
+    more = {"spans": spans, "sinks": d.f32(4, 1, 2 * group) if seed % 5 < 2 else None}
+    expected, found = np.empty((2, 4, 1, 2 * group, wide), F32)
+    oracle.attention(expected, q, k, v, *options, **more)
+    for isa in INSTRUCTION_SETS:
+        kernels.configure(isa, 1 + seed % 5)
+        kernels.attention(found, q, k, v, *options, **more)
+        assert bits(found) == bits(expected)

@@ -14,10 +14,10 @@ CALLS = [
 ]
 
 
-def together(model, monkeypatch):
+def together(model, monkeypatch, once_begun=None):
     """No call gets past its first token until all have begun."""
     monkeypatch.setattr(batching, "_PATIENCE", 0.5)
-    begun = threading.Barrier(len(CALLS), timeout=60)
+    begun = threading.Barrier(len(CALLS), once_begun, timeout=60)
 
     def call(options):
         waits = [begun.wait]
@@ -50,7 +50,7 @@ def test_threads_share_each_pass(run, monkeypatch):
 
 
 def test_an_interrupt_in_a_shared_pass_ends_only_the_call_that_it_reached(run, monkeypatch):
-    expected, logits, interrupts = alone(run), Decoder.logits, [KeyboardInterrupt()]
+    expected, logits, interrupts = alone(run), Decoder.logits, []
 
     def interrupted(decoder, work):
         yield from logits(decoder, work)
@@ -58,7 +58,8 @@ def test_an_interrupt_in_a_shared_pass_ends_only_the_call_that_it_reached(run, m
             raise interrupts.pop()
 
     monkeypatch.setattr(Decoder, "logits", interrupted)
-    calls = zip(together(samebits.load(run), monkeypatch), expected, strict=True)
+    done = together(samebits.load(run), monkeypatch, lambda: interrupts.append(KeyboardInterrupt()))
+    calls = zip(done, expected, strict=True)
     assert [call.result() == own for call, own in calls if not call.exception()] == [True, True]
 
 

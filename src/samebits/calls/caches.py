@@ -4,7 +4,7 @@ All sequences have their keys in one array for each layer, each in a range of it
 depends on neither their number nor their lengths, and any of them can share a pass.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -42,6 +42,9 @@ class CachePool:
         self.arrays: dict[str, Array] = {}
         self.new: Sequence[NewTokens] = ()
         self.places: Array = np.empty(0, np.intp)  # of the new tokens
+        self.bound: dict[Hashable, Callable[[], None]] = {}  # kernel calls on the present arrays
+        self._spans: dict[tuple[int, int], tuple[Array, Array]] = {}
+        self._current_windows: set[int] = set()
         self._caches: list[Cache] = []  # by their starts
         self._size = 0
 
@@ -65,6 +68,27 @@ class CachePool:
         self._caches = [each for each in self._caches if each not in caches]
         if not self._caches:
             self._move(0)
+
+    def begin_pass(self, new: Sequence[NewTokens], places: Array) -> None:
+        self.new, self.places = new, places
+        self._current_windows.clear()
+
+    def spans(self, window: int) -> tuple[Array, Array]:
+        """Attention's offsets and spans in the pool, for a pass of one token for each sequence.
+
+        Passes of as many tokens get the same arrays, so that a bound call stays right.
+        """
+        count = len(self.new)
+        if (window, count) not in self._spans:
+            self._spans[window, count] = np.empty(count, "i4"), np.empty((2, count, 1), "i4")
+        offsets, spans = self._spans[window, count]
+        if window not in self._current_windows:
+            starts = [each.cache.start for each in self.new]
+            offsets[:] = self.places
+            spans[0, :, 0] = np.maximum(starts, offsets + 1 - window) if window else starts
+            spans[1, :, 0] = offsets + 1
+            self._current_windows.add(window)
+        return offsets, spans
 
     def write(self, name: str, values: Array) -> None:
         """Keeps the new tokens' keys or values, which are [1, tokens, heads, features]."""
@@ -93,7 +117,7 @@ class CachePool:
         for cache in self._caches:
             cache.length = 0
         old, start = self.arrays, 0
-        self.arrays, self.new = {}, ()
+        self.arrays, self.bound, self.new = {}, {}, ()
         for cache in self._caches:
             cache.start = start
             start += cache.capacity

@@ -93,7 +93,7 @@ class Decoder:
             new.append(NewTokens(cache, where))
             count = where.stop
         ids[count:] = positions[count:] = 0
-        self.pool.new, self.pool.places = new, places[:count]
+        self.pool.begin_pass(new, places[:count])
         results = self._program(_Kind(_piece_size(count), logits))()
         for cache, tokens in piece:
             cache.length += len(tokens)

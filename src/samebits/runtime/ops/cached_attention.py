@@ -19,7 +19,21 @@ def attend(
     **options: Any,
 ) -> None:
     """`names` are those of the pool's keys and values, which already hold the new tokens' own."""
-    done = 0
+    count = len(pool.places)
+    if count < out.shape[1]:
+        out[:, count:] = 0
+    if count == len(pool.new):
+        # Each sequence has one new token, so one call serves all. Its keys are the whole pool.
+        offsets, limits = pool.spans(window)
+        if (key := (id(out), count)) not in pool.bound:
+            whole = (pool.arrays[name].swapaxes(0, 1) for name in names)
+            k, v = (np.broadcast_to(x, (count, *x.shape)) for x in whole)
+            rows = out[0, :count, None], q[0, :count, None], k, v
+            options["sinks"] = None if sinks is None else sinks[0, :count, None]
+            options |= {"offsets": offsets, "spans": limits}
+            pool.bound[key] = kernels.attention.bind(*rows, **options)
+        pool.bound[key]()
+        return
     for cache, where in pool.new:
         positions = np.arange(where.stop - where.start, dtype=np.int32) + cache.length
         places = cache.places(0, cache.length + len(positions))
@@ -28,5 +42,3 @@ def attend(
         own = out[:, where], q[:, where], k, v
         options["sinks"] = None if sinks is None else sinks[:, where]
         kernels.attention(*own, offsets=positions[:1], spans=spans, **options)
-        done = where.stop
-    out[:, done:] = 0
