@@ -39,3 +39,30 @@ gradients it would cost twice that, and `plan` says 15.4 GiB. The constants were
 At batch 48 on 15 hosts, TP 4 was 1% faster than TP 8 by the rough model, and took 29.2 GiB for 25.1. It fitted in 31 GiB and not in 29.5, so `plan` and the run
 differed by their idea of the free memory. Between hosts no speed was ever traded for memory, because a smaller pass hides less of the link. That reason doesn't
 apply to the TP degree. So each degree now keeps its fastest pass, and the degrees compete as on one host: 1% of the speed for 10% of the memory.
+
+## Full-sized stages of a 9B model
+
+[stage_memory.py](experiments/stage_memory.py) runs one real-sized stage at TP 8 on a real agent, beside tiny neighbours, with full saves, increments, spot checks and held-out passes.
+A rank is killed, and later the largest host is replaced. Figures are GiB, from one run each, sampled twice a second. They count private pages, page tables and all shared memory, and no sockets.
+
+| The stage | Rows | Peak | `plan` then |
+|---|--:|--:|--:|
+| two layers, Muon with the delay; ended after the kill | 2,048 | **21.1** | 20.2, before the first two fixes below |
+| the head of 4,096 by 128,256, with the delay | 2,048 | 25.7 | 26.4 |
+| the embedding of that size | 8,192 | 24.7, and 24.3 in a later run | 25.5 |
+| one layer on two hosts, recomputing | 8,192 | **11.8** | 11.7 |
+| a head of 2,048 by 248,320, AdamW | 8,192 | **over 28.6,** where we ended it | 23.0 |
+| a head of 1,024 by 248,320, with all fixes | 8,192 | 13.7 | 14.1 |
+
+| What was missing | Size on a host | Now |
+|---|---|---|
+| coded sums that wait to be saved | 1.5 bytes a parameter in step 2, and 0.9 in step 3 | 3 bytes are counted |
+| spot checks' copies | about 55 MiB a rank | counted |
+| every rank that went forward made all of the model's blocks | 1 GiB for 9B, and 3 for 35B | blocks are made on demand |
+| **a held-out pass held all its logits,** outside the arena | 7.6 GiB for that head | it takes them in chunks, as training does |
+| the allocator probably kept increments that were read ahead | up to 0.9 GiB | they have pages of their own |
+
+Making blocks on demand also cut a fork server's set-up on 256 hosts from 1.6 s to 0.4 s for 9B, and from 8.5 s to 1.5 s for 35B.
+
+The embedding's estimate has 2 GiB of scratch that is never touched, so the rest of it is about 0.8 GiB too low. We left that slack. A head of 4,096 by 248,320 needs more than one machine's 30 GiB, and wasn't run.
+The batches had one or two leaves, so few activations waited for a slot.

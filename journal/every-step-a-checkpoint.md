@@ -86,7 +86,6 @@ Storms with `--sums` broke no promise: `claimed` on all three stores (108 faults
 - **An increment that misses its digest is slow to be given up.** If a bad host spoiled an update and then died, the leader takes the shared failure for one of the present hosts'. In an independent storm it left sound hosts out in turn for eight generations, and then voided just the wrong steps. Hosts in other places that all get the same other digest should settle it at once.
 - **Muon's homes don't move** for a partial load, so the host with the most stale matrices sets the time.
 - Sums are not held on local disks, and each rank reads each increment's manifest by itself. Above 128 hosts, increments take no turns at the store.
-- `plan` counts neither the memory of sums that wait (two steps' worth, and four increments in a load) nor their bytes.
 - The sums of SGD with no momentum are more than a sixth of its state, so the limit on bytes can't hold there.
 - The `Loaded` line doesn't count the bytes of sums.
 - `recover` tests each kept increment's whole chain, which is quadratic in its length.

@@ -103,13 +103,11 @@ Every logged step, redone ones too, had the reference's digest.
 
 ## What remains
 
-1. **A cluster.** No share is measured at scale, `plan`'s times for stages are unchecked, and its memory is checked only up to 5 GiB a host.
-2. **Survivors don't always keep their stage.** A replacement moves nobody else, but after a loss or a join hosts are divided afresh, and the cuts move. `Layout.stages` lists each stage's hosts, so a sticky choice needs only the last layout as an input to
-   `choose_layout`. That would also spare the leader its 5 to 17 s of choosing, and the machines their uncleared steps. To keep finished leaves, note that a leaf is finished only once the first stage has
-   added it: later stages' accumulators may hold leaves that earlier ones don't.
+1. **A cluster.** No share is measured at scale, `plan`'s times for stages are unchecked, and its memory is checked [one stage at a time](counting-all-memory.md#full-sized-stages-of-a-9b-model).
+2. Survivors now [keep their stages](resizing-stages.md), and the search above has been replaced.
 3. **One process still holds the whole model** in `reference`, `inspect`, an import from PyTorch, and a start from a script's arrays. Until then, compare two different cuts.
 4. **Stages are never chosen for speed,** though they divide a host's traffic and peers by their number. The 2B model with one row a host may gain.
 5. **Spare slots take the memory that a slow save's copy would have,** and no stage recomputes to get spare slots, which the table above says may pay.
-6. Hosts with little memory are left out all together or not at all. Hosts' measured speeds don't reach the cuts. Hosts' zones aren't known.
+6. Hosts' measured speeds don't reach the cuts.
 7. The tracker's figure for the slowest host compares hosts across stages. `status` compares them within one.
-8. Every rank still builds the whole model's partition, and a rank's accumulator has scratch for its largest parameter: 2 GiB a host for a large embedding.
+8. A rank's accumulator has scratch for its largest parameter: 2 GiB a host for a large embedding.

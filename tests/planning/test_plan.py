@@ -259,3 +259,8 @@ def test_a_refusal_names_the_least_that_fits(arguments, remedy, changed):
 def test_a_refusal_says_if_only_a_wish_is_in_the_way():
     with pytest.raises(Refused, match=r"It fits with \[layout\] left to samebits, as 64 ranks"):
         samebits.plan(TARGET, hosts=8, cores=8, memory=40, tp=1)
+
+
+def test_frozen_weights_are_stored_once():
+    found = samebits.plan(jobs.small_job(lora__rank=1, train__steps=10), ranks=1)
+    assert found.checkpoint_bytes < found.stored_bytes < 3 * found.checkpoint_bytes

@@ -35,6 +35,7 @@ from samebits.planning.steps import expected_step
 from samebits.spec import Spec
 from samebits.store.chains import LONG_CHAIN, MOST_STEPS_FOR_BYTES, STEPS_A_FULL_SAVE, WRITES_APART
 from samebits.store.entries import Retention, RunState
+from samebits.store.frozen import LEAST_SHARE, frozen_share
 from samebits.store.retention import MOST_FALLBACKS, SHORTEST_INTERVAL, retention_for, save_interval
 from samebits.store.shards import SHARD_BYTES
 from samebits.system import machine
@@ -209,6 +210,7 @@ def plan(
     sums = _increment_bytes(spec, settings)
     # A chain stays until the next one's base is committed, so the store may hold two.
     in_chains = min(2 * saving[min(saving)].interval / now.step_seconds, spec.train.steps)
+    later_saves = _most_checkpoints(spec, settings) - 1
     return Plan(
         sum(info.real_size for info in spec.graph.parameters),
         spec.train.batch,
@@ -222,7 +224,7 @@ def plan(
         worst.seconds_a_preemption,
         {count: each.kept for count, each in saving.items()},
         saving,
-        _most_checkpoints(spec, settings) * checkpoint_bytes(spec) + int(in_chains * sums),
+        checkpoint_bytes(spec) + later_saves * _later_save_bytes(spec) + int(in_chains * sums),
         spec.epochs(job.data),
         _advice(spec, hosts),
         sums,
@@ -297,7 +299,7 @@ def _slack(spec: Spec, now: Situation) -> tuple[int, tuple[int, ...]]:
 
 def _saving(spec: Spec, settings: Settings, now: Situation, rates: Rates, a_day: int) -> Saving:
     """At each preemption the host vanishes without a word, and a new one joins later."""
-    policy, step, size = settings.checkpoint, now.step_seconds, checkpoint_bytes(spec)
+    policy, step, size = settings.checkpoint, now.step_seconds, _later_save_bytes(spec)
     move = size / (rates.store_gbytes * 1e9)
     # Only what is still unwritten at the next update has to be copied.
     stall = size / len(now.layout.ranks) * max(0, 1 - step / move) / _COPY_BYTES_A_SECOND
@@ -315,12 +317,13 @@ def _saving(spec: Spec, settings: Settings, now: Situation, rates: Rates, a_day:
         interval = max(interval, affordable * step)
     hosts, link = len(now.layout.ranks), (rates.link_gbit or USUAL_LINK_GBIT) * 1e9 / 8
     # Hosts hold their shards, so the store gives one host's part, and a link carries as much.
-    load = max(move, size / link) / hosts if hosts > 1 else move
+    slowest = min(rates.store_gbytes * 1e9, link if hosts > 1 else math.inf)
+    load = checkpoint_bytes(spec) / slowest / hosts
     # Then the working copies cross it whole, since there are none to take differences from.
     restart = _RESTART_SECONDS + load + now.memory["weights"] / link * (hosts - 1) / hosts
     lost, saves = settings.cluster.timeout + 2 * restart, _DAY / interval
     if sums:  # Half a step is lost, and the lost host's part goes forward through half a chain.
-        lost += step / 2 + interval / step / 2 * (load * sums / size + now.muon_seconds)
+        lost += step / 2 + interval / step / 2 * (sums / slowest / hosts + now.muon_seconds)
     else:
         lost += 2 * move + interval / 2
         saves += _SAVES_A_PREEMPTION * a_day
@@ -332,6 +335,12 @@ def _saving(spec: Spec, settings: Settings, now: Situation, rates: Rates, a_day:
     requests = saves * shards(size) + _DAY / increments_apart * shards(sums)
     kept = interval / (interval + stall) * max(0, 1 - a_day * lost / _DAY)
     return Saving(interval, int(written), int(requests), lost, kept)
+
+
+def _later_save_bytes(spec: Spec) -> int:
+    """Frozen weights are written only once, unless they are few."""
+    frozen = frozen_share(spec)
+    return round(checkpoint_bytes(spec) * (1 - frozen * (frozen >= LEAST_SHARE)))
 
 
 def _increment_bytes(spec: Spec, settings: Settings) -> int:
