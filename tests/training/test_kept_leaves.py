@@ -11,8 +11,12 @@ import pytest
 from msgspec.structs import replace
 
 from samebits import Unavailable, nn
-from samebits.config import Optimizer
+from samebits.config import Optimizer, Train
+from samebits.graph.cuts import Cuts
+from samebits.job import Job
 from samebits.layout.layout import Layout
+from samebits.layout.stages import stages_of
+from samebits.models import LoRA
 from samebits.models.llama import Llama
 from samebits.reference.trainer import Reference
 from samebits.results import digest
@@ -47,6 +51,7 @@ class Cut(NamedTuple):
     part: float
     lost: tuple = ()
     wrong: int | None = None
+    room: int = 2**30
 
 
 class Measured(Llama):
@@ -111,8 +116,10 @@ def cut_short(job, cut, generation, sealed):
     for memory in (each for each in memories if each.host not in cut.lost):
         notes = {rank: ledger.read() for rank, ledger in memory.ledgers.items()}
         sealer = Sealer(job.spec, layout, memory, notes)
-        found += filter(None, (sealer.seal(step, generation) for step in (STEP, STEP + 1)))
-    return found
+        found += filter(
+            None, (sealer.seal(step, generation, cut.room) for step in (STEP, STEP + 1))
+        )
+    return list(filter(None, found))
 
 
 def _through(job, cuts, layout, _):
@@ -167,6 +174,20 @@ def test_with_a_delay_sums_that_were_sent_and_written_over_are_kept_too(stages):
     layout = staged(job, [2, 2, 2], [[0], [1, 2]], tp=2) if stages else LAYOUTS[1]
     this, following = leaves_computed(job, [Cut(layout, 1.6)], layout if stages else LAYOUTS[0])
     assert this == 0 and following < job.spec.graph.leaves
+
+
+@pytest.mark.parametrize("delay", [0, 1])
+def test_a_host_keeps_nothing_if_only_some_of_its_sums_fit(delay):
+    cut = Cut(LAYOUTS[1], 0.6 + delay, room=9000)
+    assert leaves_computed(small_job(delay), [cut], LAYOUTS[0]) == [11, 11]
+
+
+def test_leaves_are_kept_through_a_stage_that_has_only_frozen_weights():
+    train = Train(300, 11, max_tp=8, gradients="integer", delay=1)
+    job = Job(*llama(layers=2), train, Optimizer("muon"), lora=LoRA(rank=4))
+    layout = staged(job, [1, 1], [[0], [1]], nodes=[min(Cuts(job.spec.graph).legal)])
+    assert not stages_of(job.spec.graph, layout)[0].summed
+    assert leaves_computed(job, [Cut(layout, 0.7)], layout)[0] < 11
 
 
 def test_a_kept_leaf_s_saturation_is_in_the_record():

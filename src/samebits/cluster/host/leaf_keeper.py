@@ -7,12 +7,14 @@ from samebits.cluster.protocol.kept_leaves import spoils_sums, steps_kept
 from samebits.cluster.protocol.messages import GenerationPlan, Stepped, Trouble
 from samebits.layout.layout import Layout
 from samebits.spec import Spec
+from samebits.system import machine
 from samebits.training.host_memory import HostMemory
 from samebits.training.kept_leaves.sealed import SealedSums
 from samebits.training.kept_leaves.sealing import Sealer
 from samebits.zero.integer.progress import POLL_SECONDS
 
 SLACK_SECONDS = 0.25  # for a rank to end the term in hand, beyond twice its longest so far
+SPARE_MEMORY_A_STEP = 0.4  # of what is free while ranks run. Two steps may be open.
 
 
 class _Generation(NamedTuple):
@@ -40,6 +42,7 @@ class LeafKeeper:
         self._last: _Generation | None = None
         self._memory: HostMemory | None = None  # while its accumulators may be worth sealing
         self._applied = 0
+        self._room = 0  # in bytes, for one step's sealed sums
 
     def begin(self, plan: GenerationPlan, spec: Spec, layout: Layout, memory: HostMemory) -> None:
         """Before the ranks fork. Gives them the sums that they may offer, and drops all others."""
@@ -66,6 +69,7 @@ class LeafKeeper:
             return
         progress = self._memory.integers.progress
         progress.pause()
+        self._room = int(SPARE_MEMORY_A_STEP * machine.available_memory())
         deadline = time.monotonic() + min(
             SLACK_SECONDS + 2 * progress.longest_seconds, most_seconds
         )
@@ -86,7 +90,7 @@ class LeafKeeper:
         plan, spec, layout, _ = self._last
         sealer = Sealer(spec, layout, memory, notes)
         for step in sorted({step for steps in notes.values() for step in steps}):
-            if step > self._applied and (sealed := sealer.seal(step, plan.generation)):
+            if step > self._applied and (sealed := sealer.seal(step, plan.generation, self._room)):
                 self._sealed.append(sealed)
 
     def abandon(self) -> None:

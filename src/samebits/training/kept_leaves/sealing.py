@@ -30,8 +30,6 @@ from samebits.training.kept_leaves.sealed import SealedSums
 from samebits.zero.integer import parcels
 from samebits.zero.integer.coding import AT_ONCE
 
-_FREE_MEMORY_USED = 0.5  # at most, since the next ranks need theirs
-
 
 class _Replica(NamedTuple):
     """One TP group's part in a step. Sets of uses have a bit for each."""
@@ -62,7 +60,7 @@ class Sealer:
         for use in memory.stage.segment.uses:
             self._uses[spec.graph.uses[use].parameter] |= 1 << use
 
-    def seal(self, step: int, generation: int) -> SealedSums | None:
+    def seal(self, step: int, generation: int, most_bytes: int) -> SealedSums | None:
         """None if the host has nothing of that step which is safe to keep, or no room for it."""
         memory, layout, stage = self._memory, self._layout, self._memory.stage
         opened = [steps[step] for steps in self._notes.values() if step in steps]
@@ -77,8 +75,10 @@ class Sealer:
         inputs = {x: hashes for each in replicas for x, hashes in each.inputs.items() if x in terms}
         if not (terms or passed) or any(len(hashes) < layout.tp for hashes in inputs.values()):
             return None
+        if (room := most_bytes - sum(map(len, sent))) < 0:
+            return None
         kernels.configure(layout.isa)  # whose encoder the spot checks know
-        tapes = _code(runs)
+        tapes = _code(runs, room)
         coded = [parcel for tape in tapes for parcel in tape.records() or ()]
         if len(coded) < len(runs):
             return None
@@ -177,11 +177,10 @@ class Sealer:
         return runs
 
 
-def _code(runs: list[_Run]) -> list[Tape]:
+def _code(runs: list[_Run], room: int) -> list[Tape]:
     """On all of the host's cores, which have nothing else to do."""
     cores = min(machine.core_count(), len(runs))
-    free = int(_FREE_MEMORY_USED * machine.available_memory())
-    return in_threads(lambda at: _code_share(runs[at::cores], free // cores), range(cores), cores)
+    return in_threads(lambda at: _code_share(runs[at::cores], room // cores), range(cores), cores)
 
 
 def _code_share(runs: list[_Run], most_bytes: int) -> Tape:
