@@ -8,13 +8,13 @@ from samebits.models.pytorch.unfed_arguments import UNFED
 from samebits.trained_model.model import Trained
 
 # The families of transformers whose logits past their training rows were compared with PyTorch's,
-# by journal/experiments/idiom_sweep/families.py or tests/models/pytorch/test_hybrids.py.
+# by journal/experiments/idiom_sweep/families.py or by the tests of hybrids and of experts.
 # A graph has their `sliding_window`.
 _COMPARED = (
     "arcee biogpt bitnet cwm deepseek_v3 exaone exaone4 falcon gemma gemma2 gemma3_text gpt2 "
     "gpt_bigcode gpt_neo gpt_neox granite hyperclovax internlm3 iquestcoder jais2 lfm2 llama "
     "ministral mistral nemotron olmo olmo2 olmo3 opt persimmon phi phi3 qwen2 qwen3 qwen3_5_text "
-    "qwen3_next seed_oss smollm3 stablelm starcoder2 vaultgemma"
+    "gpt_oss qwen3_5_moe_text qwen3_moe qwen3_next seed_oss smollm3 stablelm starcoder2 vaultgemma"
 )
 
 

@@ -9,7 +9,7 @@ from samebits.calls.group import Alone
 from samebits.reference.imports import require_as_in_pytorch
 from samebits.reference.trainer import Reference
 from tests import needs
-from tests.models.pytorch import modules
+from tests.models.pytorch import hybrids, modules
 from tests.models.pytorch.modules import VOCAB, small, torch
 from tests.models.pytorch.peers import agrees, job_of
 from tests.runtime.slots import Slots
@@ -30,6 +30,7 @@ FAMILIES = {
     "deepseek_v3": NARROW | GROUPS | LATENT | {"v_head_dim": 8, "num_key_value_heads": 4},
     "aria_text": {"moe_num_experts": 8, "moe_topk": 3},  # Its weights are transposed.
     "gpt_oss": {"num_local_experts": 8, "head_dim": 8},  # and these have biases and other gates
+    "mimo_v2_flash": NARROW | {"n_routed_experts": 8, "head_dim": 12, "v_head_dim": 8},
 }
 
 
@@ -199,3 +200,16 @@ def test_a_balanced_import_generates_and_exports(tmp_path):
 def test_a_balancing_loss_without_experts_is_refused():
     with pytest.raises(Refused, match="trains no router"):
         job_of(small("llama"), labelled(), balancing_loss=0.01)
+
+
+@pytest.mark.parametrize("kind", ["gpt_oss", "qwen3_moe", "qwen3_5_moe_text"])
+def test_a_family_generates_past_its_rows_and_its_window(kind):
+    if kind in FAMILIES:
+        module = sparse(kind, sliding_window=20, use_sliding_window=True)
+    else:
+        module = hybrids.made(kind, hybrids.FAMILIES["qwen3_5"][1] | FAMILIES["qwen2_moe"] | COMMON)
+    job, ids = job_of(module, labelled())[1], np.random.default_rng(0).integers(3, VOCAB, (2, 60))
+    weights = {x.name: job.initial_rows(x, 0, x.shape[0]) for x in job.graph.parameters}
+    expected = module(input_ids=torch.tensor(ids)).logits[:, -1].detach()
+    found = Slots(job.graph, Alone(), weights, 2, 60).extend(ids)
+    np.testing.assert_allclose(found, expected, atol=1e-4)

@@ -16,6 +16,7 @@ DYNAMIC = {"rope_parameters": {"rope_type": "dynamic", "factor": 2.0, "rope_thet
     [
         ("deepseek_v2", DENSE, r"DeepseekV2RotaryEmbedding, the layer model\.rotary_emb.*complex"),
         ("deepseek_v32", DENSE | {"index_n_heads": 2}, r"DeepseekV32\w+, the layer model"),
+        ("llama4_text", {"intermediate_size_mlp": 8, "num_key_value_heads": 2}, "Llama4TextRotary"),
         ("granite", DYNAMIC, r"GraniteRotaryEmbedding, .* torch\.export can't capture"),
     ],
 )

@@ -132,12 +132,17 @@ def _before_softmax(weights: Call) -> Any:
     return weights[0]
 
 
+def _unshifted(scores: Call) -> Any:
+    """Scores before their largest was taken off, which changes no softmax."""
+    for x, top in either_way(scores, "sub")[:1]:
+        if is_op(top, "max", "amax") and top[0] is x and top.shape == (*x.shape[:3], 1):
+            return x
+    return scores
+
+
 def _beside_sinks(weights: Call) -> tuple[Any, Call]:
     """The scores and the sinks in `softmax(cat(scores, sinks))[..., :-1]`."""
-    both = _before_softmax(weights[0])
-    for x, top in either_way(both, "sub")[:1]:  # Taking off the largest changes no softmax.
-        if is_op(top, "max", "amax") and top[0] is x and top.shape == (*x.shape[:3], 1):
-            both = x
+    both = _unshifted(_before_softmax(weights[0]))
     if both.op != "cat" or both["dim"] not in (-1, 3) or len(both[0]) != 2:
         raise _Unfit
     scores, sinks = both[0][0], behind(both[0][1], "expand")
@@ -153,10 +158,12 @@ def _written_out(call: Call, mask: _Mask) -> tuple[Call, Call, Call, float, floa
     weights, rate, scale = call[0], 0.0, 1.0
     if weights.op == "dropout":
         weights, rate = weights[0], weights["p"]
-    if weights.op == "slice" and mask.takes_sinks:
+    if not mask.takes_sinks:
+        scores = _before_softmax(weights)
+    elif weights.op == "slice":
         scores, mask.sinks = _beside_sinks(weights)
     else:
-        scores = _before_softmax(weights)
+        scores = _unshifted(_before_softmax(weights))
     while scores.op != "matmul":
         if not isinstance(scores[0], Call):
             raise _Unfit

@@ -19,14 +19,19 @@ def naming_the_layer(module: Any) -> Iterator[None]:
     try:
         yield
     except Refused as error:
-        reason = _other_experts(module, error) or _stock_layer(module, error)
+        parts = dict(module.named_modules(remove_duplicate=False))
+        layer = error.layer if isinstance(error, RefusedCall) else _failed_in_export(parts, error)
+        reason = _other_experts(parts, layer, error) or _stock_layer(parts, layer)
         if reason is None:
             raise
         raise Refused(f"{reason} The first obstacle: {error}") from error
 
 
-def _other_experts(module: Any, error: Refused) -> str | None:
-    kinds = (type(part).__name__ for part in module.modules() if not has_shared_interface(part))
+def _other_experts(parts: dict[str, Any], layer: str, error: Refused) -> str | None:
+    """If the `layer` that failed holds such experts, or is beside them, as their router is."""
+    parent = layer.rpartition(".")[0]
+    near = [parts[x] for x in parts if x.startswith(layer) or x.rpartition(".")[0] == parent]
+    kinds = (type(part).__name__ for part in near if not has_shared_interface(part))
     name = next((kind for kind in kinds if "Expert" in kind), None)
     if name is None or not any(words in str(error) for words in _OF_THE_DATA):
         return None
@@ -37,9 +42,7 @@ def _other_experts(module: Any, error: Refused) -> str | None:
     )
 
 
-def _stock_layer(module: Any, error: Refused) -> str | None:
-    parts = dict(module.named_modules(remove_duplicate=False))
-    name = error.layer if isinstance(error, RefusedCall) else _failed_in_export(parts, error)
+def _stock_layer(parts: dict[str, Any], name: str) -> str | None:
     part: Any = parts.get(name)
     if not name or not type(part).__module__.startswith("transformers."):
         return None
