@@ -24,6 +24,7 @@ from samebits.optim import muon, optimizer
 from samebits.store.directory import Directory
 from samebits.training.going_forward import GoingForward
 from samebits.training.kept_leaves.ledger import Closed, Ledger, Opened, Passed
+from samebits.training.kept_memory import KeptMemory
 from samebits.userfiles import opened
 from samebits.zero.integer.progress import Progress
 from samebits.zero.sharded_optimizer import ShardedOptimizer
@@ -99,6 +100,13 @@ def install(traps):
         if (traps / "flip left").exists():
             for master, *_ in list(exchange._here.values())[:1]:
                 master.reshape(-1)[0] = 7
+        return "kept state"
+
+    def flip_kept_weights(kept, copies):
+        if (traps / f"flip kept weights.{os.getsid(0)}").exists():
+            (traps / f"flip kept weights.{os.getsid(0)}").unlink()
+            for weights in copies[-1].weights.values():
+                weights.reshape(-1).view("u1")[-2] ^= 64
 
     def count_leaves(ledger, note):
         """Each of a rank's notes is a line of the file `notes`, if a test has made that."""
@@ -131,6 +139,7 @@ def install(traps):
     hook(Progress, "begin", at_a_term("between terms"))
     hook(Progress, "end", at_a_term("within a term"))
     hook(StateExchange, "read", flip_what_was_left)
+    hook(KeptMemory, "take_over_copies", flip_kept_weights)
     hook(GoingForward, "apply_next", lambda *_: "go forward")
     hook(Job, "batch", batch)
     hook(ShardedOptimizer, "check_frozen", flip_a_moment)

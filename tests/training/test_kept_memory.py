@@ -32,15 +32,20 @@ def test_a_resize_keeps_only_the_pages_that_the_host_needs_again():
     assert kept_after(layout_of([2], tp=1, micro_batch=4)) == [0] * 2
 
 
-def test_the_weights_pages_are_kept_as_zeros_if_they_were_used_and_will_be():
-    kept, size = KeptMemory(), 1 << 20
-    unused = kept.weights(size, whole=True)
-    used = kept.weights(size, whole=True)
-    assert used is not unused
-    used[...] = 0xFF
-    assert kept.weights(size, whole=True) is used
-    assert not used.any()
-    assert kept.weights(size, whole=False) is not used
+def test_the_weights_are_kept_if_the_host_had_the_whole_copy_and_will_again():
+    spec, whole = job_of(*llama()).spec, layout_of([2, 2], tp=2)
+    half = layout_of([1, 1], tp=2)
+
+    def is_kept(before, after, step=5):
+        kept = dirtied(spec, before)
+        kept.take_over_state(step)
+        memory = HostMemory(spec, after, 0, kept)
+        return memory.has_kept_weights and (memory.weight_bytes == 0xFF).all()
+
+    assert is_kept(whole, layout_of([3, 1, 1]))
+    assert not is_kept(whole, whole, step=0)
+    assert not is_kept(whole, half)
+    assert not is_kept(half, whole)
 
 
 def test_what_the_last_generation_left_changes_no_bit():

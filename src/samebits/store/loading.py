@@ -7,11 +7,13 @@ from msgspec import Meta, Struct
 
 from samebits import text
 
+Bytes = Annotated[int, Meta(ge=0, lt=2**62)]
+
 
 class Source(Struct, frozen=True):
     """`nbytes` had all come from it `seconds` after their ranks were told to start."""
 
-    nbytes: Annotated[int, Meta(ge=0, lt=2**62)] = 0
+    nbytes: Bytes = 0
     seconds: float = 0.0
 
     def __add__(self, other: "Source") -> "Source":
@@ -23,6 +25,9 @@ class Loading(Struct, frozen=True):
 
     `own` is what ranks' own hosts held, and `peers` what other hosts did. The sources are read at
     once. `checked` is when all had agreed on the digest.
+
+    Of the bytes of weights that hosts need from each other, some were `kept`, and the rest `sent`.
+    If hosts began the next step's passes during the load, they had by `computing`.
     """
 
     set_up: float = 0.0
@@ -31,6 +36,9 @@ class Loading(Struct, frozen=True):
     peers: Source = Source()
     store: Source = Source()
     checked: float = 0.0
+    kept: Bytes = 0
+    sent: Bytes = 0
+    computing: float = 0.0
 
     @staticmethod
     def of_all(parts: Sequence["Loading"]) -> "Loading":
@@ -41,6 +49,9 @@ class Loading(Struct, frozen=True):
             sum((part.peers for part in parts), Source()),
             sum((part.store for part in parts), Source()),
             max(part.checked for part in parts),
+            sum(part.kept for part in parts),
+            sum(part.sent for part in parts),
+            max(part.computing for part in parts),
         )
 
     def describe(self) -> str:
@@ -51,7 +62,10 @@ class Loading(Struct, frozen=True):
             else f"nothing from {name}"
             for name, each in sources.items()
         )
-        return (
-            f"ranks set up by {self.set_up:.1f} s, the manifest by {self.manifest:.1f} s, "
-            f"{', '.join(read)}, checked by {self.checked:.1f} s"
-        )
+        parts = [f"ranks set up by {self.set_up:.1f} s"]
+        if self.kept:
+            parts.append(f"{self.kept / (self.kept + self.sent):.0%} of the weights kept")
+        if self.computing:
+            parts.append(f"computing by {self.computing:.1f} s")
+        parts += [f"the manifest by {self.manifest:.1f} s", *read]
+        return f"{', '.join(parts)}, checked by {self.checked:.1f} s"

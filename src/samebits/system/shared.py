@@ -253,3 +253,7 @@ class Barriers:
         """Return once the barrier has opened `rounds` times."""
         if self._parties[index]:
             self._rounds.wait(index, rounds, spin)
+
+    def has_opened(self, index: int, rounds: int) -> bool:
+        """Whether `wait` would return at once."""
+        return not self._parties[index] or self._rounds.reached(index, rounds)

@@ -45,6 +45,7 @@ class HostMemory(ZeroMemory):
         with self.board.recording():
             weights = partial(kept.weights, whole=len(ranks) >= layout.tp)
             super().__init__(spec, layout, host, weights)
+            self.has_kept_weights = kept.take_over_copies(self.copies)
             if graph.integer_sums:
                 nbytes = accumulator_bytes(self.stage.summed, layout.tp)
                 spaces = kept.accumulators(len(ranks), nbytes)

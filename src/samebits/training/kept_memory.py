@@ -10,6 +10,7 @@ from samebits.arithmetic.floats import Array
 from samebits.runtime.program import PassBytes
 from samebits.system import shared
 from samebits.training.kept_state import KeptState, LeftState
+from samebits.zero.working_copy import Parameters, WorkingCopy
 
 
 class KeptMemory:
@@ -24,6 +25,8 @@ class KeptMemory:
         self.regions: list[shared.Region] = []
         self._shape: tuple[int, int, PassBytes] | None = None
         self._weights = shared.array(0, "u1")
+        self._held: Parameters = ()  # the parameters that those are a whole copy of
+        self._copies: list[WorkingCopy] = []  # of the last ranks, if the next may use their values
         self._accumulators: list[Array] = []
         self.state: KeptState | None = None  # that the ranks train, if it is to outlive them
         self.left = LeftState()  # by the ranks before them
@@ -31,22 +34,32 @@ class KeptMemory:
     def take_over_state(self, step: int) -> None:
         """Keeps what the last ranks left of the state after `step`. Call it before the others.
 
-        Ranks that never got to load pass on what they were left.
+        Ranks that never got to load pass on what they were left. With 0, no value is kept.
         """
+        if not step:
+            self._copies = []
         if self.state and self.state.was_loaded:
             self.left = self.state.left_at(step)
         elif self.left.step != step:
             self.left = LeftState()
         self.state = None
 
-    def weights(self, nbytes: int, whole: bool) -> Array:
-        """Zeros. Pages are kept only by a host that had the `whole` copy, and will again."""
-        if whole and len(self._weights) == nbytes and shared.is_resident(self._weights):
-            self._weights.fill(0)
+    def weights(self, held: Parameters, nbytes: int, whole: bool) -> Array:
+        """Room for the working copies. Only a host that had them `whole`, and will, keeps them."""
+        is_same = held == self._held and len(self._weights) == nbytes
+        if whole and is_same and shared.is_resident(self._weights):
             shared.record(self._weights)
         else:
-            self._weights = shared.array(nbytes, "u1")
+            self._weights, self._copies = shared.array(nbytes, "u1"), []
+        self._held = held if whole else ()
         return self._weights
+
+    def take_over_copies(self, copies: list[WorkingCopy]) -> bool:
+        """Returns whether these, which lie in `weights`, have the values of the last ranks'."""
+        last, self._copies = self._copies, copies
+        for old, new in zip(last, copies, strict=False):
+            new.label(old.whole_for)
+        return bool(last)
 
     def accumulators(self, ranks: int, nbytes: int) -> list[Array]:
         """For each rank's integer sums. They may hold anything."""

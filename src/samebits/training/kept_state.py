@@ -34,7 +34,7 @@ class KeptState:
     def left_at(self, step: int) -> "LeftState":
         """What the ranks, which have ended, left of the state after `step`.
 
-        Master weights that lie in the working copy are copied, since that is about to be cleared.
+        Master weights that lie in the working copy are copied, since a load writes there.
         """
         left = LeftState(step)
         if 2 * sum(space.nbytes for space in self.spaces.values()) > machine.available_memory():

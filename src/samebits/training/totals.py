@@ -75,6 +75,9 @@ class Totals(msgspec.Struct, frozen=True, array_like=True):
     stale: frozenset[str] = frozenset()  # in a load: parameters of which no host kept some rows
     feeder: int = 0  # the last rank that can call a feed's function
     fed: str = ""  # the hash of a step's rows, from that rank
+    # In a load: the checksum of each host's kept working copies, and which of those seem whole.
+    kept_copies: dict[int, int] = {}
+    whole_copies: frozenset[int] = frozenset()
 
     @property
     def exact_sum(self) -> int | None:
@@ -125,9 +128,6 @@ def merge(root: Span, parts: Sequence[Totals]) -> Totals:
             inside = {span: loss for span, loss in values.items() if node.lo <= span.lo < node.hi}
             losses.append((node, float(tree.fold(node, inside, add))))
     squares = add_squares(each.exact_sum for each in parts)
-    rows = Counter[int]()
-    for part in parts:
-        rows.update(part.rows)
     digests = [part.partial_digest for part in parts if part.partial_digest]
     return Totals(
         first.subject,
@@ -142,14 +142,23 @@ def merge(root: Span, parts: Sequence[Totals]) -> Totals:
         balancing=Balancing.merge([part.balancing for part in parts]),
         named=named(item for part in parts for item in part.sums.items()),
         checks=tally.merge([part.checks for part in parts]),
-        rows=dict(rows),
+        rows=_added(part.rows for part in parts),
         peaks=_largest(part.peaks for part in parts),
         saturated=frozenset(name for part in parts for name in part.saturated),
         worst=worst_rows.merge(part.worst for part in parts),
         stale=frozenset(name for part in parts for name in part.stale),
         feeder=max(part.feeder for part in parts),
         fed=max(part.fed for part in parts),
+        kept_copies=_added(part.kept_copies for part in parts),
+        whole_copies=frozenset(host for part in parts for host in part.whole_copies),
     )
+
+
+def _added(parts: Iterable[dict[int, int]]) -> dict[int, int]:
+    total = Counter[int]()
+    for part in parts:
+        total.update(part)
+    return dict(total)
 
 
 def _largest(parts: Iterable[dict[Key, float]]) -> dict[Key, float]:
@@ -164,11 +173,11 @@ class TotalsMemory:
 
     def __init__(self, graph: Graph, layout: Layout, host: int) -> None:
         room, names = ROOM + ROOM_A_HOST * len(layout.ranks), metrics.names(graph)
+        names += [info.name for info in graph.parameters]  # if stale
         if layout.stack_levels is not None:
             room += ROOM_A_REPLICA * layout.replicas
         if graph.integer_sums:  # Each parameter has a peak, and may have saturated.
             names += [use.parameter for use in graph.uses] * 2
-            names += [info.name for info in graph.parameters if not info.trainable]  # if stale
             room += ROOM_A_LEAF * graph.leaves
         room += sum(ROOM_A_NAME + len(name.encode()) for name in names)
         self.ranks, self.leaves = layout.ranks_on(host), graph.leaves

@@ -7,7 +7,7 @@ update's change. Odd and even steps then each have a working copy, and a `turn` 
 
 import math
 import time
-from collections.abc import Callable, Mapping, Sequence, Set
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -37,32 +37,17 @@ from samebits.training.compute.integer import IntegerCompute
 from samebits.training.compute.replica import Replica
 from samebits.training.compute.staged import StagedCompute
 from samebits.training.feeding import Feeding, no_function
-from samebits.training.going_forward import GoingForward
 from samebits.training.host_memory import HostMemory
+from samebits.training.kept_weights import KeptWeights
 from samebits.training.loop import StepPart
 from samebits.training.spawn import RankProcess
 from samebits.training.spot_checks.checks import SpotChecks
 from samebits.training.spot_checks.tally import Tally
+from samebits.training.state_loader import Reader, StateLoader, require_digest
 from samebits.training.totals import Totals, TotalsAllReduce, named
 from samebits.zero.all_gather import WeightAllGather
 from samebits.zero.sharded_optimizer import ShardedOptimizer
 from samebits.zero.whole_matrices import WholeMatrices
-
-Reader = Callable[[Store, Manifest, Mapping[int, Sequence[Array]]], None]  # as `read_blocks` is
-
-
-class WrongDigest(Damaged):
-    """What the ranks loaded doesn't add up to the digest. Any of them may be the cause."""
-
-
-def _require_digest(step: int, total: Totals, expected: str | None) -> str:
-    found = digest.finish(digest.add_encoded([total.partial_digest]))
-    if expected not in (None, found):
-        raise WrongDigest(
-            f"The checkpoint of step {step} holds state with the digest {found[:16]}, "
-            f"but that step's digest is {expected}."
-        )
-    return found
 
 
 class Worker:
@@ -101,12 +86,13 @@ class Worker:
             for turn in range(len(memory.copies))
         ]
         shards = [each.own for each in self._all_gathers]
-        gradients, space = memory.summed_gradients(rank), None
-        if memory.state:
-            shared.will_use(space := memory.state.spaces[rank])
+        gradients = memory.summed_gradients(rank)
+        space = memory.state.spaces[rank] if memory.state else None
         self.optimizer = ShardedOptimizer(spec, rank, memory, gradients, shards, space)
         self._matrices = WholeMatrices(layout, memory, memory.matrices, mesh, process.spin)
         self._totals = TotalsAllReduce(layout, memory.totals, mesh, process.spin)
+        self.loader = StateLoader(spec, self.optimizer, self._matrices, self._totals, mesh.timeline)
+        self.kept_weights = KeptWeights(layout, memory, rank, self._all_gathers, self._totals)
         self._feeding = Feeding(job.data, make_rows, rank, self._totals)
         self._replica = Replica(job, layout, memory, process, self._all_gathers, self._checks)
         for_integers = StagedCompute if layout.stages else ClaimedCompute
@@ -115,7 +101,6 @@ class Worker:
             spec, layout, memory, mesh, self._replica, self.optimizer, self._totals
         )
         self._snapshot: Snapshot | None = None
-        self.loaded = 0
         self._step = 0  # the last that is applied
         self._allowed = 0  # the last whose passes may begin
         self._holds_masters = False  # in a working copy, in place of the weights that a step reads
@@ -132,10 +117,7 @@ class Worker:
         read: Reader = read_blocks,
         increments: Sequence[Checkpoint | Manifest] = (),
     ) -> str:
-        """Start from a checkpoint of any layout, and any later `increments`. Returns the digest.
-
-        If that fails, `loaded` is the step of the last part of the chain that had its digest.
-        """
+        """Start from a checkpoint of any layout, and any later `increments`. Returns the digest."""
         if chain := manifest.chain:
             later = [*chain[1:], manifest, *increments]
             return self.load(store, read_manifest(store, chain[0]), read, later)
@@ -144,46 +126,40 @@ class Worker:
                 f"The checkpoint of step {manifest.step} is of another spec than the run's."
             )
         with self._span("load"):
-            self.read_chain(store, manifest, read, increments)
+            self.loader.read_chain(store, manifest, read, increments)
             last = increments[-1] if increments else manifest
             return self._start(last.step, self.optimizer.finish_loading(), last.digest)
 
-    def read_chain(
-        self,
-        store: Store,
-        base: Manifest,
-        read: Reader,
-        increments: Sequence[Checkpoint | Manifest],
-        kept: Set[str] | None = None,
-    ) -> None:
-        """Read a base and take it forward. Unless some parameters are `kept` as they are, which
-        leaves no whole state on the way, check the digest before each increment."""
-        forward = GoingForward(store, self._spec, increments, self.optimizer, kept or set())
-        blocks = self.optimizer.blocks()
-        read(store, base, {x.id: arrays for x, arrays in blocks if x.parameter not in (kept or ())})
-        reached: Checkpoint | Manifest = base
-        for increment in increments:
-            if kept is None:
-                self._require_state_of(reached)
-            self.loaded, reached = reached.step, increment
-            with self._span("go forward", step=increment.step):
-                forward.apply_next(self._matrices, self._totals)
-
     def start_if_state_is(self, checkpoint: Checkpoint) -> bool:
         """Start from what the caller has put in the optimizer's blocks, if that has the digest."""
-        try:
-            ours = self._require_state_of(checkpoint)
-        except WrongDigest:
-            self.loaded = 0
+        if (ours := self.loader.digest_if_state_is(checkpoint)) is None:
             return False
         self._start(checkpoint.step, ours, checkpoint.digest)
         return True
 
+    def use_kept_weights(self, step: int, may_begin: bool) -> bool:
+        """Before the state after `step` is loaded. Returns whether `begin_early` must follow."""
+        self._step = self._allowed = step
+        can_begin = isinstance(self.compute, IntegerCompute) and not self._spec.fed
+        with self._span("kept weights"):
+            self.kept_weights.compare(step, may_begin and can_begin)
+        return bool(self.kept_weights.early_readers)
+
     def take_kept_leaves(self) -> None:
-        """After a load, agree on the sums that hosts have kept of the next steps."""
+        """Before the first pass, agree on the sums that hosts have kept of the next steps."""
         if isinstance(self.compute, IntegerCompute):
             with self._span("kept leaves"):
-                self._checks.answer_for(self.compute.take_kept_leaves(self._step))
+                blocks = self.kept_weights.vouched_for(self._spec.graph)
+                self._checks.answer_for(self.compute.take_kept_leaves(self._step, blocks))
+
+    def begin_early(self, scored: bool) -> None:
+        """Run the next step's passes during the load, or without the weights get ready for them."""
+        step = self._step + 1
+        if self._memory.host in self.kept_weights.early_readers:
+            self.optimizer.set_masters_apart()
+            self._allow_through(step if scored else step + self._delay)
+        elif isinstance(self.compute, IntegerCompute):
+            self.compute.warm_up(step)
 
     def all_reduce(self, part: Totals) -> Totals:
         return self._totals.all_reduce(part)
@@ -285,24 +261,18 @@ class Worker:
     def _start(self, step: int, ours: digest.Partial, expected: str | None) -> str:
         """Agree on the digest of the state after `step`, and fill the working copies from it."""
         self._touching.shutdown()
-        self._step = self._allowed = step
-        all_gather = self._all_gather_for(step + 1)
-        buckets = all_gather.expect(step)
+        self._step, self._allowed = step, max(step, self._allowed)
+        buckets = self._all_gather_for(step + 1).expect(step, is_first=True)
         found = self._agree_on_digest(step, ours, expected)
         self._mark_state(step)
-        for bucket in buckets:
-            self.optimizer.write_copy(bucket, self._memory.turn_of(step + 1), later=0)
-            all_gather.send(bucket, step)
+        self._write_and_send(step + 1, buckets, later=0)
         if self._delay:
             self._all_gather_now(step + 2, later=1)
-            self._all_gather_for(step + 2).wait_for_all()  # only one copy awaits the frozen weights
+        # Only one copy awaits the frozen weights. And while other hosts compute, this one must
+        # claim no leaf that it would have to wait with.
+        if self._delay or self.kept_weights.early_readers:
+            self._all_gather_for(step + 1 + self._delay).wait_for_all()
         return found
-
-    def _require_state_of(self, saved: Checkpoint | Manifest) -> digest.Partial:
-        ours = self.optimizer.finish_loading()
-        part = Totals(f"the state at step {saved.step}", self.rank, partial_digest=ours.tobytes())
-        _require_digest(saved.step, self._totals.all_reduce(part), saved.digest)
-        return ours
 
     def _mark_state(self, step: int) -> None:
         if self._memory.state:
@@ -313,7 +283,7 @@ class Worker:
         with self._span("totals"):
             part = Totals(subject, self.rank, partial_digest=ours.tobytes())
             total = self.compute.all_reduce(step, part)
-        return _require_digest(step, total, expected)
+        return require_digest(step, total, expected)
 
     def _allow_through(self, last: int) -> None:
         """Let the compute side begin these steps, once the working copies are on their way."""
@@ -357,11 +327,18 @@ class Worker:
         """
         for each in self._all_gathers:
             each.wait_for_all()
-        all_gather = self._all_gather_for(step)
-        buckets = all_gather.expect(self._step)
+        buckets = self._all_gather_for(step).expect(self._step)
         self._totals.all_reduce(Totals(f"the weights for step {step}", self.rank))
+        self._write_and_send(step, buckets, later)
+
+    def _write_and_send(self, step: int, buckets: list[int], later: int | None) -> None:
+        all_gather, turn = self._all_gather_for(step), self._memory.turn_of(step)
+        all_gather.begin_writing(0 if later is None else step)
+        if is_read := self._memory.copies[turn].is_read_early:
+            self.optimizer.confirm_copy(turn, later or 0)
         for bucket in buckets:
-            self.optimizer.write_copy(bucket, self._memory.turn_of(step), later)
+            if not is_read:
+                self.optimizer.write_copy(bucket, turn, later)
             all_gather.send(bucket, self._step)
 
     def _all_gather_for(self, step: int) -> WeightAllGather:
@@ -400,6 +377,7 @@ class Worker:
         step, layout = decision.step, self.layout
         self._detach_snapshot()
         self._mark_state(0)
+        self._all_gather_for(step).begin_writing(step + 1 + self._delay)
         if decision.applies and self._memory.matrices.homes:
             with self._span("orthogonalize"):
                 self._matrices.run(step, partial(self.optimizer.write_direction, decision))

@@ -15,6 +15,7 @@ And what those stand on:
     buckets            which gradients leave together
     memory             the partition and the weights, which a host's ranks share
     working_copy       those weights, held once for each host, and not for each rank
+    weight_shards      an owner's rows of them, with their checksums
     differences        new weights in fewer bytes, between machines
 
 The ranks with one `tp_rank` in one pipeline stage are a data-parallel group. See layout/stages.py.

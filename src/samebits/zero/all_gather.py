@@ -4,9 +4,12 @@ An owner writes its shard in place, and sends it to one relay rank on every othe
 it. Those hosts hold the last step's copy, so for bfloat16 weights it sends only the differences,
 unless all are on one machine, where a copy is cheaper than coding. Where an owner has little of
 each bucket, one message carries a run of them.
+
+In a generation's first round, a host that has kept a copy offers a checksum for each message. Where
+that is the owner's too, the message is empty.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -14,13 +17,13 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from samebits.arithmetic.kernels import Array
-from samebits.errors import Diverged
 from samebits.graph.nodes import ParameterInfo
 from samebits.layout.layout import Layout
 from samebits.transport.mesh import Mesh, Transfer, sent_by
 from samebits.zero.differences import Decoder, Encoder
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.partition import Piece, relay_for
+from samebits.zero.weight_shards import Checksum, WeightShard
 from samebits.zero.working_copy import WorkingCopy
 
 # Coding fewer weights than this in a message would take longer than sending them.
@@ -71,57 +74,6 @@ def _runs(memory: ZeroMemory) -> Iterator[list[int]]:
             yield [buckets[at] for at in run]
 
 
-class Checksum:
-    """The checksum that some rows of the working copy had when their owner wrote them."""
-
-    __slots__ = ("_checksum", "_host", "quanta", "stretch", "values")
-
-    def __init__(self, stretch: Piece, copy: WorkingCopy, host: int, checksum: Array) -> None:
-        name, self.stretch = stretch.info.name, stretch
-        self.values = copy.weights[name][stretch.rows]
-        self.quanta = copy.quanta[name][stretch.rows] if name in copy.quanta else None
-        self._host, self._checksum = host, checksum
-
-    def renew(self) -> None:
-        self._checksum[0] = self._current()
-
-    def _current(self) -> int:
-        seed = 0 if self.quanta is None else xxh3_64_intdigest(self.quanta.data)
-        return xxh3_64_intdigest(self.values.data, seed)
-
-    def check(self) -> None:
-        if self._current() != self._checksum[0]:
-            rows = self.stretch.rows
-            raise Diverged(
-                f"Host {self._host}'s copy of {self.stretch.info.name} changed in memory after it "
-                f"was written, somewhere in rows {rows.start} to {rows.stop - 1}. No committed "
-                "step or checkpoint holds its effects. Test that host's memory, then resume."
-            )
-
-
-class WeightShard:
-    """One owner's rows of one bucket, in place in a working copy, with their checksums.
-
-    `latest` has the same rows in the copy that was written before, which may be this one.
-    """
-
-    def __init__(self, pieces: list[Piece], memory: ZeroMemory, turn: int) -> None:
-        self.checksums: list[Checksum] = []
-        self.buffers: dict[str, list[Array]] = {}  # the weights first
-        self.latest: dict[str, Array] = {}
-        copy, before = memory.copies[turn], memory.copies[turn - 1]
-        for piece in pieces:
-            stretches = piece.stretches()
-            stored = np.zeros((len(stretches), 1), "<u8")
-            for stretch, place in zip(stretches, stored, strict=True):
-                self.checksums.append(Checksum(stretch, copy, memory.host, place))
-            name = piece.info.name
-            self.buffers[name] = [copy.weights[name][piece.rows], stored]
-            self.latest[name] = before.weights[name][piece.rows]
-            if name in copy.quanta:
-                self.buffers[name].append(copy.quanta[name][piece.rows])
-
-
 class Message:
     """The pieces of an owner's shards that some host needs, as they cross a link.
 
@@ -129,7 +81,7 @@ class Message:
     that size has both as they are. Float32 weights are plain: their differences take 17 to 21 bits.
     """
 
-    __slots__ = ("buckets", "latest", "plain", "size", "words")
+    __slots__ = ("buckets", "checksums", "is_first", "latest", "plain", "size", "words")
 
     def __init__(
         self, needed: dict[int, list[Piece]], shards: Mapping[int, WeightShard], coded: bool
@@ -143,6 +95,12 @@ class Message:
         latest = (shard.latest[name] for shard, name in places)
         self.latest = [rows for rows in latest if self.words and rows.itemsize == 2]
         self.size = sum(buffer.nbytes for buffer in buffers)
+        self.checksums = [shard.buffers[name][1] for shard, name in places]
+        self.is_first = False  # whether it now brings these rows' first values of the generation
+
+    def checksum(self) -> int:
+        """Of all its rows, as they were when their own checksums were last renewed."""
+        return xxh3_64_intdigest(b"".join(each.data for each in self.checksums))
 
     def encode(self, encoder: Encoder, old: list[Array]) -> list[Array | bytes]:
         """A copy, so that a later flip here is blamed on this host, and not on a link."""
@@ -157,7 +115,9 @@ class Message:
             buffer.data.cast("B")[:], rest = rest[: buffer.nbytes], rest[buffer.nbytes :]
         if coded:
             for words, latest in zip(self.words, self.latest, strict=True):
-                if not np.may_share_memory(words, latest):
+                if self.is_first:
+                    words.fill(0)
+                elif not np.may_share_memory(words, latest):
                     words[...] = latest
             decoder.apply(rest, self.words)
 
@@ -170,15 +130,23 @@ class Message:
             copy.arrived.arrive(bucket)
 
 
-def _held_elsewhere(message: Message, at_first: bool) -> Iterator[Array]:
-    """What other hosts take a message's differences from: this host's latest, or at first zeros."""
+def _held_elsewhere(message: Message) -> Iterator[Array]:
+    """What a message's differences are from: the latest weights, or at first zeros."""
     for words, latest in zip(message.words, message.latest, strict=True):
-        if not np.may_share_memory(words, latest):
+        if message.is_first:
+            yield np.zeros(words.shape, words.dtype)
+        elif not np.may_share_memory(words, latest):
             yield latest
-        elif at_first:
-            yield np.zeros_like(words)
         else:
             yield words.copy()  # which the update checks before it writes over them
+
+
+def _by_peer(by_bucket: list[list[tuple[int, Message]]]) -> dict[int, list[Message]]:
+    found: dict[int, list[Message]] = {}
+    for listed in by_bucket:
+        for peer, message in listed:
+            found.setdefault(peer, []).append(message)
+    return found
 
 
 class _Decoding:
@@ -198,7 +166,11 @@ class _Decoding:
 
     def _arrived(self, owner: int, message: Message) -> None:
         data = self._arriving.pop(message).data
-        if self._queued - self._decoded >= MOST_UNDECODED_BYTES:
+        if not data:
+            message.arrive(self._copy)
+        elif self._copy.is_read_early:
+            self._mesh.fail(self._copy.reject(f"rank {owner}'s weights"))
+        elif self._queued - self._decoded >= MOST_UNDECODED_BYTES:
             self._decode(self._at_once, owner, message, data)
         else:
             self._queued += len(data)
@@ -227,6 +199,7 @@ class WeightAllGather:
         self._memory, self._mesh, self._spin, self._turn = memory, mesh, spin, turn
         self._copy = memory.copies[turn]
         self._rounds = self._uses = 0
+        self.sent_bytes = self.kept_bytes = 0  # of this owner's rows on other hosts, before coding
         self._awaited: set[int] = set()
         self._encoder, self._decoding = Encoder(), _Decoding(self._copy, mesh)
         partition, rank = memory.partition, mesh.rank
@@ -237,10 +210,12 @@ class WeightAllGather:
         self._receives: list[list[tuple[int, Message]]] = [[] for _ in self.own]
         self._old: dict[Message, list[Array]] = {}
         self._received: list[Checksum] = []
+        self._has_offered = False
+        self._offers: dict[tuple[int, Message], int] = {}  # the checksum that a relay has kept
         own = dict(enumerate(self.own))
         owns = any(rank in runs for runs in partition.runs)
         others = layout.hosts_after(memory.host) if owns else []
-        relays = {host: relay_for(layout, rank, host) for host in others}
+        self._relays = relays = {host: relay_for(layout, rank, host) for host in others}
 
         def needed_on(host: int, run: list[int], owner: int) -> dict[int, list[Piece]]:
             return {at: pieces for at in run if (pieces := partition.needed_on(host, at, owner))}
@@ -262,22 +237,50 @@ class WeightAllGather:
                     self._receives[run[-1]].append((owner, Message(needed, shards, coded)))
                     self._received += [x for shard in shards.values() for x in shard.checksums]
 
-    def expect(self, step: int) -> list[int]:
+    def offer_kept(self, step: int) -> int:
+        """Tell this relay's owners what the host has kept of their rows, before the first round.
+
+        Returns this rank's part of a checksum of the whole copy. The parts add up.
+        """
+        own = self.own if self._turn == 0 else self.own[:-1]
+        total = sum(each.renew() for shard in own for each in shard.checksums)
+        total += sum(each.renew() for each in self._received)
+        for owner, messages in _by_peer(self._receives).items():
+            checksums = np.array([message.checksum() for message in messages], "<u8")
+            self._mesh.send(owner, step, f"kept weights {self._turn}", [checksums])
+        self._has_offered = True
+        return total
+
+    def take_offers(self, step: int, hosts: Container[int]) -> None:
+        """Receive what these hosts' relays have sent with `offer_kept`."""
+        sends = _by_peer(self._sends)
+        for host, relay in self._relays.items():
+            if host in hosts and (messages := sends.get(relay)):
+                checksums = np.empty(len(messages), "<u8")
+                self._mesh.receive(relay, step, f"kept weights {self._turn}", [checksums]).wait()
+                for message, checksum in zip(messages, checksums.tolist(), strict=True):
+                    self._offers[relay, message] = checksum
+
+    def expect(self, step: int, is_first: bool = False) -> list[int]:
         """Get ready for the weights after `step`. Returns the buckets to send, in order.
 
         Nothing can arrive before the step's totals are all-reduced, so no weight in use changes.
+        If this `is_first` of the generation's all-gathers, hosts have no weights to build on.
         """
         at_first = not self._rounds
+        self._copy.is_read_early &= at_first
         buckets = list(reversed(range(len(self.own) - 1)))  # in the order that forward needs them
         if at_first and self._turn == 0:  # Frozen weights are sent only once, for all copies.
             buckets.insert(0, len(self.own) - 1)
         self._rounds += 1
         self._awaited = set(buckets)
         for bucket in buckets:
+            for _, message in (*self._sends[bucket], *self._receives[bucket]):
+                message.is_first = is_first or bucket == len(self.own) - 1
             for message in self._messages(bucket):
-                self._old[message] = list(_held_elsewhere(message, at_first))
+                self._old[message] = list(_held_elsewhere(message))
             for owner, message in self._receives[bucket]:
-                if message.words:
+                if message.words or (at_first and self._has_offered):
                     self._decoding.expect(owner, step, message)
                 else:
                     arrive = partial(message.arrive, self._copy)
@@ -289,14 +292,26 @@ class WeightAllGather:
 
         They leave with the last bucket of their run.
         """
-        encoded = {
-            message: message.encode(self._encoder, self._old.pop(message))
-            for message in self._messages(bucket)
-        }
+        lacking = []
+        for relay, message in self._sends[bucket]:
+            if self._offers and self._offers.pop((relay, message), None) == message.checksum():
+                self._mesh.send(relay, step, message.op, [])
+                self.kept_bytes += message.size
+            else:
+                lacking.append((relay, message))
+        olds = {message: self._old.pop(message) for message in self._messages(bucket)}
+        needed = {message for _, message in lacking}
+        encoded = {message: message.encode(self._encoder, olds[message]) for message in needed}
         if self.own[bucket].checksums:
             self._copy.arrived.arrive(bucket)
-        for relay, message in self._sends[bucket]:
+        for relay, message in lacking:
             self._mesh.send(relay, step, message.op, encoded[message], bulk=True)
+            self.sent_bytes += message.size
+
+    def begin_writing(self, reader: int) -> None:
+        """Note that this round's weights are for the step `reader`, or with 0 for none."""
+        if not self._copy.is_read_early:
+            self._copy.label(reader, self._rounds)
 
     def cancel(self) -> None:
         """The run has stopped before the update, so no owner will send what was expected."""
@@ -306,7 +321,8 @@ class WeightAllGather:
         return {message for _, message in self._sends[bucket]}
 
     def is_awaited(self, parameter: str) -> bool:
-        return self._memory.partition.bucket_of[parameter] in self._awaited
+        bucket = self._memory.partition.bucket_of[parameter]
+        return bucket in self._awaited and not self._copy.is_read_early
 
     def wait_for(self, parameter: str) -> None:
         self._wait(self._memory.partition.bucket_of[parameter])

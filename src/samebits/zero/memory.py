@@ -7,14 +7,14 @@ from samebits.layout.layout import Layout
 from samebits.spec import Spec
 from samebits.zero.buckets import Buckets
 from samebits.zero.partition import Partition, relay_for
-from samebits.zero.working_copy import bytes_of_copies, working_copies
+from samebits.zero.working_copy import Parameters, bytes_of_copies, bytes_of_quanta, working_copies
 
 
 class ZeroMemory:
-    """`zeros(count)` gives shared bytes for the working copies, of the host's `stage` alone."""
+    """`room(held, count)` gives shared bytes for the working copies of the host's `stage`."""
 
     def __init__(
-        self, spec: Spec, layout: Layout, host: int, zeros: Callable[[int], Array]
+        self, spec: Spec, layout: Layout, host: int, room: Callable[[Parameters, int], Array]
     ) -> None:
         graph = spec.graph
         graph.check_degree(layout.tp)
@@ -30,7 +30,8 @@ class ZeroMemory:
                 self.relayed[relay_for(layout, owner, host)].append(owner)
 
         # A host touches only the slices of its own ranks' `tp_rank`s.
-        self.weight_bytes = zeros(bytes_of_copies(stage.held, spec.train.delay))
+        nbytes = bytes_of_copies(stage.held, spec.train.delay) + bytes_of_quanta(spec, stage.held)
+        self.weight_bytes = room(stage.held, nbytes)
         senders = [
             sum(bool(self.partition.needed_on(host, bucket, owner)) for owner in runs)
             for bucket, runs in enumerate(self.partition.runs)

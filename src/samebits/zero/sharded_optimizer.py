@@ -23,10 +23,10 @@ from samebits.optim import clipping, optimizer
 from samebits.results import digest, metrics
 from samebits.spec import Spec
 from samebits.store.sums import SumsRecorder
-from samebits.zero.all_gather import Checksum, WeightShard
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.partition import Piece
 from samebits.zero.summed_gradients import SummedGradients
+from samebits.zero.weight_shards import Checksum, WeightShard
 
 ROUNDINGS_CHECKED = 1024  # of a stretch's values, roughly
 
@@ -86,7 +86,7 @@ class ShardedOptimizer:
         space: Array | None = None,
     ) -> None:
         self._spec, self.rank, self._turn_of = spec, rank, memory.turn_of
-        self.gradients = gradients
+        self.gradients, self._copies = gradients, memory.copies
         self.recorder: SumsRecorder | None = None  # gets each step's integer sums, if it is set
         # By parameter: the rows that this rank owns, and their state.
         self.pieces = held = allocate(spec, memory.partition.owned_by(rank), memory, space)
@@ -167,6 +167,43 @@ class ShardedOptimizer:
             self._write_copy(each, turn, later)
             if each.piece.info.downcast:
                 self._check_rounding(each, turn, later)
+
+    def set_masters_apart(self) -> None:
+        """Give the master weights that lie in the working copy other memory.
+
+        Passes can then read that copy during a load. The last `confirm_copy` ends this.
+        """
+        for name, (piece, arrays) in self.pieces.items():
+            if _is_its_own_copy(self._spec, piece.info):
+                self._move_masters(name, np.empty_like(arrays[0]))
+
+    def confirm_copy(self, turn: int, later: int) -> None:
+        """In place of `write_copy`, raise unless the working copy has those very bytes already."""
+        for each in self._stretches():
+            each.check(self.rank, None)
+            copy, info = each.copies[turn], each.piece.info
+            copy.renew()
+            expected = optimizer.weights_read(self._spec, info, each.arrays, later)
+            if info.downcast:
+                kernels.convert(rounded := np.empty_like(copy.values), expected)
+                expected = rounded
+            is_same = copy.values.tobytes() == expected.tobytes()
+            if copy.quanta is not None:
+                is_same &= copy.quanta.tobytes() == each.arrays[-1][:, later].tobytes()
+            if not is_same:
+                raise self._copies[turn].reject(info.name)
+        for name, (piece, _) in self.pieces.items():
+            if later == self._spec.train.delay and _is_its_own_copy(self._spec, piece.info):
+                self._move_masters(name, self._copies[0].weights[name][piece.rows])
+
+    def _move_masters(self, name: str, masters: Array) -> None:
+        """From now on they lie in this array. Nothing is copied."""
+        piece, arrays = self.pieces[name]
+        arrays[0] = masters
+        for each in self._by_name[name]:
+            each.arrays[0] = masters[each.within]
+            for block, of_block in each.blocks:
+                of_block[0] = masters[piece.within(block.start, block.stop)]
 
     def _check_rounding(self, each: _Stretch, turn: int, later: int | None) -> None:
         """No spot check draws a call that is in no step, so NumPy redoes a sample of it."""

@@ -8,28 +8,57 @@ from collections.abc import Sequence
 import numpy as np
 
 from samebits.arithmetic.kernels import Array
+from samebits.errors import Diverged
 from samebits.graph.nodes import ParameterInfo
 from samebits.runtime.weights import copy_bytes, lay_out
 from samebits.spec import Spec
-from samebits.system import shared
-from samebits.system.shared import Barriers
+from samebits.system.shared import Barriers, Counters
 
 Parameters = Sequence[ParameterInfo]
 
 
 class WorkingCopy:
-    """`arrived` has a barrier for each bucket, and `used` one for the host's `ranks`."""
+    """`arrived` has a barrier for each bucket, and `used` one for the host's `ranks`.
+
+    While a kept copy `is_read_early`, passes don't wait for its all-gather, and nothing writes it.
+    Each rank sets that for itself.
+    """
+
+    _STEP, _ROUNDS = range(2)
 
     def __init__(
-        self, weights: dict[str, Array], with_quanta: Parameters, owners: list[int], ranks: int
+        self, weights: dict[str, Array], quanta: dict[str, Array], owners: list[int], ranks: int
     ) -> None:
-        self.weights = weights
+        self.weights, self.quanta = weights, quanta
         self.arrived, self.used = Barriers(owners), Barriers([ranks])
-        self.quanta: dict[str, Array] = {}
-        if with_quanta:
-            space = shared.array(sum(info.shape[0] for info in with_quanta), np.float32)
-            for info in with_quanta:
-                self.quanta[info.name], space = np.split(space, [info.shape[0]])
+        self.is_read_early = False
+        self._trainable = range(len(owners) - 1)  # buckets
+        self._label = Counters(2)
+
+    def label(self, step: int, rounds: int = 0) -> None:
+        """Say that it has what `step` reads, once so many all-gathers have arrived."""
+        self._label.set(self._ROUNDS, rounds)
+        self._label.set(self._STEP, step)
+
+    @property
+    def whole_for(self) -> int:
+        """The step whose weights have all arrived, or 0. It is a hint, and proves nothing."""
+        rounds = self._label.get(self._ROUNDS)
+        has_all = all(self.arrived.has_opened(bucket, rounds) for bucket in self._trainable)
+        return self._label.get(self._STEP) if has_all else 0
+
+    def reject(self, what: str) -> Diverged:
+        """Keep later generations from reading it early, and return the error that ends this one."""
+        self.label(0)
+        return Diverged(
+            f"This host began a step with a kept copy of {what} that is not the checkpoint's. "
+            "Nothing of that step was committed. If this happens again, test that host's memory."
+        )
+
+
+def bytes_of_quanta(spec: Spec, held: Parameters) -> int:
+    """For all copies together."""
+    return 4 * (1 + spec.train.delay) * sum(info.shape[0] for info in _with_quanta(spec, held))
 
 
 def bytes_of_copies(held: Parameters, delay: int) -> int:
@@ -40,14 +69,25 @@ def bytes_of_copies(held: Parameters, delay: int) -> int:
 def working_copies(
     spec: Spec, held: Parameters, memory: Array, owners: list[int], ranks: int
 ) -> list[WorkingCopy]:
-    """In shared zeros of `bytes_of_copies`. So many `owners` send the host each bucket."""
-    weights = lay_out(held, memory)
-    with_quanta = _trainable(held) if spec.graph.integer_sums else ()
-    copies = [WorkingCopy(weights, with_quanta, owners, ranks)]
+    """The shared `memory` has room for the weights, and then the quanta.
+
+    So many `owners` send the host each bucket.
+    """
+    weights = [lay_out(held, memory)]
     if spec.train.delay:
-        second = lay_out(_trainable(held), memory[copy_bytes(held) :])
-        copies.append(WorkingCopy(weights | second, with_quanta, owners, ranks))
+        weights.append(weights[0] | lay_out(_trainable(held), memory[copy_bytes(held) :]))
+    rest = memory[bytes_of_copies(held, spec.train.delay) :].view(np.float32)
+    copies = []
+    for each in weights:
+        quanta = {}
+        for info in _with_quanta(spec, held):
+            quanta[info.name], rest = np.split(rest, [info.shape[0]])
+        copies.append(WorkingCopy(each, quanta, owners, ranks))
     return copies
+
+
+def _with_quanta(spec: Spec, held: Parameters) -> Parameters:
+    return _trainable(held) if spec.graph.integer_sums else ()
 
 
 def _trainable(parameters: Parameters) -> Parameters:

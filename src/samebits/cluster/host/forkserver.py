@@ -45,6 +45,7 @@ from samebits.system.cpu_rotation import CpuRotation
 from samebits.system.inherited import Inherited
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, ChildMonitor
+from samebits.system.shared import Counters
 from samebits.system.stacks import SILENT
 from samebits.training.host_memory import HostMemory
 from samebits.training.kept_memory import KeptMemory
@@ -53,6 +54,7 @@ from samebits.transport.key_pairs import KeyPair
 from samebits.transport.pipes import Pipe
 
 Report = Ready | Stepped | Stopping | Written
+POLL_SECONDS = 0.005
 
 
 class Start(Struct, frozen=True):
@@ -114,6 +116,8 @@ class ForkServer:
         self._stacks: dict[int, str] = {}
         self._kept = KeptMemory()
         self._leaves = LeafKeeper()
+        self._done = Counters(1)  # as in `RankContext`
+        self._has_stopped = False  # whether the ranks have taken their last step
         self._rotation = CpuRotation(loop, [])
 
     def check(self) -> None:
@@ -148,6 +152,7 @@ class ForkServer:
             self._kill()
         self._orders = SharedOrders()
         self._orders.post(start.orders)
+        self._done = Counters(1)
         layout = msgspec.convert(plan.layout, Layout)
         self._kept.take_over_state(plan.step if plan.chain[1:] else 0)
         memory = HostMemory(job.spec, layout, start.host, self._kept, plan.saves_sums)
@@ -167,6 +172,7 @@ class ForkServer:
             Holding(slots, job.spec, plan, layout, start.host),
             began,
             upload_slots(len(plan.workers)),
+            self._done,
         )
         ranks = layout.ranks_on(start.host)
         self._stacks = dict.fromkeys(ranks, "")
@@ -189,8 +195,16 @@ class ForkServer:
         report = Stacks(self._generation, self._stacks)  # The answers fill it in.
         self._loop.later(self._cluster.timeout / 15, partial(self._agent.send, report))
 
+    def _let_weights_arrive(self) -> None:
+        """After a clean stop, give the last all-gather a moment: the next ranks can keep it."""
+        deadline = time.monotonic() + self._cluster.timeout / 5
+        while self._has_stopped and not self._done.get(0) and time.monotonic() < deadline:
+            time.sleep(POLL_SECONDS)
+        self._has_stopped = False
+
     def _kill(self) -> None:
         self._rotation.stop()
+        self._let_weights_arrive()
         self._leaves.pause(self._cluster.timeout / 5)
         for child in self._children:
             child.signal(signal.SIGKILL)
@@ -216,6 +230,7 @@ class ForkServer:
     def _report(self, report: Report | Trouble) -> None:
         self._agent.send(report)
         self._leaves.hear(report)
+        self._has_stopped |= isinstance(report, Stopping)
 
     def _collect(self, rank: int, ranks: int, report: Report | Trouble | Stack) -> None:
         if isinstance(report, Stack):

@@ -35,7 +35,7 @@ from samebits.store.frozen import FrozenWeights
 from samebits.store.loading import Loading, Source
 from samebits.store.snapshot import Snapshot, upload_ticket
 from samebits.store.sums import SumsRecorder
-from samebits.system import machine, processes
+from samebits.system import machine, processes, shared
 from samebits.system.inherited import Inherited
 from samebits.system.loop import Loop
 from samebits.system.processes import Child
@@ -44,7 +44,8 @@ from samebits.training.feeding import fork_feeder
 from samebits.training.host_memory import HostMemory
 from samebits.training.loop import StepPart, is_scored, take_steps
 from samebits.training.spawn import RankProcess, fork_rank
-from samebits.training.worker import Worker, WrongDigest
+from samebits.training.state_loader import WrongDigest
+from samebits.training.worker import Worker
 from samebits.transport.addresses import Address
 from samebits.transport.key_pairs import KeyPair
 from samebits.transport.mesh import Mesh, PeerLost, RankKeys
@@ -113,6 +114,7 @@ class RankContext(msgspec.Struct, frozen=True):
     holding: Holding
     began: float  # when the fork server was told to start them
     sums_slots: Semaphore  # for the uploads of increments
+    done: Counters  # set once the ranks' last weights have reached every host, or never will
 
 
 class Rank:
@@ -183,17 +185,20 @@ class Rank:
             )
             owned = (block for block, _ in worker.optimizer.blocks())
             self._frozen = FrozenWeights(context.store, worker.job.spec, worker.job.weights, owned)
-        loading = None
+        loading, computing = None, self._begin_early(worker)
+        if context.memory.state:
+            shared.will_use(context.memory.state.spaces[self._rank])
         if plan.checkpoint:
             try:
                 loading = self._load(worker, *(plan.chain or [plan.checkpoint]))
+                loading = msgspec.structs.replace(loading, computing=computing)
             except Damaged as error:
-                self._step = worker.loaded
+                self._step = worker.loader.loaded
                 self._report(self._trouble(error, "damaged"))
                 return
         else:
             worker.initialize()
-        if plan.kept_leaves:
+        if plan.kept_leaves and not computing:
             worker.take_kept_leaves()
         self._report(Ready(plan.generation, loading))
         tracer.after(plan.step)
@@ -208,8 +213,7 @@ class Rank:
         def take_step(step: int) -> StepPart:
             with span("step", step=step):
                 context.orders.wait_for(step)
-                scored = is_scored(context.job, plan.evaluation, step)
-                scored |= step == plan.until and bool(context.layout.stages or context.job.spec.fed)
+                scored = self._works_no_further(step)
                 return worker.step(step, flags_now, plan.evaluation.has_norms(step), scored)
 
         steps = range(plan.step + 1, plan.until + 1)
@@ -236,7 +240,25 @@ class Rank:
                 self._save(worker, step, last)
                 last_saved = step
             if last:
-                return
+                break
+        worker.close()
+        context.done.set(0, 1)
+
+    def _works_no_further(self, step: int) -> bool:
+        """Whether no later step's passes may run during this one."""
+        context, plan = self._context, self._context.plan
+        ends = step == plan.until and bool(context.layout.stages or context.job.spec.fed)
+        return ends or is_scored(context.job, plan.evaluation, step)
+
+    def _begin_early(self, worker: Worker) -> float:
+        """Begin the first step, if hosts have kept its weights. Returns by when, or else zero."""
+        plan = self._context.plan
+        may_begin = plan.kept_leaves is not None and plan.step < plan.until  # Nothing is in doubt.
+        if not (plan.chain and worker.use_kept_weights(plan.step, may_begin)):
+            return 0.0
+        worker.take_kept_leaves()
+        worker.begin_early(self._works_no_further(plan.step + 1))
+        return time.perf_counter() - self._context.began
 
     def _record_sums(self, worker: Worker) -> IncrementWriter:
         context, rank = self._context, self._rank
@@ -259,7 +281,8 @@ class Rank:
         with self._span("kept state"):
             kept = left.read(increments[-1].step) if increments else None
         if kept and not kept.is_all:
-            worker.read_chain(context.store, manifest, exchange.read, increments, kept.parameters)
+            chain = context.store, manifest, exchange.read, increments
+            worker.loader.read_chain(*chain, kept.parameters)
         if not (kept and worker.start_if_state_is(increments[-1])):
             left.own = left.peers = Source()
             worker.load(context.store, manifest, exchange.read, increments)
@@ -268,7 +291,9 @@ class Rank:
             context.memory.left.release()
         checked = time.perf_counter() - context.began
         sources = exchange.own + left.own, exchange.peers + left.peers, exchange.store
-        return Loading(set_up, decoded, *sources, checked)
+        return Loading(
+            set_up, decoded, *sources, checked, *worker.kept_weights.bytes_kept_and_sent()
+        )
 
     def _save(self, worker: Worker, step: int, last: bool) -> None:
         """There is one snapshot at a time, so slow saves slow the training and never pile up."""
@@ -302,6 +327,7 @@ class Rank:
         self._saves += 1
 
     def _trouble(self, error: BaseException, kind: str = "error") -> Trouble:
+        self._context.done.set(0, 1)
         failure = Failure.of(processes.portable(error, f"Rank {self._rank}"))
         kind, peer = ("link", error.rank) if isinstance(error, PeerLost) else (kind, -1)
         shared = isinstance(error, WrongDigest)

@@ -7,7 +7,7 @@ owner side finishes this one. Another thread ships each bucket once the host has
 import os
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from typing import TypeVar
@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from samebits.arithmetic.tree import Span
 from samebits.calls.builder import UNCUT, Crossing
 from samebits.data import Dataset
+from samebits.graph.blocks import Block
 from samebits.layout.layout import Layout
 from samebits.optim import quanta
 from samebits.runtime.program import Program
@@ -82,9 +83,13 @@ class IntegerCompute(ABC):
     @abstractmethod
     def halt(self) -> None: ...
 
-    def take_kept_leaves(self, loaded: int) -> int:
+    def warm_up(self, step: int) -> None:
+        """Lower a step's program and touch its memory, in the background."""
+        self._submit(partial(self._replica.program, step, 1))
+
+    def take_kept_leaves(self, loaded: int, blocks: Sequence[Sequence[Block]]) -> int:
         """As `KeptLeaves.agree`. The sums then travel while the missing leaves are computed."""
-        last_kept = self._kept.agree(loaded)
+        last_kept = self._kept.agree(loaded, blocks)
         self._reduce_scatter.kept_leaves = self._kept.finished()
         if last_kept:
             self._shipping.submit(self._ship, self._kept.deliver)

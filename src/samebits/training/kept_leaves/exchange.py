@@ -10,6 +10,7 @@ import numpy as np
 
 from samebits.arithmetic.tree import Span
 from samebits.errors import Unavailable
+from samebits.graph.blocks import Block
 from samebits.layout.layout import Layout
 from samebits.spec import Spec
 from samebits.system.loop import Callback
@@ -46,7 +47,7 @@ class KeptLeaves:
     ) -> None:
         self._spec, self._layout, self._memory, self._mesh = spec, layout, memory, mesh
         self._reduce_scatter = reduce_scatter
-        numbers = {info.name: at for at, info in enumerate(spec.graph.parameters)}
+        self._numbers = numbers = {info.name: at for at, info in enumerate(spec.graph.parameters)}
         self._owned = {numbers[x.info.name]: x for x in memory.partition.owned_by(mesh.rank)}
         self._steps: dict[int, KeptStep] = {}
         self._missing: dict[int, list[int]] = {}  # on rank 0, as are the results
@@ -55,15 +56,18 @@ class KeptLeaves:
         self._changed = threading.Condition()
         mesh.listen("kept sums", self._room_for)
 
-    def agree(self, loaded: int) -> int:
-        """For every rank, before its first pass. Returns the last step with sums of this host."""
+    def agree(self, loaded: int, blocks: Sequence[Sequence[Block]]) -> int:
+        """For every rank, before its first pass. Returns the last step with sums of this host.
+
+        Sums must have read the weights that the ranks have of their `blocks`, by parameter.
+        """
         memory = self._memory
         is_first = self._mesh.rank == self._layout.ranks_on(memory.host).start
         weights = {}
         for step in range(loaded + 1, loaded + 2 + self._spec.train.delay):
             copy = memory.copies[memory.turn_of(step)]
             weights[step] = {
-                at: offers.weights_hash(copy, x.blocks) for at, x in self._owned.items()
+                self._numbers[run[0].parameter]: offers.weights_hash(copy, run) for run in blocks
             }
         ours = _Report([each.offer for each in memory.sealed if is_first], weights)
         self._steps = self._ask_rank_0(loaded, ours)

@@ -1,0 +1,63 @@
+"""Survivors keep their working copies, and compute with them while the state is loaded."""
+
+import pytest
+
+from samebits.store import Generation
+from tests.cluster.real import agent_of, session
+from tests.cluster.test_increments import SUMS, with_increments
+from tests.cluster.test_kept_leaves import notes
+from tests.cluster.test_kept_state import LARGER, RECIPES, join_one_by_one, last_load
+
+
+@pytest.mark.parametrize("recipe", RECIPES)
+def test_only_a_joiner_is_sent_any_weights(run, recipe):
+    run.overrides = (*RECIPES[recipe], *LARGER, "layout.tp=1")
+    *_, leaver = join_one_by_one(run, 2, 1, 1)
+    joined = last_load(run)
+    assert joined.computing and joined.kept > joined.sent > 0
+    leaver.terminate()
+    leaver.ends_with(75)
+    run.goes_on(2)
+    left = last_load(run)
+    assert left.computing and left.kept and not left.sent
+    assert len(run.entries(Generation)) == 4
+    run.stop()
+
+
+@pytest.mark.parametrize("recipe", RECIPES)
+def test_survivors_finish_their_passes_while_the_load_is_held_up(run, recipe):
+    run.overrides = (*RECIPES[recipe], "layout.tp=1")
+    join_one_by_one(run, 1, 1)
+    run.trap("notes").touch()
+    old = set(run.wait(lambda: ranks_now(run, 2), "both ranks' notes"))
+    run.arm("kept state")
+    run.join(1, **SUMS)
+    run.caught("kept state")
+    loaded = run.state.saved
+    run.wait(lambda: len(set(notes(run, "Closed", loaded + 1)) - old) == 2, "survivors' passes")
+    assert run.state.step == loaded
+    run.release("kept state")
+    run.goes_on(3)
+    run.stop()
+
+
+def ranks_now(run, count):
+    found = notes(run, "Closed", run.state.step)
+    return found if len(found) == count else None
+
+
+@pytest.mark.parametrize("recipe", RECIPES)
+@pytest.mark.parametrize("flipped", [1, 2])
+def test_weights_that_changed_in_memory_reach_no_commit(run, recipe, flipped):
+    """Two copies with the same flips agree with each other, so only the state can show them."""
+    run.overrides = (*RECIPES[recipe], "layout.tp=1")
+    for launcher in join_one_by_one(run, 1, 1)[:flipped]:
+        run.arm(f"flip kept weights.{launcher.pid}")
+    joiner = run.join(1, **SUMS)
+    with_increments(run, 1, after=2)
+    assert not last_load(run).computing
+    assert ("kept copy" in run.causes[-1]) == (flipped == 2)
+    assert len(run.causes) == 2 + flipped
+    left_out = {agent_of(host.name) for host in run.state.current.quarantined}
+    assert bool(left_out) == (flipped == 2) and left_out.isdisjoint(session(joiner.pid))
+    run.stop()
