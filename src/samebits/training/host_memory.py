@@ -12,7 +12,6 @@ from samebits.tensor_parallel.shared_memory import GroupMemory
 from samebits.training.kept_leaves.ledger import Ledger
 from samebits.training.kept_leaves.sealed import SealedSums
 from samebits.training.kept_memory import KeptMemory
-from samebits.training.kept_state import KeptState
 from samebits.training.totals import TotalsMemory
 from samebits.zero.integer.memory import IntegerMemory, accumulator_bytes
 from samebits.zero.memory import ZeroMemory
@@ -31,6 +30,7 @@ class HostMemory(ZeroMemory):
         host: int,
         kept: KeptMemory | None = None,
         keeps_state: bool = False,
+        saves_sums: bool = True,
     ) -> None:
         graph, ranks = spec.graph, layout.ranks_on(host)
         self._graph = graph
@@ -38,7 +38,7 @@ class HostMemory(ZeroMemory):
         kept = kept or KeptMemory()
         self.speeds = kept.speeds
         # A fed step may get other rows at its next try.
-        keeps_leaves = keeps_state and layout.groups_fit_on(host) and not spec.fed
+        keeps_leaves = keeps_state and saves_sums and layout.groups_fit_on(host) and not spec.fed
         self.ledgers = {rank: Ledger(graph) for rank in ranks if keeps_leaves}
         self.sealed: list[SealedSums] = []  # of earlier generations, for these ranks to offer
         self.board = shared.WorkBoard(len(ranks))
@@ -56,7 +56,9 @@ class HostMemory(ZeroMemory):
                 self.tree = TreeMemory(spec, layout, host, self.buckets)
             self._place_activations(layout, kept)
             self.matrices = MatrixMemory(spec, layout, self)
-        self.state = kept.state = KeptState(spec, self, ranks) if keeps_state else None
+        self.state = None
+        if keeps_state:
+            self.state = kept.new_state(spec, self, ranks, may_run=self.has_kept_weights)
         self.left = kept.left
         self.spec_hash = spec.hash
         self.totals = TotalsMemory(graph, layout, host)

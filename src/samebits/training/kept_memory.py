@@ -8,8 +8,10 @@ import numpy as np
 
 from samebits.arithmetic.floats import Array
 from samebits.runtime.program import PassBytes
-from samebits.system import shared
+from samebits.spec import Spec
+from samebits.system import machine, shared
 from samebits.training.kept_state import KeptState, LeftState
+from samebits.zero.memory import ZeroMemory
 from samebits.zero.working_copy import Parameters, WorkingCopy
 
 
@@ -30,17 +32,20 @@ class KeptMemory:
         self._accumulators: list[Array] = []
         self.state: KeptState | None = None  # that the ranks train, if it is to outlive them
         self.left = LeftState()  # by the ranks before them
+        self.untouched = 0  # the bytes of new weights and accumulators, which ranks touch at once
+        self.untouched_activations = 0
 
     def take_over_state(self, step: int) -> None:
         """Keeps what the last ranks left of the state after `step`. Call it before the others.
 
         Ranks that never got to load pass on what they were left. With 0, no value is kept.
         """
+        self.untouched = self.untouched_activations = 0
         if not step:
             self._copies = []
         if self.state and self.state.was_loaded:
             self.left = self.state.left_at(step)
-        elif self.left.step != step:
+        elif self.left.step != step or not self.left.is_intact:
             self.left = LeftState()
         self.state = None
 
@@ -51,6 +56,7 @@ class KeptMemory:
             shared.record(self._weights)
         else:
             self._weights, self._copies = shared.array(nbytes, "u1"), []
+            self.untouched += nbytes
         self._held = held if whole else ()
         return self._weights
 
@@ -58,8 +64,19 @@ class KeptMemory:
         """Returns whether these, which lie in `weights`, have the values of the last ranks'."""
         last, self._copies = self._copies, copies
         for old, new in zip(last, copies, strict=False):
-            new.label(old.whole_for)
+            new.label(0 if self.left.lacks_room else old.whole_for)
         return bool(last)
+
+    def new_state(self, spec: Spec, memory: ZeroMemory, ranks: range, may_run: bool) -> KeptState:
+        """Call it last. Unless passes `may_run` during the load, activations need no room yet.
+
+        What was left is given up if the new layout has too little room beside it.
+        """
+        free = machine.available_memory() - self.untouched - may_run * self.untouched_activations
+        self.state = KeptState(spec, memory, ranks, self.left, free)
+        if self.left.blocks and not self.state.has_room:
+            self.left = LeftState()
+        return self.state
 
     def accumulators(self, ranks: int, nbytes: int) -> list[Array]:
         """For each rank's integer sums. They may hold anything."""
@@ -68,6 +85,7 @@ class KeptMemory:
                 shared.record(each)
         else:
             self._accumulators = [shared.array(nbytes, "u1") for _ in range(ranks)]
+            self.untouched += ranks * nbytes
         return self._accumulators
 
     def prepare(self, ranks: int, groups: int, room: PassBytes, needed: PassBytes) -> None:
@@ -76,6 +94,7 @@ class KeptMemory:
             self._shape = ranks, groups, room
             self.arenas = [shared.array(room.own, "u1") for _ in range(ranks)]
             self.regions = [shared.Region(room.shared) for _ in range(groups)]
+            self.untouched_activations = ranks * needed.own + groups * needed.shared
             return
         for arena in self.arenas:
             shared.release(arena[needed.own :])

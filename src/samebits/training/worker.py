@@ -158,7 +158,7 @@ class Worker:
         if self._memory.host in self.kept_weights.early_readers:
             self.optimizer.set_masters_apart()
             self._allow_through(step if scored else step + self._delay)
-        elif isinstance(self.compute, IntegerCompute):
+        elif isinstance(self.compute, IntegerCompute) and not self._memory.left.blocks:
             self.compute.warm_up(step)
 
     def all_reduce(self, part: Totals) -> Totals:

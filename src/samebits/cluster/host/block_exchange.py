@@ -30,6 +30,8 @@ class BlockExchange:
     `own`, `peers` and `store` say what came from where, and by how long after `began`.
     """
 
+    SUBJECT = "blocks"  # of its frames, which differs between exchanges that run at once
+
     def __init__(self, worker: Worker, owners: list[int], began: float) -> None:
         self._mesh, self._owners, self._began = worker.mesh, owners, began
         layout, rank = worker.layout, worker.rank
@@ -39,13 +41,13 @@ class BlockExchange:
 
     def _locate(self, step: int, lacking: set[int], here: Container[int]) -> Offers:
         for relay in self._relays:
-            self._send_ids(relay, step, "blocks lacking", lacking)
+            self._send_ids(relay, step, "lacking", lacking)
         for owner in self._owners:
-            ids = self._ids_from(owner, step, "blocks lacking")
-            self._send_ids(owner, step, "blocks held", [id for id in ids if id in here])
+            ids = self._ids_from(owner, step, "lacking")
+            self._send_ids(owner, step, "held", [id for id in ids if id in here])
         offers = {}
         for relay in self._relays:
-            offers[relay] = [x for x in self._ids_from(relay, step, "blocks held") if x in lacking]
+            offers[relay] = [x for x in self._ids_from(relay, step, "held") if x in lacking]
             lacking = lacking.difference(offers[relay])
         return offers
 
@@ -53,10 +55,10 @@ class BlockExchange:
         """The frames that will come, each with its blocks."""
         arriving = []
         for relay, ids in offers.items():
-            for op, run in _frames(ids, [size_of(into[id]) for id in ids]):
+            for op, run in self._frames(ids, [size_of(into[id]) for id in ids]):
                 arrays = [array for id in run for array in into[id]]
                 arriving.append((self._mesh.receive(relay, step, op, arrays), run))
-            self._send_ids(relay, step, "blocks wanted", ids)
+            self._send_ids(relay, step, "wanted", ids)
         return arriving
 
     def _serve(
@@ -64,8 +66,8 @@ class BlockExchange:
     ) -> None:
         leaving: deque[Transfer] = deque()
         for owner in self._owners:
-            ids = self._ids_from(owner, step, "blocks wanted")
-            for op, run in _frames(ids, [size(id) for id in ids]):
+            ids = self._ids_from(owner, step, "wanted")
+            for op, run in self._frames(ids, [size(id) for id in ids]):
                 if len(leaving) == FRAMES_AHEAD:
                     leaving.popleft().wait()
                 arrays = [array for id in run for array in read(id)]
@@ -76,13 +78,13 @@ class BlockExchange:
         return Source(sum(size_of(wanted[id]) for id in ids), seconds)
 
     def _send_ids(self, peer: int, step: int, op: str, ids: Iterable[int]) -> None:
-        self._mesh.send(peer, step, op, [np.array(sorted(ids), "<u4")])
+        self._mesh.send(peer, step, f"{self.SUBJECT} {op}", [np.array(sorted(ids), "<u4")])
 
     def _ids_from(self, peer: int, step: int, op: str) -> list[int]:
-        ids: list[int] = np.frombuffer(self._mesh.receive(peer, step, op).wait(), "<u4").tolist()
+        frame = self._mesh.receive(peer, step, f"{self.SUBJECT} {op}").wait()
+        ids: list[int] = np.frombuffer(frame, "<u4").tolist()
         return ids
 
-
-def _frames(ids: list[int], sizes: list[int]) -> Iterator[tuple[str, list[int]]]:
-    for number, run in enumerate(batches(sizes, FRAME_BYTES)):
-        yield f"blocks {number}", ids[run]
+    def _frames(self, ids: list[int], sizes: list[int]) -> Iterator[tuple[str, list[int]]]:
+        for number, run in enumerate(batches(sizes, FRAME_BYTES)):
+            yield f"{self.SUBJECT} {number}", ids[run]

@@ -154,8 +154,10 @@ class ForkServer:
         self._orders.post(start.orders)
         self._done = Counters(1)
         layout = msgspec.convert(plan.layout, Layout)
-        self._kept.take_over_state(plan.step if plan.chain[1:] else 0)
-        memory = HostMemory(job.spec, layout, start.host, self._kept, plan.saves_sums)
+        self._kept.take_over_state(plan.step if plan.chain else 0)  # A recheck has no chain.
+        memory = HostMemory(
+            job.spec, layout, start.host, self._kept, keeps_state=True, saves_sums=plan.saves_sums
+        )
         self._leaves.begin(plan, job.spec, layout, memory)
         slots = self._held if all(slot.answers(self._disk_wait) for slot in self._held) else None
         context = RankContext(

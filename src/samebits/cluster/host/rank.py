@@ -186,8 +186,9 @@ class Rank:
             owned = (block for block, _ in worker.optimizer.blocks())
             self._frozen = FrozenWeights(context.store, worker.job.spec, worker.job.weights, owned)
         loading, computing = None, self._begin_early(worker)
-        if context.memory.state:
-            shared.will_use(context.memory.state.spaces[self._rank])
+        state = context.memory.state
+        if state and not state.is_tight:
+            shared.will_use(state.spaces[self._rank])
         if plan.checkpoint:
             try:
                 loading = self._load(worker, *(plan.chain or [plan.checkpoint]))
@@ -277,18 +278,19 @@ class Rank:
         owners = context.memory.relayed[self._rank]
         self._frozen.follow(manifest, self._rank, context.layout.size)
         exchange = ShardExchange(worker, owners, holding, context.began, self._frozen.read_shard)
-        left = StateExchange(worker, owners, context.memory.left, context.began)
+        left = StateExchange(worker, context.memory, context.began)
+        rest = partial(worker.loader.read_chain, context.store, manifest, exchange.read, increments)
+        last = increments[-1] if increments else checkpoint
         with self._span("kept state"):
-            kept = left.read(increments[-1].step) if increments else None
-        if kept and not kept.is_all:
-            chain = context.store, manifest, exchange.read, increments
-            worker.loader.read_chain(*chain, kept.parameters)
-        if not (kept and worker.start_if_state_is(increments[-1])):
+            is_filled = bool(context.plan.chain) and left.read(last.step, bool(increments), rest)
+        if not (is_filled and worker.start_if_state_is(last)):
             left.own = left.peers = Source()
             worker.load(context.store, manifest, exchange.read, increments)
         if first:
             holding.after_load()
-            context.memory.left.release()
+            context.memory.left.release_all()
+        if (state := context.memory.state) and state.is_tight:
+            shared.will_use(state.spaces[self._rank])
         checked = time.perf_counter() - context.began
         sources = exchange.own + left.own, exchange.peers + left.peers, exchange.store
         return Loading(

@@ -1,52 +1,100 @@
-"""Loading an increment from the state that the last generation's ranks left in their hosts' memory.
+"""Loading a checkpoint from the state that the last generation's ranks left in their hosts' memory.
 
-Only what no host has is then read from the chain and taken forward. The digest checks all of it.
+Only what no host has is read from the checkpoint's files. The digest checks all of it.
 """
 
-from collections.abc import Set
-from typing import NamedTuple
+from collections.abc import Callable, Iterable, Set
 
-from samebits.cluster.host.block_exchange import BlockExchange
+from samebits.cluster.host.block_exchange import BlockExchange, Offers
+from samebits.graph.nodes import ParameterInfo
 from samebits.optim.optimizer import is_muon
 from samebits.store.shards import size_of
-from samebits.training.kept_state import LeftState
+from samebits.system import processes
+from samebits.training.host_memory import HostMemory
+from samebits.training.kept_state import ROUNDS
 from samebits.training.totals import Totals
 from samebits.training.worker import Worker
-
-
-class Kept(NamedTuple):
-    """The `parameters` whose rows on this rank are filled. With `is_all`, no rank lacks any."""
-
-    parameters: Set[str]
-    is_all: bool
+from samebits.transport.mesh import Transfer
 
 
 class StateExchange(BlockExchange):
-    def __init__(self, worker: Worker, owners: list[int], left: LeftState, began: float) -> None:
-        super().__init__(worker, owners, began)
-        self._worker, self._here = worker, left.blocks
+    SUBJECT = "kept blocks"
 
-    def read(self, step: int) -> Kept | None:
-        """Fills the optimizer's blocks as far as it can. None means that no host has any."""
+    def __init__(self, worker: Worker, memory: HostMemory, began: float) -> None:
+        super().__init__(worker, memory.relayed[worker.rank], began)
+        self._worker, self._left, self._here = worker, memory.left, memory.left.blocks
+        self._is_tight = bool(memory.state and memory.state.is_tight)
+        self._is_first = worker.rank == worker.layout.ranks_on(memory.host).start
+
+    def read(self, step: int, goes_forward: bool, read_all_but: Callable[[Set[str]], None]) -> bool:
+        """Fills the optimizer's blocks, unless no host has kept any. Returns whether it did.
+
+        If any rank lacks some, all call `read_all_but` with the parameters that they don't lack.
+        """
         worker, here, spec = self._worker, self._here, self._worker.job.spec
         blocks = worker.optimizer.blocks()
         offers = self._locate(step, {block.id for block, _ in blocks} - here.keys(), here)
         found = {*here, *(id for ids in offers.values() for id in ids)}
         stale = frozenset(block.parameter for block, _ in blocks if block.id not in found)
-        total = worker.all_reduce(Totals("kept state", worker.rank, count=len(here), stale=stale))
+        total = worker.all_reduce(
+            Totals(
+                "kept state", worker.rank, count=len(here), flags=int(self._is_tight), stale=stale
+            )
+        )
+        if not total.count:
+            return False
         # Muon takes all of a matrix forward, whichever rank lacks a part.
-        stale_for = {False: stale, True: total.stale}
+        stale_for = {False: stale, True: total.stale if goes_forward else stale}
         kept = {x.name for x in spec.graph.parameters if x.name not in stale_for[is_muon(spec, x)]}
-        wanted = {block.id: arrays for block, arrays in blocks if block.parameter in kept}
+        moving = None
+        if total.flags:
+            self._move_in_rounds(step, offers, kept)
+        else:
+            moving = self._move_in_background(step, offers, kept)
+        if total.stale:
+            read_all_but(kept)
+        if moving:
+            moving.wait()
+        return True
+
+    def _move_in_rounds(self, step: int, offers: Offers, kept: Set[str]) -> None:
+        """Hosts whose memory is tight give back what has moved, before much more comes."""
+        for parameters in _even_groups(self._worker.job.spec.graph.parameters, ROUNDS):
+            self._move(step, offers, kept & parameters)
+            self._worker.all_reduce(Totals("a round of kept state", self._worker.rank))
+            if self._is_tight and self._is_first:
+                self._left.release(parameters)
+
+    def _move_in_background(self, step: int, offers: Offers, kept: Set[str]) -> Transfer:
+        moving, end = self._mesh.pending()
+
+        def move() -> None:
+            self._move(step, offers, kept)
+            end()
+
+        processes.in_background(move, self._mesh.fail)
+        return moving
+
+    def _move(self, step: int, offers: Offers, parameters: Set[str]) -> None:
+        here, blocks = self._here, self._worker.optimizer.blocks()
+        wanted = {block.id: arrays for block, arrays in blocks if block.parameter in parameters}
         offers = {relay: [id for id in ids if id in wanted] for relay, ids in offers.items()}
         arriving = self._request(step, offers, wanted)
         self._serve(step, lambda id: size_of(here[id]), here.__getitem__)
         own = wanted.keys() & here.keys()
         for id in own:
             for array, source in zip(wanted[id], here[id], strict=True):
-                array[...] = source
-        self.own = self._source(wanted, own)
+                array[...] = source  # NumPy skips this where they are the same memory.
+        self.own += self._source(wanted, own)
         for transfer, _ in arriving:
             transfer.wait()
-        self.peers = self._source(wanted, wanted.keys() - own)
-        return Kept(kept, not total.stale) if total.count else None
+        self.peers += self._source(wanted, wanted.keys() - own)
+
+
+def _even_groups(parameters: Iterable[ParameterInfo], count: int) -> list[set[str]]:
+    groups, sizes = [set[str]() for _ in range(count)], [0] * count
+    for info in sorted(parameters, key=lambda info: -info.copy_bytes):
+        smallest = sizes.index(min(sizes))
+        groups[smallest].add(info.name)
+        sizes[smallest] += info.copy_bytes
+    return groups
