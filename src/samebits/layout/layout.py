@@ -59,6 +59,8 @@ class Layout(msgspec.Struct, frozen=True, dict=True):
     waves: bool = False  # whether a lone host's replicas take the micro-batches in turn
     stages: tuple[StageLayout, ...] = ()  # none, or at least two
     known_sizes: KnownSizes | None = None  # which make the next choice of stages quick
+    # A number for each host, which it keeps through resizes. See `zero.partition.in_seat_order`.
+    seats: tuple[int, ...] = ()
 
     @cached_property
     def pipeline(self) -> tuple[StageLayout, ...]:

@@ -7,6 +7,8 @@ from itertools import accumulate, pairwise
 from operator import mul
 from typing import NamedTuple
 
+from xxhash import xxh3_64_intdigest
+
 from samebits.errors import Refused
 from samebits.graph.blocks import BlockRun, blocks_of
 from samebits.graph.graph import Graph
@@ -74,10 +76,11 @@ class Partition:
         self.runs: list[dict[int, dict[str, Piece]]] = [{} for _ in range(frozen + 1)]
         self._numbers = {info.name: number for number, info in enumerate(graph.parameters)}
         for stage in self._stages:
-            for index in (*buckets.of_stage[stage.number], frozen):
+            for number, index in enumerate((*buckets.of_stage[stage.number], frozen)):
                 infos = [info for info in stage.owned if self.bucket_of[info.name] == index]
                 for tp_rank, group_blocks in enumerate(self._by_tp_rank(infos, blocks)):
-                    for piece in self._cut(group_blocks, stage.ranks[tp_rank :: layout.tp]):
+                    owners = in_seat_order(layout, stage.ranks[tp_rank :: layout.tp], number)
+                    for piece in self._cut(group_blocks, owners):
                         self.runs[index].setdefault(piece.owner, {})[piece.info.name] = piece
         pieces = [piece for runs in self.runs for run in runs.values() for piece in run.values()]
         check_owners(blocks, pieces)
@@ -144,6 +147,18 @@ class Partition:
         pieces = self.runs[bucket].get(owner, {}).values() if layout.ranks[host] else ()
         held = self._stages[layout.stage_of(host)].segment.parameters
         return [x for x in pieces if x.info.name in held and (has_slice or not x.info.split)]
+
+
+def in_seat_order(layout: Layout, ranks: Sequence[int], bucket: int) -> Sequence[int]:
+    """The order in which these ranks own a bucket's blocks. Each bucket shuffles the hosts' seats.
+
+    A lost host's blocks go to its neighbours. With other neighbours in each bucket, many hosts
+    share the work of loading them, and no survivor has to move all that it owns.
+    """
+    if not layout.seats:
+        return ranks
+    order = [xxh3_64_intdigest(str(seat).encode(), bucket) for seat in layout.seats]
+    return sorted(ranks, key=lambda rank: order[layout.host_of(rank)])
 
 
 def _middle(run: BlockRun, at: int) -> int:

@@ -48,7 +48,7 @@ def _ownership(graph: Graph) -> dict[str, str]:
     a change in the rule's code, and the constants one that this layout happens to hide.
     """
     tp = min((degree for degree in graph.degrees if degree > 1), default=1)
-    layout = Layout((2 * tp, tp), tp, (1, 1), 1)
+    layout = Layout((2 * tp, tp), tp, (1, 1), 1, seats=(0, 1))
     owners = partition.Partition(graph, layout, buckets.Buckets(graph, layout))
     pieces = [
         (piece.owner, piece.blocks[0].id, len(piece.blocks))

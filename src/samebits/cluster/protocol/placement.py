@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Collection, Sequence
-from itertools import compress
+from itertools import compress, count
 from typing import Any, NamedTuple
 
 import msgspec
@@ -40,7 +40,7 @@ def choose(
             resize = resize_of(state.current, hosts, bool(recheck)) if resizing else None
             placed = Placement(hosts, *setup.place(hosts, resize))
             _require_judges(placed, state, recheck)
-            return placed
+            return placed if recheck else _seated(placed, resize)
         except (Refused, Diverged) as error:
             failures[len(hosts)] = m.Failure.of(error)
     return failures[max(failures)]
@@ -59,6 +59,19 @@ def resize_of(last: Generation | None, hosts: Sequence[m.Peer], is_recheck: bool
     if by_place:
         places = tuple(place if place < len(before) else None for place in range(len(hosts)))
     return Resize(last.layout if last else {}, places, may_move=not by_place)
+
+
+def _seated(placed: Placement, resize: Resize | None) -> Placement:
+    """Gives each host its earlier place's seat, or else the lowest that is free.
+
+    A recheck has no seats, so that a host's place alone decides which blocks it owns.
+    """
+    kept = [None] * len(placed.hosts)
+    if resize and (before := resize.layout.get("seats")):
+        kept = [None if place is None else before[place] for place in resize.places]
+    free = (seat for seat in count() if seat not in kept)
+    seats = [next(free) if seat is None else seat for seat in kept]
+    return placed._replace(layout=placed.layout | {"seats": seats})
 
 
 def _require_judges(placed: Placement, state: RunState, recheck: Recheck | None) -> None:
