@@ -1,0 +1,197 @@
+"""A second generation of ranks starts from the weights and state that the first left in memory."""
+
+from functools import partial
+from typing import NamedTuple
+from unittest.mock import patch
+
+import numpy as np
+import pytest
+
+from samebits.cluster.host.state_exchange import StateExchange
+from samebits.config import Optimizer
+from samebits.store import open_store, read_blocks, read_manifest
+from samebits.training import spawn
+from samebits.training.host_memory import HostMemory
+from samebits.training.kept_memory import KeptMemory
+from samebits.training.worker import Worker
+from samebits.transport.pipes import run_clean
+from samebits.zero import buckets
+from tests.training.harness import (
+    commit,
+    gather,
+    job_of,
+    layout_of,
+    llama,
+    reference,
+    staged,
+    take_steps,
+)
+
+INTEGER = {"gradients": "integer", "precision": "bf16"}
+RECIPES = {
+    "tree": {"precision": "bf16"},
+    "integer": INTEGER,
+    "integer in fp32": {"gradients": "integer"},
+    "delayed and partly frozen": {**INTEGER, "delay": 1, "freeze": ("blocks.0.*",)},
+}
+THREE = layout_of([2, 2, 2], tp=2, micro_batch=1, seats=(0, 1, 2))
+UNEVEN = layout_of([1, 3, 2], micro_batch=1, seats=(0, 1, 2))
+TWO = layout_of([2, 2], tp=2, micro_batch=1, seats=(0, 2))
+
+
+class Counts(NamedTuple):
+    """Sums over the second generation's ranks."""
+
+    early_ranks: int
+    weights_kept: int
+    weights_sent: int
+    state_moved: int
+    blocks_read: int
+    values_left: int  # of the old state, in memory when the new has been checked
+
+
+def wide_job(recipe):
+    model, data = llama(layers=2, dim=64, ffn=768, vocab=1025, tied=False)
+    rule = Optimizer("muon", lr=3e-3) if "delay" in RECIPES[recipe] else None
+    return job_of(model, data, rule, batch=6, **RECIPES[recipe])
+
+
+def _two_generations(job, folder, step, before, after, survivors, meddle, _):
+    store = open_store(folder)
+
+    def first(host, rank, memory, process):
+        worker = Worker(job, before, memory, process)
+        worker.initialize()
+        result = take_steps(worker, range(1, step + 1))
+        shards = worker.snapshot().write(store, step, 1)
+        worker.close()
+        return result, shards
+
+    def second(host, rank, memory, process):
+        worker, read = Worker(job, after, memory, process), []
+
+        def counting(store, manifest, wanted):
+            read.extend(wanted)
+            read_blocks(store, manifest, wanted)
+
+        if worker.use_kept_weights(step, may_begin=True):
+            worker.begin_early(scored=False)
+        exchange, manifest = StateExchange(worker, memory, 0.0), read_manifest(store, checkpoint)
+        assert exchange.read(
+            step, False, partial(worker.loader.read_chain, store, manifest, counting, ())
+        )
+        assert worker.start_if_state_is(checkpoint)
+        is_early, weights = host in worker.kept_weights.early_readers, worker.kept_weights
+        counts = is_early, *weights.bytes_kept_and_sent(), exchange.peers.nbytes, len(read)
+        left = sum(np.count_nonzero(x) for arrays in memory.left.blocks.values() for x in arrays)
+        result = take_steps(worker, range(step + 1, step + 4))
+        worker.close()
+        return result, (*counts, left)
+
+    def run(layout, kept, work, meddle=lambda memories: None):
+        memories = [HostMemory(job.spec, layout, *each, True) for each in enumerate(kept)]
+        meddle(memories)
+        return zip(*spawn.run_ranks(layout.ranks, memories.__getitem__, work), strict=True)
+
+    with patch.dict(vars(buckets), {"OWNER_ELEMENTS": 256, "FLOPS_A_MESSAGE": 0}):
+        kept = [KeptMemory() for _ in before.ranks]
+        results, shards = run(before, kept, first)
+        _, checkpoint = commit(job, folder, step, gather(results).steps[-1][-1], shards)
+        kept = [KeptMemory() if place is None else kept[place] for place in survivors]
+        for each in kept:
+            each.take_over_state(step)
+        return tuple(run(after, kept, second, meddle))
+
+
+def leave_alone(memories):
+    pass
+
+
+def resized(job, folder, before, after, survivors, meddle=leave_alone, step=2):
+    """`survivors` has each host's earlier place, or None. The bits must be the reference's."""
+    generations = partial(_two_generations, job, folder, step, before, after, survivors, meddle)
+    results, counts = run_clean(generations, lambda _: None)
+    found, expected = gather(results), reference(job, step + 3)
+    assert found.steps == expected.steps[step:] and found.blocks == expected.blocks
+    return Counts(*map(sum, zip(*counts, strict=True)))
+
+
+@pytest.mark.parametrize("recipe", RECIPES)
+def test_after_a_loss_no_weights_are_sent(tmp_path, recipe):
+    counts = resized(wide_job(recipe), tmp_path, THREE, TWO, [0, 2])
+    assert counts.weights_kept and not counts.weights_sent and counts.blocks_read
+    assert counts.early_ranks == (0 if recipe == "tree" else 4)
+
+
+@pytest.mark.parametrize("step", [2, 3])
+def test_a_joiner_in_rank_0_s_place_gets_both_copies_and_the_frozen_weights(tmp_path, step):
+    job = wide_job("delayed and partly frozen")
+    counts = resized(job, tmp_path, TWO, UNEVEN, [None, 0, 1], step=step)
+    assert counts.early_ranks == 5 and counts.weights_sent and not counts.blocks_read
+
+
+def tear_host_1(memories):
+    weights = memories[1].weight_bytes
+    weights[len(weights) // 2 : len(weights) * 5 // 8] = 0x3C
+
+
+def flip_a_quantum_on_host_1(memories):
+    memories[1].weight_bytes[-2] ^= 0x80
+
+
+@pytest.mark.parametrize(
+    ("recipe", "meddle"),
+    [*((x, tear_host_1) for x in RECIPES), ("integer", flip_a_quantum_on_host_1)],
+)
+def test_a_damaged_copy_is_not_read_early_and_gets_only_what_differs(tmp_path, recipe, meddle):
+    counts = resized(wide_job(recipe), tmp_path, THREE, UNEVEN, [0, 1, 2], meddle)
+    assert counts.early_ranks == (0 if recipe == "tree" else 3)
+    assert counts.weights_sent < counts.weights_kept / 8
+    assert counts.weights_sent or meddle is not tear_host_1
+
+
+def test_with_stages_a_replacement_moves_no_survivor_s_state(tmp_path):
+    job = wide_job("integer")
+    layout = staged(job, [1] * 5, [[0, 1], [2, 3, 4]])
+    counts = resized(job, tmp_path, layout, layout, [0, 1, 2, None, 4])
+    assert counts.early_ranks == 4 and counts.blocks_read and not counts.state_moved
+
+
+def test_a_rank_with_the_same_blocks_keeps_its_state_in_place():
+    spec, kept = wide_job("integer").spec, KeptMemory()
+    state = HostMemory(spec, THREE, 0, kept, True).state
+    for rank in 0, 1:
+        state.mark(rank, 5)
+        state.spaces[rank][...] = 1
+    kept.take_over_state(5)
+    with patch("samebits.system.machine.available_memory", lambda: kept.untouched):
+        memory = HostMemory(spec, THREE, 0, kept, True)
+    memory.left.release_all()
+    assert memory.left.blocks and all(space.all() for space in memory.state.spaces.values())
+
+
+@pytest.mark.parametrize(("states", "is_kept", "is_tight"), [(4, 1, 0), (1, 1, 1), (0.2, 0, 1)])
+def test_the_new_layout_s_room_decides_how_the_state_is_kept(states, is_kept, is_tight):
+    spec, kept = wide_job("integer").spec, KeptMemory()
+    state = HostMemory(spec, THREE, 0, kept, True).state
+    for rank in 0, 1:
+        state.mark(rank, 5)
+    free = int(states * sum(space.nbytes for space in state.spaces.values()))
+    kept.take_over_state(5)
+    with patch("samebits.system.machine.available_memory", lambda: kept.untouched + free):
+        memory = HostMemory(spec, TWO, 0, kept, True)
+    assert (bool(memory.left.blocks), memory.state.is_tight) == (is_kept, is_tight)
+
+
+def tighten(memories):
+    for memory in memories:
+        memory.state.is_tight = bool(memory.left.blocks)
+
+
+@pytest.mark.parametrize("recipe", ["integer in fp32", "delayed and partly frozen"])
+def test_in_tight_memory_the_old_state_is_given_back_as_it_moves(tmp_path, recipe):
+    resize = wide_job(recipe), THREE, TWO, [0, 2]
+    roomy = resized(resize[0], tmp_path / "roomy", *resize[1:])
+    tight = resized(resize[0], tmp_path / "tight", *resize[1:], tighten)
+    assert tight.state_moved == roomy.state_moved > 0
+    assert tight.values_left < roomy.values_left / 2
