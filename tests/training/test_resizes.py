@@ -8,7 +8,9 @@ import numpy as np
 import pytest
 
 from samebits.cluster.host.state_exchange import StateExchange
-from samebits.config import Optimizer
+from samebits.config import Optimizer, Train
+from samebits.job import Job
+from samebits.models import LoRA
 from samebits.store import open_store, read_blocks, read_manifest
 from samebits.training import spawn
 from samebits.training.host_memory import HostMemory
@@ -32,7 +34,7 @@ RECIPES = {
     "tree": {"precision": "bf16"},
     "integer": INTEGER,
     "integer in fp32": {"gradients": "integer"},
-    "delayed and partly frozen": {**INTEGER, "delay": 1, "freeze": ("blocks.0.*",)},
+    "delayed and partly frozen": {**INTEGER, "delay": 1},
 }
 THREE = layout_of([2, 2, 2], tp=2, micro_batch=1, seats=(0, 1, 2))
 UNEVEN = layout_of([1, 3, 2], micro_batch=1, seats=(0, 1, 2))
@@ -52,8 +54,10 @@ class Counts(NamedTuple):
 
 def wide_job(recipe):
     model, data = llama(layers=2, dim=64, ffn=768, vocab=1025, tied=False)
-    rule = Optimizer("muon", lr=3e-3) if "delay" in RECIPES[recipe] else None
-    return job_of(model, data, rule, batch=6, **RECIPES[recipe])
+    if "frozen" not in recipe:
+        return job_of(model, data, batch=6, **RECIPES[recipe])
+    train = Train(steps=300, batch=6, max_tp=8, **RECIPES[recipe])
+    return Job(model, data, train, Optimizer("muon", lr=3e-3), lora=LoRA(rank=48))
 
 
 def _two_generations(job, folder, step, before, after, survivors, meddle, _):
