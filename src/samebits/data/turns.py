@@ -7,8 +7,12 @@ through its end token, and never reaches a mark of another message.
 
 import re
 from collections.abc import Callable, Mapping
+from functools import cached_property
 from itertools import takewhile, zip_longest
 from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 from samebits.data.messages import REASONING, Messages, is_trained
 from samebits.errors import Refused
@@ -137,7 +141,13 @@ class _Layout:
         self._tags = list(zip(tags[::2], tags[1::2], strict=False))
 
     def places(self, index: float) -> list[int]:
-        return [at for (owner, _), at in self.marks.items() if owner == index]
+        owners, places = self._columns
+        return list(places[owners == index].tolist())
+
+    @cached_property
+    def _columns(self) -> tuple[NDArray[Any], NDArray[Any]]:
+        """The marks' owners, and their places."""
+        return np.array([owner for owner, _ in self.marks]), np.fromiter(self.marks.values(), int)
 
     def before_tags(self, at: int, message: Mapping[str, Any]) -> int:
         """A text's first mark is inside any tags that it opens with."""
@@ -163,6 +173,7 @@ class _Layout:
             return None
         for name in names:
             self.marks[behind + 0.5, name] = self.marks.pop((index, name))
+        del self._columns
         return behind + 0.5
 
     def start(self, index: int, prompt: "_Layout | None", ending: re.Pattern[str]) -> int:
@@ -188,13 +199,10 @@ class _Layout:
 
     def neighbours(self, index: float, start: int) -> Span:
         """Where the text of other messages ends before an answer, and begins after it."""
-        earlier = [at for (owner, _), at in self.marks.items() if owner < index and at <= start]
-        others = [
-            at
-            for (owner, _), at in self.marks.items()
-            if owner > index or (owner < index and at > start)
-        ]
-        return max(earlier, default=0), min(others, default=len(self.text))
+        owners, places = self._columns
+        earlier = (owners < index) & (places <= start)
+        others = (owners != index) & ~earlier
+        return int(places[earlier].max(initial=0)), int(places[others].min(initial=len(self.text)))
 
     def tagged(self, index: float, answer: Span, end: re.Match[str]) -> list[Span]:
         """The template's own choice, on through the end token, if it has just that answer.
@@ -218,8 +226,10 @@ class _Layout:
 def _prompt(messages: Messages, render: Render, layout: _Layout, has_calls: bool) -> _Layout | None:
     """None for an answer that opens the chat, if the template can't ask for one."""
     try:
+        if messages:
+            return _from_last_mark(render(messages, True), layout)
         prompt = _Layout(render(messages, True))
-        if messages or not (layout.places(0) or has_calls):
+        if not (layout.places(0) or has_calls):
             return prompt
         # For no messages, templates leave out their own system text, or the answer's header.
         asks = prompt.text != render(messages, False)
@@ -228,6 +238,19 @@ def _prompt(messages: Messages, render: Render, layout: _Layout, has_calls: bool
         if any(message["role"] != "system" for message in messages):
             raise
         return None
+
+
+def _from_last_mark(rendered: str, whole: _Layout) -> _Layout:
+    """As much of a prompt as `whole.start` reads: all from the last mark that both have.
+
+    That is the prompt's very last mark, unless `whole` lacks it or another is at the same place.
+    """
+    at = rendered.rfind(_LEFT)
+    if at > 0 and not OPEN <= rendered[at - 1] <= _RIGHT:
+        end = _Layout(rendered[at:])
+        if any(mark in whole.marks for mark in end.marks):
+            return end
+    return _Layout(rendered)
 
 
 def _before_a_text(messages: Messages, render: Render) -> _Layout:
