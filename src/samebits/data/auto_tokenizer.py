@@ -4,6 +4,7 @@ With PyTorch installed, importing transformers imports that too, which takes sec
 memory. So this file also runs as a program, in which PyTorch is hidden.
 """
 
+import gc
 import importlib
 import json
 import os
@@ -42,4 +43,6 @@ def _answer(source: str, revision: str | None) -> dict[str, Any]:
 
 if __name__ == "__main__":
     sys.modules["torch"] = None  # type: ignore[assignment]
-    print(json.dumps(_answer(sys.argv[1], sys.argv[2] or None)))
+    gc.disable()  # Collecting garbage, now and at the exit, would only keep the caller waiting.
+    print(json.dumps(_answer(sys.argv[1], sys.argv[2] or None)), flush=True)
+    os._exit(0)
