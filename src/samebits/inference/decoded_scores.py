@@ -152,9 +152,9 @@ def _score_together(
         work = [(cache, tokens[span.start : span.stop]) for cache, tokens, span in items]
         for logits in decoder.logits(work):
             own = slice(done, done + len(logits))
-            values[own] = log_probs(logits, targets[own], leaves)
             if greedy:
                 hits[own] = logits.argmax(1) == targets[own]
+            values[own] = log_probs(logits, targets[own], leaves)
             done = own.stop
     finally:
         decoder.pool.close(caches)

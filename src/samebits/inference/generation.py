@@ -161,14 +161,14 @@ class _Sequence:
         return self.stopped or len(self._log_probs) == self.task.max_tokens
 
     def choose(self, logits: NDArray[np.float32]) -> int:
+        if self._request.keep_logits:
+            self._logits.append(logits.copy())
         return choose(logits, self._request.sampling, self.task.stream, len(self._log_probs))
 
-    def add(self, token: int, log_prob: float, logits: NDArray[np.float32]) -> str:
+    def add(self, token: int, log_prob: float) -> str:
         """Returns the text that the token adds."""
         self.tokens.append(token)
         self._log_probs.append(log_prob)
-        if self._request.keep_logits:
-            self._logits.append(logits.copy())
         added = None if token in self._request.stop_tokens else self._text.add(token)
         self.stopped = added is None
         return added or ""
@@ -202,7 +202,7 @@ def _work(request: _Request, rank: RankState) -> dict[int, Completion]:
             tokens = [each.choose(logits[row]) for row, (_, each) in enumerate(sequences)]
             scores = log_probs(logits, tokens, request.softmax_leaves).tolist()
             for row, (cache, sequence) in enumerate(sequences):
-                text = sequence.add(tokens[row], scores[row], logits[row])
+                text = sequence.add(tokens[row], scores[row])
                 if not sequence.stopped:
                     new_tokens.append((sequence.task.number, tokens[row], text))
                 if sequence.is_done:

@@ -6,7 +6,6 @@ from numpy.typing import ArrayLike
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
 from samebits.graph.graph import Graph
-from samebits.graph.nodes import padded_size
 from samebits.runtime.decoding import logits_node
 
 
@@ -27,13 +26,12 @@ def _source(graph: Graph, index: int) -> int:
 
 
 def log_probs(logits: Array, tokens: ArrayLike, leaves: int) -> Array:
-    """Minus the cross-entropy of each row of `logits` against its token."""
+    """Minus the cross-entropy of each row of `logits` against its token. It may overwrite them."""
     rows, vocab = logits.shape
-    padded = np.empty((rows, padded_size(vocab, leaves)), np.float32)
-    kernels.convert(padded[:, :vocab], logits)
-    padded[:, vocab:] = 0
+    if vocab % leaves:
+        logits = np.pad(logits, ((0, 0), (0, -vocab % leaves)))
     stats = np.empty((leaves, rows, 3), np.float32)
-    kernels.cross_entropy_leaves(stats, padded, np.asarray(tokens, np.int32), 0, vocab)
+    kernels.cross_entropy_leaves(stats, logits, np.asarray(tokens, np.int32), 0, vocab)
     losses = np.empty(rows, np.float32)
     factors = np.empty((leaves, rows), np.float32)
     kernels.cross_entropy(losses, factors, stats, np.ones(rows, np.float32))
