@@ -22,6 +22,8 @@ completion half updated. Now a pass only answers "the logits after these whole s
 `score` uses the decoder when it knows that the bits are the same. For a built-in model they are. For any other, it runs the part of the graph that decoding
 leaves out, which makes targets and masks and reads no weight, on each padded item, and compares. Matching that part's nodes would have been a guess.
 
+Its gains, and what it cost until attention was mended, are in [sampling-speed.md](sampling-speed.md).
+
 ## Log-probabilities
 
 They are the model's own, at temperature 1 with no cut, since that is what training computes. They go through training's two kernels, with its leaves.
