@@ -53,6 +53,7 @@ A rank is killed, and later the largest host is replaced. Figures are GiB, from 
 | one layer on two hosts, recomputing | 8,192 | **11.8** | 11.7 |
 | a head of 2,048 by 248,320, AdamW | 8,192 | **over 28.6,** where we ended it | 23.0 |
 | a head of 1,024 by 248,320, with all fixes | 8,192 | 13.7 | 14.1 |
+| two layers on two hosts, AdamW, once survivors kept their weights and leaves | 2,048 | 10.7 | 11.0 |
 
 | What was missing | Size on a host | Now |
 |---|---|---|
@@ -65,4 +66,4 @@ A rank is killed, and later the largest host is replaced. Figures are GiB, from 
 Making blocks on demand also cut a fork server's set-up on 256 hosts from 1.6 s to 0.4 s for 9B, and from 8.5 s to 1.5 s for 35B.
 
 The embedding's estimate has 2 GiB of scratch that is never touched, so the rest of it is about 0.8 GiB too low. We left that slack. A head of 4,096 by 248,320 needs more than one machine's 30 GiB, and wasn't run.
-The batches had one or two leaves, so few activations waited for a slot.
+The batches had one to four leaves, so few activations waited for a slot.
