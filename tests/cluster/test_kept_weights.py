@@ -5,7 +5,7 @@ import pytest
 from samebits.store import Generation
 from tests.cluster.real import agent_of, session
 from tests.cluster.test_increments import SUMS, with_increments
-from tests.cluster.test_kept_leaves import notes
+from tests.cluster.test_kept_leaves import logged, notes
 from tests.cluster.test_kept_state import LARGER, RECIPES, join_one_by_one, last_load
 
 
@@ -38,6 +38,8 @@ def test_survivors_finish_their_passes_while_the_load_is_held_up(run, recipe):
     assert run.state.step == loaded
     run.release("kept state")
     run.goes_on(3)
+    (first,) = (record for record in logged(run) if record.step == loaded + 1)
+    assert first.seconds >= max(first.compute) and not first.rows[-1]
     run.stop()
 
 

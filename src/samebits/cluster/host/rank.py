@@ -220,9 +220,12 @@ class Rank:
         steps = range(plan.step + 1, plan.until + 1)
         for part in take_steps(context.job, steps, take_step, worker.evaluate, plan.evaluation):
             self._step = step = part.record.step
-            self._report(
-                Stepped(plan.generation, part.record, part.partial_digest, part.spot_checks)
-            )
+            record = part.record
+            if computing and step == plan.step + 1:  # Its passes ran during the load.
+                record = msgspec.structs.replace(
+                    record, seconds=max(record.seconds, *record.compute)
+                )
+            self._report(Stepped(plan.generation, record, part.partial_digest, part.spot_checks))
             flags = part.flags
             if is_scored(context.job, plan.evaluation, step):
                 flags |= worker.all_flags(context.orders.flags(last_saved))
