@@ -17,6 +17,7 @@ from samebits.spec import Spec
 from samebits.store import Checkpoint, Manifest, Store, read_manifest
 from samebits.store.sums import CodedRows, LoggedSteps
 from samebits.training.totals import Totals, TotalsAllReduce
+from samebits.zero.partition import Piece
 from samebits.zero.sharded_optimizer import ShardedOptimizer
 from samebits.zero.whole_matrices import WholeMatrices
 
@@ -30,11 +31,22 @@ class Fetched(NamedTuple):
     sums: Mapping[str, CodedRows]
 
 
-class GoingForward:
-    """It begins to read at once, so make it before the base is loaded.
+class Stale(NamedTuple):
+    """The `pieces` of this rank's rows that no host has kept, and so must be loaded.
 
-    It leaves alone this rank's rows of the `kept` parameters. For Muon's, so must all ranks.
+    Muon takes all of a matrix forward, or none. No rank loads any rows of the `kept` parameters.
     """
+
+    pieces: Sequence[Piece]
+    kept: Set[str] = frozenset()
+
+    @property
+    def ids(self) -> set[int]:
+        return {block.id for piece in self.pieces for block in piece.blocks}
+
+
+class GoingForward:
+    """It begins to read at once, so make it before the base is loaded."""
 
     def __init__(
         self,
@@ -42,12 +54,17 @@ class GoingForward:
         spec: Spec,
         increments: Sequence[Checkpoint | Manifest],
         sharded: ShardedOptimizer,
-        kept: Set[str],
+        stale: Stale,
     ) -> None:
         self._store, self._spec, self._sharded = store, spec, sharded
         self._blocks = blocks_of(spec.graph) if increments else {}
-        pieces = (each for name, each in sharded.pieces.items() if name not in kept)
-        self._pieces, self._kept = [each for each in pieces if each[0].info.trainable], kept
+        self._kept = stale.kept
+        self._pieces: dict[str, tuple[Piece, list[Array]]] = {}  # each with its rows of the state
+        for piece in stale.pieces:
+            if piece.info.trainable:
+                owned, state = sharded.pieces[piece.info.name]
+                rows = owned.within(piece.rows.start, piece.rows.stop)
+                self._pieces[piece.info.name] = piece, [array[rows] for array in state]
         self._readers = ThreadPoolExecutor(READ_AHEAD, "sums")
         self._unread = deque(increments)
         self._arriving: deque[Future[Fetched]] = deque()
@@ -67,25 +84,25 @@ class GoingForward:
                 optimizer.direction(spec, decision, out[rows], state, gradient)
 
         for decision in fetched.logged.decisions:
-            for piece, state in self._pieces:
+            for piece, state in self._pieces.values():
                 gradient = gradients.reader(piece.info.name, slice(0, len(state[0])))()
                 fetched.sums[piece.info.name].write_next(gradient, state)
             if decision.applies and has_matrices:
                 # No home may get a step's directions while it still works on the last step's.
                 totals.all_reduce(Totals(f"going forward to step {decision.step}", rank))
                 matrices.run(decision.step, partial(write_direction, decision), self._kept)
-            for info in (piece.info for piece, _ in self._pieces):
+            for info in (piece.info for piece, _ in self._pieces.values()):
                 is_matrix = decision.applies and optimizer.is_muon(spec, info)
                 for rows, state, gradient in self._stretches(info.name):
                     direction = matrices.orthogonalized(info.name)[rows] if is_matrix else None
                     optimizer.update(spec, info, decision, state, gradient, direction)
 
     def _stretches(self, name: str) -> Iterator[tuple[slice, list[Array], Array]]:
-        """A few of the owned rows at a time, with their state and gradient.
+        """A few of the stale rows at a time, with their state and gradient.
 
         An update makes temporary arrays as large as what it is given.
         """
-        piece, state = self._sharded.pieces[name]
+        piece, state = self._pieces[name]
         for each in piece.stretches():
             rows = piece.within(each.rows.start, each.rows.stop)
             yield rows, [x[rows] for x in state], self._sharded.gradients.reader(name, rows)()
@@ -100,6 +117,5 @@ class GoingForward:
         logged = LoggedSteps(self._store, self._spec, self._blocks, increment)
         if self._sharded.rank == 0:
             logged.check_spec()
-        sums = logged.read([piece.blocks for piece, _ in self._pieces])
-        names = (piece.info.name for piece, _ in self._pieces)
-        return Fetched(logged, dict(zip(names, sums, strict=True)))
+        sums = logged.read([piece.blocks for piece, _ in self._pieces.values()])
+        return Fetched(logged, dict(zip(self._pieces, sums, strict=True)))

@@ -1,6 +1,6 @@
 """Fills a rank's optimizer state from a checkpoint, and checks it against the digest."""
 
-from collections.abc import Callable, Mapping, Sequence, Set
+from collections.abc import Callable, Mapping, Sequence
 
 from samebits.arithmetic.kernels import Array
 from samebits.errors import Damaged
@@ -8,7 +8,7 @@ from samebits.results import digest
 from samebits.spec import Spec
 from samebits.store import Checkpoint, Manifest, Store
 from samebits.system.timeline import Timeline
-from samebits.training.going_forward import GoingForward
+from samebits.training.going_forward import GoingForward, Stale
 from samebits.training.totals import Totals, TotalsAllReduce
 from samebits.zero.sharded_optimizer import ShardedOptimizer
 from samebits.zero.whole_matrices import WholeMatrices
@@ -54,16 +54,19 @@ class StateLoader:
         base: Manifest,
         read: Reader,
         increments: Sequence[Checkpoint | Manifest],
-        kept: Set[str] | None = None,
+        stale: Stale | None = None,
     ) -> None:
-        """Read a base and take it forward. Unless some parameters are `kept` as they are, which
-        leaves no whole state on the way, check the digest before each increment."""
-        forward = GoingForward(store, self._spec, increments, self._optimizer, kept or set())
-        blocks = self._optimizer.blocks()
-        read(store, base, {x.id: arrays for x, arrays in blocks if x.parameter not in (kept or ())})
+        """Read a base and take it forward, and check the digest before each increment.
+
+        If only some rows are `stale`, there is no whole state on the way, and so no such check.
+        """
+        optimizer = self._optimizer
+        wanted = stale or Stale([piece for piece, _ in optimizer.pieces.values()])
+        forward, ids = GoingForward(store, self._spec, increments, optimizer, wanted), wanted.ids
+        read(store, base, {x.id: arrays for x, arrays in optimizer.blocks() if x.id in ids})
         reached: Checkpoint | Manifest = base
         for increment in increments:
-            if kept is None:
+            if stale is None:
                 self._require_state_of(reached)
             self.loaded, reached = reached.step, increment
             with self._span("go forward", step=increment.step):

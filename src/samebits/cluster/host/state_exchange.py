@@ -5,16 +5,24 @@ Only what no host has is read from the checkpoint's files. The digest checks all
 
 from collections.abc import Callable, Iterable, Set
 
+from msgspec.structs import replace
+
+from samebits.arithmetic.floats import Array
 from samebits.cluster.host.block_exchange import BlockExchange, Offers
+from samebits.graph.blocks import Block
 from samebits.graph.nodes import ParameterInfo
 from samebits.optim.optimizer import is_muon
 from samebits.store.shards import size_of
 from samebits.system import processes
+from samebits.training.going_forward import Stale
 from samebits.training.host_memory import HostMemory
 from samebits.training.kept_state import ROUNDS
 from samebits.training.totals import Totals
 from samebits.training.worker import Worker
 from samebits.transport.mesh import Transfer
+from samebits.zero.partition import Piece
+
+Blocks = list[tuple[Block, list[Array]]]
 
 
 class StateExchange(BlockExchange):
@@ -26,46 +34,56 @@ class StateExchange(BlockExchange):
         self._is_tight = bool(memory.state and memory.state.is_tight)
         self._is_first = worker.rank == worker.layout.ranks_on(memory.host).start
 
-    def read(self, step: int, goes_forward: bool, read_all_but: Callable[[Set[str]], None]) -> bool:
+    def read(self, step: int, goes_forward: bool, load: Callable[[Stale], None]) -> bool:
         """Fills the optimizer's blocks, unless no host has kept any. Returns whether it did.
 
-        If any rank lacks some, all call `read_all_but` with the parameters that they don't lack.
+        If any rank lacks some, all call `load`, while the rest moves.
         """
         worker, here, spec = self._worker, self._here, self._worker.job.spec
         blocks = worker.optimizer.blocks()
         offers = self._locate(step, {block.id for block, _ in blocks} - here.keys(), here)
         found = {*here, *(id for ids in offers.values() for id in ids)}
-        stale = frozenset(block.parameter for block, _ in blocks if block.id not in found)
-        total = worker.all_reduce(
-            Totals(
-                "kept state", worker.rank, count=len(here), flags=int(self._is_tight), stale=stale
-            )
-        )
+        lacking = frozenset(block.parameter for block, _ in blocks if block.id not in found)
+        ours = Totals("kept state", worker.rank, count=len(here), stale=lacking)
+        total = worker.all_reduce(replace(ours, flags=int(self._is_tight)))
         if not total.count:
             return False
-        # Muon takes all of a matrix forward, whichever rank lacks a part.
-        stale_for = {False: stale, True: total.stale if goes_forward else stale}
-        kept = {x.name for x in spec.graph.parameters if x.name not in stale_for[is_muon(spec, x)]}
+        names = {info.name for info in spec.graph.parameters}
+        matrices = {x.name for x in spec.graph.parameters if goes_forward and is_muon(spec, x)}
+        stale = Stale(self._stale_pieces(found, matrices & total.stale), names - total.stale)
+        stale_ids = stale.ids
+        kept = [(block, arrays) for block, arrays in blocks if block.id not in stale_ids]
         moving = None
         if total.flags:
             self._move_in_rounds(step, offers, kept)
         else:
             moving = self._move_in_background(step, offers, kept)
         if total.stale:
-            read_all_but(kept)
+            load(stale)
         if moving:
             moving.wait()
         return True
 
-    def _move_in_rounds(self, step: int, offers: Offers, kept: Set[str]) -> None:
+    def _stale_pieces(self, found: Set[int], whole: Set[str]) -> list[Piece]:
+        """From each parameter's first block that wasn't `found` to its last, or else it `whole`."""
+        pieces = []
+        for name, (piece, _) in self._worker.optimizer.pieces.items():
+            places = [at for at, block in enumerate(piece.blocks) if block.id not in found]
+            if name in whole:
+                pieces.append(piece)
+            elif places:
+                pieces.append(piece._replace(blocks=piece.blocks[places[0] : places[-1] + 1]))
+        return pieces
+
+    def _move_in_rounds(self, step: int, offers: Offers, kept: Blocks) -> None:
         """Hosts whose memory is tight give back what has moved, before much more comes."""
         for parameters in _even_groups(self._worker.job.spec.graph.parameters, ROUNDS):
-            self._move(step, offers, kept & parameters)
+            self._move(step, offers, [each for each in kept if each[0].parameter in parameters])
             self._worker.all_reduce(Totals("a round of kept state", self._worker.rank))
             if self._is_tight and self._is_first:
                 self._left.release(parameters)
 
-    def _move_in_background(self, step: int, offers: Offers, kept: Set[str]) -> Transfer:
+    def _move_in_background(self, step: int, offers: Offers, kept: Blocks) -> Transfer:
         moving, end = self._mesh.pending()
 
         def move() -> None:
@@ -75,9 +93,8 @@ class StateExchange(BlockExchange):
         processes.in_background(move, self._mesh.fail)
         return moving
 
-    def _move(self, step: int, offers: Offers, parameters: Set[str]) -> None:
-        here, blocks = self._here, self._worker.optimizer.blocks()
-        wanted = {block.id: arrays for block, arrays in blocks if block.parameter in parameters}
+    def _move(self, step: int, offers: Offers, kept: Blocks) -> None:
+        here, wanted = self._here, {block.id: arrays for block, arrays in kept}
         offers = {relay: [id for id in ids if id in wanted] for relay, ids in offers.items()}
         arriving = self._request(step, offers, wanted)
         self._serve(step, lambda id: size_of(here[id]), here.__getitem__)
