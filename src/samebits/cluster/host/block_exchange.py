@@ -64,14 +64,18 @@ class BlockExchange:
     def _serve(
         self, step: int, size: Callable[[int], int], read: Callable[[int], Sequence[Buffer]]
     ) -> None:
-        leaving: deque[Transfer] = deque()
+        """Each owner's frames are spread over the whole time, so the busiest link never idles."""
+        frames = []
         for owner in self._owners:
             ids = self._ids_from(owner, step, "wanted")
-            for op, run in self._frames(ids, [size(id) for id in ids]):
-                if len(leaving) == FRAMES_AHEAD:
-                    leaving.popleft().wait()
-                arrays = [array for id in run for array in read(id)]
-                leaving.append(self._mesh.send(owner, step, op, arrays, bulk=True))
+            runs = list(self._frames(ids, [size(id) for id in ids]))
+            frames += [((at + 0.5) / len(runs), owner, *run) for at, run in enumerate(runs)]
+        leaving: deque[Transfer] = deque()
+        for _, owner, op, run in sorted(frames, key=lambda frame: frame[0]):
+            if len(leaving) == FRAMES_AHEAD:
+                leaving.popleft().wait()
+            arrays = [array for id in run for array in read(id)]
+            leaving.append(self._mesh.send(owner, step, op, arrays, bulk=True))
 
     def _source(self, wanted: Wanted, ids: Collection[int]) -> Source:
         seconds = time.perf_counter() - self._began if ids else 0.0

@@ -221,7 +221,8 @@ class Rank:
         for part in take_steps(context.job, steps, take_step, worker.evaluate, plan.evaluation):
             self._step = step = part.record.step
             record = part.record
-            if computing and step == plan.step + 1:  # Its passes ran during the load.
+            if computing and step in steps[: 1 + context.job.spec.train.delay]:
+                # Its passes ran during the load.
                 record = msgspec.structs.replace(
                     record, seconds=max(record.seconds, *record.compute)
                 )
