@@ -16,6 +16,7 @@ RECIPES = {
     "float32": {"precision": "fp32"},
     "int8": {"precision": "int8"},
     "integer sums": {"gradients": "integer", "precision": "bf16"},
+    "one leaf of integer sums": {"gradients": "integer", "leaf_rows": 8},
     "delay": DELAYED,
     "ramp": {"ramp": ((1, 2), (3, 4), (5, 8))},
 }

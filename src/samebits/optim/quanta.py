@@ -93,9 +93,12 @@ def peak(gradient: Array) -> float:
 
 
 def first_leaves(spec: Spec) -> range:
-    """Those of step 1 that may be measured. A lone one is compared with the rows that follow it."""
+    """Those of step 1 that may be measured. A lone one is compared with the rows that follow it.
+
+    A feed has yet to make those rows, so there it is measured alone.
+    """
     leaves = spec.leaves(1)
-    return range(_MEASURED if spec.median_quanta and leaves == 1 else leaves)
+    return range(_MEASURED if spec.median_quanta and leaves == 1 and not spec.fed else leaves)
 
 
 def first(spec: Spec, by_leaf: Iterable[Peaks]) -> dict[str, float]:
