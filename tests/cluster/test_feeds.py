@@ -17,6 +17,7 @@ from tests.processes import descendants
 SETTINGS = {"checkpoint.every": 5, "checkpoint.keep": 2}
 RECIPES = {
     "tree": {},
+    "integer": {"gradients": "integer"},
     "delay": {"gradients": "integer", "delay": 1, "optimizer": {"kind": "muon"}},
 }
 STEPS = 1_000_000
@@ -26,10 +27,10 @@ BAD_CORE = (
 )
 
 
-def start(run, command, function, recipe=None, settings=None, program=None, **options):
+def start(run, command, function, recipe=None, settings=None, program=None, machine="", **options):
     train = json.dumps({"steps": STEPS} | (recipe or {}))
     options = json.dumps(options | {"overrides": SETTINGS | (settings or {})})
-    python = ["env", "OPENBLAS_NUM_THREADS=1", sys.executable, "-u"]
+    python = ["env", "OPENBLAS_NUM_THREADS=1", f"NODE_NAME={machine}", sys.executable, "-u"]
     arguments = command, run.url, function, str(run.trap("feed")), train, options
     return run.adopt([*python, *(program or ["-m", "tests.feeds"]), *arguments])
 
@@ -62,7 +63,10 @@ def require_the_references_history(run, folder, **recipe):
     assert feeds.history(run.url) == feeds.history(folder)
 
 
-@pytest.mark.parametrize(("function", "recipe"), [("unrepeatable", "tree"), ("sampled", "delay")])
+@pytest.mark.parametrize(
+    ("function", "recipe"),
+    [("unrepeatable", "tree"), ("unrepeatable", "integer"), ("sampled", "delay")],
+)
 def test_kills_and_resizes_change_no_committed_row(run, tmp_path, function, recipe):
     launcher = start(run, "train", function, RECIPES[recipe], ranks=4, hosts=4)
     hosts = 4
@@ -138,8 +142,8 @@ def test_a_host_without_the_function_trains_while_another_has_it(run, tmp_path):
 
 def test_a_void_takes_the_rows_that_were_sampled_from_wrong_weights(run, tmp_path):
     often = {"cluster.spot_checks": 1}
-    for _ in range(3):
-        join(run, "sampled", settings=often, min_hosts=3)
+    for machine in "", "second", "third":  # The bad host has the first, which then can't recheck.
+        join(run, "sampled", settings=often, machine=machine, min_hosts=3)
     run.goes_on(3)
     join(run, "sampled", settings=often, program=["-c", BAD_CORE])
     (fault,) = run.wait(lambda: run.state.checks.faults, "a wrong result")
