@@ -10,7 +10,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from functools import cached_property, wraps
 from pathlib import Path
 from typing import Any, Literal, ParamSpec, TypeAlias, TypeVar
@@ -70,6 +70,7 @@ class Store:
 
     timeout = TIMEOUT
     outages: Callable[[], int] = int  # While this count grows, patience begins anew.
+    read_slots: AbstractContextManager[None] = nullcontext()  # Each `read_into` takes one.
     _checkpoints_mount: str | None = None
     _disk: str | None = None
 
@@ -180,7 +181,8 @@ class Store:
     def read_into(self, name: str, offset: int, parts: Sequence[Buffer]) -> int:
         """Fills `parts` in order from `offset`, until the file ends. Returns the bytes read."""
         views = [as_bytes(part) for part in parts]
-        return self._look("read", name, lambda: self.backend.read_into(name, offset, views), 0)
+        with self.read_slots:
+            return self._look("read", name, lambda: self.backend.read_into(name, offset, views), 0)
 
     def size(self, name: str) -> int | None:
         return self._look("read", name, lambda: self.backend.size(name), None)

@@ -166,6 +166,7 @@ class HoldingStore(Store):
         super().__init__(store.url, store.patience, store.backend)
         self._accepted, self.timeout = store._accepted, store.timeout
         self.outages = store.outages
+        self.read_slots = store.read_slots
         self._held, self._frozen = held, frozen or held
 
     def create(self, name: str, parts: Sequence[Buffer], private: bool = False) -> bool:

@@ -1,4 +1,4 @@
-"""Where a generation's ranks got their checkpoint from, and how long each part took."""
+"""A generation's load: how many reads it may have open, and where its checkpoint came from."""
 
 from collections.abc import Sequence
 from typing import Annotated
@@ -6,8 +6,17 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from samebits import text
+from samebits.system.shared import Semaphore
 
 Bytes = Annotated[int, Meta(ge=0, lt=2**62)]
+
+# With thousands of reads open, a store answers none in time, nor the leader's writes.
+READS_A_JOB = 256
+
+
+def read_slots(hosts: int) -> Semaphore:
+    """What a host's ranks share, to take turns at reading shards. Make it before they fork."""
+    return Semaphore(max(2, READS_A_JOB // hosts))
 
 
 class Source(Struct, frozen=True):

@@ -38,7 +38,7 @@ from samebits.layout.layout import Layout
 from samebits.results import digest
 from samebits.store import Store
 from samebits.store.fed_rows import LoggedRows
-from samebits.store.loading import Loading
+from samebits.store.loading import Loading, read_slots
 from samebits.store.snapshot import upload_slots
 from samebits.system import processes
 from samebits.system.cpu_rotation import CpuRotation
@@ -174,6 +174,7 @@ class ForkServer:
             Holding(slots, job.spec, plan, layout, start.host),
             began,
             upload_slots(len(plan.workers)),
+            read_slots(len(plan.workers)),
             self._done,
         )
         ranks = layout.ranks_on(start.host)

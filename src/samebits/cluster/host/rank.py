@@ -114,6 +114,7 @@ class RankContext(msgspec.Struct, frozen=True):
     holding: Holding
     began: float  # when the fork server was told to start them
     sums_slots: Semaphore  # for the uploads of increments
+    read_slots: Semaphore
     done: Counters  # set once the ranks' last weights have reached every host, or never will
 
 
@@ -176,6 +177,7 @@ class Rank:
         self._report, timeline = process.tell, process.mesh.timeline
         self._span = span = timeline.span
         context.store.outages = context.orders.outages
+        context.store.read_slots = context.read_slots
         tracer = Tracer(timeline, context.store, plan, context.host, self._rank, self._fail)
         timeline.since("fork", context.began)
         with span("set up"):
