@@ -1,7 +1,4 @@
-"""Survivors keep their sums of the steps under way, so that only the missing leaves are computed.
-
-A step's record counts the rows that its own generation computed, which shows how many were kept.
-"""
+"""Survivors keep their sums of the steps under way, and compute only the missing leaves."""
 
 import os
 import random
@@ -40,10 +37,10 @@ def stop_and_compare(run):
     """Every logged record is the reference's, in all that doesn't depend on the layout."""
     run.stop()
     steps, expected = _reference(run.overrides)
-    alike = {"seconds": 0.0, "compute": (), "rows": (), "times": None}
-    whole, seen = sum(logged(run)[-1].rows), set()
+    alike = {"seconds": 0.0, "compute": (), "rows": (), "kept_rows": 0, "times": None}
+    seen = set()
     for record in logged(run):
-        assert record.step not in seen or sum(record.rows) >= whole, "kept sums served a redo"
+        assert not (record.step in seen and record.kept_rows), "kept sums served a redo"
         seen.add(record.step)
         while len(expected) < record.step:
             expected.append(next(steps).record)
@@ -85,10 +82,10 @@ def kill_host_of(run, rank):
     launcher.wait()
 
 
-def computed(run, step):
-    """The rows of a step that were not kept, over all stages."""
+def computed(run, step, batch=BATCH):
+    """The rows of a step that were not kept."""
     run.wait(lambda: run.state.step >= step, f"step {step}")
-    return next(sum(record.rows) for record in logged(run) if record.step == step)
+    return batch - next(record.kept_rows or 0 for record in logged(run) if record.step == step)
 
 
 @pytest.mark.parametrize("overrides", [TIED, DELAYED], ids=["tied", "delayed"])
@@ -203,5 +200,5 @@ def test_ranks_that_are_killed_at_random_moments_cost_no_bit(run, overrides, ran
         time.sleep(choose.uniform(0.05, 0.3))
         kill(choose.choice(ranks_of(choose.choice(run.launchers).pid)))
         steps.append(with_increments(run, 1, state.generation).current.checkpoint.step + 1)
-    assert min(computed(run, step) for step in steps) < 40 * layout.get("layout__stages", 1)
+    assert min(computed(run, step, 40) for step in steps) < 40
     stop_and_compare(run)

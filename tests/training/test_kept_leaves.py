@@ -145,11 +145,14 @@ def leaves_computed(job, cuts, layout):
     results = run_clean(partial(_through, job, cuts, layout), lambda _: None)
     trainer, computed = Reference(job), []
     expected = [trainer.step() for _ in range(STEP + 2)][STEP - 1 :]
-    alike = {"seconds": 0.0, "compute": (), "rows": ()}
+    alike = {"seconds": 0.0, "compute": (), "rows": (), "kept_rows": 0}
     for parts, right in zip(zip(*results, strict=True), expected, strict=True):
         total = digest.finish(digest.add_encoded(part.partial_digest for part in parts))
         assert replace(parts[0].record, digest=total, **alike) == replace(right, **alike)
-        computed.append(sum(parts[0].record.rows) // len(layout.pipeline))
+        record, batch = parts[0].record, job.spec.graph.batch
+        assert sum(record.rows) == batch * len(layout.pipeline)
+        assert all(record.compute[host] for host, rows in enumerate(record.rows) if rows)
+        computed.append(batch - (record.kept_rows or 0))
     return computed[:2]
 
 
@@ -178,7 +181,7 @@ def test_with_a_delay_sums_that_were_sent_and_written_over_are_kept_too(stages):
 
 @pytest.mark.parametrize("delay", [0, 1])
 def test_a_host_keeps_nothing_if_only_some_of_its_sums_fit(delay):
-    cut = Cut(LAYOUTS[1], 0.6 + delay, room=9000)
+    cut = Cut(LAYOUTS[1], 0.6 + delay, room=2500)  # under a bit for each value
     assert leaves_computed(small_job(delay), [cut], LAYOUTS[0]) == [11, 11]
 
 

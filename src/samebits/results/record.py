@@ -12,13 +12,14 @@ RATE_STEPS = 20  # the last steps that a run's current rate is taken over
 
 
 class StepRecord(msgspec.Struct, frozen=True):
-    """One step. No field but the times and `rows` depends on the layout.
+    """One step. No field but the times and counts of rows depends on the layout.
 
     `loss` and `grad_norm` are None where they were not finite, and `loss` also where the batch
     had no targets. A `skipped` step changed no state.
     `eval_loss` is the held-out loss after the step, on the steps where it was measured.
     `compute` has each host's seconds in forward and backward, without its waits for other hosts,
-    and `rows` how many it computed in them.
+    and `rows` how many it computed in them. Both include the leaves that it kept from an earlier
+    generation. Only a step that used such leaves has `kept_rows`, their rows in all.
     `lr` is optimizer.lr as scheduled for this step. `tokens_seen` counts every position of every
     row so far, masked or not. Both are None in steps that release 0.1.0 logged.
     `metrics` has "train/NAME", "eval/NAME", "eval/SET/NAME", "grad_norm/LAYER" and
@@ -45,6 +46,7 @@ class StepRecord(msgspec.Struct, frozen=True):
     worst: Worst = ()
     times: Times | None = None
     fed: str | msgspec.UnsetType = msgspec.UNSET
+    kept_rows: int | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         if not self.tokens and self.loss == 0:  # as release 0.1.0 logged a step without targets

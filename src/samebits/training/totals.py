@@ -26,7 +26,7 @@ NamedSums = dict[str, tuple[str | None, int]]
 
 # Room for a rank's totals: a partial digest, its losses, times for each host, and an assignment.
 ROOM = 8192
-ROOM_A_HOST = 48
+ROOM_A_HOST = 72
 ROOM_A_REPLICA = 512
 ROOM_A_NAME = 128  # and the name's own
 ROOM_A_LEAF = 32  # for integer sums, whose losses come one by one
@@ -78,6 +78,9 @@ class Totals(msgspec.Struct, frozen=True, array_like=True):
     # In a load: the checksum of each host's kept working copies, and which of those seem whole.
     kept_copies: dict[int, int] = {}
     whole_copies: frozenset[int] = frozenset()
+    # The rows that each host computed in earlier generations, and its seconds for them.
+    kept_rows: dict[int, int] = {}
+    kept_compute: dict[int, float] = {}
 
     @property
     def exact_sum(self) -> int | None:
@@ -151,6 +154,8 @@ def merge(root: Span, parts: Sequence[Totals]) -> Totals:
         fed=max(part.fed for part in parts),
         kept_copies=_added(part.kept_copies for part in parts),
         whole_copies=frozenset(host for part in parts for host in part.whole_copies),
+        kept_rows=_added(part.kept_rows for part in parts),
+        kept_compute=_largest(part.kept_compute for part in parts),
     )
 
 

@@ -11,6 +11,7 @@ from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from samebits.arithmetic import float_mode, kernels, selftest
@@ -395,6 +396,7 @@ class Worker:
     def _record(self, decision: optimizer.Decision, total: Totals, seconds: float) -> StepRecord:
         hosts = range(len(self.layout.ranks))
         found = metrics.of_step(self._spec.graph, total.sums, total.count)
+        compute = (total.compute.get(x, 0.0) + total.kept_compute.get(x, 0.0) for x in hosts)
         return StepRecord(
             decision.step,
             decision.loss,
@@ -403,8 +405,9 @@ class Worker:
             seconds,
             digest="",
             skipped=not decision.applies,
-            compute=tuple(round(total.compute.get(host, 0.0), 4) for host in hosts),
-            rows=tuple(total.rows.get(host, 0) for host in hosts),
+            compute=tuple(round(each, 4) for each in compute),
+            rows=tuple(total.rows.get(x, 0) + total.kept_rows.get(x, 0) for x in hosts),
+            kept_rows=sum(total.kept_rows.values()) // len(self.layout.pipeline) or UNSET,
             worst=total.worst,
             metrics=found | metrics.of_saturation(total.saturated, decision.grad_norm),
         )

@@ -139,7 +139,7 @@ class IntegerCompute(ABC):
         self._note(ledger.Began(leaf, position, kept, inputs))
         accumulator.begin_leaf(leaf, self._spec.leaves(step), is_last, offers.from_bytes(kept))
         result = self._replica.backward(program, step, Span(leaf, leaf + 1), accumulator, crossing)
-        self._note(ledger.Passed(leaf, _for_the_record(result)))
+        self._note(ledger.Passed(leaf, _for_the_record(result), self._replica.clock.seconds()))
         return result
 
     def _note(self, note: ledger.Note) -> None:

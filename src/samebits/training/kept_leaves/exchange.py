@@ -2,7 +2,7 @@
 
 import math
 import threading
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 
 import msgspec
@@ -30,6 +30,7 @@ _NOTHING = KeptStep()
 class _Report(msgspec.Struct, frozen=True, array_like=True):
     """A rank's offers, and by step and parameter the hashes of the weights that it owns."""
 
+    host: int
     offers: list[Offer]
     weights: dict[int, dict[int, int]]
 
@@ -69,7 +70,7 @@ class KeptLeaves:
             weights[step] = {
                 self._numbers[run[0].parameter]: offers.weights_hash(copy, run) for run in blocks
             }
-        ours = _Report([each.offer for each in memory.sealed if is_first], weights)
+        ours = _Report(memory.host, [each.offer for each in memory.sealed if is_first], weights)
         self._steps = self._ask_rank_0(loaded, ours)
         used = (each.offer for each in memory.sealed if self._is_used(each.offer))
         return max((offer.step for offer in used), default=0)
@@ -161,7 +162,8 @@ class KeptLeaves:
         return steps
 
     def _choose(self, reports: list[_Report]) -> dict[int, KeptStep]:
-        steps = {}
+        steps, leaf_rows = {}, self._spec.graph.leaf_rows
+        holders = {x.source: each.host for each in reports for x in each.offers}
         for step in reports[0].weights:
             weights = Counter[int]()
             for report in reports:
@@ -172,6 +174,7 @@ class KeptLeaves:
             steps[step] = kept = offers.combine(used, len(self._spec.graph.uses))
             self._missing[step] = sorted(set(range(self._spec.leaves(step))) - kept.finished)
             self._results[step] = _results(step, used, kept.finished)
+            self._results[step].append(_work(step, used, kept.finished, holders, leaf_rows))
         return steps
 
     def _room_for(self, size: int) -> tuple[list[object], Callback]:
@@ -211,6 +214,24 @@ def _results(step: int, used: Sequence[Offer], finished: frozenset[int]) -> list
             )
         )
     return parts
+
+
+def _work(
+    step: int,
+    used: Sequence[Offer],
+    finished: frozenset[int],
+    holders: dict[offers.Source, int],
+    leaf_rows: int,
+) -> Totals:
+    """Each host's rows and seconds. A leaf that passed a stage twice counts for the later pass."""
+    rows, seconds = Counter[int](), defaultdict[int, float](float)
+    counted = defaultdict[int, set[int]](set)  # by stage
+    for offer in used:  # the newest first
+        if leaves := (offer.passed.keys() & finished) - counted[offer.stage]:
+            counted[offer.stage] |= leaves
+            rows[holders[offer.source]] += len(leaves) * leaf_rows
+            seconds[holders[offer.source]] += offer.seconds * len(leaves) / len(offer.passed)
+    return Totals(f"step {step}", 0, kept_rows=dict(rows), kept_compute=dict(seconds))
 
 
 def _flat(piece: Piece) -> range:

@@ -30,8 +30,11 @@ class Began(Struct, frozen=True, array_like=True, tag=1):
 
 
 class Passed(Struct, frozen=True, array_like=True, tag=2):
+    """A leaf is done, after `seconds` of compute in this step."""
+
     leaf: int
     result: LeafResult | None
+    seconds: float
 
 
 class Closed(Struct, frozen=True, array_like=True, tag=3):
@@ -49,6 +52,7 @@ class StepNotes(NamedTuple):
     began: list[Began]
     passed: dict[int, LeafResult | None]
     flags: dict[str, int] | None  # unless the accumulator still has them
+    seconds: float = 0.0
 
 
 NOT_OPENED = StepNotes((), [], {}, {})
@@ -83,5 +87,6 @@ class Ledger:
                     [note for note in notes if isinstance(note, Began)],
                     {note.leaf: note.result for note in notes if isinstance(note, Passed)},
                     next((note.flags for note in notes if isinstance(note, Closed)), None),
+                    max((note.seconds for note in notes if isinstance(note, Passed)), default=0.0),
                 )
         return steps

@@ -48,6 +48,7 @@ class Offer(Struct, frozen=True, array_like=True):
     passed: dict[int, LeafResult | None]
     inputs: dict[int, tuple[int, ...]] = {}
     saturated: frozenset[str] = frozenset()
+    seconds: float = 0.0  # that the host took for the leaves that passed
 
 
 class KeptStep(Struct, frozen=True, array_like=True):

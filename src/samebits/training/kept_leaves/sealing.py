@@ -97,6 +97,7 @@ class Sealer:
             passed=passed,
             inputs=inputs,
             saturated=frozenset(name for name, each in flags.items() if each & quanta.SATURATED),
+            seconds=max(notes.seconds for notes in opened),
         )
         return SealedSums(offer, [*sent, *coded], [*tapes, *outboxes])
 
