@@ -91,6 +91,7 @@ def test_kills_and_resizes_change_no_committed_row(run, tmp_path, function, reci
         run.goes_on(hosts, after=state.generation)
     stop(run)
     assert "makes the rows of step" in run.causes[1] and "SIGKILL" in run.causes[1]
+    assert "left out" not in run.causes[1]
     if function == "sampled":
         require_the_references_history(run, tmp_path / "alone", **RECIPES[recipe])
     else:

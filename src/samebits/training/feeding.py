@@ -21,6 +21,10 @@ from samebits.training.host_memory import HostMemory
 from samebits.training.totals import Totals, TotalsAllReduce
 
 
+class FeederKilled(Unavailable):
+    """Something sent the feeder SIGKILL. That counts as the kill of its rank would."""
+
+
 class Feeding:
     """One rank's part in getting a feed's rows. With other data it does nothing.
 
@@ -73,7 +77,7 @@ def fork_feeder(job: Job, layout: Layout, memory: HostMemory, rank: int) -> Make
             answer: Batch | SamebitsError = pipe.recv()
         except (EOFError, OSError):
             how = child.end(patience=1)
-            kind = Unavailable if child.code == -signal.SIGKILL else SamebitsError
+            kind = FeederKilled if child.code == -signal.SIGKILL else SamebitsError
             raise kind(f"The process that makes the rows of step {step} {how}.") from None
         if isinstance(answer, SamebitsError):
             raise answer

@@ -40,7 +40,7 @@ from samebits.system.inherited import Inherited
 from samebits.system.loop import Loop
 from samebits.system.processes import Child
 from samebits.system.shared import Counters, Semaphore
-from samebits.training.feeding import fork_feeder
+from samebits.training.feeding import FeederKilled, fork_feeder
 from samebits.training.host_memory import HostMemory
 from samebits.training.loop import StepPart, is_scored, take_steps
 from samebits.training.spawn import RankProcess, fork_rank
@@ -338,6 +338,8 @@ class Rank:
         self._context.done.set(0, 1)
         failure = Failure.of(processes.portable(error, f"Rank {self._rank}"))
         kind, peer = ("link", error.rank) if isinstance(error, PeerLost) else (kind, -1)
+        if isinstance(error, FeederKilled):
+            kind = "killed"
         shared = isinstance(error, WrongDigest)
         miscomputed = isinstance(error, WrongAnswer)
         generation = self._context.plan.generation
