@@ -35,6 +35,10 @@ class LazyArray:
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
         return np.asarray(self.read(), dtype)
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A pickle has the values, since it may go where the files aren't."""
+        return np.asarray, (self.read(),)
+
 
 def lazy_values(value: Any) -> LazyArray | None:
     """The float32 values of an array or a PyTorch tensor, if they are still in their file."""

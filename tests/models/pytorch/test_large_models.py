@@ -2,6 +2,7 @@
 
 import copy
 import os
+import pickle
 import shutil
 import warnings
 import weakref
@@ -146,6 +147,19 @@ def test_the_text_model_of_a_multimodal_folder_is_taken_by_its_class(is_large, l
     ours = weights.arrays()["model.layers.1.mlp.up_proj.weight"]
     theirs = base.model.language_model.layers[1].mlp.up_proj.weight.detach().float()
     assert np.array_equal(ours, theirs)
+
+
+def test_lazy_weights_generate_and_pickle_as_others_do(large, tmp_path):
+    folder = published(small("granite"), tmp_path)
+
+    def results():
+        (found,) = samebits.generate(folder, [[5, 6]], max_tokens=2, logits=True, ranks=1)
+        job = pickle.loads(pickle.dumps(job_of(*samebits.pretrained(folder))))
+        return found.logits.tobytes(), job.spec
+
+    expected = results()
+    large()
+    assert results() == expected
 
 
 def test_a_file_that_changes_before_the_run_begins_is_refused(large, tmp_path):
