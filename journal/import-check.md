@@ -61,3 +61,21 @@ changes, the three took 47, 96 and 98 s.
 **False alarms on the way.** Refusing `is_compiling()` in every frame refused Llama, whose kernel wrappers ask it: installed packages are now
 exempt, and the comparison covers them. Exporting a bfloat16 module after its weights were widened gave other nodes. Export leaves fake tensors
 in attributes that `forward` sets, so the snapshot must come before it.
+
+**From an import to its first step.** The goal is 10 s at 135M, and it is missed. For SmolLM2-135M with 8 rows of 128 tokens, on 3 cores of a busy machine,
+one run each, it fell from 56.6 s and 2.5 GiB to 34.9 s and 2.2 GiB. Sampled profiles on one thread give each change's share:
+
+| Change | Before | After |
+|---|--:|--:|
+| A named tuple's constructor no longer counts as the user's code, so an import is traced once each time | 6.9 s of traces | 1.9 s |
+| The search for changing state passes over empty containers at once | about 8 s | under 1 s |
+| An export compiles no Python for its graph | 3.1 s | not seen |
+
+Four exports are now 17 s of the 46 s before the ranks start, on that thread. Two of them only give a verdict, and could run in forked processes. I left that, since the process has threads by then.
+Reaching 10 s would take exporting one layer of each kind, which needs a proof that the others are alike.
+A tiny Qwen3-Next on 8,192 tokens took 16.7 s to check before these changes, and 14.2 s after. Pieces of 1,024 or 2,048 tokens for the delta rule gave 14.0 and 13.9 s, so they stay at 256.
+Large models are now checked on [shorter rows](large-imports.md).
+
+**The other families.** `experiments/idiom_sweep/sparse_and_hybrid.py` tried 94 model types with experts, latent attention or layers with a state, at tiny sizes.
+47 pass the check, take LoRA and decode, and `mimo_v2_flash` now decodes in a test. 24 are refused, for a scan, a sparse indexer, complex rotary steps or their own routing.
+8 train but can't generate: `doge`, `ergo`, `granitemoe_swa`, three `inkling`s, `minimax` and `recurrent_gemma`. The script couldn't shrink the configs of 14.

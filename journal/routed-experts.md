@@ -75,3 +75,6 @@ One function in transformers' experts interface imported the five target familie
 A near tie can go one way here and the other in PyTorch. With twin experts planted, the import's check refused a right import, and the export's
 differed by 28%. Both now let PyTorch take our choice where its scores are as high within 1e-4. My first test of that passed without it:
 the jittered pass flipped routes too, and so excused the difference.
+
+An import's `bias_rate` finds the bias by its place, and not by its name: a tensor with a number for each expert, added between the router and the choice, that no gradient reaches.
+That covers DeepSeek-V3's buffer and ERNIE's frozen parameter. It leaves out gpt-oss's, which is in the routing weights too.
