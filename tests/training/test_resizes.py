@@ -1,5 +1,6 @@
 """A second generation of ranks starts from the weights and state that the first left in memory."""
 
+from collections import Counter
 from functools import partial
 from typing import NamedTuple
 from unittest.mock import patch
@@ -18,6 +19,7 @@ from samebits.training.kept_memory import KeptMemory
 from samebits.training.worker import Worker
 from samebits.transport.pipes import run_clean
 from samebits.zero import buckets
+from samebits.zero.partition import Partition
 from tests.training.harness import (
     commit,
     gather,
@@ -199,3 +201,25 @@ def test_in_tight_memory_the_old_state_is_given_back_as_it_moves(tmp_path, recip
     tight = resized(resize[0], tmp_path / "tight", *resize[1:], tighten)
     assert tight.state_moved == roomy.state_moved > 0
     assert tight.values_left < roomy.values_left / 2
+
+
+def test_the_matrices_of_one_home_are_shared_out_for_a_load():
+    spec = job_of(*llama(layers=3), Optimizer("muon"), **INTEGER).spec
+    usual = HostMemory(spec, THREE, 1).matrices
+    stale = {name for name, home in usual.homes.items() if home == 0}
+    homes = usual.without(usual.parameters - stale).homes
+    assert homes.keys() == stale and set(homes.values()) == {0, 1, 2}
+
+
+def test_many_hosts_share_a_lost_host_s_blocks():
+    graph = job_of(*llama(layers=12, dim=512, ffn=3072), **INTEGER).spec.graph
+
+    def owners(seats):
+        layout = layout_of([1] * len(seats), seats=tuple(seats))
+        owned_by = Partition(graph, layout, buckets.Buckets(graph, layout)).owned_by
+        pieces = ((piece, seat) for rank, seat in enumerate(seats) for piece in owned_by(rank))
+        return {block.id: seat for piece, seat in pieces for block in piece.blocks}
+
+    before, after = owners(range(16)), owners(range(15))
+    heirs = Counter(after[id] for id, seat in before.items() if seat == 15)
+    assert max(heirs.values()) < heirs.total() / 3

@@ -4,6 +4,7 @@ All of it is made before the fork. It has no name, so the size of /dev/shm doesn
 limit it, and the kernel frees it with the last process, however that ends.
 """
 
+import copy
 import ctypes
 import math
 import mmap
@@ -243,6 +244,12 @@ class Barriers:
         self._parties = parties
         self._arrivals = array(max(1, len(parties)) * _LINE, np.uint32)  # nobody waits on these
         self._rounds = Counters(max(1, len(parties)))
+
+    def with_parties(self, parties: list[int]) -> "Barriers":
+        """The first of these barriers, for parties that were not known before the fork."""
+        barriers = copy.copy(self)
+        barriers._parties = parties
+        return barriers
 
     def arrive(self, index: int = 0) -> None:
         if wait.add(self._arrivals, index * _LINE, 1) == self._parties[index]:

@@ -90,7 +90,7 @@ class GoingForward:
             if decision.applies and has_matrices:
                 # No home may get a step's directions while it still works on the last step's.
                 totals.all_reduce(Totals(f"going forward to step {decision.step}", rank))
-                matrices.run(decision.step, partial(write_direction, decision), self._kept)
+                matrices.run(decision.step, partial(write_direction, decision))
             for info in (piece.info for piece, _ in self._pieces.values()):
                 is_matrix = decision.applies and optimizer.is_muon(spec, info)
                 for rows, state, gradient in self._stretches(info.name):

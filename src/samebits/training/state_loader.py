@@ -64,13 +64,14 @@ class StateLoader:
         wanted = stale or Stale([piece for piece, _ in optimizer.pieces.values()])
         forward, ids = GoingForward(store, self._spec, increments, optimizer, wanted), wanted.ids
         read(store, base, {x.id: arrays for x, arrays in optimizer.blocks() if x.id in ids})
+        matrices = self._matrices.without(stale.kept) if stale and increments else self._matrices
         reached: Checkpoint | Manifest = base
         for increment in increments:
             if stale is None:
                 self._require_state_of(reached)
             self.loaded, reached = reached.step, increment
             with self._span("go forward", step=increment.step):
-                forward.apply_next(self._matrices, self._totals)
+                forward.apply_next(matrices, self._totals)
 
     def digest_if_state_is(self, checkpoint: Checkpoint) -> digest.Partial | None:
         """This rank's part of the digest, if all ranks' blocks add up to the checkpoint's."""

@@ -5,19 +5,21 @@ step's direction there in bfloat16, through their relays, and get the same rows 
 At the home all ranks take tiles from one list, so one large matrix keeps them all busy.
 """
 
+import copy
 import heapq
 import math
 from bisect import bisect_right
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Sequence, Set
 from functools import partial
-from itertools import accumulate, chain
+from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
 
 from samebits.arithmetic.kernels import BF16, Array
 from samebits.graph.graph import Graph
+from samebits.graph.nodes import padded_size
 from samebits.layout.layout import Layout
 from samebits.layout.stages import Stage
 from samebits.optim import newton_schulz, optimizer
@@ -36,12 +38,14 @@ _TILES_A_RANK = 3  # that are ready at once, so that nobody waits for the end of
 Matrices = list[Matrix]
 
 
-def homes(spec: Spec, layout: Layout, stages: Sequence[Stage]) -> list[Matrices]:
-    """Each host's matrices, which are of those that its pipeline stage owns."""
+def homes(
+    spec: Spec, layout: Layout, stages: Sequence[Stage], but: Set[str] = frozenset()
+) -> list[Matrices]:
+    """Each host's matrices, which are of those that its pipeline stage owns, `but` for some."""
     found: dict[int, Matrices] = {}
     for stage in stages:
         cores = [layout.ranks[host] * layout.threads[host] for host in stage.hosts]
-        weights = (info for info in stage.owned if optimizer.is_muon(spec, info))
+        weights = (x for x in stage.owned if optimizer.is_muon(spec, x) and x.name not in but)
         matrices = [each for info in weights for each in matrices_of(spec.graph, info)]
         found.update(zip(stage.hosts, _divide(matrices, cores), strict=True))
     return [found.get(host, []) for host in range(len(layout.ranks))]
@@ -65,7 +69,8 @@ def home_bytes(matrices: Matrices, layout: Layout, host: int) -> int:
 
 
 def _scratch_elements(queue: Matrices) -> int:
-    return max(newton_schulz.scratch_elements(matrix.shape) for matrix in queue)
+    """In whole cache lines."""
+    return padded_size(max(newton_schulz.scratch_elements(matrix.shape) for matrix in queue), 32)
 
 
 def _side(layout: Layout, host: int) -> int:
@@ -106,34 +111,62 @@ def _parts(graph: Graph, pieces: Iterable[Piece]) -> list[_Part]:
     return found
 
 
+class _Progress(NamedTuple):
+    """Which matrices have `arrived`, the tiles `claimed`, and each queue's `finished` ones."""
+
+    arrived: Barriers
+    claimed: Counters
+    finished: Counters
+
+    @staticmethod
+    def of(most_matrices: int) -> "_Progress":
+        return _Progress(Barriers([0] * most_matrices), Counters(1), Counters(most_matrices + 1))
+
+
 class MatrixMemory:
     """What a host's ranks share for the matrices whose home it is."""
 
     def __init__(self, spec: Spec, layout: Layout, zero: ZeroMemory) -> None:
-        by_host, partition = homes(spec, layout, zero.buckets.stages), zero.partition
         self.graph = spec.graph
-        self.parameters = {matrix.parameter for own in by_host for matrix in own}
-        self.homes = {matrix.name: host for host, own in enumerate(by_host) for matrix in own}
-        own = by_host[zero.host]
-        self.parameter_of = {matrix.name: matrix.parameter for matrix in own}
+        self._spec, self._layout, self._host = spec, layout, zero.host
+        self._partition, self._stages = zero.partition, zero.buckets.stages
+        by_host = homes(spec, layout, self._stages)
+        self._region = shared.Region(home_bytes(by_host[zero.host], layout, zero.host))
+        self._for_a_load = _Progress.of(sum(map(len, by_host)))
+        self._arrange(by_host, self._region.expected, _Progress.of(len(by_host[zero.host])))
+
+    def without(self, parameters: Set[str]) -> "MatrixMemory":
+        """The same memory, with new homes that divide the other matrices evenly.
+
+        Every rank of the job may ask for this once, in a load, and must name the same parameters.
+        """
+        other, by_host = copy.copy(self), homes(self._spec, self._layout, self._stages, parameters)
+        room = self._region.array(home_bytes(by_host[self._host], self._layout, self._host))
+        other._arrange(by_host, room, self._for_a_load)
+        return other
+
+    def _arrange(self, by_host: list[Matrices], room: Array, progress: _Progress) -> None:
+        spec, partition, own = self._spec, self._partition, by_host[self._host]
+        self.parameters = {matrix.parameter for each in by_host for matrix in each}
+        self.homes = {matrix.name: host for host, each in enumerate(by_host) for matrix in each}
         self.numbers = {matrix.name: number for number, matrix in enumerate(own)}
-        ends = list(accumulate((math.prod(matrix.shape) for matrix in own), initial=0))
-        self.space = shared.array(ends[-1], BF16)
+        self.queues = queues(own, self._layout, self._host)
+        self.space = room.view(BF16)
+        sizes = [*map(_scratch_elements, self.queues), *(math.prod(x.shape) for x in own)]
+        places = np.split(self.space, list(accumulate(sizes)))[:-1]
+        self.scratch = places[: len(self.queues)]
         self.matrices = {
-            matrix.name: self.space[start:stop].reshape(matrix.shape)
-            for matrix, start, stop in zip(own, ends, ends[1:], strict=False)
+            matrix.name: place.reshape(matrix.shape)
+            for matrix, place in zip(own, places[len(self.queues) :], strict=True)
         }
-        self.queues = queues(own, layout, zero.host)
-        self.scratch = [shared.array(_scratch_elements(queue), BF16) for queue in self.queues]
         self.parts: dict[str, list[_Part]] = defaultdict(list)  # of each matrix here
         for name in dict.fromkeys(matrix.parameter for matrix in own):
             runs = partition.runs[partition.bucket_of[name]].values()
             for part in _parts(spec.graph, (run[name] for run in runs if name in run)):
                 if part.matrix.name in self.matrices:
                     self.parts[part.matrix.name].append(part)
-        self.arrived = Barriers([len(self.parts[matrix.name]) for matrix in own])
-        self.claimed = Counters(1)
-        self.finished = Counters(max(1, len(self.queues)))  # each queue's tiles
+        self.arrived = progress.arrived.with_parties([len(self.parts[x.name]) for x in own])
+        self.claimed, self.finished = progress.claimed, progress.finished
 
 
 class _Turn(NamedTuple):
@@ -153,6 +186,7 @@ class WholeMatrices:
         self, layout: Layout, zero: ZeroMemory, memory: MatrixMemory, mesh: Mesh, spin: bool
     ) -> None:
         self._memory, self._mesh, self._spin = memory, mesh, spin
+        self._layout, self._zero = layout, zero
         self._rounds = 0
         self._ranks = layout.ranks_on(zero.host)
         self._turns: list[_Turn] = []
@@ -199,35 +233,27 @@ class WholeMatrices:
             self._ends[name] = queue, tiles
         self._totals.append(tiles)
 
-    def run(
-        self, step: int, write_direction: Callable[[str, Array], None], but: Set[str] = frozenset()
-    ) -> None:
-        """Send this rank's rows home, and work until this host's matrices have all left again.
+    def without(self, parameters: Set[str]) -> "WholeMatrices":
+        """For the other matrices alone, as in `MatrixMemory.without`."""
+        memory = self._memory.without(parameters)
+        return WholeMatrices(self._layout, self._zero, memory, self._mesh, self._spin)
 
-        All ranks leave out the same parameters, those in `but`, whose counters still move on.
-        """
+    def run(self, step: int, write_direction: Callable[[str, Array], None]) -> None:
+        """Send this rank's rows home, and work until this host's matrices have all left again."""
         memory, mesh = self._memory, self._mesh
         if not self._rounds:
-            for space in (memory.space, *memory.scratch):
-                shared.will_use(space, self._ranks.index(mesh.rank), len(self._ranks))
+            shared.will_use(memory.space, self._ranks.index(mesh.rank), len(self._ranks))
         self._rounds += 1
-        left_out = {name for name in memory.matrices if memory.parameter_of[name] in but}
-        own = (part for parts in self._parts.values() for part in parts)
-        for part in chain(own, *self._relayed.values()) if left_out else ():
-            if part.matrix.name in left_out:
-                memory.arrived.arrive(memory.numbers[part.matrix.name])
-        unsent = deque(name for name in self._relayed if name not in left_out)
+        unsent = deque(self._relayed)
         for name in unsent:
             arrive = partial(memory.arrived.arrive, memory.numbers[name])
             for each in self._relayed[name]:
                 mesh.receive(each.owner, step, f"direction {name}", [self._at_home(each)], arrive)
         for parameter, rows in self._rows.items():
-            if parameter in but:
-                continue
             write_direction(parameter, rows)
             parts = self._parts[parameter]
             self._returning[parameter] = [self._send_home(x, rows[x.within], step) for x in parts]
-        while self._compute_a_tile(left_out):
+        while self._compute_a_tile():
             while unsent and memory.finished.reached(*self._end_of(unsent[0])):
                 self._send_back(unsent.popleft(), step)
         for name in unsent:
@@ -259,7 +285,7 @@ class WholeMatrices:
 
         return take_back
 
-    def _compute_a_tile(self, left_out: Set[str]) -> bool:
+    def _compute_a_tile(self) -> bool:
         """Tiles are taken in an order in which each needs only earlier ones, so no wait is for
         ever. Every rank ends a step with one claim too many."""
         memory, spin, count = self._memory, self._spin, self._starts[-1]
@@ -270,8 +296,7 @@ class WholeMatrices:
         turn = self._turns[at]
         memory.arrived.wait(memory.numbers[turn.name], self._rounds, spin)
         memory.finished.wait(*self._this_step(turn.queue, turn.before), spin)
-        if turn.name not in left_out:
-            turn.phase.compute(*turn.phase.tiles[number - self._starts[at]])
+        turn.phase.compute(*turn.phase.tiles[number - self._starts[at]])
         memory.finished.add(turn.queue)
         return True
 
