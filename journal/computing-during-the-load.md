@@ -54,9 +54,9 @@ Each figure is from one run: the seconds from the last step before the change to
 
 | AdamW | A usual step | Before | With kept weights, early passes, seats, and both sources at once | Also only the lost rows, and owners served side by side |
 |---|--:|--:|--:|--:|
-| a join | 8 to 9 | 18.9 (6.7) | 13.1 (11.1) | JOIN2 |
-| a notice | 9 to 10 | 24.0 (10.8) | 11.1 (5.7) | NOTICE2 |
-| a silent loss, from the new generation on | 11 to 12 | 29.0 (16.2) | 18.9 (18.7) | LOSS2 |
+| a join | 8 to 9 | 18.9 (6.7) | 13.1 (11.1) | 13.2 (10.2) |
+| a notice | 9 to 10 | 24.0 (10.8) | 11.1 (5.7) | 11.6 (4.9) |
+| a silent loss, from the new generation on | 11 to 12 | 29.0 (16.2) | 18.9 (18.7) | 14.8 (14.5) |
 
 With the delay two steps run during the load, so these are to the second step:
 
@@ -67,7 +67,7 @@ With the delay two steps run during the load, so these are to the second step:
 | a silent loss, from the new generation on | 22 | 41.3 (16.5) | 52.5 (42.6) | 45.1 (39.4) |
 
 - The later runs also kept finished leaves, and those before did not.
-- **The last row is worse.** Its last run took nine increments forward, at 2.3 s each, after 18 s of reading. The run before can't have had so long a chain, but it wasn't traced.
+- **The last row is worse.** Its last run took nine increments forward, at 2.3 s each, after 18 s of reading. The first run probably had a shorter chain, but it wasn't traced.
 - On three to five hosts, a host's part of the state is three to five times as large as on 16, beside the same weights. So loads outlast the step here more than they should there.
 - The new homes came after these runs. Nothing was timed on real hosts, in tight memory, or with float gradients.
 
@@ -76,6 +76,7 @@ With the delay two steps run during the load, so these are to the second step:
 - I expected loads to get shorter. Many got longer, since sums and passes now share the links and cores with them. Only the time to the next step counts.
 - With seats a joiner has many senders, and each served its owners one after another. The joiner's link then idled. Frames for all owners are now spread evenly.
 - A first step's time ran from the end of the load, so its rate was shown as three times the true one.
+- With float gradients, a joiner at first took all its state from survivors' memory. A fault test showed that one which misreads the store then went unnoticed, so it reads its part of a full checkpoint there again.
 - A copy that owners reject first raised `Unavailable`. It is memory that changed, so it is `Diverged`, and its host is left out like any other.
 
 ## What is left

@@ -41,7 +41,9 @@ class StateExchange(BlockExchange):
         """
         worker, here, spec = self._worker, self._here, self._worker.job.spec
         blocks = worker.optimizer.blocks()
-        offers = self._locate(step, {block.id for block, _ in blocks} - here.keys(), here)
+        # A new host reads its part of a full checkpoint from the store, and so shows that it can.
+        asked = {block.id for block, _ in blocks} if here or goes_forward else set()
+        offers = self._locate(step, asked - here.keys(), here)
         found = {*here, *(id for ids in offers.values() for id in ids)}
         lacking = frozenset(block.parameter for block, _ in blocks if block.id not in found)
         ours = Totals("kept state", worker.rank, count=len(here), stale=lacking)
