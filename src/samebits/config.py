@@ -187,6 +187,7 @@ class Cluster(Section, frozen=True):
     timeout: Positive = 15.0
     watchdog: Positive = 600.0
     min_hosts: Count = 1
+    notice: Positive | None = None  # seconds from a host's notice to its end
     spot_checks: Annotated[float, Meta(ge=0, le=1)] = 0.01  # the part of the time that they take
 
     def __post_init__(self) -> None:

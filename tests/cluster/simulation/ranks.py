@@ -142,7 +142,10 @@ class Ranks:
             self.votes[step] = (sum(self.blocks.values()), self.flags())
             if sum(step in peer.votes for peer in self.peers.values()) == self.workers:
                 for peer in self.peers.values():
-                    peer.later(self.world.step_seconds, peer.apply, self.world.now)
+                    peer.compute()
+
+    def compute(self):
+        self.later(self.world.step_seconds, self.apply, self.world.now)
 
     def apply(self, since):
         world = self.world

@@ -51,7 +51,8 @@ class IncrementWriter:
     def after_step(self, step: int, flags: int, in_full: bool, last: bool) -> None:
         """Later increments can be built on a save `in_full` only if one ends at its step."""
         plan = self._plan
-        if flags & HOLD and not (flags & FLUSH or in_full or last):
+        is_before_scores = (step + 1) % plan.evaluation.every == 0  # which may take minutes
+        if flags & HOLD and not (flags & FLUSH or in_full or last or is_before_scores):
             return
         blocks = self._recorder.take()
         if step != plan.until and not plan.begins_chain_at(step):

@@ -190,6 +190,8 @@ class Host:
             store=launch.store.url,
             damaged=launch.damaged,
             full_bytes=checkpoint_bytes(job.spec) if job.spec.graph.integer_sums else 0,
+            fed=bool(job.spec.fed),
+            has_held_out=job.held_out is not None or bool(job.held_out_sets),
             remote=launch.store.backend.remote,
             place=self._place,
             differences=lambda a, b: differences(Spec.decode(a), Spec.decode(b)),

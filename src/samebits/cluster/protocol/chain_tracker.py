@@ -4,6 +4,8 @@ from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.commit_tracker import RUN_AHEAD, CommitTracker, History
+from samebits.results.record import StepRecord
+from samebits.results.spot_checks import Round
 from samebits.store.chains import LONG_CHAIN, MOST_STEPS_FOR_BYTES, STEPS_A_FULL_SAVE, WRITES_APART
 from samebits.store.entries import RunState
 
@@ -22,6 +24,9 @@ class ChainTracker(CommitTracker):
         self._full_bytes, self._full_at = full_bytes, now
         self._summed: dict[int, dict[str, m.Written]] = {}
         self._asked_for_interim = self._is_amended = False
+        self._full_step = plan.step  # of the last full save that the ranks may have begun
+        self.increment_seconds = 0.0  # that the last one took to write
+        self.is_hurried = False  # by a leaver, while other hosts are to go on
 
     @property
     def reached(self) -> int:
@@ -33,11 +38,25 @@ class ChainTracker(CommitTracker):
 
     @property
     def orders(self) -> m.Orders:
-        """A stop needs no full save, unless stops have kept cutting those short."""
         orders = replace(super().orders, reached=self.reached)
-        if self.stopping and (self._is_amended or len(self.chain) > 2 * LONG_CHAIN):
+        if self.stopping and self.stops_in_full:
             return replace(orders, save=self.committed + RUN_AHEAD)
         return orders
+
+    @property
+    def stops_in_full(self) -> bool:
+        """A stop needs no full save, unless stops have kept cutting those short."""
+        return self._is_amended or (len(self.chain) > 2 * LONG_CHAIN and not self.is_hurried)
+
+    @property
+    def has_saved_every_step(self) -> bool:
+        """Whether the ranks are known to have finished no step after the last checkpoint."""
+        is_saved = bool(self.chain) and self.reached == self.whole_step
+        return self.ready and is_saved and not self._stepped
+
+    @property
+    def is_writing_in_full(self) -> bool:
+        return self.saved < self._full_step
 
     def note_amendments(self, state: RunState) -> None:
         """The checkpoint at which one begins is kept for good, so it had better be a full one."""
@@ -77,6 +96,7 @@ class ChainTracker(CommitTracker):
         if isinstance(parts[0], m.Summed):
             self._summed.pop(parts[0].step, None)
             self.stopped, self.moved_at = parts[0].last, now
+            self.increment_seconds = max(part.seconds for part in parts)
             return
         saved_at = self.saved_at if self.is_interim(parts) else now
         stopped = self.stopped  # The last increment may have overtaken this save.
@@ -89,6 +109,12 @@ class ChainTracker(CommitTracker):
             self._summed.setdefault(report.step, {})[host] = report
         else:
             super()._on_written(host, report, now)
+
+    def _on_whole(self, record: StepRecord, checks: Round | None) -> None:
+        super()._on_whole(record, checks)
+        is_ordered = self._save > self.saved and not self.is_writing_in_full
+        if is_ordered or self.plan.saves_at(record.step):
+            self._full_step = record.step
 
     def _drop_saves(self) -> None:
         super()._drop_saves()

@@ -41,6 +41,7 @@ class History(NamedTuple):
     streaks: tuple[int, ...] = ()
     times: Times = Times()
     steps: int = 0
+    has_held_out: bool = False
 
 
 class CommitTracker:
@@ -62,9 +63,11 @@ class CommitTracker:
         self.stopped = False
         self.stalls = self._stalls_timed = 0  # how often a step was overdue
         self.moved_at = self.saved_at = now
+        self.stepped_at = now  # when the step under way began
         self.saving_since: float | None = None
         self.interval = plan.saving.seconds or SHORTEST_INTERVAL
         self._logged = history.logged
+        self._has_held_out = history.has_held_out
         self._times, self._length, self._began = history.times, history.steps, now
         self._passed = Passed(0)  # with `steps`
         self._cleared, self._turns = 0, plan.turns
@@ -93,6 +96,16 @@ class CommitTracker:
     @property
     def longest_step(self) -> float:
         return max(self._step_seconds, default=0.0)
+
+    @property
+    def unsaved_seconds(self) -> float:
+        """About how long it would take to redo the steps that no checkpoint has."""
+        return (self.whole_step - self.reached) * median_low(self._step_seconds or [0.0])
+
+    @property
+    def reached(self) -> int:
+        """The step of the last committed checkpoint."""
+        return self.saved
 
     @property
     def usual_wait(self) -> float | None:
@@ -139,7 +152,12 @@ class CommitTracker:
                 parts = self._stepped.setdefault(report.record.step, {})
                 parts[host] = report
                 if len(parts) == len(self.workers) and report.record.step == self.whole_step + 1:
+                    self.stepped_at = now
                     self._complete(self._stepped.pop(report.record.step))
+
+    def is_scored(self, step: int) -> bool:
+        """Whether a held-out pass comes before the step is reported."""
+        return self._has_held_out and is_due(self.plan.evaluation, step, self._length)
 
     def take_steps(self) -> Steps:
         """The entry for the steps that are whole."""

@@ -74,6 +74,8 @@ class Setup(Struct, frozen=True):
     full_bytes: int = 0  # of a full checkpoint, if the job has integer sums to build on one
     unamended: Settings | None = None  # if amendments have changed `settings`
     remote: bool = False
+    fed: bool = False
+    has_held_out: bool = False
 
     @property
     def last_step(self) -> int:
@@ -125,6 +127,7 @@ class Context:
         self.entries = 0  # how long the log is known to have been
         self.name = setup.me.name
         self.timeout = setup.settings.cluster.timeout
+        self.silence_limit = self.timeout  # the leader's choice, which its heartbeats pass on
         self.beat = min(0.5, self.timeout / 6)
         self.late = 4 * self.beat  # a silence that an agent's own sleep can't explain
         self.left_out_until = 0.0

@@ -34,6 +34,7 @@ class Election:
         self._seen_at = 0.0  # when this lease was first seen
         self._written_at = 0.0  # by the real clock, when this host last began to write it
         self._look_at = 0.0
+        self._first_in_silence: Lease | None = None  # that was read since the last heartbeat
         self._log_read_for: int | None = None  # the number of the lease then
         self._vacated: str | None = None  # a holder that no longer leads
         self._cause = ""  # and why
@@ -108,6 +109,8 @@ class Election:
 
     def advance(self) -> None:
         context = self._context
+        if self._follower.silence <= 2 * context.beat:
+            self._first_in_silence = None
         if self.leader and self.leader.resignation:
             self.farewell, self._exit_at = self.leader.result, context.now + context.timeout / 4
             self._wary |= bool(self.leader.membership.walled_off)
@@ -137,8 +140,14 @@ class Election:
             if context.now >= self._look_at:
                 self._look_at = context.now + context.beat
                 context.ask(ReadLease(), partial(self._on_news_of_lease, leader))
-        elif context.clock >= self._written_at + context.timeout / 4:
+        elif context.clock >= self._written_at + self._renewal_interval(leader):
             self._write(self._lease)
+
+    def _renewal_interval(self, leader: Leader) -> float:
+        """A member that hears no heartbeat must soon see in the store that the leader is alive."""
+        context = self._context
+        is_doubted = leader.membership.has_quiet_member
+        return (context.silence_limit if is_doubted else context.timeout) / 4
 
     def _on_news_of_lease(self, leader: Leader, lease: Lease) -> None:
         self._note(lease)
@@ -187,9 +196,8 @@ class Election:
             self._vacated = None  # It may yet come back and hold the lease again.
         if self._follower.silence <= 2 * context.beat:
             return
-        # A slow store holds up renewals, so a heartbeat counts as much as one.
-        heard_at = context.now - self._follower.silence
-        lapses_at = max(self._seen_at, heard_at) + context.timeout
+        self._first_in_silence = self._first_in_silence or lease
+        lapses_at = self._lapse_time(lease)
         vacant = lease.released or lease.holder in (self._vacated, context.name)
         if not vacant and context.now < lapses_at:
             self._look_at = min(self._look_at, lapses_at)
@@ -202,6 +210,16 @@ class Election:
             context.ask(ReadLog(), self._on_log)  # The run may have ended.
         else:
             self._write(lease)
+
+    def _lapse_time(self, lease: Lease) -> float:
+        """A leader whose heartbeats and renewals have both stopped gets only the silence limit."""
+        context, follower = self._context, self._follower
+        heard_at = context.now - follower.silence
+        was_heard = lease.holder == follower.leader and follower.silence < context.timeout
+        is_silent = was_heard and lease == self._first_in_silence and follower.leader_has_store
+        # A slow store holds up renewals, so a heartbeat counts as much as one.
+        since = max(self._seen_at, heard_at)
+        return since + (context.silence_limit if is_silent else context.timeout)
 
     def _follow(self, lease: Lease) -> None:
         """A host leaves once a holder of another protocol has shown, by renewing, that it is alive.
@@ -285,6 +303,8 @@ class Election:
             self.leader = Leader(context, cause, "", yielded, wait=context.timeout / 2)
         else:
             self.leader = Leader(context, cause, deposed, yielded)
+        if lapsed:
+            self.leader.membership.silent_since[deposed] = context.now - self._follower.silence
         self.same_protocol = True
         self._follower.follow(context.name, context.setup.me.address)
         for hello in self._callers.values():

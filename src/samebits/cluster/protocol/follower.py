@@ -76,6 +76,7 @@ class Follower:
                     self._waited += self.silence
                 self._greet(message)
                 self._heard, self._ping = context.now, message
+                context.silence_limit = message.silence_limit or context.timeout
                 self._warn_at = context.now + 2 * context.timeout
                 if message.generation != self._running:
                     self.halt()
@@ -179,8 +180,8 @@ class Follower:
         if member and not (self._greeted or self.leaving or context.generation):
             self._greeted = True
             text = (
-                f"Host {context.name} is admitted. It joins once the job has finished the step"
-                " that it is on, and saved it. If hosts keep changing, it may wait for the next."
+                f"Host {context.name} is admitted. It joins once the job has saved its"
+                " finished steps. If hosts keep changing, it may wait for the next change."
             )
             context.actions.append(m.Show(m.Notice(text)))
 

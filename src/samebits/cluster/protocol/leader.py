@@ -278,7 +278,8 @@ class Leader:
             self._step_down()
             return
         streaks = self._log.state.current.streaks if self._log.state.current else ()
-        history = History(logged, self._save_costs, streaks, times, self._setup.steps)
+        setup = self._setup
+        history = History(logged, self._save_costs, streaks, times, setup.steps, setup.has_held_out)
         tracker = CommitTracker(plan, history, self._context.now)
         if recheck:
             tracker = self._referee.tracker_for(recheck, plan, history)

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Context
+from samebits.cluster.protocol.silence_limit import SilenceLimit
 
 FAULTS_IN_A_ROW = 3  # of new hosts on a shared machine, before the next is taken for the last
 
@@ -35,6 +36,9 @@ class Membership:
         self._at_fault: set[str] = set()  # first names
         # How each host was lost, since the last generation was planned.
         self.losses: dict[str, str] = {}
+        self.silence_limit = SilenceLimit(context)
+        self.silent_since: dict[str, float] = {}  # of the hosts that were given up for that
+        self.has_quiet_member = False
         self.last_arrival = context.now
         context.pings += 1
         self._fresh = context.pings  # an answer to an earlier ping makes no member
@@ -57,9 +61,12 @@ class Membership:
         now = self._context.now
         if member := self.members.get(name):
             if pong.serial > member.pong.serial:
+                self.silence_limit.note(name, now - member.heard)
                 member.heard = now
+            self.silence_limit.note(self._context.name, pong.waited - member.pong.waited)
             member.pong = pong
         elif pong.serial >= self._fresh:
+            self.silence_limit.note(name, now - self.silent_since.pop(name, now))
             self._note_restart(name, pong.host.hostname)
             self.members[name] = Member(pong, now, now)
             self.absent.pop(name, None)
@@ -121,11 +128,14 @@ class Membership:
 
     def ping(self, generation: int, orders: m.Orders) -> None:
         """Send a heartbeat now. One that names another generation is also a roll call."""
-        serial = self._context.pings = self._context.pings + 1
+        context = self._context
+        serial = context.pings = context.pings + 1
         if generation != self._ping.generation:
             self._roll_call = serial
-        self._ping = m.Ping(serial, self._ping.spec, generation, orders, self._context.lacks_store)
-        self._ping_at = self._context.now + self._context.beat
+        self._ping = m.Ping(
+            serial, self._ping.spec, generation, orders, context.lacks_store, context.silence_limit
+        )
+        self._ping_at = context.now + context.beat
         self.tell_all(self._ping)
 
     def answered(self, name: str) -> bool:
@@ -149,11 +159,16 @@ class Membership:
         """Drop the silent, and send a heartbeat if one is due."""
         context = self._context
         # A pause can begin just before a ping, so it looks a beat and a tick longer than it is.
-        deadline = context.now - context.timeout - 1.5 * context.beat
-        silent = [name for name, member in self.members.items() if member.heard < deadline]
+        deadline = context.now - context.silence_limit - 1.5 * context.beat
+        quiet = [
+            n for n, each in self.members.items() if each.heard < context.now - 2 * context.beat
+        ]
+        self.has_quiet_member = bool(quiet)
+        silent = [name for name in quiet if self.members[name].heard < deadline]
         for name in silent:
             address = self.members[name].pong.host.address
-            self.remove(name, f"was silent for {context.timeout:g} s")
+            self.silent_since[name] = self.members[name].heard
+            self.remove(name, f"was silent for {round(context.silence_limit, 2):g} s")
             self.absent[name] = address
             self._fresh = context.pings + 1
         if silent or context.now >= self._ping_at:

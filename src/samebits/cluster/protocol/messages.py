@@ -259,6 +259,7 @@ class Ping(Struct, frozen=True, tag=True):
     """The leader's heartbeat. It names the generation that should run, or 0 for none.
 
     While the leader `lacks_store`, members try the store too, to show whose fault that is.
+    A `silence_limit` replaces the time-out for silent hosts, the leader included.
     """
 
     serial: int
@@ -266,6 +267,7 @@ class Ping(Struct, frozen=True, tag=True):
     generation: int
     orders: Orders
     lacks_store: bool = False
+    silence_limit: float = 0.0
 
 
 class Finding(Struct, frozen=True):

@@ -1,12 +1,14 @@
 """Follows one generation for the leader: when to save, when to stop, when to halt, and why."""
 
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.chain_tracker import ChainTracker
 from samebits.cluster.protocol.commit_tracker import CommitTracker
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
 from samebits.cluster.protocol.membership import Membership, some
 from samebits.cluster.protocol.overdue import Overdue
 from samebits.cluster.protocol.stalls import Stalls
+from samebits.cluster.protocol.stop_timing import StopTiming
 from samebits.errors import Unavailable
 from samebits.store.entries import RunState
 
@@ -41,6 +43,9 @@ class GenerationMonitor:
         self._out_of_touch: list[str] = []
         self._stuck: list[str] = []
         self.flapping: list[str] = []
+        self._timing: StopTiming | None = None
+        if isinstance(tracker, ChainTracker):
+            self._timing = StopTiming(context, tracker, policy.restarts)
 
     @property
     def heartbeat(self) -> tuple[int, m.Orders]:
@@ -54,11 +59,16 @@ class GenerationMonitor:
             self._membership.tell_all(m.Notice(text))
         if isinstance(report, m.Stepped) and host == self.tracker.workers[0]:
             self._stalls.on_step(report.record.seconds)
-            self._policy.restarts.on_step(self._context.now, report.record.seconds)
+            is_scored = self.tracker.is_scored(report.record.step)
+            self._policy.restarts.on_step(self._context.now, report.record.seconds, is_scored)
 
     def advance(self, state: RunState) -> None:
         tracker = self.tracker
         self.overdue.advance()
+        self._context.silence_limit = self._silence_limit()
+        leavers = self._leavers()
+        if leavers and self._timing:
+            self._timing.on_leaving(leavers)
         if (
             tracker.stopped
             or tracker.failure
@@ -73,9 +83,11 @@ class GenerationMonitor:
         elif not tracker.ready and any(
             self._membership.members[n].pong.leaving for n in tracker.workers
         ):
-            self._cause, self.running = self._change(state), False  # No step can be lost yet.
-        elif not tracker.stopping and (change := self._change(state)):
+            self._cause, self.running = f"{some(leavers)} left", False  # No step is lost.
+        elif not tracker.stopping and (change := self._change(state, leavers)):
             self._cause, tracker.stopping = change, True
+        elif tracker.stopping and self._should_halt(state):
+            self.running = False
         elif not tracker.ask_for_save(self._context.now):
             return
         self._membership.ping(*self.heartbeat)
@@ -114,6 +126,23 @@ class GenerationMonitor:
         if 2 * len(away) <= len(tracker.plan.hosts):  # or the trouble is likely the leader's
             cause += self._policy.on_absence(away, "it lost touch with the leader again and again")
         return Verdict(cause)
+
+    def _silence_limit(self) -> float:
+        """Less than the time-out only if the job can go on without a host, and redo little."""
+        tracker, policy = self.tracker, self._policy
+        has_chain = isinstance(tracker, ChainTracker) and tracker.chain
+        if has_chain and policy.spare_hosts(len(tracker.plan.hosts)):
+            return self._membership.silence_limit.seconds(policy.restarts.cost)
+        return self._context.timeout
+
+    def _leavers(self) -> list[str]:
+        """The hosts with a notice that the generation can't go on without."""
+        members = self._membership.members
+        needed = {*self.tracker.workers, self._context.name}
+        return [name for name in members if members[name].pong.leaving and name in needed]
+
+    def _should_halt(self, state: RunState) -> bool:
+        return self._timing is not None and self._timing.should_halt(state)
 
     def _troubles(self) -> dict[str, m.Trouble]:
         return {
@@ -180,44 +209,43 @@ class GenerationMonitor:
         return True
 
     def _flapping(self) -> bool:
+        """Whether to halt for such hosts. They are alive, so they first help to save much work."""
         policy = self._policy
         names = [name for name in self._stalls.flapping() if name not in policy.quarantine]
         if not names or len(names) > policy.spare_hosts(len(self.tracker.plan.hosts)):
             return False
         reason = "kept falling silent and holding up training"
         self._cause = f"{some(names)} {reason}{policy.leave_out(names, f'it {reason}')}"
-        self.flapping = names
+        self.flapping += names
+        if self.tracker.unsaved_seconds > 2 * self._context.timeout:
+            self.tracker.stopping = True
+            return False
         return True
 
-    def _change(self, state: RunState) -> str:
+    def _change(self, state: RunState, leavers: list[str]) -> str:
         """Why to stop, if at all. Hosts that arrive close together join together."""
         context, membership, plan = self._context, self._membership, self.tracker.plan
         planned = {host.name for host in plan.hosts}
-        leaving, joining = [], []
+        needed, joining = {*self.tracker.workers, context.name}, []
         for name, member in list(membership.members.items()):
-            if name in self.tracker.workers or name == context.name:
-                if member.pong.leaving:
-                    leaving.append(name)
-            elif outcome := context.setup.release(state, member.pong.until, member.pong.leaving):
+            pong = member.pong
+            if name not in needed and (
+                outcome := context.setup.release(state, pong.until, pong.leaving)
+            ):
                 membership.dismiss(name, outcome)
                 continue
             if name in self._left_out - planned and name not in self._policy.quarantine:
                 self._policy.keep_out_in_doubt(name, state)
             if name not in planned and name not in self._policy.quarantine:
                 joining.append(name)
-        if leaving:
-            return f"{some(leaving)} left"
+        can_wait = self._timing is not None and self._timing.can_wait()
+        if leavers and not can_wait:
+            return f"{some(leavers)} left"
         if state.is_amended_before(self.tracker.last_step):
             return AMENDED
         pays = self._policy.restarts.pays(len(joining), len(self.tracker.workers), context.now)
-        if (
-            joining
-            and pays
-            and context.now
-            >= min(
-                membership.last_arrival + 2 * context.beat,
-                min(membership.members[name].arrived for name in joining) + context.timeout,
-            )
-        ):
-            return f"{some(joining)} joined"
-        return ""
+        if not (joining and pays) or (can_wait and not leavers):
+            return ""
+        first = min(membership.members[name].arrived for name in joining)
+        all_here_at = min(membership.last_arrival + 2 * context.beat, first + context.timeout)
+        return f"{some(joining)} joined" if context.now >= all_here_at else ""

@@ -19,16 +19,24 @@ class Restarts:
         self._costs: deque[float] = deque(maxlen=KEPT)
         self._step_seconds: float | None = None  # of the last step
         self._is_first_step = False
+        self.usual_step: float | None = None  # the seconds of the last that wasn't a first one
+
+    @property
+    def cost(self) -> float:
+        """The seconds of the cheapest recent restart, since a pause can make any one look slow."""
+        return min(self._costs, default=0.0)
 
     def on_begin(self, now: float) -> None:
         self._begins.append(now)
         self._is_first_step = True
 
-    def on_step(self, now: float, seconds: float) -> None:
+    def on_step(self, now: float, seconds: float, is_scored: bool = False) -> None:
         """A restart costs the time to the end of its first step, less that of a usual step."""
         if self._is_first_step and self._step_seconds is not None:
             usual = min(self._step_seconds, seconds)
             self._costs.append(max(0.0, now - self._begins[-1] - usual))
+        if not (self._is_first_step or is_scored):
+            self.usual_step = seconds
         self._step_seconds, self._is_first_step = seconds, False
 
     def pays(self, joiners: int, workers: int, now: float) -> bool:
@@ -37,5 +45,4 @@ class Restarts:
             return True
         usual = fmean(later - earlier for earlier, later in pairwise(self._begins))
         until_next = max(usual, now - self._begins[-1])
-        # The cheapest counts, since a pause can make any one look slow.
-        return joiners * until_next >= workers * min(self._costs)
+        return joiners * until_next >= workers * self.cost

@@ -1,0 +1,73 @@
+"""When a generation ends for joiners or leavers: at once, at this step's end, or later.
+
+Ending at once is cheap only while every finished step is a checkpoint, and hosts can keep their
+finished leaves of the step under way.
+"""
+
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from samebits.cluster.protocol.chain_tracker import ChainTracker
+from samebits.cluster.protocol.context import Context
+from samebits.cluster.protocol.kept_leaves import permit_for
+from samebits.cluster.protocol.restarts import Restarts
+from samebits.store.entries import RunState
+
+UPDATE = 1 / 3  # the last part of a step, in which owners may be changing their state
+SHORTEST_NOTICE = 15.0  # seconds that a leaver is taken to have, without `cluster.notice`
+USABLE_NOTICE = 0.8  # The rest is slack for a slow step.
+
+
+class StopTiming:
+    """For a generation that saves sums. Any other stops at the end of the step under way."""
+
+    def __init__(self, context: Context, tracker: ChainTracker, restarts: Restarts) -> None:
+        self._context, self._tracker, self._restarts = context, tracker, restarts
+        self._deadline: float | None = None  # for the first leaver's last commit
+        self._others_stay = True
+
+    def on_leaving(self, names: Collection[str]) -> None:
+        context = self._context
+        if self._deadline is None:
+            notice = context.setup.settings.cluster.notice or SHORTEST_NOTICE
+            self._deadline = context.now + USABLE_NOTICE * notice
+        self._others_stay = not set(self._tracker.workers) <= set(names)
+        self._tracker.is_hurried = self._others_stay
+
+    def can_wait(self) -> bool:
+        """Joiners let a full save finish, and leavers work on through a stated notice."""
+        if self._deadline is None:
+            return self._tracker.is_writing_in_full
+        is_stated = self._context.setup.settings.cluster.notice is not None
+        return is_stated and self._others_stay and self._commit_time(steps=2) < self._deadline
+
+    def should_halt(self, state: RunState) -> bool:
+        """Whether a generation that has been told to stop had better end in mid-step."""
+        context, tracker, deadline = self._context, self._tracker, self._deadline
+        if not tracker.has_saved_every_step or tracker.stops_in_full:
+            return False
+        if deadline is not None and context.now >= deadline:
+            # The step is redone with its held-out pass, and so gets the same record.
+            return tracker.is_scored(tracker.whole_step + 1)
+        usual = self._restarts.usual_step or 0.0
+        left = tracker.stepped_at + usual - context.now
+        if left < max(UPDATE * usual, 2 * context.beat) or not self._keeps_leaves(state):
+            return False
+        if deadline is None:  # A joiner may move the cuts between stages, which drops the leaves.
+            return not tracker.plan.layout.get("stages")
+        return self._others_stay and self._commit_time(steps=1) > deadline
+
+    def _commit_time(self, steps: int) -> float:
+        """By when so many more steps should be saved. Nothing says how long a held-out pass is."""
+        tracker, usual = self._tracker, self._restarts.usual_step
+        later = range(tracker.whole_step + 1, tracker.whole_step + 1 + steps)
+        if usual is None or any(map(tracker.is_scored, later)):
+            return float("inf")
+        step_ends = max(tracker.stepped_at + usual, self._context.now)
+        return step_ends + (steps - 1) * usual + tracker.increment_seconds + self._context.late
+
+    def _keeps_leaves(self, state: RunState) -> bool:
+        plan = replace(self._tracker.plan, checkpoint=self._tracker.chain[-1])
+        spans_hosts = any(ranks % plan.layout.get("tp", 1) for ranks in plan.ranks)
+        return not (self._context.setup.fed or spans_hosts) and bool(permit_for(plan, state, ()))

@@ -1,0 +1,188 @@
+"""How soon a job that saves each step's sums acts on silent hosts, joiners and leavers."""
+
+import pytest
+
+from samebits.config import Checkpoints, Cluster
+from samebits.store import RunLog, Steps
+from tests.cluster.simulation.chains import SummingRanks, with_sums
+from tests.cluster.simulation.scenes import (
+    ENDLESS,
+    TIMEOUT,
+    last_hosts,
+    members,
+    pick,
+    roles,
+    seeds,
+    training,
+)
+from tests.cluster.simulation.world import Host, World
+
+PASS_SECONDS = 300
+
+
+class SteadyRanks(SummingRanks):
+    """Like real ranks, these take equally long for each step, and read orders at its end."""
+
+    def vote(self):
+        world = self.world
+        is_scored = world.has_held_out and (self.step + 1) % self.plan.evaluation.every == 0
+        seconds = world.step_seconds + PASS_SECONDS * is_scored
+        world.after(seconds, self._run, super().vote, ())
+
+    def compute(self):
+        self.later(0.05, self.apply, self.world.now)
+
+
+def fleet(step_seconds, seed=0, has_held_out=False, checkpoint=None, **cluster):
+    """Six hosts, just after their fourth step."""
+    world = with_sums(World(seed, ENDLESS, checkpoint, Cluster(**cluster)))
+    world.ranks_class, world.has_held_out = SteadyRanks, has_held_out
+    world.step_seconds, world.write_seconds = step_seconds, step_seconds / 3
+    world.launch(6, has_held_out=has_held_out)
+    reach(world, 4)
+    return world
+
+
+def reach(world, step):
+    assert world.run(10_000, lambda: world.promises.step >= step)
+
+
+def until_next_generation(world):
+    began, count = world.now, len(world.promises.generations)
+    assert world.run(1000, lambda: len(world.promises.generations) > count)
+    return world.now - began
+
+
+def redone(world):
+    reach(world, world.promises.step + 2)
+    logged = [entry for entry in world.promises.entries if isinstance(entry, Steps)]
+    return sum(len(entry.records) for entry in logged) - world.promises.step
+
+
+@seeds
+@roles
+def test_a_silent_host_is_left_out_within_seconds(role, seed):
+    world = fleet(14, seed)
+    world.run(3 + 2 * seed)
+    lost = [pick(world, role), members(world)[-1]]
+    for host in lost:
+        host.destroy()
+    assert until_next_generation(world) < 6.5
+    assert len(last_hosts(world)) == 4 and not redone(world)
+
+
+@pytest.mark.parametrize("cluster", [{"timeout": 16.0}, {"min_hosts": 6}])
+@roles
+def test_a_pause_is_waited_for_with_a_given_time_out_or_no_host_to_spare(role, cluster):
+    world = fleet(2, **cluster)
+    pick(world, role).pause(12)
+    world.run(60)
+    assert len(world.promises.generations) == 1
+
+
+@seeds
+@pytest.mark.parametrize("both_ways", [False, True])
+def test_a_host_that_hears_no_heartbeat_doesnt_depose_a_live_leader(seed, both_ways):
+    world = fleet(2, seed)
+    world.run(0.8 * seed)
+    leader = world.leader
+    world.cut([leader], members(world)[:1], 60, both_ways)
+    world.run(50)
+    assert [each.leader for each in world.promises.generations] == [leader.name] * 2
+
+
+@roles
+def test_a_false_alarm_brings_the_host_back_and_makes_the_job_patient_for_a_while(role):
+    world = fleet(2)
+    pick(world, role).pause(5)
+    world.run(15)
+    generations = len(world.promises.generations)
+    assert generations > 1 and len(last_hosts(world)) == 6
+    for host in world.hosts:
+        host.pause(5)
+        world.run(30)
+    assert len(world.promises.generations) == generations
+    world.run(45 * TIMEOUT)
+    members(world)[0].destroy()
+    assert until_next_generation(world) < 6.5
+
+
+def test_long_freezes_make_the_job_patient_only_if_several_hosts_have_them():
+    world = fleet(2)
+    restarts = []
+    for host in members(world)[:3]:
+        before = len(world.promises.generations)
+        host.pause(10)
+        world.run(40)
+        restarts.append(len(world.promises.generations) - before)
+    assert restarts == [2, 2, 0]
+
+
+@pytest.mark.parametrize("into_step", range(0, 60, 6))
+def test_a_joiner_waits_for_no_long_step_and_costs_no_finished_one(into_step):
+    world = fleet(60)
+    world.run(into_step)
+    Host(world)
+    assert until_next_generation(world) < (7 if into_step < 38 else 26)
+    assert len(last_hosts(world)) == 7 and not redone(world)
+
+
+def test_a_joiner_lets_a_full_save_finish():
+    world = fleet(14, checkpoint=Checkpoints(every=5))
+    world.write_seconds = 40
+    reach(world, 5)
+    Host(world)
+    until_next_generation(world)
+    assert RunLog(world.store).state.full_checkpoints[-1].step == 5
+
+
+@roles
+@pytest.mark.parametrize("into_step", range(22))
+def test_a_notice_of_15_seconds_redoes_no_finished_step(role, into_step):
+    world = fleet(22)
+    world.run(into_step)
+    leaver = pick(world, role)
+    leaver.terminate()
+    world.after(15, leaver.destroy)
+    assert until_next_generation(world) < 13
+    assert not redone(world) and leaver.result.reason == "stopped"
+
+
+@roles
+def test_a_leaver_works_on_through_a_stated_notice_and_takes_later_ones_along(role):
+    world = fleet(14, notice=120.0)
+    leavers = pick(world, role), members(world)[-1]
+    leavers[0].terminate()
+    world.after(40, leavers[1].terminate)
+    assert 75 < until_next_generation(world) < 100
+    assert len(last_hosts(world)) == 4 and not redone(world)
+    assert [host.result.reason for host in leavers] == ["stopped"] * 2
+
+
+def test_a_job_that_is_stopped_whole_finishes_its_step_and_no_other():
+    world = fleet(30, notice=120.0)
+    world.run(5)
+    for host in world.hosts:
+        host.terminate()
+    world.finish(35)
+    assert {host.result.saved for host in world.hosts} == {5}
+
+
+def test_a_leaver_doesnt_wait_for_a_held_out_pass():
+    world = fleet(2, has_held_out=True)
+    reach(world, 99)
+    world.run(30)
+    leaver = members(world)[0]
+    leaver.terminate()
+    assert until_next_generation(world) < 13
+    assert leaver.result.saved == 99
+
+
+def test_a_flapping_host_helps_to_save_much_work_before_it_is_left_out():
+    world = training(4, checkpoint=Checkpoints(every=10_000))
+    world.run(120)
+    flapper = members(world)[0]
+    for turn in range(8):
+        world.after(15 * turn, flapper.pause, 10)
+    until_next_generation(world)
+    assert flapper.name not in last_hosts(world) and not redone(world)
