@@ -49,6 +49,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [One held-out loss](one-held-out-loss.md)
 - [The order of the gated delta rule](delta-rule.md)
 - [Routed experts](routed-experts.md)
+- [Attention sinks](attention-sinks.md)
 
 ## Models and tracing
 
@@ -67,6 +68,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [When an export may claim a class of transformers](export-comparison.md)
 - [The user names a term or an output](named_terms_and_outputs.md)
 - [A `forward` must be pure](pure_forward.md)
+- [Importing a model that no host can hold](large-imports.md)
 
 ## Tensor parallelism and ZeRO
 
@@ -92,6 +94,8 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [The cost model in `plan`](cost-model.md)
 - [Replicas take turns on the cores](taking-turns.md)
 - [What a host loses outside the passes](outside-the-passes.md)
+- [Keeping the stages through a change of hosts](resizing-stages.md)
+- [Zones](zones.md)
 
 ## Hosts, the network and faults
 
@@ -116,6 +120,10 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Waiting out an outage of the store](waiting-out-an-outage.md)
 - [Changes of hosts: joiners, small hosts, places and upgrades](when-joiners-get-a-restart.md)
 - [The check of replaced fault tests](replaced-fault-tests.md)
+- [Computing during the load](computing-during-the-load.md)
+- [Keeping finished leaves](kept-leaves.md)
+- [The 9B model on real hosts](nine-billion-on-real-hosts.md)
+- [Noticing silence, and stopping in mid-step](noticing-silence.md)
 
 ## The store and audits
 
@@ -135,6 +143,9 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [No reader answers from before a rewind or a void that it could see](readers-and-rewinds.md)
 - [Durability on a MinIO with several drives](several-drives.md)
 - [Every step a checkpoint](every-step-a-checkpoint.md)
+- [Frozen weights, stored once](frozen-weights-once.md)
+- [Intents: a void is stored beside the checkpoints before it is logged](intents.md)
+- [Auditing a model that no host holds](state-on-disk.md)
 
 ## Data and everyday use
 
@@ -152,6 +163,9 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Can a step be read from the source alone? A test by a model](reading-test.md)
 - [A review of the source's style, by a model](style-review.md)
 - [One job a folder, and what could not be removed](one-job-a-folder.md)
+- [A run that takes its rows as they come](fed-rows.md)
+- [One decoder for all of a model's sequences](one-decoder.md)
+- [Shared prefixes, and the time of a token](sampling-speed.md)
 
 ## Measurements
 
