@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from samebits import job as jobs
 from samebits.reference.trainer import Reference
-from samebits.store import Steps
+from samebits.store import Generation, Steps
 from samebits.training.loop import StepPart, take_steps
 from tests.cluster.real import CONFIG, kill, ranks_of, session
 from tests.cluster.test_increments import DELAYED, INTEGER, SUMS, with_increments
@@ -33,9 +33,20 @@ def logged(run):
     return [record for entry in run.entries(Steps) for record in entry.records]
 
 
+def check_rows(run):
+    """Each stage's hosts answer for the whole batch between them, kept rows included."""
+    batch = jobs.load(CONFIG, run.overrides)[0].spec.train.batch
+    stages = {each.number: each.layout["stages"] for each in run.entries(Generation)}
+    for entry in run.entries(Steps):
+        for rows in (record.rows for record in entry.records):
+            totals = {sum(rows[host] for host in x["hosts"]) for x in stages[entry.generation]}
+            assert (totals or {sum(rows)}) == {batch}
+
+
 def stop_and_compare(run):
     """Every logged record is the reference's, in all that doesn't depend on the layout."""
     run.stop()
+    check_rows(run)
     steps, expected = _reference(run.overrides)
     alike = {"seconds": 0.0, "compute": (), "rows": (), "kept_rows": 0, "times": None}
     seen = set()
