@@ -51,6 +51,10 @@ class SharedGroup:
         if (seen := self._exchange(mine := padded_label(label))) != mine * self.size:
             check_labels([seen[at : at + LABEL_BYTES] for at in range(0, len(seen), LABEL_BYTES)])
 
+    def all_say(self, yes: bool) -> bool:
+        """Whether every rank passed True. Call it between passes."""
+        return self._exchange(padded_label(str(yes))) == padded_label(str(True)) * self.size
+
     def _exchange(self, label: bytes) -> bytes:
         labels = self._labels[self._turn]
         self._turn ^= 1

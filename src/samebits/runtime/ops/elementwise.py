@@ -1,6 +1,7 @@
 """Operations on each element alone, with broadcasting."""
 
 from collections.abc import Callable
+from itertools import pairwise
 from types import MappingProxyType
 
 import numpy as np
@@ -159,12 +160,19 @@ def activation(b: Builder, site: Site) -> Lowered:
 
 
 def _dropout_factors(
-    out: Array, starts: Array, run: Run, name: str, rate: float, size: int
+    out: Array, starts: Array, run: Run, name: str, rate: float, size: int, skipped: int
 ) -> None:
-    """`starts` has each row's first index in the micro-batch, of which a row has `size`."""
-    draws = random.uniform(
-        run.seed, name, run.step, run.first_row * size + starts.item(0), out.size
-    )
+    """`starts` has each row's first index in the micro-batch, of which a row has `size`.
+
+    After each row of the batch come the draws of its `skipped` elements of padding.
+    """
+    start, stop = starts.item(0), starts.item(0) + out.size
+    edges = range(start - start % size + size, stop, size) if skipped else ()
+    parts = []
+    for lo, hi in pairwise([start, *edges, stop]):
+        first = run.first_row * (size + skipped) + lo + (lo // size * skipped if skipped else 0)
+        parts.append(random.uniform(run.seed, name, run.step, first, hi - lo))
+    draws = np.concatenate(parts) if edges else parts[0]
     kept = draws.reshape(out.shape) >= np.float32(rate)
     np.multiply(kept, np.float32(1 / (1 - rate)), out=out)
 
@@ -177,8 +185,11 @@ def dropout(b: Builder, site: Site) -> Lowered:
     row_size = kind.size // kind.batch if kind.batch else 0
     rows = b.rows(factors)
     starts = b.fixed(np.arange(0, rows.size, rows.shape[1])[:, None])
+    # In a graph that leaves out padding, the node's int is the length of a whole row.
+    skipped = row_size // kind.shape[1] * site.node.ints[0] - row_size if site.node.ints else 0
+    settings = site.node.name, rate, row_size, skipped
     with b.in_common():
-        b.rowwise(_dropout_factors, rows.written, starts, b.run, site.node.name, rate, row_size)
+        b.rowwise(_dropout_factors, rows.written, starts, b.run, *settings)
     if kind.split is not None:
         factors = b.own(factors, kind.split + 1)
     factors = factors.stretch(x.shape)

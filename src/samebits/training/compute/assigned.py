@@ -62,11 +62,12 @@ class AssignedCompute:
         overlap = self._memory.tree.space.ships_during_backward(self._micro_batches)
         self._reducing = self._thread.submit(self._reduce_behind, step) if overlap else None
         accumulator.begin(self._shipments, self._steps)
-        programs = [replica.program(step, each.leaves.size) for each in self._micro_batches]
+        for each in self._micro_batches:
+            replica.program(step, each.leaves.size)  # made before the clock starts
         replica.clock.restart()
         results = []
-        for each, program in zip(self._micro_batches, programs, strict=True):
-            replica.forward(program, step, each.leaves)
+        for each in self._micro_batches:
+            program = replica.forward(step, each.leaves)
             gradients = accumulator.for_micro_batch(each)
             results.append(replica.backward(program, step, each.leaves, gradients))
         return replica.finish(step, results)

@@ -34,8 +34,7 @@ class ClaimedCompute(IntegerCompute):
 
     def first_peaks(self, number: int) -> dict[str, float]:
         replica, leaf, finder = self._replica, Span(number, number + 1), self._peak_finder()
-        program = replica.program(1, 1)
-        replica.forward(program, 1, leaf)
+        program = replica.forward(1, leaf)
         replica.backward(program, 1, leaf, finder)
         return finder.peaks
 
@@ -54,8 +53,8 @@ class ClaimedCompute(IntegerCompute):
 
     def _compute(self, step: int, leaf: int) -> tuple[PassResult, Answer]:
         replica, clock, leaves = self._replica, self._replica.clock, Span(leaf, leaf + 1)
-        program, began = replica.program(step, 1), clock.seconds()
-        replica.forward(program, step, leaves)
+        began = clock.seconds()
+        program = replica.forward(step, leaves)
         self._stop_if_halted()
         answer = self._claim(step, busy=self._pace.backward)
         forward_ended = clock.seconds()

@@ -1,20 +1,25 @@
 """One rank's part in its replica: its TP group, its activations' memory and its programs."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import cache
 from typing import NamedTuple
 
 import numpy as np
 
 from samebits.arithmetic import float_mode
+from samebits.arithmetic.floats import Array
 from samebits.arithmetic.tree import Span
 from samebits.calls.builder import UNCUT, Crossing
 from samebits.calls.gradients import Accumulator
-from samebits.calls.group import Alone, Group
+from samebits.calls.group import Alone
 from samebits.data import Dataset
+from samebits.graph.graph import Graph
+from samebits.graph.padding import skippable
+from samebits.graph.shortening import Extent
 from samebits.job import Job
 from samebits.layout.layout import Layout
 from samebits.results import held_out, metrics, worst_rows
+from samebits.runtime.padding import Extents
 from samebits.runtime.passes.scheduling import Slot
 from samebits.runtime.program import Program, private_arena
 from samebits.runtime.scoring import Scorer
@@ -22,6 +27,7 @@ from samebits.system import shared
 from samebits.system.stopwatch import Stopwatch
 from samebits.tensor_parallel.shared_memory import SharedGroup
 from samebits.tensor_parallel.tcp import MeshGroup
+from samebits.training.compute.weight_limit import WeightLimit
 from samebits.training.host_memory import HostMemory
 from samebits.training.spawn import RankProcess
 from samebits.training.spot_checks.checks import SpotChecks
@@ -61,7 +67,11 @@ class Replica:
         self._steals = process.load <= _MOST_STEALING_LOAD and layout.ranks[memory.host] > 1
         seen_by_all = memory.arenas[mesh.rank]
         self._arena = seen_by_all if self._steals else private_arena(len(seen_by_all))
-        self._programs: dict[tuple[int, int, int], Program] = {}
+        self._programs: dict[tuple[int, int, int, Extent | None], Program] = {}
+        # A pipeline stage can't check the other stages' weights, so it computes all padding.
+        found = None if len(layout.stages) > 1 else skippable(job.spec.graph)
+        self._extents = Extents(job.spec.graph, found) if found else None
+        self._weight_limit = WeightLimit(job.spec.graph, self.group)
         self._scorer = cache(self._new_scorer)
 
     def start_stealing(self) -> None:
@@ -70,20 +80,22 @@ class Replica:
             first = self._layout.ranks_on(self._memory.host).start
             self._memory.board.join(self._rank - first)
 
-    def program(self, step: int, leaves: int, slot: int = 0) -> Program:
+    def program(
+        self, step: int, leaves: int, slot: int = 0, extent: Extent | None = None
+    ) -> Program:
         """For passes of so many leaves, on the working copy that `step` reads."""
         spec, turn, stage = self._job.spec, self._memory.turn_of(step), self._memory.stage
-        if (key := (turn, leaves, slot)) not in self._programs:
-            with self._span("lower"):
+        if (key := (turn, leaves, slot, extent)) not in self._programs:
+            with self.clock.paused("lower"):
                 self._programs[key] = Program(
-                    spec.graph,
+                    self._graph_for(extent),
                     leaves * spec.graph.leaf_rows,
                     self.group,
                     self._memory.copies[turn].weights,
                     spec.train.seed,
                     stage.recompute,
                     arena=self._arena,
-                    segment=stage.segment,
+                    segment=None if extent else stage.segment,
                     slot=Slot(slot, stage.slots),
                 )
             if self._steals:
@@ -92,14 +104,30 @@ class Replica:
         return self._programs[key]
 
     def forward(
-        self, program: Program, step: int, leaves: Span, crossing: Crossing = UNCUT
-    ) -> None:
+        self, step: int, leaves: Span, crossing: Crossing = UNCUT, slot: int = 0
+    ) -> Program:
+        """Runs the first half of the shortest program that suits these leaves, and returns it."""
         batch, first_row = self._job.batch(step, leaves), leaves.lo * self._job.spec.graph.leaf_rows
         float_mode.require_standard()
         self._checks.work_on(step)
         self._checks.enter("forward")
+        program = self.program(step, leaves.size, slot, self._training_extent(step, leaves, batch))
         with self._span("forward", step=step):
             program.forward(batch, step, first_row, self._waiter(step), crossing)
+        return program
+
+    def _training_extent(
+        self, step: int, leaves: Span, batch: Mapping[str, Array]
+    ) -> Extent | None:
+        rows = leaves.size * self._job.spec.graph.leaf_rows
+        if not self._extents or not (extent := self._extents.of(batch, rows)):
+            return None
+        weights = self._memory.copies[self._memory.turn_of(step)].weights
+        limit, wait = self._extents.weight_limit, self._waiter(step)
+        return extent if self._weight_limit.holds(limit, step, weights, wait) else None
+
+    def _graph_for(self, extent: Extent | None) -> Graph:
+        return self._extents.graph(extent) if self._extents and extent else self._job.spec.graph
 
     def backward(
         self,
@@ -161,13 +189,15 @@ class Replica:
         self._checks.work_on(None)
         for rows, crossing in passes:
             batch, size = held_out.whole_leaves(dataset, rows, graph.leaf_rows)
-            scored = self._scorer(turn, size).run(batch, wait, crossing)
+            # With no gradients, nothing reads the padding even if it isn't finite.
+            extent = self._extents.of(batch, size) if self._extents else None
+            scored = self._scorer(turn, size, extent).run(batch, wait, crossing)
             if counts:
                 parts += zip(held_out.names(graph), held_out.totals(scored, rows), strict=True)
         return Totals("the held-out loss", self._rank, named=named(parts))
 
-    def _new_scorer(self, turn: int, rows: int) -> Scorer:
-        graph, weights = self._job.spec.graph, self._memory.copies[turn].weights
+    def _new_scorer(self, turn: int, rows: int, extent: Extent | None) -> Scorer:
+        graph, weights = self._graph_for(extent), self._memory.copies[turn].weights
         return Scorer(
             graph,
             rows,
@@ -175,7 +205,7 @@ class Replica:
             weights,
             self._arena,
             metrics=True,
-            segment=self._memory.stage.segment,
+            segment=None if extent else self._memory.stage.segment,
         )
 
     def _waiter(self, step: int) -> Callable[[str], None]:
@@ -190,7 +220,9 @@ class Replica:
         return wait_for
 
 
-def _group_of(layout: Layout, memory: HostMemory, process: RankProcess) -> Group:
+def _group_of(
+    layout: Layout, memory: HostMemory, process: RankProcess
+) -> Alone | SharedGroup | MeshGroup:
     mesh = process.mesh
     ranks = layout.group_of(mesh.rank)
     if on_this_host := memory.groups.get(ranks[0]):

@@ -41,8 +41,7 @@ class StagedCompute(IntegerCompute):
         if not self._fixed.has(number):
             return {}
         replica, leaf, finder = self._replica, Span(number, number + 1), self._peak_finder()
-        program = replica.program(1, 1)
-        replica.forward(program, 1, leaf, self._fixed.forward(number))
+        program = replica.forward(1, leaf, self._fixed.forward(number))
         replica.backward(program, 1, leaf, finder, self._fixed.backward(number))
         return finder.peaks
 
@@ -69,7 +68,7 @@ class StagedCompute(IntegerCompute):
             leaves, began = Span(each.leaf, each.leaf + 1), clock.seconds()
             if each.kind == "forward":
                 self._received[each.slot] = xxh3_64_intdigest(received)
-                replica.forward(program, each.step, leaves, crossing)
+                replica.forward(each.step, leaves, crossing, each.slot)
             else:
                 is_last = partial(bool, each.is_last)
                 inputs = xxh3_64_intdigest(received, self._received[each.slot])

@@ -1,0 +1,107 @@
+"""Proves that some nodes' values are finite, from a limit on the weights and without running them.
+
+A token whose gradient is zero adds exact zeros to every weight's gradient, but only if its values
+and slopes are finite, since zero times infinity is NaN. An operation with no rule has no bound.
+"""
+
+import math
+from collections.abc import Collection, Sequence
+
+import numpy as np
+
+from samebits.graph.graph import LINEAR, Graph
+
+_LARGEST = 2.0**120  # which leaves room for int8's sums of 32 values
+_LIMITS = tuple(2.0**power for power in range(14, 0, -2))
+_LEAST_EPS = 2.0**-100  # above any square that underflows
+# By how much rounding can enlarge a sum of products. In int8 it at most doubles each operand's
+# length, and an addition's error is at most its term. The rest is for bfloat16 and the scales.
+_SUM_SLACK = 10.0
+_SLACK = 1.01  # for a few roundings
+_SELECTING = frozenset(
+    {"reshape", "transpose", "slice", "concatenate", "gather", "split", "detach", "max", "where"}
+)
+
+
+def weight_limit(graph: Graph, nodes: Collection[int]) -> float | None:
+    """A magnitude of weights and float inputs up to which these nodes are finite, if any is known.
+
+    Their slopes are then finite too.
+    """
+    for limit in _LIMITS:
+        bounds: list[float] = []
+        for index in range(max(nodes) + 1):
+            bound = _bound(graph, index, bounds, limit)
+            bounds.append(bound if bound <= _LARGEST else math.inf)
+        if all(bounds[index] < math.inf for index in nodes):
+            return limit
+    return None
+
+
+def _bound(graph: Graph, index: int, bounds: Sequence[float], limit: float) -> float:
+    """At least the magnitude of every element of a node."""
+    node, kind = graph.nodes[index], graph.types[index]
+    inputs = [bounds[i] for i in node.inputs]
+    if kind.dtype != "float32":
+        return 1.0 if kind.dtype == "bool" else 2.0**31
+    if math.inf in inputs:
+        return math.inf
+    if node.op in ("parameter", "input"):
+        return limit * _SLACK
+    if node.op == "constant":
+        return float(np.abs(graph.constants[node.ints[0]].array()).max())
+    if node.op in _SELECTING:
+        return max(inputs)
+    shape = graph.types[node.inputs[0]].shape
+    if node.op in LINEAR:
+        return _SUM_SLACK * (shape[-1] * inputs[0] * inputs[1] + sum(inputs[2:]))
+    match node.op:
+        case "embedding":
+            return inputs[1]
+        case "take":
+            return inputs[0]
+        case "add" | "subtract":
+            return _SLACK * sum(inputs)
+        case "multiply":
+            return _SLACK * math.prod(inputs)
+        case "divide" if least := _least_magnitude(graph, node.inputs[1]):
+            return _SLACK * inputs[0] / least
+        case "dropout":
+            return _SLACK * inputs[0] / (1 - node.floats[0])
+        case "activation":
+            return _SLACK * _activated(node.name, inputs[0]) * math.prod(inputs[1:])
+        case "sum":
+            return _SUM_SLACK * shape[node.ints[0]] * inputs[0]
+        case "softmax":
+            return _SLACK
+        case "cross_entropy":
+            return _SUM_SLACK * (inputs[0] + math.log(shape[-1]))
+        case "norm" if node.floats[0] >= _LEAST_EPS:
+            # Squares that overflow only make the scale zero. A mean must not overflow.
+            if node.name == "layer" and shape[-1] * inputs[0] > _LARGEST:
+                return math.inf
+            return 2 * (math.sqrt(shape[-1]) * math.prod(inputs[1:2]) + sum(inputs[2:]))
+        case "attention":
+            (queries, keys, values, *_), (scale, rate) = inputs, node.floats
+            scores = _SUM_SLACK * shape[-1] * (2 * queries) * (2 * keys) * max(scale, 1)
+            mean = _SUM_SLACK * values / (1 - rate)
+            return mean if max(scores, shape[1] * mean) <= _LARGEST else math.inf
+    return math.inf
+
+
+def _activated(name: str, bound: float) -> float:
+    if name in ("sigmoid", "tanh"):
+        return 1.0
+    if name in ("gelu", "gelu_tanh"):  # whose slopes have the square as a factor
+        return bound if bound * bound <= _LARGEST else math.inf
+    return bound if name in ("relu", "silu") else math.inf
+
+
+def _least_magnitude(graph: Graph, index: int) -> float:
+    """Zero, unless the node is a constant."""
+    node = graph.nodes[index]
+    if node.op == "reshape":
+        return _least_magnitude(graph, node.inputs[0])
+    if node.op != "constant":
+        return 0.0
+    return float(np.abs(graph.constants[node.ints[0]].array()).min())

@@ -1,0 +1,131 @@
+"""Finds the nodes that can leave out the tokens after a row's last target, with no bit changed.
+
+Such tokens are **padding**, whatever they hold. docs/reference/padding.md gives the argument.
+"""
+
+from collections import Counter
+from typing import NamedTuple
+
+from samebits.arithmetic import int8
+from samebits.arithmetic.precision import PRECISIONS, Format
+from samebits.graph import magnitudes, ops
+from samebits.graph.graph import Graph, needed_nodes
+from samebits.graph.nodes import Node
+
+LANES = 16  # of a row sum
+# These check their values as they run, so leaving some out could hide a refusal.
+_REFUSING = frozenset({"index", "integer", "take", "cumsum", "expert_linear"})
+
+
+class Ids(NamedTuple):
+    """A node of the data whose values must be from 0 to `classes - 1`, in the padding too."""
+
+    node: int
+    classes: int
+
+
+class Skippable(NamedTuple):
+    """What a graph may leave out of rows of `length` tokens, in multiples of `unit`."""
+
+    length: int
+    unit: int
+    nodes: frozenset[int]  # of the shape [batch, length, ...], where no token reads a later one
+    head: frozenset[int]  # those of them that need no token before the first target either
+    masks: tuple[int, ...]  # nodes of the data: no result reads a token that is in none of them
+    ids: tuple[Ids, ...]
+    weight_limit: float  # for weights and float inputs. Beyond it, padding might not be finite.
+
+
+def skippable(graph: Graph) -> Skippable | None:
+    """None unless the graph shows that padding reaches no loss, metric or gradient."""
+    loss, rows = graph.nodes[graph.loss], graph.types[graph.mask].shape
+    if len(rows) != 2 or loss.op != "where" or loss.inputs[0] != graph.mask:
+        return None
+    unit = int8.BLOCK if PRECISIONS[graph.precision].linear is Format.INT8 else LANES
+    if graph.leaf_rows > 1 and rows[1] % unit:
+        return None  # A leaf's later rows would move to other lanes and blocks.
+    needed = needed_nodes(graph.nodes, graph.results)
+    readers = Counter(source for index in needed for source in graph.nodes[index].inputs)
+    if readers[graph.loss] or not _is_zero(graph, loss.inputs[2]):
+        return None
+
+    data: set[int] = set()  # the nodes that depend on the batch alone
+    nodes: set[int] = set()
+    masks, ids = [graph.mask], []
+    for index in needed:
+        node, kind = graph.nodes[index], graph.types[index]
+        if node.op not in ("parameter", "dropout") and data.issuperset(node.inputs):
+            data.add(index)
+        is_by_token = bool(kind.batch) and kind.shape[:2] == rows and kind.split != 1
+        begins = is_by_token and node.op == "embedding" and len(kind.shape) == 3
+        if not begins and nodes.isdisjoint(node.inputs):
+            continue
+        if not is_by_token or not _reads_no_later_token(graph, index):
+            return None
+        if checked := _checked_ids(graph, node):
+            ids.append(checked)
+        if index != graph.loss and node.op == "where" and kind.shape == rows:
+            condition, chosen, other = node.inputs
+            if graph.nodes[chosen].op == "constant" and graph.nodes[chosen] == graph.nodes[other]:
+                continue  # `expand_as` reads only the shape.
+            is_mask = condition in data and graph.types[condition] == graph.types[graph.mask]
+            if is_mask and other not in nodes and not _reaches_the_loss(graph, index):
+                masks.append(condition)  # of a metric
+                continue
+        nodes.add(index)
+
+    if graph.loss not in nodes or not data.issuperset([*masks, *(each.node for each in ids)]):
+        return None
+    unneeded = set(range(len(graph.nodes))).difference(needed)
+    if any(nodes.intersection(graph.nodes[index].inputs) for index in unneeded):
+        return None  # Only the model's output reads these, and they need whole rows.
+    if (limit := magnitudes.weight_limit(graph, nodes)) is None:
+        return None
+    head = _head(graph, nodes, readers)
+    return Skippable(rows[1], unit, frozenset(nodes), head, tuple(masks), tuple(ids), limit)
+
+
+def _is_zero(graph: Graph, index: int) -> bool:
+    node = graph.nodes[index]
+    return node.op == "constant" and not graph.constants[node.ints[0]].array().any()
+
+
+def _reaches_the_loss(graph: Graph, index: int) -> bool:
+    return index in needed_nodes(graph.nodes, [graph.loss])
+
+
+def _reads_no_later_token(graph: Graph, index: int) -> bool:
+    node, kind = graph.nodes[index], graph.types[index]
+    if node.op in _REFUSING or (node.op, kind.dtype) == ("sum", "int32"):
+        return False
+    op = ops.OPS[node.op]
+    if node.op == "cross_entropy" or isinstance(op, ops.elementwise.Elementwise):
+        return True
+    return op.is_local(node, [graph.types[i] for i in node.inputs], kind)
+
+
+def _checked_ids(graph: Graph, node: Node) -> Ids | None:
+    if node.op == "embedding":
+        return Ids(node.inputs[0], graph.types[node.inputs[1]].shape[0])
+    if node.op == "cross_entropy":
+        return Ids(node.inputs[1], graph.types[node.inputs[0]].shape[-1])
+    return None
+
+
+def _head(graph: Graph, nodes: set[int], readers: Counter[int]) -> frozenset[int]:
+    """The output layer and the nodes after it, if each token goes through them alone."""
+    if graph.metrics or len(graph.output_layers) != 1 or not graph.output_layers <= nodes:
+        return frozenset()
+    (layer,) = graph.output_layers
+    if readers[graph.nodes[layer].inputs[0]] > 1 or graph.layer_format(layer) is Format.INT8:
+        return frozenset()
+    head = frozenset(index for index in nodes if index >= layer)
+    for index in head - {layer}:
+        node = graph.nodes[index]
+        op, types = ops.OPS[node.op], [graph.types[i] for i in node.inputs]
+        reads_earlier_tokens = op.cached(node, types) or op.carried(node, types)
+        if reads_earlier_tokens or node.op in ("dropout", "positions"):
+            return frozenset()
+        if not nodes.intersection(node.inputs) <= head:
+            return frozenset()
+    return head

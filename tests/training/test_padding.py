@@ -1,0 +1,67 @@
+"""Workers that leave out padding get the bits of the reference, which computes all of it."""
+
+import numpy as np
+import pytest
+
+from samebits.config import Optimizer, Train
+from samebits.job import Job
+from samebits.models.gpt2 import GPT2, GPT2Config
+from tests.training import harness
+from tests.training.harness import job_of, layout_of, llama, reference
+
+STEPS = range(1, 4)
+
+
+def chats(seq, **changes):
+    model, data = llama(seq, rows=24, heads=4, kv_heads=2, dim=32, **changes)
+    ends = np.random.default_rng(1).integers(1, seq * 0.6, (24, 1))
+    data["mask"] = (np.arange(seq) < ends) & (np.arange(seq) >= ends * 0.7)
+    return model, data
+
+
+def run_and_extents(job, layout, **options):
+    def work(worker):
+        return harness.take_steps(worker, STEPS), {key[-1] for key in worker._replica._programs}
+
+    results, extents = zip(*harness.on_workers(job, layout, work, **options), strict=True)
+    return harness.gather(results), set().union(*extents) - {None}
+
+
+@pytest.mark.parametrize(
+    ("train", "layout"),
+    [
+        ({"precision": "fp32"}, layout_of([2], micro_batch=1)),
+        ({"precision": "bf16", "gradients": "bf16"}, layout_of([4], tp=4, micro_batch=2)),
+        ({"precision": "int8", "leaf_rows": 2}, layout_of([1, 1], tp=2, micro_batch=1)),
+        ({"precision": "int8", "gradients": "integer"}, layout_of([1, 1], micro_batch=1)),
+        ({"gradients": "integer", "delay": 1}, layout_of([2, 2], tp=2, micro_batch=1)),
+    ],
+)
+def test_shorter_passes_keep_every_bit(train, layout):
+    optimizer = Optimizer(kind="muon") if "delay" in train else None
+    job = job_of(*chats(384), optimizer, batch=6, **train)
+    run, extents = run_and_extents(job, layout, spot_checks=0.5)
+    assert run == reference(job, len(STEPS))
+    assert len(extents) > 1
+
+
+@pytest.mark.parametrize("hosts", [[2], [1, 1]])
+def test_a_weight_that_overflows_only_in_the_padding_still_spoils_the_step(hosts):
+    model, (_, data) = (
+        GPT2(GPT2Config(dim=16, layers=1, heads=2, ffn=16, vocab=257, positions=64)),
+        chats(64),
+    )
+    train = Train(steps=3, batch=4, precision="fp32", non_finite="skip")
+    graph = Job(model, data, train).spec.graph
+    weights = {info.name: np.full(info.real_shape, 0.1, np.float32) for info in graph.parameters}
+    weights["positions.weight"][-1] = 3e38
+    job = Job(model, data, train, weights=weights)
+    run, extents = run_and_extents(job, layout_of(hosts, tp=2))
+    assert (run.blocks, extents) == (reference(job, 0).blocks, set())
+    assert run.blocks == reference(job, len(STEPS)).blocks
+
+
+def test_pipeline_stages_compute_the_padding():
+    job = job_of(*chats(64, layers=2), batch=4, gradients="integer")
+    run, extents = run_and_extents(job, harness.staged(job, [1, 1], [[0], [1]]))
+    assert (run, extents) == (reference(job, len(STEPS)), set())
