@@ -42,7 +42,14 @@ def measure(kind: str, args: argparse.Namespace) -> None:
     records: list[samebits.StepRecord] = []
     with tempfile.TemporaryDirectory() as folder:
         job = samebits.Job(model, data, train)
-        samebits.train(job, f"{folder}/run", ranks=args.ranks, tp=args.tp, on_step=records.append)
+        samebits.train(
+            job,
+            f"{folder}/run",
+            ranks=args.ranks,
+            tp=args.tp,
+            hosts=args.hosts,
+            on_step=records.append,
+        )
     seconds = [each.seconds for each in records[1:]]
     rate = ends.mean() * args.batch * len(seconds) / sum(seconds)
     print(
@@ -56,7 +63,7 @@ def main() -> None:
     parser.add_argument("--precision", default="bf16")
     parser.add_argument("--gradients", default="fp32")
     sizes = {"dim": 384, "layers": 4, "vocab": 8192, "seq": 2048, "batch": 12, "steps": 6}
-    for name, default in (sizes | {"ranks": 1, "tp": 1}).items():
+    for name, default in (sizes | {"ranks": 1, "tp": 1, "hosts": 1}).items():
         parser.add_argument(f"--{name}", type=int, default=default)
     args = parser.parse_args()
     for kind in args.kinds:

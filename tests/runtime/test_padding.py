@@ -1,4 +1,4 @@
-"""A shortened graph has the whole one's bits, and a graph that reads its padding isn't shortened."""
+"""A shortened graph has the whole one's bits, and one that reads its padding isn't shortened."""
 
 import numpy as np
 import pytest
@@ -103,10 +103,29 @@ def test_models_of_transformers(kind):
     labels = ids.masked_fill(~kept, -100)
     labels[:, :20] = -100
     data = {"input_ids": ids, "attention_mask": kept.long(), "labels": labels}
-    module = modules.small(kind, num_key_value_heads=2, head_dim=8)
+    module = modules.small(kind, num_key_value_heads=2, head_dim=8, vocab_size=VOCAB)
     graph = peers.job_of(module, data, precision="bf16")[1].graph
     batch = {name: x.numpy().astype(np.int32) for name, x in data.items()}
     assert assert_same_bits(graph, batch, tp=2) == Extent(32, 16)
+
+
+@pytest.mark.parametrize("precision", ["fp32", "bf16"])
+@pytest.mark.parametrize(
+    "keys", [{"balancing_loss": 0.1, "shared_ffn": 16}, {"bias_rate": 0.01, "normalize": False}]
+)
+def test_experts_with_their_loads_and_metrics(precision, keys):
+    batch, experts = chats(128, [50, 60], 0.9), ExpertsConfig(count=4, choices=2, ffn=32, **keys)
+    graph = harness.trace(llama(experts=experts), batch, precision=precision)
+    assert assert_same_bits(graph, batch, tp=2) == Extent(64, 32)
+
+
+def test_a_router_that_counts_padding_or_may_divide_by_zero_gets_whole_rows():
+    batch, model = chats(128, [5, 9]), Small()
+    model.router = nn.Router(8, 4, 1, balancing_loss=0.1)
+    model.middle = lambda x, _: x * model.router(x).weights
+    assert skippable(harness.trace(model, batch)) is None
+    biased = llama(experts=ExpertsConfig(count=4, choices=2, ffn=32, bias_rate=0.01))
+    assert skippable(harness.trace(biased, batch)) is None
 
 
 def test_a_metric_keeps_the_tokens_of_its_own_mask():
@@ -128,7 +147,7 @@ READS_PADDING = {
     "a root whose slope may be infinite": Small(lambda x, _: (x * x).sqrt()),
     "a constant that overflows": Small(lambda x, _: x * 1e38),
     "a tiny eps": llama(norm_eps=1e-60),
-    "experts": llama(experts=ExpertsConfig(count=4, choices=2, ffn=32)),
+    "experts in int8": llama(experts=ExpertsConfig(count=4, choices=2, ffn=32)),
 }
 
 

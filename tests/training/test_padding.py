@@ -6,6 +6,7 @@ import pytest
 from samebits.config import Optimizer, Train
 from samebits.job import Job
 from samebits.models.gpt2 import GPT2, GPT2Config
+from samebits.reference.trainer import Reference
 from tests.training import harness
 from tests.training.harness import job_of, layout_of, llama, reference
 
@@ -59,6 +60,17 @@ def test_a_weight_that_overflows_only_in_the_padding_still_spoils_the_step(hosts
     run, extents = run_and_extents(job, layout_of(hosts, tp=2))
     assert (run.blocks, extents) == (reference(job, 0).blocks, set())
     assert run.blocks == reference(job, len(STEPS)).blocks
+
+
+def test_held_out_losses_are_those_of_whole_rows():
+    job = job_of(*chats(128), batch=4)
+
+    def work(worker):
+        return worker.evaluate(job.data, 3), worker._replica._scorer.cache_info().currsize
+
+    (scores, programs), _ = harness.on_workers(job, layout_of([2], tp=2, micro_batch=1), work)
+    assert scores == Reference(job).evaluate(job.data, 3)
+    assert programs > 1
 
 
 def test_pipeline_stages_compute_the_padding():

@@ -10,6 +10,7 @@ from collections.abc import Collection, Sequence
 import numpy as np
 
 from samebits.graph.graph import LINEAR, Graph
+from samebits.graph.nodes import Node
 
 _LARGEST = 2.0**120  # which leaves room for int8's sums of 32 values
 _LIMITS = tuple(2.0**power for power in range(14, 0, -2))
@@ -58,7 +59,12 @@ def _bound(graph: Graph, index: int, bounds: Sequence[float], limit: float) -> f
     match node.op:
         case "embedding":
             return inputs[1]
-        case "take":
+        case "expert_linear":
+            choices = graph.types[node.inputs[2]].shape[-1]
+            return _SUM_SLACK * choices * shape[-1] * inputs[0] * inputs[1]
+        case "count":
+            return math.prod(shape[1:])
+        case "take" | "add_gradient":
             return inputs[0]
         case "add" | "subtract":
             return _SLACK * sum(inputs)
@@ -98,10 +104,41 @@ def _activated(name: str, bound: float) -> float:
 
 
 def _least_magnitude(graph: Graph, index: int) -> float:
-    """Zero, unless the node is a constant."""
+    """At most the magnitude of every element of a finite node."""
     node = graph.nodes[index]
     if node.op == "reshape":
         return _least_magnitude(graph, node.inputs[0])
-    if node.op != "constant":
+    if node.op == "constant":
+        return float(np.abs(graph.constants[node.ints[0]].array()).min())
+    if node.op == "where":
+        return _floor_of(graph, node)
+    if node.op == "sum" and _has_the_likeliest(graph, node.inputs[0], node.ints[0]):
+        probabilities = graph.nodes[node.inputs[0]].inputs[0]
+        return 1 / (_SUM_SLACK * graph.types[probabilities].shape[-1])
+    return 0.0
+
+
+def _floor_of(graph: Graph, where: Node) -> float:
+    """The `c` of `where(x < c, c, x)`, if that is a constant above zero. Otherwise zero."""
+    condition, floor, x = (
+        graph.nodes[where.inputs[0]],
+        graph.nodes[where.inputs[1]],
+        where.inputs[2],
+    )
+    if floor.op != "constant" or condition.op != "less":
         return 0.0
-    return float(np.abs(graph.constants[node.ints[0]].array()).min())
+    if condition.inputs[0] != x or graph.nodes[condition.inputs[1]] != floor:
+        return 0.0
+    return max(float(graph.constants[floor.ints[0]].array().min()), 0.0)
+
+
+def _has_the_likeliest(graph: Graph, index: int, axis: int) -> bool:
+    """Whether a node is the largest few of a softmax's probabilities, along `axis`."""
+    take = graph.nodes[index]
+    if (take.op, take.ints) != ("take", (axis,)) or axis != len(graph.types[index].shape) - 1:
+        return False
+    source, top = take.inputs[0], graph.nodes[take.inputs[1]]
+    if top.op == "index":
+        top = graph.nodes[top.inputs[0]]
+    is_largest = (top.op, top.inputs, top.ints[::2]) == ("top", (source,), (axis, 1))
+    return is_largest and graph.nodes[source].op == "softmax"

@@ -13,8 +13,6 @@ from samebits.graph.graph import Graph, needed_nodes
 from samebits.graph.nodes import Node
 
 LANES = 16  # of a row sum
-# These check their values as they run, so leaving some out could hide a refusal.
-_REFUSING = frozenset({"index", "integer", "take", "cumsum", "expert_linear"})
 
 
 class Ids(NamedTuple):
@@ -31,6 +29,7 @@ class Skippable(NamedTuple):
     unit: int
     nodes: frozenset[int]  # of the shape [batch, length, ...], where no token reads a later one
     head: frozenset[int]  # those of them that need no token before the first target either
+    counts: frozenset[int]  # `count` nodes, which read those and have no tokens themselves
     masks: tuple[int, ...]  # nodes of the data: no result reads a token that is in none of them
     ids: tuple[Ids, ...]
     weight_limit: float  # for weights and float inputs. Beyond it, padding might not be finite.
@@ -51,6 +50,7 @@ def skippable(graph: Graph) -> Skippable | None:
 
     data: set[int] = set()  # the nodes that depend on the batch alone
     nodes: set[int] = set()
+    counts: set[int] = set()
     masks, ids = [graph.mask], []
     for index in needed:
         node, kind = graph.nodes[index], graph.types[index]
@@ -60,15 +60,28 @@ def skippable(graph: Graph) -> Skippable | None:
         begins = is_by_token and node.op == "embedding" and len(kind.shape) == 3
         if not begins and nodes.isdisjoint(node.inputs):
             continue
+        if _may_refuse(graph, index):
+            return None
+        if node.op == "count" and len(node.inputs) == 2 and _is_mask(graph, node.inputs[1]):
+            counts.add(index)
+            masks.append(node.inputs[1])
+            continue
         if not is_by_token or not _reads_no_later_token(graph, index):
             return None
+        if node.op == "expert_linear" and graph.layer_format(index) is Format.INT8:
+            return None  # The padding's routes share blocks, and so scales, with the others.
+        if node.op == "add_gradient" and not nodes.isdisjoint(node.inputs[1:]):
+            mask = _zero_outside(graph, node.inputs[2])
+            if mask is None or node.inputs[1] not in nodes:
+                return None
+            masks.append(mask)
         if checked := _checked_ids(graph, node):
             ids.append(checked)
         if index != graph.loss and node.op == "where" and kind.shape == rows:
             condition, chosen, other = node.inputs
             if graph.nodes[chosen].op == "constant" and graph.nodes[chosen] == graph.nodes[other]:
                 continue  # `expand_as` reads only the shape.
-            is_mask = condition in data and graph.types[condition] == graph.types[graph.mask]
+            is_mask = condition in data and _is_mask(graph, condition)
             if is_mask and other not in nodes and not _reaches_the_loss(graph, index):
                 masks.append(condition)  # of a metric
                 continue
@@ -82,12 +95,55 @@ def skippable(graph: Graph) -> Skippable | None:
     if (limit := magnitudes.weight_limit(graph, nodes)) is None:
         return None
     head = _head(graph, nodes, readers)
-    return Skippable(rows[1], unit, frozenset(nodes), head, tuple(masks), tuple(ids), limit)
+    return Skippable(
+        rows[1],
+        unit,
+        frozenset(nodes),
+        head,
+        frozenset(counts),
+        tuple(sorted(set(masks))),
+        tuple(ids),
+        limit,
+    )
 
 
 def _is_zero(graph: Graph, index: int) -> bool:
     node = graph.nodes[index]
     return node.op == "constant" and not graph.constants[node.ints[0]].array().any()
+
+
+def _is_mask(graph: Graph, index: int) -> bool:
+    return graph.types[index] == graph.types[graph.mask]
+
+
+def _zero_outside(graph: Graph, index: int) -> int | None:
+    """A mask of the tokens outside which a finite node is zero, if it has one as a factor."""
+    node = graph.nodes[index]
+    if _is_mask(graph, index):
+        return index
+    has_tokens = graph.types[index].shape[:2] == graph.types[graph.mask].shape
+    if not has_tokens or node.op not in ("multiply", "reshape", "detach"):
+        return None
+    masks = (_zero_outside(graph, source) for source in node.inputs)
+    return next((mask for mask in masks if mask is not None), None)
+
+
+def _may_refuse(graph: Graph, index: int) -> bool:
+    """Whether a node checks its values as it runs, so that leaving some out could hide an error."""
+    node = graph.nodes[index]
+    if node.op in ("index", "count"):
+        return not _is_below(graph, node.inputs[0], node.ints[0])
+    if node.op == "expert_linear":
+        return not _is_below(graph, node.inputs[2], node.ints[0])
+    return node.op in ("integer", "sum", "cumsum") and graph.types[index].dtype == "int32"
+
+
+def _is_below(graph: Graph, index: int, count: int) -> bool:
+    """Whether a node's values are known to be indices into `count` things."""
+    node = graph.nodes[index]
+    if node.op in ("reshape", "index"):
+        return _is_below(graph, node.inputs[0], count)
+    return node.op == "top" and graph.types[node.inputs[0]].shape[node.ints[0]] <= count
 
 
 def _reaches_the_loss(graph: Graph, index: int) -> bool:
@@ -96,8 +152,6 @@ def _reaches_the_loss(graph: Graph, index: int) -> bool:
 
 def _reads_no_later_token(graph: Graph, index: int) -> bool:
     node, kind = graph.nodes[index], graph.types[index]
-    if node.op in _REFUSING or (node.op, kind.dtype) == ("sum", "int32"):
-        return False
     op = ops.OPS[node.op]
     if node.op == "cross_entropy" or isinstance(op, ops.elementwise.Elementwise):
         return True
@@ -114,17 +168,19 @@ def _checked_ids(graph: Graph, node: Node) -> Ids | None:
 
 def _head(graph: Graph, nodes: set[int], readers: Counter[int]) -> frozenset[int]:
     """The output layer and the nodes after it, if each token goes through them alone."""
-    if graph.metrics or len(graph.output_layers) != 1 or not graph.output_layers <= nodes:
+    if len(graph.output_layers) != 1 or not graph.output_layers <= nodes:
         return frozenset()
     (layer,) = graph.output_layers
     if readers[graph.nodes[layer].inputs[0]] > 1 or graph.layer_format(layer) is Format.INT8:
         return frozenset()
     head = frozenset(index for index in nodes if index >= layer)
+    if any(i not in head and head.intersection(x.inputs) for i, x in enumerate(graph.nodes)):
+        return frozenset()  # A metric reads the logits.
     for index in head - {layer}:
         node = graph.nodes[index]
         op, types = ops.OPS[node.op], [graph.types[i] for i in node.inputs]
         reads_earlier_tokens = op.cached(node, types) or op.carried(node, types)
-        if reads_earlier_tokens or node.op in ("dropout", "positions"):
+        if reads_earlier_tokens or node.op in ("dropout", "positions", "add_gradient"):
             return frozenset()
         if not nodes.intersection(node.inputs) <= head:
             return frozenset()

@@ -37,7 +37,7 @@ class _Shortener:
     def graph(self) -> Graph:
         graph, moved = self._graph, self._moved
         for index, node in enumerate(graph.nodes):
-            if index in self._skippable.nodes:
+            if index in self._skippable.nodes or index in self._skippable.counts:
                 moved.append(self._add(self._short(index)))
             else:
                 inputs = tuple(self._whole(source, node.layer) for source in node.inputs)
@@ -65,6 +65,9 @@ class _Shortener:
 
     def _short(self, index: int) -> Node:
         node = self._graph.nodes[index]
+        if node.op == "add_gradient" and node.inputs[1] not in self._skippable.nodes:
+            x, *whole = node.inputs  # A router's bias and its counts have no tokens.
+            return replace(node, inputs=(self._sliced(x, index), *(self._moved[i] for i in whole)))
         node = replace(node, inputs=tuple(self._sliced(source, index) for source in node.inputs))
         if node.op == "reshape":
             return replace(node, ints=(node.ints[0], len(self._tokens(index)), *node.ints[2:]))
@@ -77,13 +80,14 @@ class _Shortener:
 
         Each reader has a slice of its own just before it, so gradients are added in the same order.
         """
-        graph, wanted = self._graph, self._tokens(reader)
+        graph, is_count = self._graph, reader in self._skippable.counts
+        wanted = range(self._extent.stop) if is_count else self._tokens(reader)
         node, kind = graph.nodes[reader], graph.types[source]
         if isinstance(ops.OPS[node.op], ops.elementwise.Elementwise):
             axis = 1 + len(kind.shape) - len(graph.types[reader].shape)
             has_tokens = axis >= 0 and kind.shape[axis] > 1
         else:
-            axis, has_tokens = 1, bool(kind.batch)
+            axis, has_tokens = 1, bool(kind.batch) and kind.shape[1] > 1
         if not has_tokens or self._tokens(source) == wanted:
             return self._moved[source]
         ints = axis, wanted.start, wanted.stop, 1
