@@ -4,25 +4,24 @@
 
 The defaults are four of its 32 layers, three of which have the gated delta rule, with a small
 vocabulary. With --part N a layer has an Nth of its heads and of its MLP, as one of N TP ranks has,
-so the shares of the arithmetic stay the same. The rate is that of forward and backward.
+so the shares of the arithmetic stay the same. The sides run in turn, with one row a step.
 """
 
-import statistics
-import tempfile
-import time
 from collections.abc import Mapping
+from functools import partial
 from typing import Any, NamedTuple
 
 import click
 import numpy as np
 
 import samebits
-from benchmarks.options import precision as precision_option
+from benchmarks import options, step_times
+from benchmarks.peer.setup import Setup
 from samebits import nn
 from samebits.models.llama import Llama, LlamaConfig
 
 DIM, TAPS, DELTA_DIM, ATTENTION_DIM, TURNING, EPS = 4096, 4, 128, 256, 64, 1e-6
-SIDES = ("llama", "hybrid", "imported", "pytorch", "compiled")
+SIDES = ("llama", "hybrid", "imported", "pytorch")
 INIT = nn.normal(0.02)
 
 
@@ -121,60 +120,49 @@ def llama(shape: Shape) -> Llama:
     return Llama(LlamaConfig(DIM, shape.layers, heads, ffn, shape.vocab, kv_heads, 128))
 
 
+def transformers_config(shape: Shape) -> dict[str, Any]:
+    return {
+        "model_type": "qwen3_5_text",
+        "vocab_size": shape.vocab,
+        "hidden_size": DIM,
+        "intermediate_size": shape.ffn,
+        "num_hidden_layers": shape.layers,
+        "num_attention_heads": shape.heads,
+        "num_key_value_heads": shape.kv_heads,
+        "head_dim": ATTENTION_DIM,
+        "linear_num_key_heads": shape.delta_key_heads,
+        "linear_num_value_heads": shape.delta_heads,
+    }
+
+
 def in_transformers(shape: Shape) -> Any:
     import torch
     import transformers
 
     torch.manual_seed(0)
-    config = transformers.Qwen3_5TextConfig(
-        vocab_size=shape.vocab,
-        hidden_size=DIM,
-        intermediate_size=shape.ffn,
-        num_hidden_layers=shape.layers,
-        num_attention_heads=shape.heads,
-        num_key_value_heads=shape.kv_heads,
-        head_dim=ATTENTION_DIM,
-        linear_num_key_heads=shape.delta_key_heads,
-        linear_num_value_heads=shape.delta_heads,
-        use_cache=False,
-    )
-    return transformers.Qwen3_5ForCausalLM(config)
+    config = transformers.AutoConfig.for_model(**transformers_config(shape), use_cache=False)
+    return transformers.AutoModelForCausalLM.from_config(config)
 
 
-def seconds_in_pytorch(side: str, shape: Shape, rows: np.ndarray, cores: int) -> list[float]:
-    """With all weights and activations in bfloat16, on one process with a thread for each core.
-
-    The delta rule runs in pieces, which is faster. "compiled" compiles the MLPs and their norms.
-    """
-    import torch
-
-    from samebits.models.pytorch.recurrences_hook import delta_rule_in_pieces
-
-    torch.set_num_threads(cores)
-    module, seconds = in_transformers(shape).bfloat16(), []
-    for layer in module.model.layers if side == "compiled" else ():
-        for part in (layer.mlp, layer.input_layernorm, layer.post_attention_layernorm):
-            part.compile()
-    with delta_rule_in_pieces(module):
-        for row in torch.from_numpy(rows[:, None, :-1]):
-            start = time.perf_counter()
-            module(input_ids=row, labels=row).loss.backward()
-            seconds.append(time.perf_counter() - start)
-    return seconds
-
-
-def seconds_here(
-    side: str, shape: Shape, rows: np.ndarray, train: samebits.Train, layout: dict[str, object]
-) -> list[float]:
+def run_here(
+    side: str, precision: str, shape: Shape, given: dict[str, Any]
+) -> list[step_times.StepTime]:
     if side == "imported":
         model, weights = samebits.from_torch(in_transformers(shape))
     else:
         model, weights = llama(shape) if side == "llama" else Hybrid(shape), None
+    train = samebits.Train(given["steps"], 1, precision=precision, max_tp=given["ranks"])
+    rows = np.random.default_rng(0).integers(0, shape.vocab, (train.steps, given["seq"] + 1))
     data = {"inputs": rows[:, :-1], "targets": rows[:, 1:]}
-    job = samebits.Job(model, data, train, samebits.Optimizer("sgd", lr=1e-6), weights=weights)
-    with tempfile.TemporaryDirectory() as run:
-        samebits.train(job, run, ranks=train.max_tp, tp=train.max_tp, overrides=layout)
-        return [step.compute[0] for step in samebits.committed_steps(run)]
+    job = samebits.Job(model, data, train, step_times.OPTIMIZER, weights=weights)
+    layout = {"layout.threads": given["threads"], "layout.recompute": given["recompute"]}
+    return step_times.times_here(job, given["ranks"], layout)
+
+
+def run_in_pytorch(words: str, shape: Shape, given: dict[str, Any]) -> list[step_times.StepTime]:
+    setup = Setup.parse(f"threads={given['ranks'] * given['threads']} {words}")
+    job = step_times.StockJob(transformers_config(shape), setup, given["steps"], 1, given["seq"])
+    return step_times.times_in_pytorch(job)
 
 
 @click.command(help=__doc__)
@@ -185,21 +173,19 @@ def seconds_here(
 @click.option("--layers", default=4, show_default=True)
 @click.option("--vocab", default=2048, show_default=True)
 @click.option("--part", default=1, show_default=True, type=click.Choice([1, 2, 4]))
-@click.option("--steps", default=4, show_default=True, help="The first is not counted.")
 @click.option("--recompute", is_flag=True, help="Not for PyTorch.")
-@precision_option
-def main(sides: tuple[str, ...], ranks: int, threads: int, seq: int, **options: Any) -> None:
-    shape = Shape(options["layers"], options["vocab"]).part(options["part"])
-    train = samebits.Train(options["steps"], 1, precision=options["precision"], max_tp=ranks)
-    layout = {"layout.threads": threads, "layout.recompute": options["recompute"]}
-    rows = np.random.default_rng(0).integers(0, shape.vocab, (train.steps, seq + 1))
-    for side in sides or SIDES[:2]:
-        if side in ("pytorch", "compiled"):
-            _, *seconds = seconds_in_pytorch(side, shape, rows, ranks * threads)
-        else:
-            _, *seconds = seconds_here(side, shape, rows, train, layout)
-        each = ", ".join(f"{x:.1f}" for x in seconds)
-        click.echo(f"{side:9} {seq / statistics.median(seconds):6.0f} tokens/s  seconds: {each}")
+@options.steps
+@options.repeats
+@options.precisions
+@options.setups
+def main(sides: tuple[str, ...], **given: Any) -> None:
+    shape = Shape(given["layers"], given["vocab"]).part(given["part"])
+    here = partial(run_here, shape=shape, given=given)
+    in_pytorch = partial(run_in_pytorch, shape=shape, given=given)
+    runs = step_times.named_runs(
+        sides or SIDES[:2], here, given["precisions"], in_pytorch, given["setups"]
+    )
+    step_times.alternate(runs, given["repeats"], given["seq"])
 
 
 if __name__ == "__main__":

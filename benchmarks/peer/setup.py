@@ -32,6 +32,8 @@ class Setup(config.Section, frozen=True, omit_defaults=True):
     collectives: Literal["stock", "all_to_all"] = "stock"  # with fsdp2
     prefetch: int = 0  # with fsdp2: blocks whose weights are gathered ahead of forward
     sockets: int = 1  # between two ranks on different hosts, each with a thread of Gloo's
+    attention: str = "sdpa"  # with transformers' classes: their attn_implementation
+    experts: str | None = None  # and their experts_implementation, if not the default
 
     @classmethod
     def parse(cls, text: str) -> "Setup":
