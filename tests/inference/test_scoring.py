@@ -5,6 +5,7 @@ import pytest
 
 import samebits
 from samebits import nn, score
+from samebits.models.llama import ExpertsConfig, Llama, LlamaConfig
 from tests import jobs, needs
 from tests.inference.runs import SEQ, classifier_run, points
 
@@ -32,6 +33,19 @@ def test_an_item_gets_the_same_bits_in_any_company_and_layout(run):
     assert crowd[:2] == alone and crowd[:5] == crowd[10:]
     assert [each.tokens for each in crowd[:5]] == [7, 4, 22, 0, 1]
     assert score(run, [(list(b"The "), list(b"word"))], ranks=1) == alone[1:]
+
+
+@pytest.mark.parametrize("balancing", ["balancing_loss", "bias_rate"])
+def test_experts_that_are_balanced_by_the_mask_score_answers(balancing, tmp_path):
+    experts = ExpertsConfig(count=4, choices=2, ffn=16, **{balancing: 0.1})
+    model = Llama(LlamaConfig(dim=32, layers=1, heads=2, ffn=32, vocab=32, experts=experts))
+    tokens = np.random.default_rng(0).integers(0, 32, (4, 9))
+    data = {"inputs": tokens[:, :-1], "targets": tokens[:, 1:], "mask": tokens[:, 1:] > 8}
+    samebits.train_reference(samebits.Job(model, data, samebits.Train(steps=2, batch=2)), tmp_path)
+    with samebits.load(tmp_path) as loaded:
+        (answer,) = loaded.generate([[1, 2, 3]], max_tokens=1)
+        (found,) = loaded.score([(answer.prompt, answer.sampled)])
+    assert (found.log_likelihood,) == answer.log_probs
 
 
 def test_a_datasets_rows_add_up_to_its_loss(tmp_path):

@@ -40,8 +40,8 @@ def has_frozen_output(graph: Graph) -> bool:
 
 
 def read_by(graph: Graph, index: int, op: str) -> dict[str, int]:
-    """The parameters or the inputs that a node is computed from, by name."""
-    needed = needed_nodes(graph.nodes, [index])
+    """The parameters or the inputs that a node's value is computed from, by name."""
+    needed = needed_nodes(graph.value_nodes, [index])
     return {graph.nodes[i].name: i for i in needed if graph.nodes[i].op == op}
 
 
