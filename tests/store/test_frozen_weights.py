@@ -181,6 +181,13 @@ def test_a_backup_has_them_and_never_takes_the_runs_damage(run, tmp_path):
     assert_sound(copy)
 
 
+def test_a_backup_with_no_new_checkpoint_still_mends_its_own(run, tmp_path):
+    samebits.backup(run, copy := tmp_path / "copy")
+    flip(min(frozen_files(copy)))
+    assert samebits.backup(run, copy).lacking == ()
+    assert samebits.verify(copy).problems == ()
+
+
 def test_a_fork_is_whole_without_its_parent(run, tmp_path):
     keys = LORA | {"train.seed": 5}
     samebits.fork(run, TINY, fork := tmp_path / "fork", overrides=keys, reshuffle=True)

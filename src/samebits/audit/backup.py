@@ -146,14 +146,15 @@ def _copy_checkpoint(
     source: Store, target: Store, copy_frozen: Callable[[Shard], None], checkpoint: Checkpoint
 ) -> bool:
     """Copies its files, and returns whether the target has them. The manifest goes last."""
-    if has_own_files(target, checkpoint):
-        return True
+    is_copied = has_own_files(target, checkpoint)
     with suppress(Damaged):
-        if checkpoint_in(target, checkpoint.folder)[0] != checkpoint:
+        if not is_copied and checkpoint_in(target, checkpoint.folder)[0] != checkpoint:
             raise _another_run(source, target)
     with suppress(Damaged):
-        manifest = read_manifest(source, checkpoint)
+        manifest = read_manifest(target if is_copied else source, checkpoint)
         in_threads(copy_frozen, [shard for shard in manifest.shards if shard.frozen])
+        if is_copied:
+            return True
         rest = replace(manifest, shards=tuple(x for x in manifest.shards if not x.frozen))
         _copy(source, target, file_names(rest))
         if holds_its_blocks(target, rest):
