@@ -103,7 +103,12 @@ def test_the_command_names_the_checkpoint_in_its_results(folder, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("options", "error"), [({"num_beams": 2}, "with num_beams"), ({}, "256 tokens leaves no room")]
+    ("options", "error"),
+    [
+        ({"num_beams": 2}, "with num_beams"),
+        ({}, "256 tokens leaves no room"),
+        ({"do_sample": True, "max_gen_toks": 2}, "no temperature"),
+    ],
 )
 def test_what_it_cannot_do_is_refused(folder, options, error):
     request = needs.module("lm_eval.api.instance").Instance("generate_until", {}, ("a", options), 0)

@@ -161,6 +161,11 @@ class SamebitsLM(TemplateLM):  # type: ignore[misc]
                 f"The task generates with {min(unknown)}, which samebits doesn't have. It has "
                 f"{', '.join(_SAMPLING)}. Remove the others from the task's generation_kwargs."
             )
+        if options["do_sample"] and not options.get("temperature"):
+            raise Refused(
+                "The task sets do_sample, but no temperature above 0, so all its samples would be "
+                "the same. Give a temperature in its generation_kwargs, or set do_sample to false."
+            )
         count, stops = options["max_gen_toks"], [text for text in options["until"] if text]
         room = self.max_length - count
         completions = self.loaded.generate(
