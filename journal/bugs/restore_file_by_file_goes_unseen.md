@@ -16,3 +16,6 @@ is written before anything can be seen.
 
 **Cost:** Up to four listings for each check, and one for each old folder with no pack. A run that lacks an old entry no
 longer trains until it is restored or skipped.
+
+**Since 0.5.0:** A writer no longer sets its entries aside. The hosts still end with 75, but the log keeps its hole, so the
+script fails. In a trial, `recover` skipped the 102 missing entries, and the run resumed from the backup's last checkpoint.
