@@ -28,7 +28,7 @@ class StageLayout(msgspec.Struct, frozen=True):
     first_node: int
     hosts: tuple[int, ...]  # in rising order
     slots: int = 1  # how many leaves a replica can keep activations for
-    recompute: float = 0.0  # the share of its blocks that backward computes again
+    recompute: float = 0.0  # from 0 to 1: see `runtime.recomputed_blocks`
 
 
 class KnownSizes(msgspec.Struct, frozen=True):
@@ -50,7 +50,7 @@ class Layout(msgspec.Struct, frozen=True, dict=True):
     tp: int
     threads: tuple[int, ...]  # for each rank, on each host
     micro_batch: int  # the most leaves in one pass
-    recompute: bool = False
+    recompute: bool | float = False  # as a stage's, for a layout without stages
     isa: str | None = None
     # The whole gradients that any replica has room for beside a full micro-batch, when rows move to
     # faster hosts. With None they don't move.

@@ -30,6 +30,8 @@ TIE = 1.03
 SPARE_LEVELS = 2
 # Pipeline stages take the largest TP degree that leaves no more than this part of the ranks idle.
 MOST_IDLE = 0.1
+# Bisections to find how little a layout without stages can recompute. Each lowers the graph.
+RECOMPUTE_TRIES = 4
 
 
 def choose_layout(
@@ -58,7 +60,9 @@ def choose_layout(
             without = _choose(spec, offers, wishes, resizing)
             loses_stages = len(layout.stages) == wishes.stages != len(without.stages)
             if not loses_stages and not _is_as_fast(spec, hosts, layout, without, wishes.link_gbit):
-                return without
+                layout = without
+    if layout.recompute and not wishes.recompute:
+        return _recomputing_less(spec, hosts, layout)
     return layout
 
 
@@ -224,6 +228,20 @@ def _best(fitting: Sequence[_Fit]) -> Layout:
         layout = fit.layout
         fastest.setdefault(layout if layout.on_one_host else (layout.ranks, layout.tp), fit)
     return min(fastest.values(), key=lambda fit: fit.tensors).layout
+
+
+def _recomputing_less(spec: Spec, hosts: Sequence[HostShape], layout: Layout) -> Layout:
+    """The layout recomputing as little as leaves it the same room for saves and for moving rows."""
+    too_little = 0.0
+    for _ in range(RECOMPUTE_TRIES):
+        less = replace(layout, recompute=(too_little + layout.recompute) / 2)
+        fit = _fit(CostModel(spec, less), 0.0, hosts)
+        keeps_saves = layout.save_bytes is not None or fit.layout.save_bytes is None
+        if fit.room >= 0 and keeps_saves and fit.layout.stack_levels == layout.stack_levels:
+            layout = fit.layout
+        else:
+            too_little = less.recompute
+    return layout
 
 
 def _fit(costs: CostModel, seconds: float, hosts: Sequence[HostShape]) -> _Fit:

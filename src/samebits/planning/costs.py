@@ -369,7 +369,7 @@ def leaf_seconds(graph: Graph, layout: Layout, core_flops: float) -> float:
 def slowdown(layout: Layout, cores: float) -> float:
     """What recomputing, and having so many `cores` a rank, multiply the time of compute by."""
     speed = math.pow(cores, THREAD_SCALING) if cores >= 1 else cores / COST_OF_SHARING_CORES
-    return (COST_OF_RECOMPUTING if layout.recompute else 1) / speed
+    return (1 + (COST_OF_RECOMPUTING - 1) * layout.recompute) / speed
 
 
 def least_traffic(spec: Spec, hosts: int) -> int:

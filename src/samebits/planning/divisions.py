@@ -18,10 +18,11 @@ from samebits.layout.timing import CORE_SECONDS_A_BYTE
 from samebits.planning.costs import COST_OF_RECOMPUTING, FRAMES_LEAVING, slowdown
 from samebits.planning.overhead import Overhead, usable_bytes
 from samebits.planning.ranking import usual_core_flops
-from samebits.planning.segment_costs import SegmentCosts, Table
+from samebits.planning.segment_costs import LEVELS, SegmentCosts, Table
 from samebits.planning.slots import slot_limits
 from samebits.planning.steps import COST_OF_MUON
 from samebits.planning.zones import ZoneShares, apart, zone_shares
+from samebits.runtime.recomputed_blocks import Level
 from samebits.spec import Spec
 
 Hosts = tuple[int, ...]  # in rising order
@@ -94,6 +95,7 @@ class Estimator:
         self._recompute, self._overhead = recompute, Overhead(spec.graph, shape)
         self._core_flops = usual_core_flops(spec.graph)
         self._scratch, self._slot, self._smallest_slot = costs.activations(shape.tp)
+        self._savings = costs.savings(shape.tp)
         self._errors: dict[tuple[int, int], float] = {}  # by the number of stages, and the stage
         self._group = cache(self._sum_up)
         self._options = cache(self._work_out_options)
@@ -138,7 +140,7 @@ class Estimator:
         """Learns from the exact bytes that each stage of the division's `layout` leaves `free`."""
         for number, at in enumerate(pairwise(division.cuts)):
             group, stage = self._group(division.groups[number]), layout.stages[number]
-            slot = self._slot_bytes(self.costs.share_of_work(at, stage.recompute))[at]
+            slot = self._slot_bytes(self.costs.as_if_alike(at, stage.recompute))[at]
             rough = self._fixed_bytes(group)[at] + group.replicas_there * stage.slots * slot
             self._errors[len(free), number] = group.room - rough - free[number]
 
@@ -156,7 +158,7 @@ class Estimator:
             group, _, options = by_stage[number]
             share = options.recompute[at]
             if exact:
-                share = self.costs.share_of_work(at, exact.stages[number].recompute)
+                share = self.costs.as_if_alike(at, exact.stages[number].recompute)
             busy.append(float(self._busy(group, share, at)))
             slots.append(exact.stages[number].slots if exact else options.slots[at])
             lacking += 0 if exact else options.lacking[at]
@@ -201,10 +203,13 @@ class Estimator:
         fixed = self._fixed_bytes(group)
         room = (group.room - error - fixed) / group.replicas_there
         largest, smallest = self._slot_bytes(0.0), self._slot_bytes(1.0)
-        share = np.clip((largest - room / needed) / np.maximum(largest - smallest, 1), 0, 1)
+        possible = np.clip(np.floor((room + 1) / smallest), 1, needed)
+        to_save = (largest - room / possible) / np.maximum(largest - smallest, 1)
+        share = np.interp(to_save, self._savings, LEVELS)
         if self._recompute is not None:
             share = np.full_like(share, self._recompute)
-        share = np.ceil(share * self.costs.blocks) / np.maximum(self.costs.blocks, 1)
+        rungs = int(Level.ATTENTION) * self.costs.blocks
+        share = np.ceil(share * rungs) / np.maximum(rungs, 1)
         slot = self._slot_bytes(share)
         slots = np.clip(np.floor((room + 1) / slot), 1, most)
         lacking = np.maximum(slot - room - 1, 0) * group.replicas_there / max(group.room, 1)
@@ -219,12 +224,13 @@ class Estimator:
         return on_host + group.replicas_there * (replica + owners / group.replicas)
 
     def _slot_bytes(self, recompute: Table | float) -> Table:
-        return self._slot - recompute * (self._slot - self._smallest_slot) + self.costs.frames + 1
+        saved: Table = np.asarray(np.interp(recompute, LEVELS, self._savings))
+        return self._slot - saved * (self._slot - self._smallest_slot) + self.costs.frames + 1
 
     def _busy(self, group: _Group, recompute: Table | float, at: _At) -> Table:
         """The seconds of a step for which a stage's cores have work, the network's included."""
         costs, leaves = self.costs, self._spec.graph.leaves
-        again = (COST_OF_RECOMPUTING - 1) * recompute * costs.block_flops[at]
+        again = (COST_OF_RECOMPUTING - 1) * costs.repeated_work(recompute) * costs.block_flops[at]
         flops = leaves * (1 + costs.flops[at] + again) + COST_OF_MUON * costs.muon_flops[at]
         sent = leaves * costs.frames[at] + self._exchanged(group, at) * (1 - 1 / group.hosts)
         network = np.minimum(sent * CORE_SECONDS_A_BYTE * self._core_flops, _MOST_NETWORK * flops)

@@ -23,8 +23,8 @@ from samebits.optim.optimizer import is_muon
 from samebits.planning.costs import CODED_BYTES, MOST_LOGGED_BYTES
 from samebits.planning.overhead import HELD_BYTES_A_BLOCK, OWNED_BYTES_A_BLOCK, block_count
 from samebits.runtime.crossing import frame_bytes
-from samebits.runtime.passes.recompute import repeated
 from samebits.runtime.program import activation_bytes
+from samebits.runtime.recomputed_blocks import Level, blocks_of, computed_twice, product_flops
 from samebits.spec import Spec
 from samebits.zero.all_gather import sent_bytes
 from samebits.zero.sharded_optimizer import state_bytes
@@ -37,6 +37,7 @@ FIRST_CUTS = 9  # span every kind of block in a usual model
 FLOPS_AN_ELEMENT = 10  # for what isn't a product, so that no node is free
 # A cut that costs more bytes is considered only if it leaves this much less between two cuts.
 FINER = 1.25
+LEVELS = tuple(level / Level.ATTENTION for level in Level)  # as values of `recompute`
 
 
 def node_flops(graph: Graph, index: int) -> float:
@@ -44,7 +45,7 @@ def node_flops(graph: Graph, index: int) -> float:
     node, kind = graph.nodes[index], graph.types[index]
     if node.op not in ops.OPS:
         return 0.0
-    products = ops.OPS[node.op].flops(node, [graph.types[i] for i in node.inputs], kind)
+    products = product_flops(graph, index)
     return (products + FLOPS_AN_ELEMENT * kind.size * bool(kind.batch)) / graph.leaves
 
 
@@ -55,21 +56,23 @@ class SegmentCosts:
     def __init__(self, spec: Spec, least_cuts: int, also: Iterable[int] = ()) -> None:
         graph = self._graph = spec.graph
         self._whole, found = whole(graph), Cuts(graph)
-        in_blocks = repeated(graph, self._whole, 1)
-        self._in_blocks = in_blocks.keys() & self._whole.nodes
+        blocks = blocks_of(graph, self._whole)
+        self._in_blocks = set(self._whole.nodes) & set().union(*blocks)
         flops = self._by_node(self._whole.nodes, lambda index: node_flops(graph, index))
         inner = set(_narrow(graph, list(found.legal.values()), np.cumsum(flops), least_cuts))
         inner.update(found.legal[node] for node in also if node in found.legal)
         self.cuts = [found.start, *sorted(inner), found.end]
         self._first_blocks = found.between(found.start, self.cuts[:FIRST_CUTS][-1])
         self._block_flops = self._by_node(self._in_blocks, flops.__getitem__)
-        self._block_ends = sorted({block.stop for block in in_blocks.values()})
+        self._block_ends = [block.stop for block in blocks]
+        twice = [flops[computed_twice(graph, self._whole, level)].sum() for level in LEVELS]
+        self._work_by_level = np.array(twice) / max(self._block_flops.sum(), 1)
         # These are for one leaf.
         self.flops = self._table(flops)
         self.block_flops = self._table(self._block_flops)
         self.crossing = np.array([frame_bytes(graph, cut.values) for cut in self.cuts], float)
         self.frames: Table = self.crossing[:, None] + self.crossing[None, :]
-        self.blocks = self._over_parts([(block, 1) for block in set(in_blocks.values())])
+        self.blocks = self._over_parts([(block, 1) for block in blocks])
         self._add_parameters(spec)
 
     def _add_parameters(self, spec: Spec) -> None:
@@ -120,13 +123,7 @@ class SegmentCosts:
     def activations(self, tp: int) -> tuple[Table, Table, Table]:
         """A replica's bytes of scratch, of a slot, and of a slot if all blocks are recomputed."""
         graph = self._graph
-
-        def scratch_and_slot(segment: Segment, recompute: float) -> tuple[int, int]:
-            of = partial(activation_bytes, graph, graph.leaf_rows, tp, recompute, True, segment)
-            two, three = (own * tp + shared for own, shared in (of(2), of(3)))
-            return 3 * two - 2 * three, three - two
-
-        most_scratch, kept = scratch_and_slot(self._whole, 0)
+        most_scratch, kept = self._scratch_and_slot(tp, self._whole, 0)
         learning = [index for index in self._whole.learning if graph.types[index].batch]
         sizes = self._by_node(learning, lambda index: leaf_size(graph, index))
         sizes *= kept / max(sizes.sum(), 1)
@@ -135,18 +132,36 @@ class SegmentCosts:
         inputs = self.blocks * np.median(self.crossing[1:-1])
         # The largest values, such as the logits, need the most scratch. The first blocks show what
         # the rest need.
-        usual_scratch, _ = scratch_and_slot(self._first_blocks, 1)
+        usual_scratch, _ = self._scratch_and_slot(tp, self._first_blocks, 1)
         has_largest = self._table((sizes == sizes.max()).astype(float)) > 0
         scratch = np.where(has_largest, most_scratch, usual_scratch).astype(float)
         return scratch, slot, np.minimum(slot - saved + inputs, slot)
 
-    def share_of_work(self, at: tuple[int, int], share: float) -> float:
-        """The part of a segment's work in blocks that such a `share` of its blocks has."""
-        blocks = round(share * self.blocks[at])
+    def savings(self, tp: int) -> Table:
+        """For each of `LEVELS`, the part that it frees of what the highest does. They rise."""
+        slots = np.array([self._scratch_and_slot(tp, self._first_blocks, x)[1] for x in LEVELS])
+        saved = np.maximum.accumulate(slots[0] - slots) + np.arange(len(LEVELS))
+        parts: Table = saved / saved[-1]
+        return parts
+
+    def repeated_work(self, recompute: Table | float) -> Table:
+        """The part of the blocks' forward pass that is done again, if all blocks are alike."""
+        return np.asarray(np.interp(recompute, LEVELS, self._work_by_level))
+
+    def as_if_alike(self, at: tuple[int, int], recompute: float) -> float:
+        """A segment's `recompute`, with its blocks weighed by their work: a cut may halve one."""
+        count = int(self.blocks[at])
+        level, higher = divmod(round(recompute * Level.ATTENTION * count), max(count, 1))
         start, end = (self.cuts[place].node for place in at)
         ends = [min(each, end) for each in self._block_ends if each > start]
-        repeated_flops = self._block_flops[start : ends[blocks - 1]].sum() if blocks else 0
-        return float(repeated_flops / max(self.block_flops[at], 1))
+        higher_flops = self._block_flops[start : ends[higher - 1]].sum() if higher else 0
+        return float(level + higher_flops / max(self.block_flops[at], 1)) / Level.ATTENTION
+
+    def _scratch_and_slot(self, tp: int, segment: Segment, recompute: float) -> tuple[int, int]:
+        graph = self._graph
+        of = partial(activation_bytes, graph, graph.leaf_rows, tp, recompute, True, segment)
+        two, three = (own * tp + shared for own, shared in (of(2), of(3)))
+        return 3 * two - 2 * three, three - two
 
     def _by_node(self, nodes: Iterable[int], value: Callable[[int], float]) -> Table:
         values = np.zeros(len(self._graph.nodes))

@@ -1,7 +1,8 @@
 """How many slots each pipeline stage gets, and how much it recomputes, once its cuts are chosen."""
 
 import math
-from collections.abc import Sequence
+from bisect import bisect_left
+from collections.abc import Callable, Sequence
 from itertools import pairwise
 
 from samebits.layout.layout import Layout, StageLayout
@@ -9,7 +10,7 @@ from samebits.layout.routing import SPARE_SLOTS, needed_slots
 from samebits.layout.stages import Stage
 from samebits.planning.costs import CostModel
 from samebits.planning.overhead import PAGE_TABLES
-from samebits.runtime.passes.recompute import blocks_of
+from samebits.runtime.recomputed_blocks import Level, blocks_of
 from samebits.spec import Spec
 
 # A host that gets another number of slots must touch their memory anew. So a stage keeps its number
@@ -38,7 +39,7 @@ def fitted(
 ) -> CostModel:
     """The layout's costs, once each stage recomputes no more than it must for its needed slots.
 
-    Memory that is left over is for spare slots. If all its blocks are too few, it gives up slots.
+    Memory that is left over is for spare slots. If recomputing isn't enough, it gives up slots.
     `recompute` is the user's wish, and `earlier` are the last generation's stages.
     """
     costs, end = CostModel(spec, layout), len(spec.graph.nodes)
@@ -58,24 +59,26 @@ class _Fitting:
     ) -> None:
         self._costs, self._stage, self._before = costs, stage, before
         self._room = min(self._room_on(host, usable[host]) for host in stage.hosts)
-        nodes = range(stage.segment.start.node, stage.segment.end.node)
-        self._blocks = len(blocks_of(costs.spec.graph, nodes))
+        # A rung takes one block up by one level.
+        self._rungs = Level.ATTENTION * len(blocks_of(costs.spec.graph, stage.segment))
 
     def best(self, recompute: bool | None, was: StageLayout | None) -> Stage:
         costs, stage = self._costs, self._stage
         replicas = [len(each.ranks) // costs.layout.tp for each in costs.stages[stage.number :]]
         needed, most = slot_limits(costs.spec, replicas)
-        blocks = self._blocks * bool(recompute)
-        if recompute is None:  # Each try lowers the stage, so begin with a guess.
-            blocks = round((was or stage).recompute * self._blocks)
-            while blocks and self._fits(blocks - 1, needed):
-                blocks -= 1
-            while blocks < self._blocks and not self._fits(blocks, needed):
-                blocks += 1
-        slots = next((count for count in range(most, 1, -1) if self._fits(blocks, count)), 1)
+        rung = self._rungs * bool(recompute)
+        if recompute is None:
+            guess = round((was or stage).recompute * self._rungs)
+            rung = _lowest(lambda x: self._fits(x, needed), guess, self._rungs)
+            if (possible := self._most_slots(rung, needed)) < needed:
+                rung = _lowest(lambda x: self._fits(x, possible), guess, self._rungs)
+        slots = self._most_slots(rung, most)
         if was and max(needed, KEPT_SLOTS * slots) <= was.slots < slots:
             slots = was.slots
-        return self._with(blocks, slots)
+        return self._with(rung, slots)
+
+    def _most_slots(self, rung: int, limit: int) -> int:
+        return next((count for count in range(limit, 1, -1) if self._fits(rung, count)), 1)
 
     def _room_on(self, host: int, usable: int) -> float:
         """The bytes that each of its replicas has for activations."""
@@ -83,9 +86,22 @@ class _Fitting:
         more = (usable - memory.total - 1) / (1 + 1 / PAGE_TABLES)
         return (memory.activations + more) * layout.tp / layout.ranks[host]
 
-    def _fits(self, blocks: int, slots: int) -> bool:
-        stage = self._with(blocks, slots)
+    def _fits(self, rung: int, slots: int) -> bool:
+        stage = self._with(rung, slots)
         return self._costs.replica_activations(stage, self._before) <= self._room
 
-    def _with(self, blocks: int, slots: int) -> Stage:
-        return self._stage._replace(slots=slots, recompute=blocks / max(self._blocks, 1))
+    def _with(self, rung: int, slots: int) -> Stage:
+        return self._stage._replace(slots=slots, recompute=rung / max(self._rungs, 1))
+
+
+def _lowest(fits: Callable[[int], bool], guess: int, top: int) -> int:
+    """The lowest rung that fits, or else `top`. Each try lowers the stage, so the search goes
+    outward from a guess."""
+    low, high, stride = guess - 1, guess, 1
+    while high < top and not fits(high):
+        low, high = high, min(high + stride, top)
+        stride *= 2
+    while low >= 0 and fits(low):
+        low, high = max(low - stride, -1), low
+        stride *= 2
+    return bisect_left(range(top), True, low + 1, high, key=fits)

@@ -18,7 +18,7 @@ from samebits.planning.costs import COST_OF_RECOMPUTING, CostModel, leaf_seconds
 from samebits.planning.pipeline_steps import Pace, Pipeline, Simulation
 from samebits.planning.segment_costs import node_flops
 from samebits.runtime.crossing import frame_bytes
-from samebits.runtime.passes.recompute import repeated
+from samebits.runtime.recomputed_blocks import computed_twice
 
 DRAWS = 8  # of the hosts' speeds, for the mean step
 # Fitted on 16 hosts. Muon's products, with the update, over their arithmetic at training's rate:
@@ -122,7 +122,7 @@ def _shares_of_a_leaf(costs: CostModel, stage: Stage) -> Pace:
     graph = costs.spec.graph
     whole = sum(node_flops(graph, index) for each in costs.stages for index in each.segment.nodes)
     own = {index: node_flops(graph, index) / whole for index in stage.segment.nodes}
-    again = sum(own.get(index, 0) for index in repeated(graph, stage.segment, stage.recompute))
+    again = sum(own[index] for index in computed_twice(graph, stage.segment, stage.recompute))
     forward = COST_OF_RECOMPUTING - 1
     return Pace(forward * sum(own.values()), (1 - forward) * sum(own.values()) + forward * again)
 

@@ -1,7 +1,7 @@
 """Turns a graph into one rank's calls: the tape forward, and then the tape backward."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from typing import cast
 
@@ -33,6 +33,7 @@ from samebits.runtime import crossing
 from samebits.runtime.ops import LOWERINGS
 from samebits.runtime.passes import ALL, Passes, chunk_loss, penalties
 from samebits.runtime.passes.dead_calls import needed_calls
+from samebits.runtime.recomputed_blocks import Block
 from samebits.tensor_parallel.collectives import all_gather
 from samebits.tensor_parallel.linear import split_product, tree_of_products
 
@@ -69,7 +70,6 @@ class Lowering:
         self._backwards: dict[int, Backward | None] = {}
         self._pending: dict[int, list[Gradient]] = defaultdict(list)
         self._seeds: dict[int, View] = {}  # each penalty's gradient
-        self._fresh = range(0)  # the block that was last recomputed
 
     def forward_through(self, segment: Segment) -> None:
         """From the values that the stage before sent, to those that the next one needs."""
@@ -154,22 +154,20 @@ class Lowering:
         b.call(kernels.convert, widened.written, b.weights[name])
         return widened
 
-    def backward_through(self, segment: Segment, blocks: Mapping[int, range]) -> None:
+    def backward_through(self, segment: Segment, blocks: Sequence[Block]) -> None:
         """From the gradients that the next stage sent, to those that the stage before needs.
 
-        `blocks` has, for each node that is to be recomputed, all that are recomputed with it.
+        Each of the `blocks` is recomputed just before its first backward call.
         """
         b, graph, pending = self.b, self.graph, self._pending
         for index, gradient in self._receive(segment.end.gradients).items():
             pending[index].append(gradient)
-        use, computed = segment.uses.start, set(segment.nodes)
+        use, waiting = segment.uses.start, [block for block in blocks if block.repeated]
         for index in segment.learning:
             if index == graph.loss:
                 pending[index].append(b.filled(b.shape(graph.types[index]), 1.0))
-            if index in blocks and index not in self._fresh:
-                # The backward calls will read these new values, so the first ones needn't be kept.
-                self._fresh = blocks[index]
-                self.forward(i for i in self._fresh if i in computed)
+            while waiting and index <= waiting[-1].repeated[-1]:
+                self._recompute(waiting.pop())
             penalty = self._penalties.get(index)
             if graph.nodes[index].op == "parameter":
                 if penalty:
@@ -184,6 +182,14 @@ class Lowering:
         if segment.start.values:  # With no gradients, the empty frame still ends the leaf there.
             gradients = [self._sum(index, pending.pop(index)) for index in segment.start.gradients]
             crossing.send(b, gradients)
+
+    def _recompute(self, block: Block) -> None:
+        """The backward calls will read these new values, so the first ones needn't be kept."""
+        for index in block.repeated:
+            first = self._values[index]
+            self.forward([index])
+            if index in block.kept:
+                self._values[index] = first
 
     def _pass_back(self, index: int, pending: dict[int, list[Gradient]]) -> None:
         """Turns a node's pending gradients into its inputs'."""

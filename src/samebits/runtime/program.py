@@ -19,8 +19,8 @@ from samebits.graph.cuts import Segment, whole
 from samebits.graph.graph import Graph, needed_nodes
 from samebits.runtime.lowering import Lowering
 from samebits.runtime.passes import ALL, Passes
-from samebits.runtime.passes.recompute import repeated
 from samebits.runtime.passes.scheduling import ONLY_SLOT, Slot, backward_begins, schedule
+from samebits.runtime.recomputed_blocks import recomputed_blocks
 from samebits.system import pages
 from samebits.tensor_parallel.collectives import bytes_to_a_peer
 
@@ -107,15 +107,15 @@ def _for_training(
     if segment.is_last:
         lowering.report_loss()
     lowering.b.call(backward_begins)
-    lowering.backward_through(segment, repeated(graph, segment, recompute))
+    lowering.backward_through(segment, recomputed_blocks(graph, segment, recompute))
     return lowering
 
 
 class Program:
     """One rank's forward and backward pass for micro-batches of `rows` rows.
 
-    `weights` are the whole working copies, which must stay where they are. `recompute` is the share
-    of the model's blocks that backward computes again.
+    `weights` are the whole working copies, which must stay where they are. `recompute` says how
+    much backward computes again, from 0 to 1: see `recomputed_blocks`.
 
     A pipeline stage runs only its `segment`. It has a program for each `slot`, all in one arena, so
     that several passes can be open at once.

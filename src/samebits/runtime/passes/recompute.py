@@ -1,16 +1,12 @@
 """Computes values again in the backward pass, so that they needn't be kept until then."""
 
-import re
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import replace
-from itertools import groupby
 
 from samebits.arithmetic import kernels
 from samebits.calls.builder import Call
 from samebits.calls.views import Buffer, View
-from samebits.graph.cuts import Segment
-from samebits.graph.graph import Graph
 
 # Backward keeps these kernels' inputs anyway, and they cost little beside the product that follows.
 _CHEAP = (kernels.norm, kernels.activation)
@@ -50,20 +46,3 @@ def cheap_results(calls: Sequence[Call]) -> list[Call]:
 
 def _writes(calls: Sequence[Call], x: View) -> bool:
     return any(view.writes and view.buffer is x.buffer for call in calls for view in call.views())
-
-
-def blocks_of(graph: Graph, inside: range) -> list[range]:
-    """What `layout.recompute` can repeat: these nodes, by the item of a module list they are in."""
-
-    def item(index: int) -> str | None:
-        found = re.match(r"(\w+\.)*?\d+\b", graph.nodes[index].layer)
-        return found and found[0]
-
-    runs = (list(run) for name, run in groupby(inside, item) if name)
-    return [range(run[0], run[-1] + 1) for run in runs]
-
-
-def repeated(graph: Graph, segment: Segment, share: float) -> dict[int, range]:
-    """For each node in that `share` of the blocks, from the first, the nodes of its block."""
-    blocks = blocks_of(graph, range(segment.start.node, segment.end.node)) if share else []
-    return {index: block for block in blocks[: round(share * len(blocks))] for index in block}
