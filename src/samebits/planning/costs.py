@@ -88,7 +88,7 @@ def _stage_bytes(
         copies=bytes_of_copies(held, spec.train.delay),
         split=copy_bytes([info for info in held if info.split]) / max(1, copy_bytes(held)),
         held_tables=overhead.HELD_BYTES_A_BLOCK * sum(map(blocks, held)),
-        accumulator=accumulator_bytes(stage.summed, tp),
+        accumulator=accumulator_bytes(spec.graph, stage.summed, tp),
         owned_copy=copy_bytes(owned),
         state=state_bytes(spec, owned) + summed_bytes(owned, summed_elsewhere),
         totals=summed_bytes([x for each in stages for x in each.summed if x.name in names]),

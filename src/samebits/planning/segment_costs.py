@@ -27,6 +27,7 @@ from samebits.runtime.program import activation_bytes
 from samebits.runtime.recomputed_blocks import Level, blocks_of, computed_twice, product_flops
 from samebits.spec import Spec
 from samebits.zero.all_gather import sent_bytes
+from samebits.zero.integer.memory import scratch_sizes
 from samebits.zero.sharded_optimizer import state_bytes
 from samebits.zero.working_copy import bytes_of_copies
 
@@ -89,8 +90,9 @@ class SegmentCosts:
             matrices = matrices_of(graph, info) if is_muon(spec, info) else []
             return len(matrices) and len(matrices) * newton_schulz.flops(matrices[0].shape)
 
+        scratch = scratch_sizes(graph, graph.parameters, 1)
         trained = total(lambda info: info.real_size * info.trainable)
-        largest = total(lambda info: info.real_size * info.trainable, np.maximum)
+        largest = total(lambda info: scratch[info.name] * info.trainable, np.maximum)
         in_matrices = total(lambda info: info.real_size * is_muon(spec, info))
         blocks = total(partial(block_count, graph))
         # These bytes are on each host, on each replica, and on all the owners together.

@@ -47,7 +47,7 @@ class HostMemory(ZeroMemory):
             super().__init__(spec, layout, host, weights)
             self.has_kept_weights = kept.take_over_copies(self.copies)
             if graph.integer_sums:
-                nbytes = accumulator_bytes(self.stage.summed, layout.tp)
+                nbytes = accumulator_bytes(graph, self.stage.summed, layout.tp)
                 spaces = kept.accumulators(len(ranks), nbytes)
                 buckets = len(self.buckets.buckets)
                 outboxes = keeps_leaves and spec.train.delay > 0 and not layout.on_one_host

@@ -8,6 +8,7 @@ from samebits.arithmetic import grouped, kernels
 from samebits.arithmetic.kernels import Array
 from samebits.arithmetic.oracle import Rounding
 from samebits.calls.gradients import Writer
+from samebits.calls.row_blocks import RowBlock, row_blocks, shorter_products
 from samebits.graph.graph import Graph
 from samebits.layout.layout import Layout
 from samebits.optim import quanta
@@ -114,10 +115,8 @@ class IntegerAccumulator:
     def _bind(self, name: str, writer: Writer, rounding: Rounding) -> list[Callable[[], object]]:
         """A product rounds its own result. Other gradients go through the scratch memory."""
         sums, gradient = self._sums.of[name], writer.gradient
-        if gradient.function is kernels.matmul and sums.ndim == 2:
-            options = {key: value for key, value in gradient.options.items() if key != "sums"}
-            left, right = gradient.args
-            return [kernels.matmul_rounded.bind(sums, left, right, rounding, **options)]
+        if sums.ndim == 2 and (blocks := row_blocks(gradient)):
+            return [call for block in blocks for call in _rounded(block, sums, rounding)]
         if gradient.function is grouped.weight_gradient:
             return [partial(grouped.add_weight_gradient, sums, rounding, *gradient.args)]
         rows = sums.reshape(len(sums), math.prod(sums.shape[1:]))
@@ -158,6 +157,16 @@ class IntegerAccumulator:
             self._read.wait(bucket, self._steps - 1)
 
 
+def _rounded(block: RowBlock, sums: Array, rounding: Rounding) -> list[Callable[[], object]]:
+    """The calls that add a block's product to its rows of the sums."""
+    rows, before, product = block
+    options = {key: value for key, value in product.options.items() if key != "sums"}
+    rounding = rounding._replace(flags=rounding.flags[rows], quanta=rounding.quanta[rows])
+    left, right = product.args
+    adding = kernels.matmul_rounded.bind(sums[rows], left, right, rounding, **options)
+    return [*(each.bind() for each in before), adding]
+
+
 class PeakFinder:
     """Takes one leaf's gradient, and keeps only each parameter's largest magnitude."""
 
@@ -167,12 +176,26 @@ class PeakFinder:
 
     def dense(self, use: int, writer: Writer) -> None:
         shape = self._sums.of[self._uses[use].parameter].shape
-        gradient = self._sums.scratch[: math.prod(shape)].reshape(shape)
-        writer(gradient, ())()
-        self._note(use, gradient)
+        if math.prod(shape) <= len(self._sums.scratch):
+            gradient = self._scratch(shape)
+            writer(gradient, ())()
+            self._note(use, gradient)
+            return
+        if not (blocks := row_blocks(writer.gradient)):
+            raise TypeError(f"the scratch is too small for {self._uses[use].parameter}'s gradient")
+        for block in blocks:
+            for each in block.before:
+                each.bind()()
+            for product in shorter_products(block.product, len(self._sums.scratch) // shape[1]):
+                gradient = self._scratch((len(product.args[0]), shape[1]))
+                product.bind(gradient)()
+                self._note(use, gradient)
 
     def sparse(self, use: int, rows: Array, values: Array) -> None:
         self._note(use, values)
+
+    def _scratch(self, shape: tuple[int, ...]) -> Array:
+        return self._sums.scratch[: math.prod(shape)].reshape(shape)
 
     def _note(self, use: int, gradient: Array) -> None:
         name = self._uses[use].parameter

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from samebits.arithmetic.kernels import Array
+from samebits.graph.graph import LINEAR, Graph
 from samebits.graph.nodes import ParameterInfo, padded_size
 from samebits.layout.layout import Layout
 from samebits.layout.stages import Stage
@@ -16,13 +17,40 @@ from samebits.zero.buckets import local_shape
 from samebits.zero.integer.progress import Progress
 
 _LINE = 16  # values in a cache line
+_SCRATCH_ROWS = 256
 _OUTBOX_SLACK = 1 << 20  # bytes, for the labels of a small model's parcels
 
 
-def accumulator_bytes(summed: Sequence[ParameterInfo], tp: int) -> int:
-    """One rank's: its sums, and room for one parameter's float32 gradient."""
-    sizes = [padded_size(math.prod(local_shape(info, tp)), _LINE) for info in summed]
-    return 4 * (sum(sizes) + max(sizes, default=0))
+def accumulator_bytes(graph: Graph, summed: Sequence[ParameterInfo], tp: int) -> int:
+    """One rank's: its sums, and scratch for a float32 gradient."""
+    sizes = [math.prod(local_shape(info, tp)) for info in summed]
+    scratch = max(scratch_sizes(graph, summed, tp).values(), default=0)
+    return 4 * sum(padded_size(size, _LINE) for size in (*sizes, scratch))
+
+
+def scratch_sizes(graph: Graph, infos: Sequence[ParameterInfo], tp: int) -> dict[str, int]:
+    """How many values of each one's gradient a rank must have room for at once.
+
+    A split linear layer's can be made some rows at a time, and an embedding's is sparse.
+    """
+    needed_whole, sizes = _read_by_other_operations(graph), {}
+    for info in infos:
+        rows, *rest = local_shape(info, tp)
+        if info.split and info.name not in needed_whole:
+            rows = min(rows, _SCRATCH_ROWS)
+        sizes[info.name] = rows * math.prod(rest)
+    return sizes
+
+
+def _read_by_other_operations(graph: Graph) -> set[str]:
+    """The parameters that are read otherwise than as a linear layer's or an embedding's matrix."""
+    return {
+        graph.nodes[source].name
+        for node in graph.nodes
+        for place, source in enumerate(node.inputs)
+        if graph.nodes[source].op == "parameter"
+        and not (place == 1 and node.op in (*LINEAR, "embedding"))
+    }
 
 
 class Sums:
