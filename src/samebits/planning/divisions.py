@@ -94,7 +94,7 @@ class Estimator:
         self.costs, self._spec, self._shape, self._hosts = costs, spec, shape, hosts
         self._recompute, self._overhead = recompute, Overhead(spec.graph, shape)
         self._core_flops = usual_core_flops(spec.graph)
-        self._scratch, self._slot, self._smallest_slot = costs.activations(shape.tp)
+        self._scratch, self._slot, self._smallest_slot, self._logits = costs.activations(shape.tp)
         self._savings = costs.savings(shape.tp)
         self._errors: dict[tuple[int, int], float] = {}  # by the number of stages, and the stage
         self._group = cache(self._sum_up)
@@ -204,11 +204,11 @@ class Estimator:
         room = (group.room - error - fixed) / group.replicas_there
         largest, smallest = self._slot_bytes(0.0), self._slot_bytes(1.0)
         possible = np.clip(np.floor((room + 1) / smallest), 1, needed)
-        to_save = (largest - room / possible) / np.maximum(largest - smallest, 1)
+        to_save = (largest - room / possible) / np.maximum(self._slot - self._smallest_slot, 1)
         share = np.interp(to_save, self._savings, LEVELS)
         if self._recompute is not None:
             share = np.full_like(share, self._recompute)
-        rungs = int(Level.ATTENTION) * self.costs.blocks
+        rungs = np.maximum(int(Level.ATTENTION) * self.costs.blocks, self._logits > 0)
         share = np.ceil(share * rungs) / np.maximum(rungs, 1)
         slot = self._slot_bytes(share)
         slots = np.clip(np.floor((room + 1) / slot), 1, most)
@@ -225,12 +225,14 @@ class Estimator:
 
     def _slot_bytes(self, recompute: Table | float) -> Table:
         saved: Table = np.asarray(np.interp(recompute, LEVELS, self._savings))
-        return self._slot - saved * (self._slot - self._smallest_slot) + self.costs.frames + 1
+        saved = saved * (self._slot - self._smallest_slot) + (recompute == 1) * self._logits
+        return self._slot - saved + self.costs.frames + 1
 
     def _busy(self, group: _Group, recompute: Table | float, at: _At) -> Table:
         """The seconds of a step for which a stage's cores have work, the network's included."""
         costs, leaves = self.costs, self._spec.graph.leaves
-        again = (COST_OF_RECOMPUTING - 1) * costs.repeated_work(recompute) * costs.block_flops[at]
+        twice = costs.repeated_work(recompute) * costs.block_flops[at]
+        again = (COST_OF_RECOMPUTING - 1) * (twice + (recompute == 1) * costs.output_flops[at])
         flops = leaves * (1 + costs.flops[at] + again) + COST_OF_MUON * costs.muon_flops[at]
         sent = leaves * costs.frames[at] + self._exchanged(group, at) * (1 - 1 / group.hosts)
         network = np.minimum(sent * CORE_SECONDS_A_BYTE * self._core_flops, _MOST_NETWORK * flops)

@@ -23,6 +23,7 @@ from samebits.optim.optimizer import is_muon
 from samebits.planning.costs import CODED_BYTES, MOST_LOGGED_BYTES
 from samebits.planning.overhead import HELD_BYTES_A_BLOCK, OWNED_BYTES_A_BLOCK, block_count
 from samebits.runtime.crossing import frame_bytes
+from samebits.runtime.passes.lean_logits import large_output_layers
 from samebits.runtime.program import activation_bytes
 from samebits.runtime.recomputed_blocks import Level, blocks_of, computed_twice, product_flops
 from samebits.spec import Spec
@@ -66,11 +67,15 @@ class SegmentCosts:
         self._first_blocks = found.between(found.start, self.cuts[:FIRST_CUTS][-1])
         self._block_flops = self._by_node(self._in_blocks, flops.__getitem__)
         self._block_ends = [block.stop for block in blocks]
-        twice = [flops[computed_twice(graph, self._whole, level)].sum() for level in LEVELS]
+        self._output_layers = large_output_layers(graph)
+        twice = [
+            self._block_flops[computed_twice(graph, self._whole, level)].sum() for level in LEVELS
+        ]
         self._work_by_level = np.array(twice) / max(self._block_flops.sum(), 1)
         # These are for one leaf.
         self.flops = self._table(flops)
         self.block_flops = self._table(self._block_flops)
+        self.output_flops = self._table(self._by_node(self._output_layers, flops.__getitem__))
         self.crossing = np.array([frame_bytes(graph, cut.values) for cut in self.cuts], float)
         self.frames: Table = self.crossing[:, None] + self.crossing[None, :]
         self.blocks = self._over_parts([(block, 1) for block in blocks])
@@ -122,8 +127,9 @@ class SegmentCosts:
             table = combine(table, combine.reduce(numbers) * (before[None, :] > before[:, None]))
         return table
 
-    def activations(self, tp: int) -> tuple[Table, Table, Table]:
-        """A replica's bytes of scratch, of a slot, and of a slot if all blocks are recomputed."""
+    def activations(self, tp: int) -> tuple[Table, Table, Table, Table]:
+        """A replica's bytes of scratch, of a slot, of a slot if all blocks are recomputed, and
+        those that recomputing the logits frees."""
         graph = self._graph
         most_scratch, kept = self._scratch_and_slot(tp, self._whole, 0)
         learning = [index for index in self._whole.learning if graph.types[index].batch]
@@ -137,7 +143,8 @@ class SegmentCosts:
         usual_scratch, _ = self._scratch_and_slot(tp, self._first_blocks, 1)
         has_largest = self._table((sizes == sizes.max()).astype(float)) > 0
         scratch = np.where(has_largest, most_scratch, usual_scratch).astype(float)
-        return scratch, slot, np.minimum(slot - saved + inputs, slot)
+        logits = self._table(self._by_node(self._output_layers, sizes.__getitem__))
+        return scratch, slot, np.minimum(slot - saved + inputs, slot), logits
 
     def savings(self, tp: int) -> Table:
         """For each of `LEVELS`, the part that it frees of what the highest does. They rise."""
@@ -153,7 +160,9 @@ class SegmentCosts:
     def as_if_alike(self, at: tuple[int, int], recompute: float) -> float:
         """A segment's `recompute`, with its blocks weighed by their work: a cut may halve one."""
         count = int(self.blocks[at])
-        level, higher = divmod(round(recompute * Level.ATTENTION * count), max(count, 1))
+        if not count:
+            return recompute
+        level, higher = divmod(round(recompute * Level.ATTENTION * count), count)
         start, end = (self.cuts[place].node for place in at)
         ends = [min(each, end) for each in self._block_ends if each > start]
         higher_flops = self._block_flops[start : ends[higher - 1]].sum() if higher else 0

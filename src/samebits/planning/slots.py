@@ -59,8 +59,8 @@ class _Fitting:
     ) -> None:
         self._costs, self._stage, self._before = costs, stage, before
         self._room = min(self._room_on(host, usable[host]) for host in stage.hosts)
-        # A rung takes one block up by one level.
-        self._rungs = Level.ATTENTION * len(blocks_of(costs.spec.graph, stage.segment))
+        # A rung takes one block up by one level. An output layer alone has one too.
+        self._rungs = Level.ATTENTION * len(blocks_of(costs.spec.graph, stage.segment)) or 1
 
     def best(self, recompute: bool | None, was: StageLayout | None) -> Stage:
         costs, stage = self._costs, self._stage
@@ -91,7 +91,7 @@ class _Fitting:
         return self._costs.replica_activations(stage, self._before) <= self._room
 
     def _with(self, rung: int, slots: int) -> Stage:
-        return self._stage._replace(slots=slots, recompute=rung / max(self._rungs, 1))
+        return self._stage._replace(slots=slots, recompute=rung / self._rungs)
 
 
 def _lowest(fits: Callable[[int], bool], guess: int, top: int) -> int:

@@ -33,7 +33,7 @@ from samebits.runtime import crossing
 from samebits.runtime.ops import LOWERINGS
 from samebits.runtime.passes import ALL, Passes, chunk_loss, penalties
 from samebits.runtime.passes.dead_calls import needed_calls
-from samebits.runtime.recomputed_blocks import Block
+from samebits.runtime.recomputed_blocks import Block, recomputed_blocks
 from samebits.tensor_parallel.collectives import all_gather
 from samebits.tensor_parallel.linear import split_product, tree_of_products
 
@@ -47,12 +47,14 @@ class Lowering:
         training: bool = False,
         decoding: Decoding | None = None,
         passes: Passes = ALL,
+        recompute: float = 0,
     ) -> None:
         graph.check_degree(rank.tp_size)
         leaf_rows = 1 if decoding else graph.leaf_rows
         if rows <= 0 or rows % leaf_rows:
             raise Refused(f"{rows} rows are not whole leaves of train.leaf_rows = {leaf_rows}.")
         self.graph = graph
+        self._recompute = recompute
         self._nodes = graph.decoded_nodes if decoding else graph.nodes
         self.b = Builder(
             leaves=rows // leaf_rows,
@@ -134,7 +136,9 @@ class Lowering:
         types = [self.graph.types[i] for i in node.inputs]
         site = Site(index, node, kind, types, inputs, self.graph.layer_format(index))
         with b.in_common(self._is_unsplit(index, *node.inputs)):
-            chunked = b.passes.chunk_loss and chunk_loss.lower(b, self.graph, site, self._values)
+            chunked = b.passes.chunk_loss and chunk_loss.lower(
+                b, self.graph, site, self._values, self._backwards, self._recompute
+            )
             value, self._backwards[index] = chunked or LOWERINGS[node.op](b, site)
         return value
 
@@ -154,20 +158,21 @@ class Lowering:
         b.call(kernels.convert, widened.written, b.weights[name])
         return widened
 
-    def backward_through(self, segment: Segment, blocks: Sequence[Block]) -> None:
+    def backward_through(self, segment: Segment) -> None:
         """From the gradients that the next stage sent, to those that the stage before needs.
 
-        Each of the `blocks` is recomputed just before its first backward call.
+        A block is recomputed just before its first backward call.
         """
         b, graph, pending = self.b, self.graph, self._pending
         for index, gradient in self._receive(segment.end.gradients).items():
             pending[index].append(gradient)
+        blocks = recomputed_blocks(graph, segment, self._recompute)
         use, waiting = segment.uses.start, [block for block in blocks if block.repeated]
         for index in segment.learning:
             if index == graph.loss:
                 pending[index].append(b.filled(b.shape(graph.types[index]), 1.0))
             while waiting and index <= waiting[-1].repeated[-1]:
-                self._recompute(waiting.pop())
+                self._repeat(waiting.pop())
             penalty = self._penalties.get(index)
             if graph.nodes[index].op == "parameter":
                 if penalty:
@@ -183,7 +188,7 @@ class Lowering:
             gradients = [self._sum(index, pending.pop(index)) for index in segment.start.gradients]
             crossing.send(b, gradients)
 
-    def _recompute(self, block: Block) -> None:
+    def _repeat(self, block: Block) -> None:
         """The backward calls will read these new values, so the first ones needn't be kept."""
         for index in block.repeated:
             first = self._values[index]

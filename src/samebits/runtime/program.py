@@ -20,7 +20,6 @@ from samebits.graph.graph import Graph, needed_nodes
 from samebits.runtime.lowering import Lowering
 from samebits.runtime.passes import ALL, Passes
 from samebits.runtime.passes.scheduling import ONLY_SLOT, Slot, backward_begins, schedule
-from samebits.runtime.recomputed_blocks import recomputed_blocks
 from samebits.system import pages
 from samebits.tensor_parallel.collectives import bytes_to_a_peer
 
@@ -102,12 +101,12 @@ def _for_training(
     segment: Segment | None = None,
 ) -> Lowering:
     segment = segment or whole(graph)
-    lowering = Lowering(graph, rows, rank, training=True, passes=passes)
+    lowering = Lowering(graph, rows, rank, training=True, passes=passes, recompute=recompute)
     lowering.forward_through(segment)
     if segment.is_last:
         lowering.report_loss()
     lowering.b.call(backward_begins)
-    lowering.backward_through(segment, recomputed_blocks(graph, segment, recompute))
+    lowering.backward_through(segment)
     return lowering
 
 

@@ -2,7 +2,8 @@
 
 A block is one item of a module list, such as a transformer's layer. One number from 0 to 1,
 `recompute`, gives every block a `Level`. As it rises, the blocks go up a level in turn, so what
-costs least for each byte goes first. See journal/selective-recomputation.md.
+costs least for each byte goes first. At 1, a large output layer's logits are recomputed too.
+See journal/selective-recomputation.md.
 """
 
 import re
@@ -13,6 +14,7 @@ from typing import NamedTuple
 from samebits.graph import ops
 from samebits.graph.cuts import Segment
 from samebits.graph.graph import Graph
+from samebits.runtime.passes.lean_logits import large_output_layers
 
 # A product counts as cheap if an element of its result takes less than this part of the arithmetic
 # that is usual in its block. A low-rank adapter's does, and so does a recurrence's.
@@ -74,6 +76,9 @@ def computed_twice(graph: Graph, segment: Segment, recompute: float) -> list[int
                 found.append(index)
             if is_needed or graph.nodes[index].op not in _BACKWARD_READS_NO_INPUT:
                 read.update(graph.nodes[index].inputs)
+    if recompute == 1:
+        layers = (x for x in large_output_layers(graph) if x in segment.nodes)
+        found += (x for x in layers if graph.types[graph.nodes[x].inputs[1]].learns)
     return found
 
 

@@ -58,6 +58,9 @@ class SoftmaxRows:
         self.b.call(kernels.cross_entropy, losses.written, factors.written, self.stats, weights)
         return self.b.own(factors, 0) if self.split else factors
 
-    def differentiate(self, dlogits: View, losses: View, weights: View) -> None:
-        inputs = self.exps, self.finish(losses, weights), self.targets, weights, self.first
+    def differentiate(self, dlogits: View, losses: View, weights: View) -> View:
+        """As `finish`, and writes the logits' gradient too."""
+        factors = self.finish(losses, weights)
+        inputs = self.exps, factors, self.targets, weights, self.first
         self.b.call(kernels.cross_entropy_backward, dlogits.result, *inputs)
+        return factors

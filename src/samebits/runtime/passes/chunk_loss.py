@@ -11,9 +11,10 @@ import numpy as np
 from samebits.arithmetic import kernels
 from samebits.arithmetic.precision import Format
 from samebits.calls.builder import Builder, Call
-from samebits.calls.site import Lowered, Site
+from samebits.calls.site import Backward, Lowered, Site
 from samebits.calls.views import View
 from samebits.graph.graph import Graph, needed_nodes
+from samebits.runtime.passes import lean_logits
 from samebits.tensor_parallel.cross_entropy import SoftmaxRows, checked_targets
 
 # With fewer rows in a chunk, packing the weight again for each one starts to cost time.
@@ -23,8 +24,18 @@ _CHUNK_LOGITS = 1 << 21
 _Rows = tuple[int, int, int]  # the arguments of `View.cut`
 
 
-def lower(b: Builder, graph: Graph, site: Site, values: Mapping[int, View]) -> Lowered | None:
-    """None unless `site` is the loss of a linear layer's logits. That layer's call is left dead."""
+def lower(
+    b: Builder,
+    graph: Graph,
+    site: Site,
+    values: Mapping[int, View],
+    backwards: dict[int, Backward | None],
+    recompute: float,
+) -> Lowered | None:
+    """None unless `site` is the loss of a linear layer's logits. That layer's call is left dead.
+
+    A layer that `lean_logits` takes over gets a new entry in `backwards`.
+    """
     if site.node.op != "cross_entropy" or b.decoding:
         return None
     if sum(node.inputs.count(site.node.inputs[0]) for node in graph.nodes) > 1:
@@ -39,10 +50,17 @@ def lower(b: Builder, graph: Graph, site: Site, values: Mapping[int, View]) -> L
     logits = product.args[0]
     targets, losses, mask = checked_targets(b, site), b.new(logits.shape[:1]), mask.reshape(-1)
     dlogits = b.new(logits.shape)
-    in_place = dlogits if b.precision.linear is Format.FP32 else None
-    for rows, chunk in _chunks(b, product, in_place):
+    in_place, lean = dlogits if b.precision.linear is Format.FP32 else None, None
+    if (layer := lean_logits.layer_of(graph, logits, values, recompute)) is not None:
+        label, classes = f"{site.label}.backward", site.types[0].shape[-1]
+        lean = lean_logits.LeanOutputLayer(b, label, product, classes, targets, mask)
+        backwards[layer] = lean.gradients
+    for rows, chunk in _chunks(b, product, None if lean else in_place):
         softmax = SoftmaxRows(b, site, chunk, targets.cut(*rows))
-        softmax.differentiate(dlogits.cut(*rows), losses.cut(*rows), mask.cut(*rows))
+        gradient = b.new(chunk.shape) if lean else dlogits.cut(*rows)
+        factors = softmax.differentiate(gradient, losses.cut(*rows), mask.cut(*rows))
+        if lean:
+            lean.take(rows[1], gradient, softmax, factors)
     return losses.reshape(*shape[:-1]), lambda _: [dlogits.reshape(*shape), None]
 
 
