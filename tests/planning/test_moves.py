@@ -62,7 +62,8 @@ def test_joiners_fill_the_stages_that_lost_hosts():
 
 
 def test_hosts_move_only_if_that_repays_before_the_next_change():
-    moves = [resized(lost=[17, 18], seconds=seconds)[1] for seconds in (0, 30, 3600)]
+    # The loss is in one of the largest stages. In a smaller one, no move would gain enough.
+    moves = [resized(lost=[33, 34], seconds=seconds)[1] for seconds in (0, 30, 3600)]
     assert moves[:2] == [0, 0] and moves[2] > 0
 
 
