@@ -73,6 +73,23 @@ def test_held_out_losses_are_those_of_whole_rows():
     assert programs > 1
 
 
+def test_the_balancer_is_told_seconds_for_rows_of_equal_cost():
+    model, data = chats(256)
+    job = job_of(model, data, batch=4)
+
+    def work(worker):
+        batch, told = worker.job.batch, []
+        mask = np.arange(256) < (16, 256)[worker.rank]
+        worker.job.batch = lambda step, leaves: {**batch(step, leaves), "mask": mask[None]}
+        if balancer := worker.compute._rebalancing.balancer:
+            balancer.observe = lambda compute, *_: told.append(compute)
+        return worker.step(1).record.compute, told
+
+    layout = layout_of([1, 1], micro_batch=1, stack_levels=3)
+    (real, (told,)), _ = harness.on_workers(job, layout, work)
+    assert told[0] / told[1] > 16 * real[0] / real[1]
+
+
 def test_pipeline_stages_compute_the_padding():
     job = job_of(*chats(64, layers=2), batch=4, gradients="integer")
     run, extents = run_and_extents(job, harness.staged(job, [1, 1], [[0], [1]]))

@@ -40,12 +40,14 @@ class Balancing(msgspec.Struct, frozen=True, array_like=True):
     paces: dict[int, float] = {}
     byte: float = 0.0
     subtrees: tuple[tuple[Span, ...], ...] = ()
+    whole_rows: dict[int, float] = {}  # each host's `compute`, had it left out no padding
 
     @staticmethod
     def merge(parts: Sequence["Balancing"]) -> "Balancing":
         held = sum(part.held[0] for part in parts), sum(part.held[1] for part in parts)
         paces = {host: pace for part in parts for host, pace in part.paces.items()}
-        return Balancing(held, paces, max(part.byte for part in parts))
+        whole_rows = _largest(part.whole_rows for part in parts)
+        return Balancing(held, paces, max(part.byte for part in parts), whole_rows=whole_rows)
 
 
 class Totals(msgspec.Struct, frozen=True, array_like=True):

@@ -12,7 +12,7 @@ from samebits.system import shared
 from samebits.training.compute.rebalancing import Rebalancing
 from samebits.training.compute.replica import Replica
 from samebits.training.host_memory import HostMemory
-from samebits.training.totals import Totals, TotalsAllReduce, in_decimal
+from samebits.training.totals import Balancing, Totals, TotalsAllReduce, in_decimal
 from samebits.transport.mesh import Mesh
 from samebits.zero.sharded_optimizer import ShardedOptimizer
 from samebits.zero.tree.accumulator import GradientAccumulator
@@ -65,12 +65,15 @@ class AssignedCompute:
         for each in self._micro_batches:
             replica.program(step, each.leaves.size)  # made before the clock starts
         replica.clock.restart()
-        results = []
+        results, work = [], 0.0
         for each in self._micro_batches:
             program = replica.forward(step, each.leaves)
+            work += each.leaves.size * replica.share_computed[program]
             gradients = accumulator.for_micro_batch(each)
             results.append(replica.backward(program, step, each.leaves, gradients))
-        return replica.finish(step, results)
+        part, leaves = replica.finish(step, results), sum(each.leaves.size for each in results)
+        whole_rows = {host: seconds * leaves / work for host, seconds in part.compute.items()}
+        return replace(part, balancing=Balancing(whole_rows=whole_rows))
 
     def reduce(self, step: int, part: Totals) -> Totals:
         squares = shared.result_of(self._reducing) if self._reducing else self._reduce(step)

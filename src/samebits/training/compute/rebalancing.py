@@ -44,7 +44,7 @@ class Rebalancing:
     def step(self, part: Totals, leaves: int) -> Totals:
         before, self._held = self._held, self._mesh.held
         held = self._held[0] - before[0], self._held[1] - before[1]
-        part = replace(part, balancing=Balancing(held))
+        part = replace(part, balancing=replace(part.balancing, held=held))
         total = self._totals.all_reduce(part, partial(self._after_step, leaves))
         if self._speaks and (told := total.balancing).paces:
             self._memory.speeds[:] = told.paces[self._memory.host] * self._layout.tp, told.byte
@@ -66,7 +66,7 @@ class Rebalancing:
             (nbytes, seconds), ranks = total.balancing.held, max(self._layout.ranks)
             byte = seconds / nbytes / ranks if nbytes else 0.0  # a host's ranks share its link
             with self._mesh.timeline.span("balance"):
-                self.balancer.observe(total.compute, total.seconds, byte)
+                self.balancer.observe(_for_average_rows(total), total.seconds, byte)
                 if leaves != self._leaves:
                     known = self.balancer.speeds() or Speeds((), 0.0)
                     self._begin(leaves, dict(enumerate(known.paces)), known.byte)
@@ -82,3 +82,12 @@ class Rebalancing:
             self._told = self.balancer.assignment.subtrees
             answer = replace(answer, subtrees=self._told)
         return replace(total, balancing=answer)
+
+
+def _for_average_rows(total: Totals) -> Mapping[int, float]:
+    """Each host's seconds for rows of the step's mean cost, so that long rows don't look slow."""
+    whole = total.balancing.whole_rows
+    if not any(whole.values()):
+        return total.compute
+    scale = sum(total.compute.values()) / sum(whole.values())
+    return {host: seconds * scale for host, seconds in whole.items()}

@@ -68,6 +68,7 @@ class Replica:
         seen_by_all = memory.arenas[mesh.rank]
         self._arena = seen_by_all if self._steals else private_arena(len(seen_by_all))
         self._programs: dict[tuple[int, int, int, Extent | None], Program] = {}
+        self.share_computed: dict[Program, float] = {}  # of the products of whole rows
         # A pipeline stage can't check the other stages' weights, so it computes all padding.
         found = None if len(layout.stages) > 1 else skippable(job.spec.graph)
         self._extents = Extents(job.spec.graph, found) if found else None
@@ -87,8 +88,9 @@ class Replica:
         spec, turn, stage = self._job.spec, self._memory.turn_of(step), self._memory.stage
         if (key := (turn, leaves, slot, extent)) not in self._programs:
             with self.clock.paused("lower"):
+                graph = self._graph_for(extent)
                 self._programs[key] = Program(
-                    self._graph_for(extent),
+                    graph,
                     leaves * spec.graph.leaf_rows,
                     self.group,
                     self._memory.copies[turn].weights,
@@ -98,6 +100,8 @@ class Replica:
                     segment=None if extent else stage.segment,
                     slot=Slot(slot, stage.slots),
                 )
+            share = (graph.flops + 1) / (spec.graph.flops + 1)  # A model may have no products.
+            self.share_computed[self._programs[key]] = share
             if self._steals:
                 with self._span("first touch"):
                     shared.will_use(self._arena[: self._programs[key].arena_bytes])

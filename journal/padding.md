@@ -1,0 +1,56 @@
+# Leaving out padding
+
+A step whose rows were 90% padding took as long as a packed one: 4.22 s against 4.33 in release 0.4.0. The goal was 70% of a packed
+batch's tokens a second. [The reference page](../docs/reference/padding.md) has the rules and the argument.
+
+## A new name, or no bit changed
+
+| Option | Result |
+|---|---|
+| A name in the spec that cuts each leaf at its last target | Not built. It would cover hybrids, int8 experts and stages, but no default or stored run would gain. |
+| Skip, and take the padding to be finite | Rejected. A step that fails only in its padding would then depend on the micro-batch. |
+| Trace the model again at each length | Rejected. A stored run has only its graph, and a model's code may read the length. |
+| Rewrite the stored graph, and prove the padding finite | Chosen. |
+
+I expected int8's blocks to be the hard part. They only round a length up to 128. The hard part was `0 * infinity`: nobody can see that
+a value is finite without computing it. But every norm resets the bound on magnitudes, so a limit on the weights is enough. It comes to
+1,024 for Llamas of 2B and 10B. A rank checks 9.8 GB of weights a second, and a TP group shares the work. I didn't look at how
+large published models' weights are. One beyond the limit silently gets whole rows.
+
+Nodes of the data alone keep their length, and are sliced where they are read. So the label shifts, masks and rotary tables of imports
+needed no rule. Dropout's counters were the only change to a lowering. The reference computes everything, and is the oracle.
+
+## Each lever by itself
+
+Seconds a step, with 0.4.0 and the new code in turn, and equal digests. The machine's load was 50 to 130, and equal runs differed by a quarter.
+[benchmarks.md](../docs/benchmarks.md#padding) has the commands. The lengths and thresholds were chosen before any of these runs.
+
+| Rows | Lever | bf16, tree, 3 ranks | int8, integer sums, TP 2 |
+|---|---|---|---|
+| packed, with a mask | none | 4.33 to 4.28; 5.68 to 4.96 | 6.12 to 6.48 |
+| 90% padding | the row's end | 4.22 to 0.63; 5.14 to 0.60 | 7.09 to 0.95 |
+| 80% prompt | the output layer | 4.14 to 3.60 | 7.62 to 4.99 |
+| log-normal lengths | both | 4.25 to 1.23 | 7.24 to 1.93 |
+
+So 90% padding reached 70% and 87% of the packed rate in bf16, the second against a slow packed run, and 68% in int8. The goal is met
+barely or not at all. A tenth of a row is rounded up to an eighth, which alone costs a fifth. More lengths would mend that, at 0.3 to
+0.9 s and 5 MiB for each program of a model with 32 to 40 layers. A packed pass pays 45 to 100 µs to look at its mask, and a model with no mask nothing.
+No real chats were at hand, so the log-normal lengths stand in for them.
+
+Gathering only the targets' logits would also serve chats with many turns. It wasn't built: the losses would have to return to their
+places for the row sum, which hides the loss from the pass that chunks it.
+
+## Balance
+
+On log-normal rows, three hosts of one rank took 2.97 s a step with the tree, and 1.52 with integer sums. Three ranks on one host, which steal work, took 1.16.
+The tree's balancer took long rows for slow hosts, and gave equal hosts 6, 4 and 2 rows, and later 2, 3 and 7. It now gets each host's seconds for rows of
+the step's mean cost, by the programs' products. Seven of eight steps then had 4 rows on each host, against one of eight. The rate went from 1,445 and 1,649 tokens a
+second to 1,877, which is within the noise.
+
+## Open
+
+- **Assigning by length.** A step still waits for the host with the longest rows. Claims go in row order, not longest first, and a claim's pace isn't corrected for length.
+- **Stages.** Before any stage shortens a pass, all stages' weights must be known to be within the limit. Owners could check what they write, and all-reduce that before
+  the step is allowed. Frames would need a length. Kept leaves hash their frames, so a leaf must get the same length in every generation, even where a host reads its kept copy early.
+- **Hybrids and int8 experts.** The delta rule's state has no bound from magnitudes alone, and int8 experts really change bits. Both want the name in the spec.
+- **`plan`** doesn't count the programs' memory, and nothing tells a user that a run computes whole rows.
