@@ -62,8 +62,7 @@ mending that alone took 18 hosts from 60% to 53%. We haven't explained the other
 
 ## What remains
 
-- On 16 hosts with AdamW, memory sets the cuts, and on real ones the mean stage computed for 0.72 of the slowest's time. Two savings are untried: the accumulator's scratch, which is counted at 2 GiB for
-  an embedding that never uses it, and an owner's float32 gradient, 4 bytes a parameter that could lie over its integer total.
+- On 16 hosts with AdamW, memory sets the cuts, and on real ones the mean stage computed for 0.72 of the slowest's time. [Later savings](selective-recomputation.md) hardly changed that job.
 - A stage's hosts own equal parts for each rank, so a host with little memory limits its stage, or stays idle.
 - Cuts don't know the hosts' measured speeds.
 - A rank that is killed makes the hosts move round, and so gives many of them other stages.

@@ -11,6 +11,7 @@ from samebits.runtime.passes import chunk_loss, lean_logits
 from samebits.runtime.program import activation_bytes
 from tests.nn import harness
 from tests.reference import plain
+from tests.runtime import test_padding
 from tests.runtime.test_segments import LEAVES, in_segments
 from tests.tensor_parallel.test_barriers import model_of, races
 from tests.training import harness as training
@@ -56,6 +57,14 @@ def test_every_cut_keeps_the_bits():
     expected = in_segments(graph, weights, batch, [], 2)
     for cut in Cuts(graph).legal:
         assert in_segments(graph, weights, batch, [cut], 2, 1) == expected
+
+
+@pytest.mark.usefixtures("every_layer_is_large")
+@pytest.mark.parametrize("recompute", [0.5, 1])
+def test_rows_without_their_padding_and_prompts_keep_the_bits(recompute):
+    batch = test_padding.chats(512, [100, 60], prompt=0.7)
+    graph = harness.trace(test_padding.llama(), batch, precision="bf16")
+    test_padding.assert_same_bits(graph, batch, 2, recompute=recompute)
 
 
 @pytest.mark.parametrize("recompute", [False, True])
