@@ -6,6 +6,7 @@ import click
 
 CONFIG = click.Path(exists=True, dir_okay=False, path_type=Path)
 PRECISION = click.Choice(["fp32", "bf16", "int8"])
+WARM_UP = 2  # steps that are not timed
 
 cores = click.option("--cores", type=click.IntRange(min=1), help="[default: all]")
 precision = click.option("--precision", type=PRECISION, default="fp32")
@@ -22,6 +23,6 @@ setups = click.option(
     help="For PyTorch, such as 'compile=none allocator=tcmalloc'. Repeat it to compare several.",
 )
 steps = click.option(
-    "--steps", type=click.IntRange(min=2), default=4, help="Of a run. The first is not counted."
+    "--steps", type=click.IntRange(min=WARM_UP + 1), default=5, help="Of a run, with its warm-up."
 )
 repeats = click.option("--repeats", type=click.IntRange(min=1), default=3, help="Runs of a side.")

@@ -13,6 +13,7 @@ import click
 import msgspec
 
 import samebits
+from benchmarks import options
 from benchmarks.peer.setup import Setup
 
 # The update does all its work, and no token comes to choose other experts.
@@ -71,10 +72,10 @@ def named_runs(
 
 
 def alternate(sides: Mapping[str, Run], repeats: int, tokens: int) -> None:
-    """Run the sides in turn, and print their rates. A run's first step is not counted."""
+    """Run the sides in turn, and print their rates. A run's warm-up is not counted."""
     runs: dict[str, list[StepTime]] = {name: [] for name in sides}
     for name in list(sides) * repeats:
-        _, *steps = sides[name]()
+        steps = sides[name]()[options.WARM_UP :]
         run = StepTime(*map(statistics.median, zip(*steps, strict=True)))
         runs[name].append(run)
         click.echo(f"{name}: {run.passes:.2f} s of a step of {run.whole:.2f}", err=True)

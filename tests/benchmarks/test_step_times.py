@@ -36,12 +36,12 @@ def test_the_sides_of_the_experts_differ_only_by_the_shared_experts_gate():
     assert theirs == size_here(Llama(config)) + config.dim
 
 
-def test_sides_alternate_and_a_first_step_is_not_counted(capsys):
+def test_sides_alternate_and_the_warm_up_is_not_counted(capsys):
     order = []
 
     def run(name, seconds):
         order.append(name)
-        return [StepTime(99, 99), StepTime(seconds, seconds + 1)]
+        return [StepTime(99, 99), StepTime(99, 99), StepTime(seconds, seconds + 1)]
 
     step_times.alternate({"slow": lambda: run("slow", 4), "fast": lambda: run("fast", 1)}, 2, 100)
     assert order == ["slow", "fast", "slow", "fast"]
@@ -52,7 +52,7 @@ def test_sides_alternate_and_a_first_step_is_not_counted(capsys):
 def test_both_sides_of_the_experts_run():
     needs.module("torch")
     needs.module("transformers")
-    sizes = "--ranks 1 --count 8 --dim 32 --seq 16 --rows 1 --steps 2 --repeats 1"
+    sizes = "--ranks 1 --count 8 --dim 32 --seq 16 --rows 1 --steps 3 --repeats 1"
     words = ["pytorch", "experts", *sizes.split(), "--setup", "compile=none blas=stock"]
     result = CliRunner().invoke(experts.main, words, catch_exceptions=False)
     *_, theirs, ours = result.stdout.splitlines()
