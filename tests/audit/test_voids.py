@@ -75,7 +75,8 @@ def test_nothing_loads_a_voided_checkpoint(log, job, tmp_path, collected):
             read()
     assert samebits.fork(run, job, tmp_path / "fork")[0].step == 4
     found = samebits.verify(run)
-    assert found.ok and found.checkpoints == (2, 4)
+    assert found.problems == () and found.checkpoints == (2, 4)
+    assert found.unproven == ("host b-1 computes wrongly, and nothing has checked step 5 since.",)
     assert found.notes == (
         "Blame b. Steps 6 to 12 are voided. The files of 4 kept checkpoints are set aside.",
     )

@@ -97,7 +97,9 @@ def test_a_host_has_only_its_own_stages_weights_and_sums():
         ends = [{"embed.weight"}, set(), {"embed.weight", "norm.weight"}][stage]
         assert held == summed == block | ends
         assert owned == held - ({"embed.weight"} if stage else set())
-        assert nbytes == 2 * sum(info.copy_bytes for info in graph.parameters if info.name in held)
+        infos = [info for info in graph.parameters if info.name in held]
+        quanta = 4 * sum(info.shape[0] for info in infos)
+        assert nbytes == 2 * (sum(info.copy_bytes for info in infos) + quanta)
 
 
 @pytest.mark.parametrize("recipe", ["adamw", "delay"])
