@@ -2,6 +2,7 @@
 
 import pytest
 
+from samebits.cluster.protocol.requests import CollectGarbage
 from samebits.config import Checkpoints, Cluster
 from samebits.store import RunLog, Steps
 from tests.cluster.simulation.chains import SummingRanks, with_sums
@@ -157,6 +158,16 @@ def test_a_leaver_works_on_through_a_stated_notice_and_takes_later_ones_along(ro
     assert 75 < until_next_generation(world) < 100
     assert len(last_hosts(world)) == 4 and not redone(world)
     assert [host.result.reason for host in leavers] == ["stopped"] * 2
+
+
+def test_a_leaving_leader_hands_over_without_waiting_for_slow_deletions():
+    world = fleet(2)
+    leader, deletions = world.leader, []
+    perform = leader._perform
+    leader._perform = lambda r: deletions.append(r) if isinstance(r, CollectGarbage) else perform(r)
+    assert world.run(200, lambda: deletions)
+    leader.terminate()
+    assert until_next_generation(world) < 5
 
 
 def test_a_job_that_is_stopped_whole_finishes_its_step_and_no_other():

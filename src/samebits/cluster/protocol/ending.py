@@ -46,7 +46,7 @@ class Ending:
             for name, outcome in going.items():
                 self._membership.dismiss(name, outcome)
         elif len(going) < len(self._membership.members):
-            self.leave(going)
+            self.leave(going, hands_over=True)
         elif mine.reason == "finished":
             self._close(log.Ended(self._log.state.generation, "finished"), going)
         else:
@@ -59,10 +59,12 @@ class Ending:
         entry = log.Ended(state.generation, "failed", failure.text, failure.exit_code, differed)
         self._close(entry, going)
 
-    def leave(self, going: Mapping[str, m.Result]) -> None:
+    def leave(self, going: Mapping[str, m.Result], hands_over: bool = False) -> None:
+        """A leader that `hands_over` a job leaves its unfinished deletions to the next one."""
         self.result = going[self._context.name]
         self._dismissed = going.keys() & self._membership.members.keys() - {self._context.name}
-        self._leave_at = self._context.now + self._context.timeout
+        context = self._context
+        self._leave_at = context.now + (context.beat if hands_over else context.timeout)
         for name in sorted(self._dismissed):
             self._membership.tell(name, m.Dismiss.of(going[name]))
         self.linger()
