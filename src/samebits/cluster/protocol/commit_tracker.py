@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.time_kept import STEPS_TIMED, TimeKept
 from samebits.errors import Diverged
 from samebits.results.digest import finish
 from samebits.results.held_out import is_due
@@ -22,7 +23,6 @@ from samebits.store.snapshot import SHARDS_A_JOB
 
 RUN_AHEAD = 256  # steps that ranks may be ahead of the log
 COSTS_KEPT = 3  # The cheapest recent save counts, since a pause makes any one look slow.
-STEPS_TIMED = 15  # Their median counts, for the same reason.
 WRITES_ASSUMED = 500  # A young run is taken to have lasted this long: ten writes between saves.
 
 SaveCost = tuple[float, float]  # seconds of writing, and of stalled training
@@ -42,6 +42,7 @@ class History(NamedTuple):
     times: Times = Times()
     steps: int = 0
     has_held_out: bool = False
+    calm_costs: deque[float] | None = None  # as in `TimeKept`
 
 
 class CommitTracker:
@@ -68,7 +69,9 @@ class CommitTracker:
         self.interval = plan.saving.seconds or SHORTEST_INTERVAL
         self._logged = history.logged
         self._has_held_out = history.has_held_out
-        self._times, self._length, self._began = history.times, history.steps, now
+        self._length, self._began = history.steps, now
+        calm_costs = deque(maxlen=STEPS_TIMED) if history.calm_costs is None else history.calm_costs
+        self.time_kept = TimeKept(history.times, len(self.workers), calm_costs)
         self._passed = Passed(0)  # with `steps`
         self._cleared, self._turns = 0, plan.turns
         self._costs = history.costs
@@ -144,8 +147,8 @@ class CommitTracker:
                 self.loaded.add(host)
                 self._loadings += [report.loading] if report.loading else []
                 self.saved_at = now
-                if self.ready and self._times != Times():  # The first start is not a loss.
-                    self._times = self._times.plus(starting=now - self._began)
+                if self.ready:
+                    self.time_kept.on_ready(now - self._began)
             case m.Written() if self.is_saving:
                 self._on_written(host, report, now)
             case m.Stepped():
@@ -213,7 +216,7 @@ class CommitTracker:
         self.saving_since = now if self._written else None
         self.digests = {s: digest for s, digest in self.digests.items() if s > self.saved}
         write, stall = max(part.seconds for part in parts), max(part.stall for part in parts)
-        self._times = self._times.plus(saving=stall, kept=-stall)
+        self.time_kept.on_save(stall)
         self._costs.append((write, stall))
         del self._costs[:-COSTS_KEPT]
         if len(self._costs) > 1:  # One alone may have been paused, so the second follows at once.
@@ -243,9 +246,10 @@ class CommitTracker:
         usual = median_low(self._step_seconds)
         stalled = max(record.seconds - usual, 0.0) if self.stalls > self._stalls_timed else 0.0
         self._stalls_timed = self.stalls
-        self._times = self._times.plus(kept=record.seconds - stalled, waiting=stalled)
+        self.time_kept.on_step(record.seconds, stalled, self.is_scored(record.step))
+        times = self.time_kept.times
         left = max(self._length - record.step, 0) * usual
-        return replace(self._times, left=round(left / (self._times.shares().get("kept") or 1), 3))
+        return replace(times, left=round(left / (times.shares().get("kept") or 1), 3))
 
     def _complete(self, parts: dict[str, m.Stepped]) -> None:
         words = np.frombuffer(b"".join(part.partial_digest for part in parts.values()), np.uint16)

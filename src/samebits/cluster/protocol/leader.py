@@ -4,6 +4,7 @@ Messages only update what the leader knows. `advance` looks at that and takes th
 is announced until it is in the log.
 """
 
+from collections import deque
 from functools import partial
 
 from msgspec.structs import replace
@@ -23,6 +24,7 @@ from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.monitor import GenerationMonitor
 from samebits.cluster.protocol.referee import Referee
 from samebits.cluster.protocol.search import Recheck
+from samebits.cluster.protocol.time_kept import STEPS_TIMED
 from samebits.results.record import StepRecord
 from samebits.results.times import Times
 from samebits.store import entries as log
@@ -65,6 +67,7 @@ class Leader:
         self._gatherer.cause, self._gatherer.yielded = cause, yielded
         self._committer: Committer | None = None  # of the generation, until it has been reviewed
         self._save_costs: list[SaveCost] = []
+        self._calm_costs: deque[float] = deque(maxlen=STEPS_TIMED)
         self._steps_down = False
         self._fruitless = 0
         self._has_begun = False
@@ -279,7 +282,17 @@ class Leader:
             return
         streaks = self._log.state.current.streaks if self._log.state.current else ()
         setup = self._setup
-        history = History(logged, self._save_costs, streaks, times, setup.steps, setup.has_held_out)
+        if any(each.after == plan.step for each in plan.amendments):  # Its steps may cost more.
+            self._calm_costs.clear()
+        history = History(
+            logged,
+            self._save_costs,
+            streaks,
+            times,
+            setup.steps,
+            setup.has_held_out,
+            self._calm_costs,
+        )
         tracker = CommitTracker(plan, history, self._context.now)
         if recheck:
             tracker = self._referee.tracker_for(recheck, plan, history)

@@ -30,6 +30,7 @@ class GenerationMonitor:
         self._policy = policy
         self.tracker = tracker
         self.running = True
+        self._planned = {host.name for host in tracker.plan.hosts}
         policy.restarts.on_begin(context.now)
         self._cause = f"some hosts were to train only until step {tracker.plan.until}"
         self._own_trouble: m.Trouble | None = None
@@ -66,6 +67,7 @@ class GenerationMonitor:
         tracker = self.tracker
         self.overdue.advance()
         self._context.silence_limit = self._silence_limit()
+        tracker.time_kept.idle_hosts = len(self._membership.members.keys() - self._planned)
         leavers = self._leavers()
         if leavers and self._timing:
             self._timing.on_leaving(leavers)
@@ -224,8 +226,7 @@ class GenerationMonitor:
 
     def _change(self, state: RunState, leavers: list[str]) -> str:
         """Why to stop, if at all. Hosts that arrive close together join together."""
-        context, membership, plan = self._context, self._membership, self.tracker.plan
-        planned = {host.name for host in plan.hosts}
+        context, membership, planned = self._context, self._membership, self._planned
         needed, joining = {*self.tracker.workers, context.name}, []
         for name, member in list(membership.members.items()):
             pong = member.pong
