@@ -24,6 +24,7 @@ from samebits.userfiles import read_text
 Count = Annotated[int, Meta(ge=1, lt=2**31)]
 Whole = Annotated[int, Meta(ge=0, lt=2**31)]
 Seed = Annotated[int, Meta(ge=0, lt=2**63 - 1)]
+SHORTEST_SILENCE = 3.0  # seconds that leave a host out; see journal/noticing-silence.md
 LONGEST_TIMEOUT = 86_400.0  # A few times this must fit every wait that the system has.
 
 Positive = Annotated[float, Meta(gt=0)]

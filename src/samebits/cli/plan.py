@@ -40,6 +40,7 @@ def _one_or_more(_: object, __: object, value: str | None) -> float | tuple[floa
 )
 @click.option("--store-gbytes", default=_RATES.store_gbytes, help="GB/s of the store in all.")
 @click.option("--jitter", default=_RATES.jitter, help="How much a host's speed varies by step.")
+@click.option("--preemptions", type=options.COUNT, help="In a day. [default: 1 and 10]")
 @options.overrides
 @options.as_json
 def command(config: Path, as_json: bool, **arguments: Any) -> None:

@@ -169,15 +169,19 @@ def plan(
     tp: int | None = None,
     rates: Rates | Mapping[str, float] | None = None,
     overrides: Overrides = (),
+    preemptions: int | None = None,
 ) -> Plan:
     """Plan `job`, a Job or a config file, on `ranks` processes in all, over equal `hosts`.
 
     Each host has `cores` cores, by default one a rank, and `memory` GiB, by default what this
     machine has free. A job that can't fit is refused, as it would be at its start.
     A `link_gbit` rate stands for `layout.link_gbit`, so it bears on the layout too.
+    The time kept is predicted for so many `preemptions` a day, or else for 1 and for 10.
     """
     shapes = config.convert(_Hosts(hosts, ranks, cores, memory), _Hosts).shapes()
     rates = config.convert(rates or {}, Rates, "rates")
+    if preemptions is not None and not (isinstance(preemptions, int) and preemptions > 0):
+        raise Refused(f"preemptions is {preemptions!r}. Give a whole number a day, of at least 1.")
     if isinstance(rates.core_gflops, tuple) and len(rates.core_gflops) != hosts:
         raise Refused(
             f"core_gflops has {len(rates.core_gflops)} rates, and the plan is for {hosts} hosts. "
@@ -205,7 +209,8 @@ def plan(
             after_loss = _situation(spec, smaller, shapes[0], rates)
         except Refused as refusal:
             after_loss = str(refusal)
-    saving = {count: _saving(spec, settings, now, rates, count) for count in PREEMPTIONS_A_DAY}
+    counts = (preemptions,) if preemptions else PREEMPTIONS_A_DAY
+    saving = {count: _saving(spec, settings, now, rates, count) for count in counts}
     worst = saving[max(saving)]
     sums = _increment_bytes(spec, settings)
     # A chain stays until the next one's base is committed, so the store may hold two.
@@ -319,11 +324,14 @@ def _saving(spec: Spec, settings: Settings, now: Situation, rates: Rates, a_day:
     # Hosts hold their shards, so the store gives one host's part, and a link carries as much.
     slowest = min(rates.store_gbytes * 1e9, link if hosts > 1 else math.inf)
     load = checkpoint_bytes(spec) / slowest / hosts
-    # Then the working copies cross it whole, since there are none to take differences from.
+    # At worst, no host could keep its working copies, and they cross it whole.
     restart = _RESTART_SECONDS + load + now.memory["weights"] / link * (hosts - 1) / hosts
-    lost, saves = settings.cluster.timeout + 2 * restart, _DAY / interval
-    if sums:  # Half a step is lost, and the lost host's part goes forward through half a chain.
-        lost += step / 2 + interval / step / 2 * (sums / slowest / hosts + now.muon_seconds)
+    cluster = settings.cluster
+    is_quick = sums and hosts > cluster.min_hosts and cluster.timeout == config.Cluster().timeout
+    lost = 2 * restart + (config.SHORTEST_SILENCE if is_quick else cluster.timeout)
+    saves = _DAY / interval
+    if sums:  # The lost host's half step is redone, and its part goes forward through half a chain.
+        lost += step / 2 / hosts + interval / step / 2 * (sums / slowest / hosts + now.muon_seconds)
     else:
         lost += 2 * move + interval / 2
         saves += _SAVES_A_PREEMPTION * a_day

@@ -2,9 +2,8 @@
 
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.terms import TIMEOUT
-from samebits.config import Cluster
+from samebits.config import SHORTEST_SILENCE, Cluster
 
-SHORTEST = 3.0  # seconds; journal/noticing-silence.md has the delays of heartbeats under load
 MARGIN = 2  # times the longest silence that a host came back from
 MEMORY = 40  # time-outs, after which a silence is forgotten
 
@@ -15,12 +14,14 @@ class SilenceLimit:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._longest: dict[str, tuple[float, float]] = {}  # by host: its seconds, and its end
-        if SHORTEST < context.silence_limit < context.timeout:  # The last leader had learnt that.
+        if (
+            SHORTEST_SILENCE < context.silence_limit < context.timeout
+        ):  # The last leader had learnt that.
             self.note("", context.silence_limit / MARGIN)
 
     def note(self, name: str, seconds: float) -> None:
         """A host was heard again. After more than the time-out, no limit would have kept it."""
-        if SHORTEST / MARGIN < seconds <= self._context.timeout + self._context.late:
+        if SHORTEST_SILENCE / MARGIN < seconds <= self._context.timeout + self._context.late:
             self._forget_old()
             if seconds >= self._longest.get(name, (0.0, 0.0))[0]:
                 self._longest[name] = seconds, self._context.now
@@ -34,7 +35,7 @@ class SilenceLimit:
         waits = sorted(MARGIN * seconds for seconds, _ in self._longest.values())
         if waits and waits[-1] > context.timeout:
             waits.pop()  # One host that freezes for so long is better left out than waited for.
-        return min(max(SHORTEST, restart_cost / 2, *waits), context.timeout)
+        return min(max(SHORTEST_SILENCE, restart_cost / 2, *waits), context.timeout)
 
     def _forget_old(self) -> None:
         since = self._context.now - MEMORY * self._context.timeout
