@@ -50,6 +50,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [The order of the gated delta rule](delta-rule.md)
 - [Routed experts](routed-experts.md)
 - [Attention sinks](attention-sinks.md)
+- [Leaving out padding](padding.md)
 
 ## Models and tracing
 
@@ -96,6 +97,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [What a host loses outside the passes](outside-the-passes.md)
 - [Keeping the stages through a change of hosts](resizing-stages.md)
 - [Zones](zones.md)
+- [Recomputing only what is cheap](selective-recomputation.md)
 
 ## Hosts, the network and faults
 
