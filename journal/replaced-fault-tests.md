@@ -56,7 +56,7 @@ The run then trains on wrong weights in silence, so this is an open wrong answer
 
 ## Changed when suspects stopped proving their own steps
 
-Their author lists these. Nobody else has checked them yet.
+Their author lists these. [The verdicts](#verdicts-on-the-changes-since-f4ed51a) follow.
 
 | Test | It demanded | Now |
 |---|---|---|
@@ -68,3 +68,44 @@ Their author lists these. Nobody else has checked them yet.
 | The simulator's `machines` | Hosts in doubt don't train alone. | Stricter: it goes by machine, and no contradicted machine may prove a wrong step of its own. |
 | The storms' `asks_for_recover` | A copy's first `verify` may miss any file. | Stricter: only files that were never copied, of checkpoints in the copied log. |
 | The storms' misreading host, with `--sums` | It is named after a join, which made it read nothing. | It is named after a cold start. Without `--sums`, nothing changed. |
+
+## Verdicts on the changes since `f4ed51a`
+
+A language model that wrote none of them read every change to an existing file of `tests/cluster`, `promises`, `store`, `audit` and `training`.
+No fault test's seed or time-out was changed to make it pass. One replacement demands less, because the product now does less.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| `test_nor_can_the_other_hosts_of_the_barred_ones_machine` | No: the rule took its behaviour back. | **Weaker.** The dropped assertion, that the wrong step 26 isn't listed as cleared, fails when put back. See below. |
+| The two tests in which a step's own machine settled a dispute (`test_unproven.py`, `test_self_test.py`) | Yes. The log can't tell that machine from a bad one. | Stricter: both demand the refusal, and then the old outcome from another machine. |
+| Machines' names in `test_voiding.py`, `test_live_commands.py` and `bad_cores.py` | They relied on a barred machine proving itself. | As strict. No assertion changed. |
+| A new machine's name for each start in the fixtures of `test_restores.py`, and in `test_old_views.py` | Only in scenes with evidence of a wrong result. | Wider than needed, with no harm found. With one name, 58 of the 63 tests of `test_restores.py` and `test_lost_voids.py` that use no hosts still pass. The other five get the documented refusal, after a step had two results. |
+| `Power.half_write` | Yes. It counted PUTs, and would now die before the entry. | As strict. |
+| `test_no_follower_of_steps_shows_a_rewind_that_is_then_forgotten` | Its rewind is no longer forgotten. | As strict: a follower that doesn't wait was planted, and fails it. |
+| The expected failure in `test_lost_voids.py` | It marked an open bug. | Stricter: it must pass. |
+| The simulator's `machines`, and the storms' `asks_for_recover` | They were too loose. | Stricter. |
+| The storms' misreading host starts cold with `--sums` | Yes. The host read nothing. | As strict. |
+| `test_hosts_hold_them_through_later_saves` lost `own > 0` after its first run | Yes. Hosts change places after a killed rank. | As strict: no byte may come from the store. |
+| `test_kept_memory.py` demanded that kept weights are zeroed. No list had it. | Weights are now kept on purpose. | Replaced by tests of when they are kept, and by a flipped bit in a real host's copy. |
+| The void's test in `test_feeds.py` got machines' names after a time-out | Yes, as in `test_voiding.py`. | As strict. |
+| `test_weights_that_changed_in_memory_reach_no_commit` first demanded that all hosts stay | Yes. A host whose memory changed is left out. | Sound: the bits are still compared, and the only sound host must stay. |
+| A joiner in `test_resizes.py` may read blocks, and one host may inherit half of a lost one's, not a third | The first changed on purpose. The third was a guess, and 34% was measured. | Looser, but both are about speed. The bits are still compared. |
+| `test_nothing_loads_a_voided_checkpoint` demanded that `verify` passes | A suspect's last step is now unproven even if another machine saved it. | As strict: no problems, and the exact doubt. The rule costs a recheck, and passes nothing more. |
+| `test_kept_leaves.py` reads `kept_rows`; `test_stages.py` counts the quanta's bytes | The record and the memory changed. | As strict, and still exact. |
+| `test_hosts_move_only_if_that_repays_before_the_next_change` loses other hosts | Its comment says that no move repays the old loss. That wasn't checked. | No fault test. The assertion is the same, and needs both outcomes. |
+| Slots, `frame_of`, `Slots`, and the wider glob in `test_replay_hosts.py` | Only signatures changed. | As strict, or stricter. |
+
+**What the weaker one shows.** A machine has erred since step 26 in a way that spot checks miss, and is barred at step 80. No other machine is there. Its other hosts used to recheck, differ, and so take back
+every step's clearance. Now they wait, so nothing finds that difference. Step 79 is unproven, but the wrong checkpoints of steps 30 to 70 are not, so nothing refuses them until another machine has rechecked.
+That was already so between a void and its recheck. The rule makes that time as long as the job has only one machine. A suspect could be allowed to recheck alone if only a difference counted.
+
+### Changed by that same reader
+
+Nobody else has checked these yet.
+
+| Test | Why | Now |
+|---|---|---|
+| The storm with a misreading host waited in vain for it to be named. | The host fell ill as a survivor, and a join then made only the joiner read the store. | Sound hosts are also killed, each time that the ill one has got through a load. It must still be named. |
+| The storm of `recipes` found no held copy that was sent. | All its stops were clean, so the state came from memory. | One more round kills hosts until a step is redone. The demand is the same. |
+| A host with a compute time needed a pass in that step's trace. | Passes during a load are in the load's trace, and kept leaves' in the last generation's. | Both count. The second only if the step has at least that host's rows in `kept_rows`. |
+| A misfit had `model.layers = 3`. | Some jobs have three layers, so it rightly trained. | It has five. |

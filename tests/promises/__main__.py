@@ -14,16 +14,25 @@ import click
 
 from tests.promises.backups import Backups
 from tests.promises.check import broken_promises, summary
+from tests.promises.feeding import Feeding
 from tests.promises.jobs import LARGE_JOBS
 from tests.promises.miscomputing import Miscomputing
 from tests.promises.scratch import Scratch
 from tests.promises.steering import Steering
 from tests.promises.stores import STORES
-from tests.promises.storm import Storm
+from tests.promises.storm import CONDITIONS, Storm
 from tests.promises.troubles import Troubles
+from tests.promises.upgrading import Upgrading
 
 KINDS = {"troubles": Troubles, "wrong": Miscomputing, "scratch": Scratch, "steering": Steering}
-KINDS["backups"] = Backups
+KINDS |= {"backups": Backups, "feed": Feeding}
+
+
+def keep(record, path):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with gzip.open(path, "wt", compresslevel=1) as file:
+        json.dump(record, file)
+    print(f"The record is in {path}.", flush=True)
 
 
 @click.command(help=__doc__)
@@ -39,23 +48,30 @@ KINDS["backups"] = Backups
 @click.option(
     "--backups", "kind", flag_value="backups", help="Backups, mixed copies and `recover`."
 )
+@click.option("--feed", "kind", flag_value="feed", help="A run that learns from its own samples.")
+@click.option("--upgrade-from", type=Path, help="A folder with the release that begins the run.")
+@click.option("--with", "conditions", multiple=True, type=click.Choice(CONDITIONS))
+@click.option("--round", "rounds", multiple=True, help="A round to play before the random ones.")
 @click.option("--timeout", default=4.0, help="The jobs' cluster.timeout.")
 @click.option("--records", type=Path, help="A folder to keep the records in. [default: if broken]")
-def main(seed, minutes, stores, large, kind, sums, timeout, records):
+def main(
+    seed, minutes, stores, large, kind, sums, upgrade_from, conditions, rounds, timeout, records
+):
     stores, failed = stores or STORES, False
     for index, store in enumerate(stores):
         with tempfile.TemporaryDirectory() as folder:
-            storm = KINDS.get(kind, Storm)(Path(folder), seed + index, store, timeout, large)
+            make = Upgrading if upgrade_from else KINDS.get(kind, Storm)
+            storm = make(Path(folder), seed + index, store, timeout, large)
+            storm.conditions, storm.release = conditions, upgrade_from
             storm.settings |= {} if sums is None else {"checkpoint.sums": sums}
-            record = storm.run(60 * minutes / len(stores))
+            record = storm.run(60 * minutes / len(stores), rounds)
+        name = f"{store}-{seed + index}.json.gz"
+        if records:
+            keep(record, records / name)
         broken = broken_promises(record)
         print(summary(record), *broken[:30], f"{len(broken)} broken promises.", sep="\n")
-        if broken or records:
-            path = (records or Path(tempfile.mkdtemp())) / f"{store}-{seed + index}.json.gz"
-            path.parent.mkdir(parents=True, exist_ok=True)
-            with gzip.open(path, "wt", compresslevel=1) as file:
-                json.dump(record, file)
-            print(f"The record is in {path}.", flush=True)
+        if broken and not records:
+            keep(record, Path(tempfile.mkdtemp(), name))
         failed |= bool(broken)
     sys.exit(failed)
 

@@ -27,6 +27,7 @@ class Backups(Steering):
     def __init__(self, folder, seed, store, timeout, large=None):
         super().__init__(folder, seed, store, timeout, large)
         self.gaps = self.random.sample(GAPS, len(GAPS))
+        self.gaps.insert(seed % 3, "cut_rewind")
         self._backup, self._names = folder / "backup", count()
         self._part = random.Random(seed).uniform
         self._backing_up, self._keeper = threading.Lock(), threading.Thread(target=self._keep)

@@ -4,16 +4,19 @@ On a bucket, its misreads and store errors come from a `Proxy` that watches the 
 """
 
 import errno
+import importlib
 import os
 import re
+import signal
 import socket
 import socketserver
 import threading
 import time
 from contextlib import suppress
-from functools import cache, partial
+from functools import cache, partial, partialmethod
 from pathlib import Path
 
+PLANTED = "PROMISES_PLANTED_"
 DENIED = b"<Error><Code>AccessDenied</Code><Message>Access Denied.</Message></Error>"
 
 
@@ -60,18 +63,49 @@ class Proxy(socketserver.ThreadingTCPServer):
 
 
 def environment(file, how="infect", module=__name__):
-    """Infects each interpreter of a host, since a job may be handed to a new one."""
-    (site := file.with_suffix(".site")).mkdir()
-    (site / "sitecustomize.py").write_text(f"import {module} as bad\nbad.{how}({str(file)!r})")
+    """Infects each interpreter of a host, since a job may be handed to a new one.
+
+    A host may have several of these environments.
+    """
+    if not (site := file.with_name("site")).exists():
+        site.mkdir()
+        (site / "sitecustomize.py").write_text(f"import {__name__} as bad\nbad.plant_all()")
     paths = [site, Path(__file__).parents[2], *filter(None, [os.environ.get("PYTHONPATH")])]
-    return [f"PYTHONPATH={os.pathsep.join(map(str, paths))}", "OPENBLAS_NUM_THREADS=1"]
+    python = [f"PYTHONPATH={os.pathsep.join(map(str, paths))}", "OPENBLAS_NUM_THREADS=1"]
+    return [*python, f"{PLANTED}{how}={module}:{file}"]
+
+
+def plant_all():
+    for name, value in sorted(os.environ.items()):
+        if name.startswith(PLANTED):
+            module, _, file = value.partition(":")
+            getattr(importlib.import_module(module), name.removeprefix(PLANTED))(file)
+
+
+def die_at_the_entry(file):
+    """A command is killed just "before" or just "after" it writes its entry, as `file` says."""
+    from samebits.store import Store
+
+    def write_and_die(store, write, name, *arguments, **named):
+        if not name.startswith("log/"):
+            return write(store, name, *arguments, **named)
+        if illness(file) == "after":
+            write(store, name, *arguments, **named)
+        return os.kill(os.getpid(), signal.SIGKILL)
+
+    Store.create = partialmethod(write_and_die, Store.create)
+    Store.claim = partialmethod(write_and_die, Store.claim)
 
 
 def miscompute(file):
     """Each rank errs in the phases that `file` names, and writes down the steps in which it did."""
+    from samebits.arithmetic import selftest
     from tests.training.spot_checks.bad_core import KERNELS, SpotChecks, plant
 
-    original = SpotChecks.__init__
+    original, wrong_answers = SpotChecks.__init__, selftest.wrong_answers
+
+    def test_itself():
+        return ["rows"] if "self-test" in (illness(file) or "") else wrong_answers()
 
     def errs(phase, step):
         if wrong := phase in phases_in(step):
@@ -92,7 +126,7 @@ def miscompute(file):
             plant(phase, partial(errs, phase), kernels)
         original(*arguments)
 
-    SpotChecks.__init__ = init
+    SpotChecks.__init__, selftest.wrong_answers = init, test_itself
 
 
 def infect(file):

@@ -8,7 +8,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from functools import cache, cached_property
 
-from tests.promises import amendments, restores, voids
+from tests.promises import amendments, caches, fed_rows, restores, voids
 
 parse = cache(json.loads)
 BITS = ("digest", "loss", "grad_norm", "tokens", "skipped", "lr", "tokens_seen")
@@ -42,12 +42,15 @@ class History:
         for event in record:
             self.of[event["kind"]].append(event)
         self.job, self.over = self.of["job"][0], self.of["over"][0]["at"]
+        self.is_fed = self.job["name"] == "fed"
         self.said = [line | told(line["text"]) for line in self.of["line"]]
         self.reference = {row["step"]: row for row in self.last("reference")}
         self.entries = [
             row["entry"] | {"index": row["index"], "hash": row.get("hash")}
             for row in self.last("entries")
         ]
+        for generation in self.logged("generation"):
+            generation["layout"].setdefault("stages", [])  # Release 0.4.0 had none.
         self.traces = [host for event in self.of["traces"] for host in event["hosts"]]
         self.damaged = {identity(fault["checkpoint"]): fault for fault in self.faults("damage")}
 
@@ -316,7 +319,8 @@ def damage_is_named_and_nothing_else_is(history):
         fine = call["code"] == 0 or (call["name"] == "verify" and call["code"] == 3 and named)
         fine |= amendments.rightly_refused(call) or restores.asks_for_recover(history, call)
         fine |= call["code"] == 3 and any(name in call["error"] for name in wrong)
-        fine |= voids.rightly_unproven(history, call)
+        fine |= voids.rightly_unproven(history, call) or caches.names_a_frozen_shard(history, call)
+        fine |= (call["name"], call["code"]) == ("cut rewind", -9)
         fine |= (
             call["code"] == 75 and call["name"].startswith("live") and OVERTAKEN in call["error"]
         )
@@ -347,6 +351,8 @@ def hosts_end_as_documented(history):
             allowed.add(-9)
         if hits & {("SIGKILL", "sb-agent"), ("SIGTERM", "launcher"), ("SIGINT", "launcher")}:
             allowed.add(75)
+        if ("outdated", "host") in hits and re.search("Upgrade samebits|samebits protocol", output):
+            allowed.add(2)
         if history.store_failed(end["at"], end["at"]):
             allowed.add(75)
         if voids.may_have_stopped(history, start["at"], end["at"]):
@@ -381,6 +387,7 @@ def gentle_changes_lose_no_step(history):
         if turn["name"] in (
             "amend",
             "gentle",
+            "trickle",
             "slow",
             "interrupt",
             "cross",
@@ -452,9 +459,14 @@ def the_store_holds_what_the_log_says(history):
     retired -= {folder(part) for each in readable for part in chains[identity(each)]}
     retired |= voided & {each["folder"] for each in history.of["deleted"]}  # by the user
     planted = {fault["file"].partition("/")[2] for fault in history.damaged.values()}
+    upgraded = max((event["generation"] for event in history.of["upgraded"]), default=0)
+    # Release 0.4.0 wrote no such file.
+    planted |= {f"{name}/run.json" for name in saved if int(name.split("-")[3]) <= upgraded}
     for left in history.of["left"]:
         kept = saved - retired
         extra = [file for file in left["files"] if file.partition("/")[0] not in kept]
+        if history.job["name"] == "lora":
+            extra = [file for file in extra if not caches.FROZEN_SHARD.fullmatch(file)]
         for _, fault in voids.faults(history):
             start = f".voids/{fault['generation']:06}-{fault['step']:09}-"
             if note := next((file for file in extra if file.startswith(start)), None):
@@ -465,7 +477,7 @@ def the_store_holds_what_the_log_says(history):
             yield f"{extra} outlasted the job"
         for name in sorted(kept):
             shards, manifest = left["shards"].get(name), f"{name}/manifest.json"
-            due = {manifest, f"{name}/run.json", *(f"{name}/{shard}" for shard in shards or [])}
+            due = {manifest, f"{name}/run.json", *(shards or [])}
             if missing := due - set(left["files"]) - planted:
                 yield f"{sorted(missing)} went without being retired"
             elif not shards and manifest not in planted:
@@ -505,6 +517,8 @@ def compute_times_are_the_hosts(history):
             share = math.ceil(batch / len(replicas)) if even else batch
             for host, ranks in enumerate(hosts):
                 row = traces.get((entry["generation"], step, host))
+                if record.get("kept_rows") and 0 < record["rows"][host] <= record["kept_rows"]:
+                    row = row and row | {"forward": True}  # perhaps all in the last generation
                 if traced and row and row["ranks"] == ranks and row["forward"] != (host in timed):
                     yield f"step {step} has the compute times {times}, against host {host}'s trace"
             if (
@@ -578,6 +592,10 @@ def each_round_did_its_work(history):
             after = [status for at, status in statuses if at < end][-1]["generations"][-1]
             if after["generation"] not in {generation["number"] for generation, _ in crowded}:
                 yield f"the round at {began:.1f} s didn't end with ranks on {MANY} hosts or more"
+    if any("Error in sitecustomize" in line["text"] for line in history.of["line"]):
+        yield "a fault or a condition could not be planted"
+    for call in history.calls("cut rewind"):
+        yield f"the rewind at {call['at']:.1f} s wasn't cut short"
     if not any(hosts > 1 and replicas > 1 for hosts, replicas, _ in layouts(history)):
         yield "no step ran on several hosts with several replicas"
     if history.job["name"] == "uneven" and not ended_with_moved_rows(history):
@@ -689,6 +707,8 @@ PROMISES = [
     *voids.PROMISES,
     *amendments.PROMISES,
     *restores.PROMISES,
+    *caches.PROMISES,
+    *fed_rows.PROMISES,
     a_buckets_outage_is_waited_out,
 ]
 
@@ -733,4 +753,5 @@ def summary(record):
         + f"\nStruck in: {dict(sprung)}. Amendments in force: {amended}." * bool(sprung or amended)
         + f"\nIn stages: {len(stages)} generations, {unequal} of unequal hosts." * bool(stages)
         + traces * bool(history.traces)
+        + caches.summary(history)
     )

@@ -115,7 +115,21 @@ model = {pretrained="hybrid"}
 data = {kind="tokens", files="tokens.npy", mask="mask.npy", seq=16, held_out=30}
 eval = {every=7, batches=2}
 """,
+    # Each replica has several leaves from step 1 on, so a change of hosts finds finished ones.
+    "spot": """
+model = {kind="llama", dim=32, layers=3, heads=4, ffn=64, vocab=99, tied=true, dropout=0.1}
+data = {kind="tokens", files="tokens.npy", mask="mask.npy", seq=16, held_out=30}
+eval = {every=3, batches=1}
+""",
+    # Most of its state is frozen, and so is stored once.
+    "lora": """
+model = {kind="llama", dim=64, layers=3, heads=4, kv_heads=2, ffn=128, vocab=99}
+lora = {rank=2, dropout=0.1, layers=["query", "value", "down"], train=["*norm"]}
+data = {kind="tokens", files="tokens.npy", mask="mask.npy", seq=16, held_out=30}
+eval = {every=7, batches=2}
+""",
 }
+SCRIPTS = {"fed": ""}  # Their models and data are in Python.
 # What the large jobs need of their hosts: whole TP groups, or much state for each rank.
 HOSTS = {
     "wide": {"ranks": [2, 2, 4], "threads": [1, 2], "tp": [None, 2, 2, 4]},
@@ -126,12 +140,16 @@ HOSTS = {
     "staged": {"stages": [2, 2, 3]},
     "experts": {"stages": [2, 2, 3]},
     "hybrid": {"stages": [1, 2, 2]},
+    "lora": {"stages": [1, 1, 2]},
+    "spot": {"tp": [1, 1, 2], "ranks": [2]},
+    "fed": {"tp": [None, 1, 1]},
 }
 BATCHES = {"wide": [3, 4, 6], "heavy": [3, 4, 6], "crowd": [17, 24], "bulky": [4, 6]}
-BATCHES["uneven"] = [7, 8, 10]
+BATCHES |= {"uneven": [7, 8, 10], "spot": [18, 24]}
 LINKS = {"bulky": "100mbit"}
 DISKS = {None: "256m", "recipes": "512m", "uneven": "2g", "claimed": "1g", "late": "1g"}
-DISKS |= {"staged": "1g", "experts": "1g", "hybrid": "1g"}
+DISKS |= {"staged": "1g", "experts": "1g", "hybrid": "1g", "lora": "1g", "fed": "256m"}
+DISKS["spot"] = "256m"
 # Only traces show who had leaves, and which of the mechanisms that change no bit were at work.
 # Every storm traces each generation's start and first step, and these trace more.
 TRACES = {"uneven": {"trace.first": 1, "trace.last": 1000000}}
@@ -146,6 +164,13 @@ RECIPES = {
     "late": [(precision, f"{INTEGER}delay = 1\n") for precision in PRECISIONS],
     "staged": EITHER,
     "experts": EITHER,
+    "lora": EITHER,
+    "spot": [(p, more.replace(INTEGER, 'gradients = "integer"\n')) for p, more in EITHER],
+    "fed": [
+        ("fp32", "[optimizer]\n"),
+        ("int8", f"{INTEGER}[optimizer]\n"),
+        ("bf16", f"{INTEGER}delay = 1\n{MUON}"),
+    ],
     "hybrid": [(precision, INTEGER) for precision in PRECISIONS],
     "bulky": [("fp32", ""), ("bf16", 'gradients = "bf16"\n')],
     "recipes": [("int8", f'gradients = "bf16"\nramp = {RAMP}\nskip = [3, 40]\n')],
@@ -194,5 +219,5 @@ def write_job(folder, name, random):
     batch, seed = random.choice(BATCHES.get(name, [7, 12, 15])), random.randrange(1000)
     precision, more = random.choice(RECIPES.get(name, [("fp32", ""), ("bf16", "")]))
     common = COMMON.format(batch=batch, seed=seed, precision=precision, more=more)
-    (folder / "job.toml").write_text((JOBS | LARGE_JOBS)[name] + common)
+    (folder / "job.toml").write_text((JOBS | LARGE_JOBS | SCRIPTS)[name] + common)
     return folder / "job.toml"

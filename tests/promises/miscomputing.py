@@ -6,7 +6,6 @@ The storm plays the scheduler, which starts hosts again, and the user, who follo
 import json
 import math
 import os
-import re
 from itertools import count
 from signal import SIGKILL, SIGSTOP, SIGTERM
 
@@ -31,6 +30,7 @@ class Miscomputing(Storm):
         # The fewer the checks, the more steps and saves lie between an error and its void.
         self.settings["cluster.spot_checks"] = self.random.choice([0.001, 0.002, 0.004, 0.01])
         self.moments = self.random.sample(MOMENTS, len(MOMENTS))
+        self.moments.insert(seed % 3, "self-test")
         self._core, self._names = folder / "core", count()
         self._errors = self._core.with_suffix(".errors")
         self._program = ["env", *environment(self._core, "miscompute"), *SAMEBITS]
@@ -54,10 +54,6 @@ class Miscomputing(Storm):
     def _has_bad_host(self, hosts):
         own = {pid for client in self.running("bad") for pid in client.processes()}
         return any(agent_of(host.name) in own for host in hosts)
-
-    def _said(self, pattern, since, client=None):
-        lines = (event for event in self.events[since:] if event["kind"] == "line")
-        return any(client in (None, e["client"]) and re.search(pattern, e["text"]) for e in lines)
 
     def _void_is_known(self):
         """Any host has said so, or the log does, which is asked only now and then."""
@@ -100,8 +96,7 @@ class Miscomputing(Storm):
         self.note("fault", name="wrong", **facts)
         if moment == "unheard":  # The ranks run ahead, and find what no leader has yet heard of.
             leader = self._strike(SIGSTOP, "sb-agent", self.timeout / 2, leader=True)
-        self._core.with_suffix(".new").write_text(phases)
-        os.replace(self._core.with_suffix(".new"), self._core)
+        self._fall_ill(phases)
         if moment == "unheard":
             self._idle(self.random.uniform(0, self.timeout / 4))
             self._signal(leader, SIGKILL, "")
@@ -115,10 +110,15 @@ class Miscomputing(Storm):
             self._ended([bad])
             self._until(lambda: self._keep_up(bad=False), "the others to go on")
             self._look()
+        if moment == "self-test":  # It gets worse, and its next ranks say so themselves.
+            self._idle(self.random.uniform(0, 1))
+            self._fall_ill(f"{phases} self-test")
+            self._strike(SIGKILL, "sb-rank")
         if moment == "pair":
             self._ended(self.running("host", "bad"))
             self._look()
         self._see_it_barred()
+        self._fall_ill(phases)
         for _ in range(self.relapses):  # The user lets it back too soon.
             self._forget_errors()
             self.call("readmit", "readmit", self.url, HOSTNAME)
@@ -127,6 +127,10 @@ class Miscomputing(Storm):
             self._assail(self.random.choice(["erred", "shown"]))
             self._see_it_barred()
         self._settle()
+
+    def _fall_ill(self, phases):
+        self._core.with_suffix(".new").write_text(phases)
+        os.replace(self._core.with_suffix(".new"), self._core)
 
     def _see_it_barred(self):
         self._mend()

@@ -6,7 +6,7 @@ The reference is never amended. It forks at each amendment's step, from a config
 import json
 import threading
 import tomllib
-from signal import SIGCONT, SIGKILL, SIGSTOP
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from samebits import SamebitsError
 from samebits.store import RunLog
@@ -15,13 +15,13 @@ from tests.promises.storm import Storm
 
 MOMENTS = ["a pass", "an update", "an evaluation", "a save"]
 WAYS = ["next step", "next step", "soon", "later", "withdrawn", "twice"]
-REFUSED = ["train.delay=2", "train.precision=fp64", "model.layers=3", "optimizer.lr=-1"]
+REFUSED = ["train.delay=2", "train.precision=fp64", "model.layers=5", "optimizer.lr=-1"]
 FAR = 100_000  # steps ahead, for an amendment that is withdrawn: the run never has its config
 
 
 class Steering(Storm):
     rounds = ("amend", "amend_roughly", "amend_roughly", "amend_in_a_save", "amend_unattended")
-    rounds += ("snipe", "snipe", "snipe", "rough", "rewind")
+    rounds += ("snipe", "snipe", "snipe", "rough", "rewind", "cut_rewind", "churn")
 
     def __init__(self, folder, seed, store, timeout, large=None):
         super().__init__(folder, seed, store, timeout, large)
@@ -116,7 +116,7 @@ class Steering(Storm):
             },
             {"checkpoint.every": draw([2, 5, 11])},
         ]
-        if "sources" in self._job["data"]:
+        if "sources" in self._job.get("data", ()):
             others.append({"data.sources.plain.weight": draw([0.1, 0.4, 2.0])})
         return {"optimizer.lr": 1e-3 + 1e-5 * (len(self._changes) + 1)} | draw(others)
 
@@ -135,11 +135,8 @@ class Steering(Storm):
         self.ways.append(way := self.ways.pop(0))
         step = self._highest()
         if way in ("soon", "later"):
-            self._ask_for(
-                self._change(),
-                "--step",
-                step + self._choice(range(2, 40 if way == "soon" else 120)),
-            )
+            ahead = self._steps(self._choice(range(2, 40 if way == "soon" else 120)))
+            self._ask_for(self._change(), "--step", step + ahead)
         elif way == "withdrawn":
             self._ask_for(withdrawn := self._change(ahead=FAR), "--step", step + FAR)
             self._until(self._withdraw, "the store to take a withdrawal")
@@ -187,6 +184,13 @@ class Steering(Storm):
     def _snipe(self):
         self.moments.append(moment := self.moments.pop(0))
         self._spring(moment)
+
+    def _leave_in_an_evaluation(self):
+        """With saved sums a leaver must go, though the held-out pass never ends."""
+        (self._traps / "an evaluation").touch()
+        (file,) = self._until(lambda: [*self._traps.glob("an evaluation.*")], "an evaluation")
+        self._ended([self._strike(SIGTERM, "launcher")])
+        file.unlink()
 
     def _amend(self):
         """With no fault it must lose no step. A change that can't be made must leave nothing."""

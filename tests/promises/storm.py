@@ -4,7 +4,9 @@ The seed fixes the job and the kinds of fault. Where each one lands is up to the
 """
 
 import json
+import math
 import random
+import re
 import subprocess
 import threading
 import time
@@ -18,6 +20,7 @@ from samebits.store import RunLog, open_store
 from tests.cluster.network import Network
 from tests.cluster.real import agent_of
 from tests.processes import PATIENCE, is_still
+from tests.promises.bad import environment
 from tests.promises.check import told
 from tests.promises.jobs import DISKS, HOSTS, JOBS, LINKS, TRACES, write_job
 from tests.promises.recorder import CLIENT, SAMEBITS, Recorder
@@ -27,7 +30,9 @@ from tests.promises.traces import traced
 MACHINES, MOST_HOSTS, KEEP, KEEP_EVERY = 4, 4, 3, 100
 PARTS = ["sb-rank", "sb-forks", "sb-agent", "launcher", ""]  # the last is a whole host
 ROUNDS = ["rough", "gentle", "rough", "damage", "rough", "rewind", "outage", "rough", "twice"]
-ROUNDS += ["slow", "interrupt", "forget", "blackout"]
+ROUNDS += ["slow", "interrupt", "forget", "blackout", "cut_rewind", "churn", "trickle"]
+PLANTED = ("long_steps", "very_long_steps", "upload_turns")
+CONDITIONS = (*PLANTED, "zones", "default_timeout", "short_notice")
 MEMBERS = ("host", "twin", "bad", "finisher", "misfit")
 PROBES = {
     "status": ["status", "--json"],
@@ -35,7 +40,7 @@ PROBES = {
     "entries": ["log", "--entries"],
     "verify": ["verify"],
 }
-MISMATCHES = {"train.seed": 1000, "optimizer.lr": 0.5, "model.layers": 3, "train.batch": 5}
+MISMATCHES = {"train.seed": 1000, "optimizer.lr": 0.5, "model.layers": 5, "train.batch": 5}
 
 
 class Stuck(Exception):
@@ -47,6 +52,9 @@ class Storm(Recorder):
 
     rounds = tuple(ROUNDS)
     machines, victims = MACHINES, ("host",)
+    mismatches = tuple(MISMATCHES)
+    conditions = ()
+    script = None  # that makes the job in Python
 
     def __init__(self, folder, seed, store, timeout, large=None):
         super().__init__()
@@ -68,6 +76,10 @@ class Storm(Recorder):
 
     def run(self, seconds, rounds=()):
         """Plays `rounds`, then random ones until `seconds` have passed. Returns the record."""
+        if "default_timeout" in self.conditions:  # Only then may a job wait less for a silent host.
+            del self.settings["cluster.timeout"]
+        if "short_notice" in self.conditions:
+            self.settings["cluster.notice"] = 1
         with ExitStack() as stack:
             self._build(stack)
             stack.callback(self.close)
@@ -82,6 +94,12 @@ class Storm(Recorder):
                     getattr(self, f"_{rounds.pop(0)}")()
                     self._calm()
                     self._delete_voided()
+                    if {"long_steps", "very_long_steps"} & set(self.conditions):
+                        self.note("round", name="churn")
+                        self._churn()
+                        self._calm()
+                    if self.large == "lora":
+                        self._damage_frozen()
                     if self.large == "crowd":
                         self._cross()
                     if self.large == "bulky":
@@ -137,9 +155,10 @@ class Storm(Recorder):
         machine = machine or min(range(MACHINES), key=used.count)
         if not self.network and role != "twin":
             options["address"] = "127.0.0.1"
-        if role != "twin" and not program and pick([True, False]):
+        script = self.script if config else None
+        if script or (role != "twin" and not program and pick([True, False])):
             command = [
-                *CLIENT,
+                *(script or CLIENT),
                 *(config or [""]),
                 url,
                 json.dumps(options | {"overrides": settings}),
@@ -155,6 +174,15 @@ class Storm(Recorder):
         return client
 
     def _prefix(self, machine):
+        prefix = self._machine(machine)
+        for name in self.conditions:
+            if name == "zones":
+                prefix += ["env", f"SAMEBITS_ZONE=zone{machine % 2}"]
+            elif name in PLANTED:
+                prefix += ["env", *environment(self.config, name, "tests.promises.conditions")]
+        return prefix
+
+    def _machine(self, machine):
         """Without namespaces, hosts share a hostname, so each is told its machine's name."""
         return self.network.inside(machine) if self.network else ["env", f"NODE_NAME=host{machine}"]
 
@@ -202,6 +230,16 @@ class Storm(Recorder):
                 raise Stuck
             time.sleep(pause)
         return value
+
+    def _said(self, pattern, since, client=None):
+        lines = (event for event in self.events[since:] if event["kind"] == "line")
+        return any(client in (None, e["client"]) and re.search(pattern, e["text"]) for e in lines)
+
+    def _steps(self, count):
+        """As many steps as take about the time of `count` short ones."""
+        if "very_long_steps" in self.conditions:
+            return math.ceil(count / 50)
+        return math.ceil(count / 10) if "long_steps" in self.conditions else count
 
     def _ended(self, clients):
         what = f"clients {[client.number for client in clients]} to end"
@@ -262,7 +300,7 @@ class Storm(Recorder):
         self._later(seconds, lambda: (mend(), self.note("store mended")))
 
     def _misfit(self):
-        field = self.random.choice(list(MISMATCHES))
+        field = self.random.choice(self.mismatches)
         return self._host("misfit", field, {field: MISMATCHES[field]})
 
     def _later(self, seconds, undo):
@@ -284,7 +322,8 @@ class Storm(Recorder):
 
     def _open(self):
         self.note("round", name="refusals")
-        both = {"min_hosts": 2, "ranks": 2, "tp": 4}
+        # A feed needs a host that holds the whole model.
+        both = {"min_hosts": 2, "ranks": 2, "tp": 2 if self.large == "fed" else 4}
         self._ended([self._host("misfit", "3 ranks", ranks=3, tp=3) for _ in range(2)])
         seeds = [{}, {"train.seed": 1000}]
         self._ended([self._host("misfit", "train.seed", seed, **both) for seed in seeds])
@@ -331,6 +370,36 @@ class Storm(Recorder):
                     self._misfit()
             self._idle(self.random.expovariate(1.0))
 
+    def _churn(self):
+        """Hosts come and go as in a spot fleet, each soon after the last change took effect."""
+        for _ in range(5):
+            mark, hosts = len(self.events), len(self.running("host"))
+            kinds = ["kill", "kill", "rank", "notice", "join", "silence"]
+            kind = self.random.choice(kinds)
+            if hosts < 3 or (kind == "join" and hosts < MOST_HOSTS):
+                self._host()
+            elif kind == "notice":
+                self._strike(SIGTERM, "launcher")
+            elif kind == "silence":
+                self._strike(SIGSTOP, "", 1.2 * self.timeout)
+            else:
+                self._strike(SIGKILL, "sb-rank" if kind == "rank" else "")
+            deadline = self.now() + 1.5 * self.timeout
+            while self.now() < deadline and not self._said('^Generation|"Started"', mark):
+                self._idle(0.05)
+            most = 9 if "very_long_steps" in self.conditions else 2.5
+            self._idle(self.random.uniform(0.2, most))
+
+    def _trickle(self):
+        """Hosts join and leave a job that has had time to learn how long its steps take."""
+        for _ in range(3):
+            self._host()
+            self._calm()
+            self._idle(self.random.uniform(2, 7))
+            self._ended([self._strike(SIGTERM, "launcher")])
+            self._calm()
+            self._idle(self.random.uniform(2, 7))
+
     def _ambush(self):
         """A fault as soon as a generation is shown. After a calm, few others meet one so early."""
         mark = len(self.events)
@@ -375,6 +444,17 @@ class Storm(Recorder):
         self.note("fault", name="slow")
         client.throttle(pids, 2 * self.timeout, running=0.2)
 
+    def _lose_steps(self):
+        """Kills hosts until steps are redone, for which no survivor has the state in memory."""
+        known = len(self._until(self._status, "a status").generations)
+
+        def lose_a_host():
+            self._ended([self._strike(SIGKILL, "")])
+            self._calm()
+            return any(each.redone for each in self._status().generations[known:])
+
+        self._until(lose_a_host, "a step to be redone")
+
     def _interrupt(self):
         self._ended([self._strike(SIGINT, "launcher")])
 
@@ -387,7 +467,8 @@ class Storm(Recorder):
 
         def uncommitted():
             """The shards of the newest generation's newest save, if it has no manifest yet."""
-            folder = max(store.list("checkpoints"), key=lambda name: name.split("-")[::-1])
+            saves = [name for name in store.list("checkpoints") if name.startswith("step-")]
+            folder = max(saves, key=lambda name: name.split("-")[::-1])
             files = self._server.files(folder)
             shards = [file for file in files if file.endswith(".shard")]
             return [] if f"{folder}/manifest.json" in files else shards
@@ -430,10 +511,26 @@ class Storm(Recorder):
         store = open_store(self.url)
         loaded = sorted(set(store.list(folder)) - {"run.json"})
         name = f"{folder}/{self._choice(loaded).rpartition('/')[2]}"
+        self._spoil(name, "damage", checkpoint=last)
+
+    def _damage_frozen(self):
+        """All hosts are lost, and so is a file that every checkpoint needs."""
+        self.note("round", name="frozen")
+        self._until(lambda: RunLog.open(self.url).state.full_checkpoints, "a full checkpoint")
+        self._kill_everything()
+        state = RunLog.open(self.url).state
+        folder = state.full_checkpoints[-1].folder.removeprefix("checkpoints/")
+        frozen = [x for x in self._shards(f"{folder}/manifest.json") if x.startswith("frozen/")]
+        name = f"checkpoints/{self._choice(frozen)}"
+        self._spoil(name, "frozen", generation=state.generation, saved=state.saved)
+        self._calm()
+
+    def _spoil(self, name, fault, **facts):
+        store = open_store(self.url)
         data = bytearray(store.read(name))
         how = self.random.choice(["flipped", "short", "missing"])
         data[self._choice(range(len(data)))] ^= how == "flipped"
-        self.note("fault", name="damage", how=how, file=name, checkpoint=last)
+        self.note("fault", name=fault, how=how, file=name, **facts)
         store.delete(name)
         if how != "missing":
             store.create(name, [data[:-1] if how == "short" else data])
@@ -443,9 +540,21 @@ class Storm(Recorder):
         step = self._status().step
         if self.random.random() < 0.3:
             self._kill_everything()
-        step = max(step - self.random.randrange(1, 150), 0)
+        step = max(step - self._steps(self.random.randrange(1, 150)), 0)
         self.note("fault", name="rewind", step=step)
         self.call("rewind", "rewind", self.url, "--to", step)
+
+    def _cut_rewind(self):
+        """A `rewind` dies next to its entry. With no host there, the next start must finish it."""
+        if is_alone := self.random.random() < 0.6:
+            self._kill_everything()
+        step = max(self._status().step - self._steps(self.random.randrange(1, 50)), 0)
+        (file := self.folder / "cut").write_text(how := self.random.choice(["before", "after"]))
+        entries = RunLog.open(self.url).state.entries if is_alone else None
+        self.note("fault", name="rewind", step=step, how=f"cut {how}", entries=entries)
+        prefix = ["env", *environment(file, "die_at_the_entry")]
+        self.call("cut rewind", "rewind", self.url, "--to", step, prefix=prefix)
+        self._ask("verify")
 
     def _twice(self):
         """`train` on the same store. In a namespace, it and the others can't reach each other."""
@@ -551,7 +660,7 @@ class Storm(Recorder):
         for client in hosts:
             self._signal(client, SIGTERM, "launcher", [client.pid])
         self._ended(hosts)
-        until = self._status().step + 10
+        until = self._status().step + max(self._steps(10), 2)
         self.note("until", step=until)
         self._ended([self._host("finisher", until=until, min_hosts=2) for _ in range(2)])
         files = self._server.files()
@@ -569,7 +678,13 @@ class Storm(Recorder):
         """The files that a manifest names, or None if it can't be read."""
         with suppress(ValueError, KeyError):
             shards = json.loads(self._server.read(manifest))["shards"]
-            return [f"rank-{shard['rank']:05}-{shard['part']:03}.shard" for shard in shards]
+            folder = manifest.partition("/")[0]
+            return [
+                f"frozen/{shard['checksum']}.shard"
+                if shard.get("frozen")
+                else f"{folder}/rank-{shard['rank']:05}-{shard['part']:03}.shard"
+                for shard in shards
+            ]
         return None
 
     def _audit(self):

@@ -39,7 +39,8 @@ def test_bad_hosts_copies_strangers_and_readers_cost_a_job_nothing(tmp_path):
 
 
 def test_int8_muon_a_ramp_and_a_mixture_keep_the_promises_too(tmp_path):
-    record = Storm(tmp_path, 5, "directory", TIMEOUT, "recipes").run(0, ["ambush", "interrupt"])
+    rounds = ["ambush", "interrupt", "lose_steps"]
+    record = Storm(tmp_path, 5, "directory", TIMEOUT, "recipes").run(0, rounds)
     assert check.broken_promises(record) == []
     assert missed_by_the_check(record, RECIPE_DOCTORS) == []
 
@@ -321,7 +322,7 @@ START = "Generation 1 from step 0: 4 ranks"
 STEP = "step {}/9  loss 1.0000  5 tokens/s  digest 00000000  saved 0".format
 BITS, SHOWN, LOST, ONE, RESUME, DAMAGE, ENDS, GENTLE, LIVE, FILES, TIMES, AIMS = check.PROMISES[:12]
 NAMED, COPY, SCRATCH, BLAME, BARRED, VOID, TRUTH, FALLBACK, ASIDE = check.PROMISES[12:21]
-BUILT, WRITTEN, BEGINS, ROWS, BACKUP, RESTORED, OUTAGE = check.PROMISES[21:]
+BUILT, _, WRITTEN, BEGINS, ROWS, BACKUP, RESTORED, *_, OUTAGE = check.PROMISES[21:]
 DOCTORS = [
     (show(START, STEP(1)), BITS, "client 4 has another digest for step 1"),
     (edit("reference", lambda rows: rows[4].update(loss=0.0)), BITS, "the log has another loss"),

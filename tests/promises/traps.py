@@ -11,6 +11,7 @@ def lay(folder):
 
     The rank that springs it appends its own id, and waits until the storm has removed the file.
     """
+    from samebits.store.fed_rows import FedRows
     from samebits.store.snapshot import Snapshot
     from samebits.training.compute.claimed import ClaimedCompute
     from samebits.training.compute.replica import Replica
@@ -35,3 +36,5 @@ def lay(folder):
     before(ShardedOptimizer, "update", "an update")  # With a delay, the next step is under way.
     before(Replica, "score_rows", "an evaluation")
     before(Snapshot, "write", "a save")
+    before(FedRows, "_write", "a feed")  # The function has returned.
+    before(FedRows, "use", "its rows")  # They are stored.

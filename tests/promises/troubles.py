@@ -4,7 +4,7 @@ import json
 import shutil
 import threading
 from itertools import count
-from signal import SIGCONT, SIGSTOP, SIGTERM
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 import numpy as np
 
@@ -91,6 +91,18 @@ class Troubles(Storm):
         if illness == "misreads" and not early:  # Only a new generation reads.
             self._host()
 
+        spared = set()
+
+        def make_it_read(status):
+            """A survivor may have all that it needs in memory, so other hosts are lost."""
+            last = status.generations[-1]
+            has_it = pid in {agent_of(host.name) for host in last.hosts}
+            has_trained = status.step > last.step + last.redone and last.generation not in spared
+            if has_it and has_trained and len(last.hosts) > len(self.running("host")):
+                spared.add(last.generation)
+                self._ended([self._strike(SIGKILL, "")])
+                self._host()
+
         def named():
             if illness == "flaps":
                 bad.send(SIGSTOP)
@@ -98,6 +110,8 @@ class Troubles(Storm):
                 bad.send(SIGCONT)
                 self._idle(self.timeout / 15)
             status = self._status()
+            if status and illness == "misreads" and not early:
+                make_it_read(status)
             names = [out.name for out in status.generations[-1].quarantined] if status else []
             return bad.ended.is_set() or pid in map(agent_of, names)
 

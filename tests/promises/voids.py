@@ -40,8 +40,10 @@ class Ledger:
                     inherited = bool(wrong) and wrong[0] <= began
                 case "steps":
                     tainted = inherited or (exposed and self.in_a_spell(entry["index"]))
+                    tainted |= history.is_fed  # A rewound step gets other rewards.
                     for record in entry["records"]:
                         true = history.reference.get(record["step"], {})
+                        true = record if history.is_fed else true
                         if record["step"] > len(steps):
                             steps.append([])
                             wrong += [record["step"]] * (record["digest"] != true.get("digest"))
@@ -119,12 +121,40 @@ def rechecks(history):
     return {number: int(match[1]) for number, match in found.items() if match}
 
 
+def _is_evidence(entry):
+    return entry.get("fault") or entry.get("disputed") or entry.get("failed")
+
+
+def _may_have_met_an_intent(history, call):
+    """Whether the log may have ended just before a rewind or evidence, or one was under way."""
+    ledger = history.ledger
+    slots = [e["index"] for e in history.entries if e["type"] == "rewound" or _is_evidence(e)]
+    times = [(ledger.not_before(index - 1), ledger.not_after(index)) for index in slots]
+    times += [(f["at"], history.after(f["at"], "recovered")) for f in history.faults("rewind")]
+    return any(first <= call["at"] and call["began"] <= last for first, last in times)
+
+
+def a_rewind_that_was_cut_short_is_finished(history):
+    """backups.md: the next start logs it, and until then no `verify` passes its steps."""
+    for fault in (fault for fault in history.faults("rewind") if fault.get("entries")):
+        entry, *_ = *history.entries[fault["entries"] :], {"type": None}
+        if entry["type"] != "rewound" or entry["step"] > fault["step"]:
+            yield f"the rewind that was cut short at {fault['at']:.1f} s was forgotten"
+        calls = [call for call in history.of["call"] if call["began"] > fault["at"]]
+        cut = next(call["at"] for call in calls if call["name"] == "cut rewind")
+        for call in history.calls("verify") if fault["how"] == "cut before" else ():
+            if cut < call["began"] and call["at"] < history.after(cut, "calm"):
+                yield f"`verify` at {call['at']:.1f} s passed steps that a rewind had given up"
+
+
 def rightly_unproven(history, call):
     """Whether it was refused so between evidence of a wrong result and the next committed step."""
+    if call["code"] in (2, 75) and "cut short" in call["error"]:
+        return _may_have_met_an_intent(history, call)
     if call["code"] != 2 or "unproven" not in call["error"]:
         return False
     ledger, steps = history.ledger, [entry["index"] for entry in history.logged("steps")]
-    evidence = [e["index"] for e in history.entries if e.get("fault") or e.get("disputed")]
+    evidence = [e["index"] for e in history.entries if _is_evidence(e)]
     return any(
         ledger.not_before(index) <= call["at"]
         and call["began"] <= ledger.not_after(next((n for n in steps if n > index), math.inf))
@@ -261,4 +291,5 @@ PROMISES = [
     a_cleared_checkpoint_is_kept,
     a_void_sets_aside_what_was_kept,
     nothing_is_built_on_a_barred_hosts_error,
+    a_rewind_that_was_cut_short_is_finished,
 ]

@@ -1,0 +1,101 @@
+"""The promises about what hosts keep and what is stored only once, as pure tests of a record."""
+
+import json
+import re
+import tomllib
+from itertools import pairwise
+
+FROZEN_SHARD = re.compile(r"frozen/\w+\.shard")
+
+
+def _names(generation):
+    hosts = zip(generation["hosts"], generation["layout"]["ranks"], strict=False)
+    return {host["name"] for host, ranks in hosts if ranks}
+
+
+def _may_keep_leaves(history):
+    """Each generation's steps that may use the leaves of the generation before it."""
+    train = tomllib.loads(history.job["config"])["train"]
+    if train.get("gradients") != "integer" or history.is_fed:
+        return
+    for last, new in pairwise(history.logged("generation")):
+        between = history.entries[last["index"] : new["index"]]
+        is_spoiled = any(
+            e["type"] in ("rewound", "amended") or e.get("disputed") or e.get("failed")
+            for e in between
+        )
+        if new["checkpoint"] and not is_spoiled and _names(last) & _names(new):
+            committed = history.ledger.heads[new["hash"]]["step"]
+            end = new["checkpoint"]["step"] + 2 + train.get("delay", 0)
+            yield from ((new["number"], step) for step in range(committed + 1, end))
+
+
+def kept_rows(history):
+    """How many rows needed no pass, by generation and step."""
+    records = ((e["generation"], r) for e in history.logged("steps") for r in e["records"])
+    return {(number, r["step"]): r["kept_rows"] for number, r in records if r.get("kept_rows")}
+
+
+def no_doubtful_leaf_is_kept(history):
+    """protocol.md: only survivors keep any, only of a new step, and only if nothing doubts it."""
+    for generation, step in sorted(kept_rows(history).keys() - set(_may_keep_leaves(history))):
+        yield f"step {step} of {generation=} used kept leaves"
+
+
+def frozen_weights_are_stored_once(history):
+    """backups.md: all full checkpoints name the same files. Training rebuilds a damaged one."""
+    if "lora" not in tomllib.loads(history.job["config"]):
+        return
+    for left in history.of["left"]:
+        saves = history.ledger.heads[history.entries[-1]["hash"]]["saves"]
+        full = [f"step-{c['step']:09}-gen-{c['generation']:06}" for c in saves if "base" not in c]
+        named = {frozenset(filter(FROZEN_SHARD.match, left["shards"].get(x) or [])) for x in full}
+        if len(named) != 1 or not all(named):
+            yield f"the checkpoints name {sorted(map(len, named))} frozen shards, not one set"
+    for fault in history.faults("frozen"):
+        verified = [c for c in history.of["call"] if c["name"] == "verify"]
+        later = [call for call in verified if call["began"] > fault["at"]]
+        if not any(names_a_frozen_shard(history, call) for call in later):
+            yield f"`verify` didn't name {fault['file']}"
+        end = history.after(fault["at"], "recovered")
+        *_, call = (call for call in history.calls("status") if call["at"] < end)
+        for generation in json.loads(call["lines"][0])["generations"]:
+            is_new = generation["generation"] > fault["generation"]
+            if is_new and generation["step"] < fault["saved"]:
+                yield f"the loss of {fault['file']} cost the saved step {fault['saved']}"
+
+
+def names_a_frozen_shard(history, call):
+    """Whether it gave code 3 for a planted fault, before training had gone on."""
+    return call["code"] == 3 and any(
+        fault["file"] in call["error"] and call["began"] < history.after(fault["at"], "recovered")
+        for fault in history.faults("frozen")
+    )
+
+
+def summary(history):
+    """How often a storm reached each cache."""
+    kept, staged = kept_rows(history), []
+    for last, new in pairwise(history.logged("generation")):
+        before, after = _stages_by_name(last), _stages_by_name(new)
+        if before.keys() != after.keys():
+            staged += [before[name] == after[name] for name in before.keys() & after.keys()]
+    loads = [entry["loading"] for entry in history.logged("steps") if entry.get("loading")]
+    unread = sum(not load["store"]["nbytes"] for load in loads)
+    text = f"\n{len(kept)} steps used {sum(kept.values())} kept rows."
+    weights, early = (sum(bool(load.get(key)) for load in loads) for key in ("kept", "computing"))
+    text += f" Of {len(loads)} loads, {unread} read no shard, {weights} kept weights,"
+    text += f" and {early} had passes beside them."
+    causes = {entry["number"]: entry["cause"] for entry in history.logged("generation")}
+    halts = {number for number, _ in kept if re.search(" (joined|left)", causes[number])}
+    silences = re.findall(r"silent for ([\d.]+) s", " ".join(causes.values()))
+    text += f" {len(halts)} joins or notices kept rows. Silences: {', '.join(silences) or 'none'}."
+    return text + f" {sum(staged)} of {len(staged)} survivors kept their stage." * bool(staged)
+
+
+def _stages_by_name(generation):
+    stages = enumerate(generation["layout"]["stages"])
+    return {generation["hosts"][x]["name"]: number for number, s in stages for x in s["hosts"]}
+
+
+PROMISES = [no_doubtful_leaf_is_kept, frozen_weights_are_stored_once]
