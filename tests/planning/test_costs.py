@@ -49,7 +49,9 @@ def test_traffic_is_under_the_zero_minimum_and_as_estimated(precision, layout, m
 )
 def test_the_traffic_of_tp_across_hosts_is_as_estimated(precision, layout):
     shape = {"dim": 64, "heads": 4, "kv_heads": 4, "head_dim": 16, "ffn": 128, "layers": 2}
-    job = job_of(*llama(seq=256, **shape), batch=8, precision=precision)
+    model, data = llama(seq=256, **shape)
+    data["mask"][:] = True  # The estimate is for whole rows, and padding isn't sent.
+    job = job_of(model, data, batch=8, precision=precision)
 
     def work(worker):
         before = worker.mesh.sent_bytes
