@@ -6,6 +6,7 @@ import pytest
 from samebits.config import Optimizer, Train
 from samebits.job import Job
 from samebits.models.gpt2 import GPT2, GPT2Config
+from samebits.models.llama import Llama
 from samebits.reference.trainer import Reference
 from tests.training import harness
 from tests.training.harness import job_of, layout_of, llama, reference
@@ -44,6 +45,22 @@ def test_shorter_passes_keep_every_bit(train, layout):
     run, extents = run_and_extents(job, layout, spot_checks=0.5)
     assert run == reference(job, len(STEPS))
     assert len(extents) > 1
+
+
+class OnPairs(Llama):
+    def forward(self, batch):
+        return super().forward({name: x.flatten(0, 1) for name, x in batch.items()})
+
+
+@pytest.mark.parametrize(
+    ("precision", "seq", "dropout"), [("fp32", 100, 0), ("int8", 300, 0), ("bf16", 128, 0.2)]
+)
+def test_rows_of_several_sequences_keep_every_bit(precision, seq, dropout):
+    model, data = chats(seq, dropout=dropout)
+    pairs = {name: x.reshape(-1, 2, seq) for name, x in data.items()}
+    job = job_of(OnPairs(model.config), pairs, batch=2, precision=precision)
+    run, _ = run_and_extents(job, layout_of([1], micro_batch=1))
+    assert run == reference(job, len(STEPS))
 
 
 @pytest.mark.parametrize("hosts", [[2], [1, 1]])

@@ -40,6 +40,8 @@ def skippable(graph: Graph) -> Skippable | None:
     loss, rows = graph.nodes[graph.loss], graph.types[graph.mask].shape
     if len(rows) != 2 or loss.op != "where" or loss.inputs[0] != graph.mask:
         return None
+    if rows[0] != graph.batch:
+        return None  # A row's later sequences would get other lanes, blocks and dropout counters.
     unit = int8.BLOCK if PRECISIONS[graph.precision].linear is Format.INT8 else LANES
     if graph.leaf_rows > 1 and rows[1] % unit:
         return None  # A leaf's later rows would move to other lanes and blocks.
