@@ -842,6 +842,91 @@ With sums, that round now kills all hosts, and starts the bad one together with 
 It broke another promise, though: a `fork` of the live run was refused, as its new place held "part of another fork". The log suggests that it had begun to copy an increment, which the parent then retired for
 the full save of the same step. The two are copied in other pieces, under the same names. `tests/audit/test_live_fork.py` gave the same refusal, and an increment's copies now have numbers of their own. The storm was not played again.
 
+## 2027-01-08, later: kept leaves and weights, feeds, frozen weights and intents
+
+A language model that had written none of the source made this check, with one or two shared vCPUs for each storm.
+**No storm lost a confirmed step or save, or ended with a step that differs from the reference.** One found a job that couldn't start.
+
+| New promise | How the record is checked |
+|---|---|
+| Kept leaves, weights and state, passes during a load, and halts in mid-step change no bit | `--with long_steps` makes backward passes sleep, and saves each step. Every step is compared with the reference. |
+| No leaf is kept through a void, rewind, amendment, dispute, failed self-test or cold start, for a redo, or with a feed | each record's `kept_rows`, against the entries before it |
+| Joins and notices redo nothing, and a leaver goes during a held-out pass | the rounds `trickle` and `leave_in_an_evaluation` |
+| A shorter wait for a silent host is safe | `--with default_timeout`, since a given time-out turns it off |
+| Frozen weights are stored once. `verify` names a damaged file, and training rebuilds it and loses no save. | `--large lora`, which damages one after each round |
+| A fed step has rows that the function returned for it, from that step's weights, and since any rewind | `--feed`: rewards never repeat, and each call writes down its rows' hash |
+| A redo has the same rows, no committed step is asked for, and a replay needs no function | the same storm. A replay of the whole run stands in for the reference. |
+| A rewind that was cut short is finished by the next start, outlasts a restored log, and is unproven until then | the round `cut_rewind`, also between the halves of a mixed copy |
+| A failed self-test bars its machine, and no wrong step stays | `--wrong` has that moment |
+| Hosts of a new release wait, and then take over, and the old ones end with code 2 | `--upgrade-from`, with release 0.4.0 |
+| Uploads in turns, and zones, break none of the other promises | `--with upload_turns` allows one upload at a time; `--with zones` |
+
+| Storm | Store | Seed | Commit | Faults | Generations | Steps | Result |
+|---|---|--:|---|--:|--:|--:|---|
+| `--wrong late --no-sums` | directory | 10001 | `042e5d3` | 41 | 75 | 1,837 | passed |
+| `lora --sums long_steps upload_turns zones` | directory | 10002 | `e8a5283` | 36 | 30 | 105 | passed |
+| `--feed` | directory | 10003 | `e8a5283` | 0 | 12 | 0 | **failed: the finding** |
+| `--feed` | directory | 10003 | `fdad6c6` | 20 | 13 | 334 | passed |
+| `--wrong late --sums long_steps` | directory | 10004 | `3f28d49` | 22 | 30 | 72 | failed: kit 1 |
+| `--upgrade-from claimed --sums` | directory | 10005 | `3f28d49` | 0 | 0 | 1 | failed: kit 2 |
+| `--wrong claimed --sums long_steps` | directory | 10008 | `f7e11d2` | 22 | 27 | 82 | failed: kit 1 |
+| `--feed` | directory | 10010 | `1b6f7d8` | 21 | 12 | 371 | passed |
+| `--upgrade-from claimed` | directory | 10011 | `1b6f7d8` | 23 | 17 | 378 | failed: kit 2 |
+| `--feed --sums long_steps` | directory | 10013 | `f98b1e6` | 33 | 36 | 135 | passed |
+| `--backups lora --sums` | bucket | 10014 | `f98b1e6` | 36 | 12 | 833 | failed: kit 1, 3 |
+| `--steering experts --sums long_steps zones` | directory | 10016 | `a79f137` | 18 | 18 | 48 | passed |
+| `--troubles lora --sums` | directory | 10018 | `a79f137` | 23 | 14 | 210 | passed |
+| `late --sums long_steps upload_turns` | directory | 10020 | `00227d4` | 25 | 28 | 155 | passed |
+| `--backups late --sums` | directory | 10021 | `00227d4` | 39 | 10 | 160 | failed: kit 3 |
+| `claimed --sums very_long_steps default_timeout` | directory | 10022 | `00227d4` | 25 | 20 | 215 | passed, but kit 4 |
+| `--wrong staged --sums long_steps zones` | directory | 10023 | `00227d4` | 26 | 42 | 46 | passed |
+| `--feed --sums` | bucket | 10024 | `00227d4` | 25 | 16 | 79 | passed |
+| `--upgrade-from late` | directory | 10025 | `00227d4` | 24 | 14 | 371 | failed: kit 3 |
+| `claimed --sums very_long_steps default_timeout` | directory | 10026 | `291ec62` | 23 | 18 | 29 | passed |
+| `--steering late --sums very_long_steps default_timeout` | directory | 10027 | `00227d4` | 3 | 4 | 434 | failed: kit 4 |
+| `spot --sums very_long_steps default_timeout` | directory | 10028 | `f64d603` | 3 | 3 | 33 | failed: kit 5 |
+| `--steering spot --sums long_steps default_timeout` | directory | 10029 | `f64d603` | 28 | 34 | 61 | passed |
+| `spot --sums very_long_steps default_timeout` | directory | 10030 | `f64d603` | 25 | 23 | 25 | passed |
+| `spot --sums very_long_steps default_timeout short_notice` | directory | 10031 | `8de6560` | 19 | 21 | 347 | failed: kit 4 |
+| `spot --sums very_long_steps default_timeout short_notice` | directory | 10032 | `291da63` | 11 | 14 | 19 | passed |
+| `--wrong spot --sums long_steps default_timeout` | directory | 10034 | `f64d603` | 20 | 31 | 18 | passed |
+| `--backups late --sums` | directory | 10035 | `291da63` | 19 | 10 | 408 | passed |
+| `spot --sums very_long_steps default_timeout short_notice` | directory | 10038 | `8de6560` | 20 | 22 | 1,025 | failed: kit 4 |
+| `--upgrade-from claimed` | directory | 10041 | `fdad6c6` | 22 | 13 | 423 | passed |
+| `--scratch lora --sums` | directory | 10042 | `fdad6c6` | 33 | 17 | 160 | passed |
+| `--wrong spot --sums long_steps default_timeout short_notice` | bucket | 10043 | `fdad6c6` | 16 | 31 | 18 | passed |
+| `late --sums long_steps default_timeout` | bucket | 10044 | `fdad6c6` | 22 | 21 | 136 | passed |
+| `recipes` | ext4 | 10045 | `3af63e5` | 19 | 12 | 349 | failed: kit 6 |
+
+That is 34 storms, 742 faults, 700 generations and 8,917 steps. Three more ended in exceptions of the kit, and left no record. Voids took back 393 wrong steps, and 11 frozen files were rebuilt.
+
+| Mechanism | How often it was reached |
+|---|---|
+| Finished leaves were kept | 80 steps, with 403 rows. At least 20 generations that kept any began for a join or a notice. |
+| Weights were kept | 216 of 381 loads |
+| Passes ran during a load | 112 of those 381 |
+| A survivor kept its stage | 131 of 150 times, with rechecks, which move them on purpose |
+
+**The finding.** A feed with integer sums couldn't take step 1 if that had one leaf, as the first quanta were measured on the next step's rows too. `644bd6f` fixed it, and the same seed then passed.
+
+| Kit | What it got wrong |
+|--:|---|
+| 1 | It looked for a step's passes only in that step's trace. |
+| 2 | It gave release 0.4.0 a newer key, expected `run.json` of it, and knew only one wording of its refusal. |
+| 3 | The rewind wasn't killed: a directory and a bucket write an entry by different calls. A guard now says so. |
+| 4 | A condition that is only a setting was planted as code. That failed in silence and left out the long steps. A guard now says so. |
+| 5 | Its misfit had the job's own number of layers. |
+| 6 | `recipes` demands that a held copy is sent, which now takes a lost step. Play `--round lose_steps` with that job. |
+
+Not checked:
+
+- A job whose hosts all share the suspected machine. Only the simulator and the authors' tests have that.
+- A leader that is killed just between a void's intent and its entry, unless by chance.
+- A feed with a wrong host, with a backup, or with only hosts that lack the function. The digests of a feed's rewound steps aren't compared with anything.
+- That a stage stays in one zone, and when a survivor may change its stage. A leaf that is kept only in part shows in no record, so only its bits are checked.
+- `status`'s time kept. In two records its seconds added up to the run's age within 3%; their division wasn't judged.
+- Tight memory, and over 128 real hosts.
+
 ## Tests that had been loosened
 
 Each earlier form in `tests/cluster/test_protocol.py` was put back and run.
