@@ -101,7 +101,7 @@ That was already so between a void and its recheck. The rule makes that time as 
 
 ### Changed by that same reader
 
-Nobody else has checked these yet.
+[The verdicts](#verdicts-on-those-four) follow.
 
 | Test | Why | Now |
 |---|---|---|
@@ -109,3 +109,23 @@ Nobody else has checked these yet.
 | The storm of `recipes` found no held copy that was sent. | All its stops were clean, so the state came from memory. | One more round kills hosts until a step is redone. The demand is the same. |
 | A host with a compute time needed a pass in that step's trace. | Passes during a load are in the load's trace, and kept leaves' in the last generation's. | Both count. The second only if the step has at least that host's rows in `kept_rows`. |
 | A misfit had `model.layers = 3`. | Some jobs have three layers, so it rightly trained. | It has five. |
+
+### Verdicts on those four
+
+Another language model checked them, and ran each probe and mutant once. None hides a wrong step or lost data. The probes ran without the storms' background readers.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| The misreading host | Outdated. A survivor need not read the store after a join, so nothing can show its fault. All 299 steps of the failed storm had the reference's bits. | Same demand, but later: the host is named after a loss, no longer after a join. With the checks of shards' headers and blocks both removed, the storm fails, since a sound host is left out. Even then no wrong step was committed. |
+| The held copy in `recipes` | Outdated. Hosts still sent blocks, but from memory, under another name. | As strict. If no host asks others for held copies, it fails with the old complaint. |
+| Compute times | Yes. `compute` includes kept leaves, and passes may run during a load. | The load's trace is counted exactly. The excuse for kept leaves is **looser than needed**, since it weighs each host alone against the step's total. A step with rows `[8, 8, 8]` and 9 kept rows passes though all three traces are doctored to show no pass. The rows of such hosts should add up to at most `kept_rows` for each stage. Only reported times and rows are at stake. |
+| The misfit's layers | Yes. Three jobs have three layers, and none has five. | As strict. |
+
+The planted misreading always spoils a shard's header first, so the storm passes with only the blocks' check removed. `tests/store/test_checkpoints.py` fails on that mutant.
+
+**What a misreading host can do while it is unnamed.** It commits and saves steps from sound memory, with the right bits.
+
+- Two hosts fell ill one after the other, and then a sound one was killed. Both were left out two generations later, from the same checkpoint. No promise was broken.
+- One stayed through a join, and then all sound hosts were killed. It called all four sound checkpoints damaged, and ended with code 3. Nothing was retired as damaged:
+  new hosts went on to the reference's bits, and `verify` passed. But **its error advises a restore or `samebits rewind RUN --to 0`**, which would give up a sound run.
+  That a lone host believes itself is documented and not new. Such a host can now stay unnamed for longer, and no storm aims at this case. The error should first advise `verify` from another machine. This is open.
