@@ -47,11 +47,14 @@ The tree's balancer took long rows for slow hosts, and gave equal hosts 6, 4 and
 the step's mean cost, by the programs' products. Seven of eight steps then had 4 rows on each host, against one of eight. The rate went from 1,445 and 1,649 tokens a
 second to 1,877, which is within the noise.
 
-## A wrong answer, found before any release
+## Two wrong answers, found before any release
 
 The first rule took any mask with two axes for `[batch, length]`. A model that folds pairs into axis 0 has such a mask, and its digests differed
 from the reference's: in fp32 with 100 tokens, in int8 with 300, and with dropout at 128. The check on a leaf's lanes and blocks looked only at `leaf_rows`.
 Now axis 0 must be exactly the batch, or whole rows are computed.
+
+A node may read one whole tensor twice, as attention does when its keys and values are the same projection of float features. Each reading got a slice,
+in the inputs' order, so backward added their gradients in the opposite order. With a third gradient, that changed bits. The slices are now made last input first.
 
 ## Open
 

@@ -137,6 +137,22 @@ def test_a_metric_keeps_the_tokens_of_its_own_mask():
     assert assert_same_bits(harness.trace(Small(end=report), batch), batch) == Extent(48)
 
 
+@pytest.mark.parametrize(
+    "reader",
+    [
+        lambda x, y: nn.attention(x, y, y, 2) + y,
+        lambda x, y: nn.cat([x, y, y, y], 2).reshape(*x.shape, 4).tanh().sum(-1),
+    ],
+    ids=["keys and values", "joined three times"],
+)
+def test_a_whole_tensor_that_one_node_reads_twice_gets_its_gradients_in_order(reader):
+    features = np.random.default_rng(0).standard_normal((2, 64, 8), np.float32)
+    batch, model = chats(64, [20, 9]) | {"features": features}, Small()
+    model.project = nn.Linear(8, 8)
+    model.middle = lambda x, batch: reader(x, model.project(batch["features"]))
+    assert assert_same_bits(harness.trace(model, batch), batch) == Extent(32)
+
+
 READS_PADDING = {
     "attention that sees later tokens": Small(lambda x, _: nn.attention(x, x, x, 2, causal=False)),
     "a mean over the row": Small(lambda x, _: x + x.mean(1, keepdim=True)),

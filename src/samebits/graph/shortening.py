@@ -68,7 +68,9 @@ class _Shortener:
         if node.op == "add_gradient" and node.inputs[1] not in self._skippable.nodes:
             x, *whole = node.inputs  # A router's bias and its counts have no tokens.
             return replace(node, inputs=(self._sliced(x, index), *(self._moved[i] for i in whole)))
-        node = replace(node, inputs=tuple(self._sliced(source, index) for source in node.inputs))
+        # Backward visits the last slice first, and must add the first input's gradient first.
+        slices = [self._sliced(source, index) for source in reversed(node.inputs)]
+        node = replace(node, inputs=tuple(reversed(slices)))
         if node.op == "reshape":
             return replace(node, ints=(node.ints[0], len(self._tokens(index)), *node.ints[2:]))
         if node.op == "dropout":
