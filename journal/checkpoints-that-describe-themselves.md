@@ -38,6 +38,25 @@ That estimate had a torn copy forget later voids, and had every slow copy need `
 
 `tests/store/test_random_restores.py` mixes parts of two moments of a random history, with amendments, rewinds and really wrong steps, and compares every digest with a new run's. 200 seeds passed, and the suite keeps 24.
 
+## A backup that is killed while it copies the log
+
+A storm under load left a backup that asked for `recover`. Its log ended at entry 262, with step 114 as the last save, beside a whole checkpoint of step 119.
+`backup` copied entries one by one, on the guess that any beginning of a log is a run. But the copy has only the checkpoints of its old head and its new one.
+The test of cuts saved just twice between backups, so every checkpoint in between was one of those. With four saves it fails every time.
+
+Now the new entries go to `log-incoming/` first, one file commits them, and the next writer adds what is left (`store/incoming.py`). That costs one more write for each 1,000 entries, and one for the commit.
+
+| Option | Why not |
+|---|---|
+| Write the newest entry first | A cut leaves holes, which need `recover`. |
+| Let a start take up the later checkpoint | It can't tell this copy from a mixed one, and the steps' records would be lost. |
+| Fall back to the earlier backup's checkpoint | The log would still keep checkpoints that the copy never had. |
+
+A cut just before the log had the same flaw: a copied checkpoint or note showed an amendment or a void that the copy's log lacked.
+So copied checkpoints are `pending` until they are logged, and notes of voids are part of the commit.
+
+Readers never write, so `status` and `verify` see the shorter log until a writer has come.
+
 ## The manifest's size
 
 It had a line for each block, about 50 bytes for 16,384 values. Saves failed from 21B parameters, and every host read all of it.

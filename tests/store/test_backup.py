@@ -13,6 +13,7 @@ from samebits.store.holes import missing_entries
 from samebits.store.records import entry_name
 from samebits.store.restores import require_consistent
 from tests import jobs
+from tests.store.test_catching_up import void_after_step_4
 from tests.store.test_restores import job, prepare, run, spoil, state_of, train  # noqa: F401
 from tests.store.test_sweep import steps_in
 from tests.store.writer import Writer, load, spied
@@ -95,6 +96,92 @@ def test_a_backup_that_is_cut_off_leaves_the_earlier_one_and_can_be_repeated(tmp
             require_resumable(target)
             assert samebits.backup(source.url, target.url).head == writer.log.head
     assert allowed > 10
+
+
+def test_so_does_one_whose_log_passes_checkpoints_that_were_never_copied(tmp_path, monkeypatch):
+    writer = Writer(source := open_store(tmp_path / "run")).save(1, 2)
+    first = samebits.backup(source.url, tmp_path / "first")
+    writer.save(3, 4, 5, 6)
+    for allowed in itertools.count():
+        target = open_store(shutil.copytree(tmp_path / "first", tmp_path / f"copy{allowed}"))
+        writes = itertools.count()
+
+        def around(method, name, call, writes=writes, allowed=allowed):
+            if method in ("create", "delete") and next(writes) >= allowed:
+                raise OSError("It is down")
+            return call()
+
+        try:
+            backup_with(monkeypatch, source, target, around)
+            break
+        except Unavailable:
+            again = shutil.copytree(tmp_path / f"copy{allowed}", tmp_path / f"again{allowed}")
+            require_resumable(target)
+            assert RunLog(target).head in (first.head, writer.log.head)
+            assert samebits.backup(source.url, again).head == writer.log.head
+            assert not (again / "log-incoming").exists()
+    assert allowed > 20
+
+
+def cut_off_at(monkeypatch, run, copy, file):
+    def around(method, name, call):
+        if (method, name) == ("create", file):
+            raise OSError("It is down")
+        return call()
+
+    with pytest.raises(Unavailable):
+        backup_with(monkeypatch, open_store(run), open_store(copy), around)
+
+
+@pytest.mark.parametrize("first", ["train", "recover", "rewind", "backup"])
+def test_any_writer_finishes_a_log_that_was_cut_off(prepare, run, tmp_path, monkeypatch, first):
+    prepare(run, 2)
+    samebits.backup(run, copy := tmp_path / "copy")
+    prepare(run, 3)
+    samebits.amend(run, {"train.batch": 4})
+    prepare(run, 7)
+    cut_off_at(monkeypatch, run, copy, entry_name(state_of(copy).entries + 1))
+    if first == "recover":
+        samebits.recover(copy)
+    elif first == "rewind":
+        samebits.rewind(copy, 3)
+    elif first == "backup":
+        samebits.backup(copy, copy := tmp_path / "second")
+    head = RunLog.open(run).head
+    for each in run, copy:
+        prepare(each)
+    assert samebits.verify(copy, head).ok
+    assert state_of(copy).latest.digest == state_of(run).latest.digest
+
+
+@pytest.mark.parametrize("change", ["another entry", "an older log"])
+def test_the_rest_of_a_cut_off_log_joins_no_other_history(local, tmp_path, monkeypatch, change):
+    writer = Writer(local).save(1, 2)
+    samebits.backup(local.url, copy := tmp_path / "copy")
+    entries, target = writer.log.state.entries, open_store(copy)
+    writer.save(3, 4)
+    cut_off_at(monkeypatch, local.url, copy, entry_name(entries))
+    if change == "another entry":
+        assert RunLog(target).append(Rewound(1))
+    else:
+        target.delete(entry_name(entries - 1))
+    head = RunLog(target).head
+    module.finish_incoming(target)
+    assert RunLog(target).head == head and not (copy / "log-incoming").exists()
+
+
+@pytest.mark.parametrize("change", ["amendment", "void"])
+def test_nothing_copied_before_its_log_stops_a_start(prepare, run, tmp_path, monkeypatch, change):
+    prepare(run, 4)
+    samebits.backup(run, copy := tmp_path / "copy")
+    if change == "amendment":
+        samebits.amend(run, {"train.batch": 4})
+    prepare(run, 6)
+    if change == "void":
+        void_after_step_4(run)
+    cut_off_at(monkeypatch, run, copy, "log-incoming/commit.json")
+    prepare(copy)
+    assert state_of(copy).current.checkpoint.step == 4 and samebits.verify(copy).ok
 
 
 def test_it_copies_no_damage_for_a_checkpoint(prepare, run, tmp_path):

@@ -20,7 +20,7 @@ from samebits.store import (
     read_manifest,
 )
 from samebits.store.chains import chain_of
-from samebits.store.checkpoints import manifest_name
+from samebits.store.checkpoints import PENDING, manifest_name
 from samebits.store.enclosures import restore_enclosed
 from samebits.store.files import in_threads
 from samebits.store.folders import (
@@ -31,8 +31,9 @@ from samebits.store.folders import (
     list_folders,
 )
 from samebits.store.holes import missing_entries
+from samebits.store.incoming import copy_entries, finish_incoming
 from samebits.store.reading import ATTEMPTS
-from samebits.store.records import FOLDER_ENTRIES, entry_name, last_index, taken_in
+from samebits.store.records import entry_name, last_index
 from samebits.store.restores import pending_rewind, require_not_voided
 from samebits.store.self_description import file_names
 from samebits.store.settling import open_settled, with_lasting_head
@@ -61,14 +62,15 @@ def backup(run: Run, to: Run) -> Backup:
     run has retired since the last backup are then deleted from the copy.
     """
     source, target = open_store(run), open_store(to)
+    for each in source, target:  # Either may be a backup that was cut off.
+        finish_incoming(each)
     open_settled(source)
     _require_own_copy(source, target)
     log, lacking = _copy_checkpoints(source, target)
-    for folder in "specs", "sources", "weights", NOTES:
-        names = set(source.files(folder)) - set(target.files(folder))
-        _copy(source, target, [f"{folder}/{name}" for name in sorted(names)])
+    for folder in "specs", "sources", "weights":
+        _copy(source, target, _new_files(source, target, folder))
     _copy_fed_rows(source, target)
-    _copy_log(log, target)
+    copy_entries(source, target, log.state.entries, _new_files(source, target, NOTES))
     if (copied := RunLog(target)).head != log.head:
         raise Unavailable(f"Something else is writing to {target.url}. Back up to a new place.")
     if missing := missing_entries(target, copied.state):
@@ -158,6 +160,8 @@ def _copy_checkpoint(
         rest = replace(manifest, shards=tuple(x for x in manifest.shards if not x.frozen))
         _copy(source, target, file_names(rest))
         if holds_its_blocks(target, rest):
+            # As in a save, it is pending until the log has it. Collecting garbage removes the mark.
+            target.create(f"{checkpoint.folder}/{PENDING}", [b"\n"])
             _copy(source, target, [manifest_name(checkpoint)])
             return has_own_files(target, checkpoint)
     return False
@@ -178,16 +182,9 @@ def _copy_fed_rows(source: Store, target: Store) -> None:
             warnings.warn(f"{source.path(name)} is damaged, so the backup lacks it.", stacklevel=3)
 
 
-def _copy_log(log: RunLog, target: Store) -> None:
-    """Copies one entry at a time, in order, so that a cut leaves no hole in the copy's log."""
-    entries = log.state.entries
-    for first in range(0, entries, FOLDER_ENTRIES):
-        there = set(taken_in(target, f"{first // FOLDER_ENTRIES:06d}"))
-        slots = range(first, min(first + FOLDER_ENTRIES, entries))
-        for index in slots:
-            if index not in there:
-                _copy(log.store, target, [entry_name(index)])
-    target.settled(entry_name(entries - 1))
+def _new_files(source: Store, target: Store, folder: str) -> list[str]:
+    names = set(source.files(folder)) - set(target.files(folder))
+    return [f"{folder}/{name}" for name in sorted(names)]
 
 
 def _copy(source: Store, target: Store, names: Sequence[str]) -> None:

@@ -35,6 +35,7 @@ from samebits.store.folders import (
     saved_past_the_log,
 )
 from samebits.store.frozen import Rebuilder, damaged_frozen_shards
+from samebits.store.incoming import finish_incoming
 from samebits.store.intents import Outcome, delete_intent, evidence_in, outcome_of, read_intents
 from samebits.store.lease import require_idle
 from samebits.store.links import claim_checkpoints
@@ -75,6 +76,7 @@ def recover(run: Run, step: int | None = None, *, same_amendments: bool = False)
     store = open_store(run)
     require_idle(store, Cluster().timeout)
     claim_checkpoints(store)
+    finish_incoming(store)
     found = [
         _Found(checkpoint, manifest, intact_description(store, manifest))
         for checkpoint, manifest in committed_checkpoints(store, list_folders(store))

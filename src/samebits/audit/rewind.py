@@ -14,6 +14,7 @@ from samebits.store import (
 )
 from samebits.store.enclosures import files_named_in
 from samebits.store.folders import last_generation
+from samebits.store.incoming import finish_incoming
 from samebits.text import printable
 
 
@@ -22,6 +23,7 @@ def rewind(run: Run, step: int, reason: str = "") -> int:
 
     Returns the step that training will resume from: that of the last checkpoint left, or 0.
     """
+    finish_incoming(open_store(run))
     step = operator.index(step)
 
     def entry(run_log: RunLog) -> Rewound:

@@ -1,6 +1,6 @@
 """Checks that a run's log and its checkpoints agree, as after a restore they may not.
 
-Readers never change the log, and a start only finishes an intent that was cut short.
+Readers never change the log, and a start only finishes an intent or a backup that was cut short.
 `samebits recover` does the rest.
 """
 
@@ -14,6 +14,7 @@ from samebits.store.enclosures import restore_enclosed
 from samebits.store.entries import Checkpoint, RunState
 from samebits.store.files import Store
 from samebits.store.folders import has_all_files, saved_past_the_log
+from samebits.store.incoming import finish_incoming
 from samebits.store.intents import Outcome, read_intents
 from samebits.store.links import claim_checkpoints
 from samebits.store.log import RunLog
@@ -29,6 +30,7 @@ _INTENT_LOOKS, _LOOK_SECONDS = 30, 0.1
 
 def require_consistent(store: Store) -> None:
     """Refuses to go on from a log that the files beside it show to be outdated."""
+    finish_incoming(store)
     for _ in range(_LOOKS):
         finish_intents(store, *Outcome)
         try:
