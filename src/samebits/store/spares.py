@@ -66,6 +66,8 @@ def none_whole(problems: Iterable[str], state: RunState, spares: Spares) -> Dama
         "fork its parent again" if state.origin else "start over with `samebits rewind RUN --to 0`"
     )
     return Damaged(
-        f"No whole checkpoint is left among those that the log keeps. {' '.join(problems)} Restore "
-        f"one from a copy, or {again}. After a restore, `samebits recover RUN` finds any other."
+        f"No whole checkpoint is left among those that the log keeps. {' '.join(problems)} A host "
+        "may misread, so first run `samebits verify RUN` on another machine, and go on there if "
+        f"that passes. If not, the files are damaged. Restore one from a copy, or {again}. "
+        "After a restore, `samebits recover RUN` finds any other."
     )
