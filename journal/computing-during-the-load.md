@@ -87,3 +87,24 @@ With the delay two steps run during the load, so these are to the second step:
 - Passes wait for the load with float gradients, with a feed, and if a stage has fewer than two survivors. With stages, a leaf may be routed through a joiner and wait there.
 - In tight memory, the lost part is read only after the rounds.
 - `plan` still counts whole loads, with all the weights, for a preemption.
+
+## All of it together, on the spot benchmark
+
+One run of `python -m benchmarks.spot --hosts 8 --changes 6 --calm 10` at 291ec622, with kept leaves, the shorter limit on silence, and AdamW. It had 4 to 8 hosts of one core, and a change every four minutes.
+The machine's other 23 cores were overloaded throughout, and a calm step took 20.7 s, not the 14 asked for.
+
+| | |
+|---|--:|
+| kept | 92.6% |
+| slower new steps | **-7.1%** |
+| starting and loading | 4.4% |
+| left early | 3.3% |
+| redone steps | 3.3% |
+| cut steps and stops | 2.8% |
+| waiting to join | 0.5% |
+| noticing a loss | 0.2% |
+
+**This doesn't show 90%.** New steps cost less through the changes than in the calm stretch. That may be the machine's load, or that fewer hosts share a step better, or leaves that were computed in the time counted as loads and cut steps.
+Hosts spent 85.5% of their time in new steps. A quiet machine would tell these apart. Six changes are also a small sample.
+
+After all hosts were lost, a new step took **174 s**, of which 101 was the load. Loads with survivors took 13 to 29 s, so they were as long as the step that ran beside them.
