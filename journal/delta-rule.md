@@ -91,7 +91,7 @@ These are tokens a second, forward and backward, from one run of two counted ste
 
 So twice a Llama's speed at 32,768 tokens is missed, and no order of the rule could give it: the rule is about 4% of that step. The linear products and the one attention in four are the rest.
 
-The PyTorch figure is not tuned. It was taken before the benchmark ran the rule in pieces (see below), and I never ran its `compiled` side. So "twice tuned PyTorch" is not shown.
+The PyTorch figure is not tuned. It was taken before the benchmark ran the rule in pieces (see below). [A later comparison](architectures-against-pytorch.md) found tuned PyTorch as fast as our bf16 on one core, so "twice tuned PyTorch" is missed.
 
 One pass in int8 at 8,192 took 14.75 s, and the Llama's 14.99:
 
@@ -105,6 +105,12 @@ One pass in int8 at 8,192 took 14.75 s, and the Llama's 14.99:
 
 The hybrid's products took a second more for as many parameters. I didn't find why; its thin gate layers are the first thing to look at.
 The convolution makes a pass over the row for each tap, with no prefetch, though a thread may have only 32 channels. One pass would have the same bits.
+
+## Learning
+
+A small Qwen3.5 in int8 with integer sums ended 0.03% above, 0.22% below and 0.80% above bf16 with the same seed ([the losses](../docs/benchmarks.md#experts-and-a-hybrid-in-int8)).
+The mean gap is a third of the spread of bf16's seeds. Three seeds of 300 steps can't show a gap under about 1%.
+A count at the kernels' calls put 96% of the linear layers' arithmetic in int8.
 
 ## Importing
 
