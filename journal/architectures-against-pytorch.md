@@ -26,6 +26,9 @@ PyTorch 2.13 and transformers 5.27.1. CPU seconds in forward and backward on one
 - PyTorch keeps weights, gradients and moments in bf16, with no master weights. That is its fastest way, and a less exact update than ours.
 - I first timed each run's second step. With integer sums that gave 7.1 and 7.0 s in bf16, and 5.5 and 4.8 in int8, against PyTorch's 6.0 and 6.1. But in a longer run of a smaller shape our passes took
   3.0, 3.4, 2.1, 2.2, 2.1, 2.0 and 2.9 s, and PyTorch's second step was slow too. So both sides now warm up for two steps. I didn't find why ours needs to.
+- **Two steps were too few for experts with `fp32` gradients,** as I found after the timed runs. With 64 experts, passes took 2.6, 2.9 and 2.8 s, and then about 2.05, but for one of 3.1. Neither spot checks nor the learning rate is the cause.
+  The runs with 256 experts timed only step 3, so our steady rate there may be up to 1.4 times the table's, which still misses the goal.
+  One run of six steps kept the hybrid's ratios. Its last three took a median of 15.5 CPU seconds in PyTorch, 15.4 in our bf16 and 10.2 in int8.
 
 ## The roofline
 
@@ -66,7 +69,7 @@ Integer sums add `encode_integers` and several passes in NumPy. Experts have man
 
 ## What to do next
 
-1. Measure again on 8 or 16 idle cores, at the full shapes and with rows of 8,192. The hybrid was compared only at 2,048.
+1. Measure again on 8 or 16 idle cores, at the full shapes and with rows of 8,192. The hybrid was compared only at 2,048. Run ten steps, and find what slows some of our passes by 40%.
 2. In the update, find out who asks for new pages, and hash each piece while it is in the cache. That is the largest gain for experts.
 3. Quantize the experts' weights once a step, and pack straight from the routes' rows. At the dense layers' rate and with no gathers, the pass above would be about 11% shorter.
 4. Only attention and the output layer in int8 could make experts twice as fast as PyTorch on such a core. That changes bits, so it would be a new precision.
