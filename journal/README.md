@@ -51,6 +51,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Routed experts](routed-experts.md)
 - [Attention sinks](attention-sinks.md)
 - [Leaving out padding](padding.md)
+- [Experts and the hybrid against PyTorch](architectures-against-pytorch.md)
 
 ## Models and tracing
 

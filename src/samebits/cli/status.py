@@ -19,7 +19,6 @@ _LOST = {
     "waiting": "waiting or stalled",
     "starting": "restarting",
     "saving": "saving",
-    "idle": "hosts idle",
 }
 _MOST_HOSTS = 4
 _MOST_LINES = 2  # of any other kind

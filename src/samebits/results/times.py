@@ -13,9 +13,9 @@ class Times(Struct, frozen=True, array_like=True):
     - `kept`: the steps that count;
     - `redone`: those that a fault or a rewind undid;
     - `waiting`: from a generation's last step to the start of the next, and in a step that stalled;
+      also the share of hosts that were up, but waited to join or were left out;
     - `starting`: from there until the ranks have loaded, and what a first step takes longer;
     - `saving`: saves held up training;
-    - `idle`: the share of hosts that were up, but waited to join or were left out;
     - `stopped`: no job was meant to run. This is no part of any share.
 
     `left` is a projection: the steps to go, at the present speed and the share kept so far.
@@ -28,10 +28,9 @@ class Times(Struct, frozen=True, array_like=True):
     saving: float = 0.0
     stopped: float = 0.0
     left: float = 0.0
-    idle: float = 0.0
 
     def shares(self) -> dict[str, float]:
-        names = "kept", "redone", "waiting", "starting", "saving", "idle"
+        names = "kept", "redone", "waiting", "starting", "saving"
         total = sum(getattr(self, name) for name in names)
         return {name: getattr(self, name) / total for name in names} if total > 0 else {}
 

@@ -40,4 +40,4 @@ def test_hosts_that_wait_to_join_cost_their_share():
     Host(world), Host(world)
     reach(world, 7)
     last = [entry for entry in world.promises.entries if isinstance(entry, Steps)][-1]
-    assert last.records[-1].times.idle == pytest.approx(2 * 10 * 2 / 8, rel=0.02)
+    assert last.records[-1].times.waiting == pytest.approx(2 * 10 * 2 / 8, rel=0.02)

@@ -36,7 +36,7 @@ class TimeKept:
             worth = self._settle_restart(worth)
         self._is_first_step = False
         idle = worth * self.idle_hosts / (self._hosts + self.idle_hosts)
-        self.times = self.times.plus(kept=worth - idle, idle=idle)
+        self.times = self.times.plus(kept=worth - idle, waiting=idle)
 
     def _settle_restart(self, seconds: float) -> float:
         """A first step is worth a calm one. It may be slower, or have begun before the restart."""
