@@ -15,9 +15,16 @@ CALLS = [
 
 
 def together(model, monkeypatch, once_begun=None):
-    """No call gets past its first token until all have begun."""
-    monkeypatch.setattr(batching, "_PATIENCE", 0.5)
-    begun = threading.Barrier(len(CALLS), once_begun, timeout=60)
+    """No call gets past its first token until all have begun. Passes then wait for all of them."""
+
+    def line_up():
+        shared = model._rank.decoders.get(model.trained.graph)
+        shared._last_served = list(shared._callers)
+        monkeypatch.setattr(batching, "_PATIENCE", 30)
+        if once_begun:
+            once_begun()
+
+    begun = threading.Barrier(len(CALLS), line_up, timeout=60)
 
     def call(options):
         waits = [begun.wait]
