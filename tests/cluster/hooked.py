@@ -25,6 +25,7 @@ from samebits.store.directory import Directory
 from samebits.training.going_forward import GoingForward
 from samebits.training.kept_leaves.ledger import Closed, Ledger, Opened, Passed
 from samebits.training.kept_memory import KeptMemory
+from samebits.training.worker import Worker
 from samebits.userfiles import opened
 from samebits.zero.integer.progress import Progress
 from samebits.zero.sharded_optimizer import ShardedOptimizer
@@ -149,6 +150,7 @@ def install(traps):
     hook(Directory, "create", create)
     hook(Directory, "delete", lambda _, name: name.startswith("checkpoints/") and "prune")
     hook(shard_exchange, "read_blocks", lambda *_: "load")
+    hook(Worker, "start_if_state_is", lambda *_: "load")  # Survivors may have had every block.
 
 
 if __name__ == "__main__":
