@@ -149,6 +149,7 @@ def install(traps):
     hook(muon, "polynomial", lambda *_, **__: "orthogonalize")
     hook(Directory, "create", create)
     hook(Directory, "delete", lambda _, name: name.startswith("checkpoints/") and "prune")
+    hook(shard_exchange, "read_blocks", lambda *_: "read blocks")
     hook(shard_exchange, "read_blocks", lambda *_: "load")
     hook(Worker, "start_if_state_is", lambda *_: "load")  # Survivors may have had every block.
 

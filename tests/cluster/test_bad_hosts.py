@@ -20,7 +20,7 @@ def left_out(run):
 @pytest.mark.parametrize(
     ("place", "action", "words"),
     [
-        ("load", "misread", "wrong checksum"),
+        ("read blocks", "misread", "wrong checksum"),
         ("batch", "crash", "exited with code 9"),
         ("batch", "kill", "SIGKILL"),
         ("batch", "hang", "stuck for 10 s"),
