@@ -59,7 +59,11 @@ def test_a_killed_rank_is_named_as_the_cause(run):
     run.stop()
 
 
-def test_generations_leave_no_memory_or_sockets_behind(run):
+@pytest.mark.parametrize(
+    "overrides", [(), ("checkpoint.every=1", "train.batch=600")], ids=["loaded", "kept state"]
+)
+def test_generations_leave_no_memory_or_sockets_behind(run, overrides):
+    run.overrides = overrides
     launcher, held = run.train(1, 3, "--tp=1"), set()
     for generation in range(4):
         run.goes_on(after=generation)

@@ -73,6 +73,10 @@ class LeftState:
                 shared.release(space)
         self.release({each.parameter for each in self._arrays if each.share is None})
 
+    def unmap(self) -> None:
+        """Drops this process's hold on the arrays, once the new ranks have loaded."""
+        self.blocks, self.spaces, self._arrays = {}, {}, []
+
 
 class KeptState:
     """`spaces` has the room for each rank's state. Make it before the ranks fork.

@@ -248,6 +248,8 @@ class ForkServer:
         if len(reports) == ranks:
             del self._reports[type(report), step]
             self._step = max(self._step, step)
+            if isinstance(report, Ready):
+                self._kept.left.unmap()
             self._report(merge([reports[rank] for rank in sorted(reports)]))
             if isinstance(report, Stepped):
                 self._rotation.after_step(report.record.seconds)
