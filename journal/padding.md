@@ -56,6 +56,13 @@ Now axis 0 must be exactly the batch, or whole rows are computed.
 A node may read one whole tensor twice, as attention does when its keys and values are the same projection of float features. Each reading got a slice,
 in the inputs' order, so backward added their gradients in the opposite order. With a third gradient, that changed bits. The slices are now made last input first.
 
+## A search for a third
+
+Both were found within minutes, so someone who hadn't written the rules drew random models (`tests/runtime/test_padding_in_random_models.py`). They mix dropout,
+every option of attention, experts with both kinds of balancing, flips, cumulative sums, reductions over the row and prefix masks, under ten losses. No shortened model changed a bit.
+The test's 48 seeds do find the second bug when its fix is undone, and they fail when every operation is taken to read no later token.
+A preference loss, a prefix mask and rotary positions from a cumulative sum of the mask all get whole rows.
+
 ## Open
 
 - **Assigning by length.** A step still waits for the host with the longest rows. Claims go in row order, not longest first, and a claim's pace isn't corrected for length.
