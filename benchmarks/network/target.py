@@ -1,33 +1,32 @@
-"""The 2B job on real hosts. Run the same line on each, with nothing else running there.
+"""A job on real hosts. Run the same line on each, with nothing else running there.
 
-It prints a JSON line for each event as it comes, with this host's bytes sent and its peak memory
-since the line before, and one for each generation. Release 0.2.0 can be put first on PYTHONPATH.
-
-To time a recovery, give --min-hosts one less than there are hosts, and --die on one of them.
+Every command prints JSON lines. Keep them in files, and give those to `benchmarks.network.shares`.
 """
 
 import json
-import math
 import os
 import signal
-import statistics
+import socket
 import threading
 import time
+from collections import Counter
 from collections.abc import Sequence
-from itertools import accumulate, pairwise
+from contextlib import suppress
 from pathlib import Path
 
 import click
 import msgspec
 
 import samebits
-from samebits.job import load
-from samebits.layout.layout import Layout
-from samebits.training.local import run_steps
+from benchmarks import options
+from benchmarks.network.solo import TIMED_SECONDS, row_seconds
+from benchmarks.watch import family
+from samebits.store import RunLog
+from samebits.system import machine
 
 TARGET = Path(__file__).parents[1] / "target.toml"
-SOLO_LAYERS, SOLO_STEPS = (1, 8), 5
-NEWS_SECONDS = 2  # for every host to hear of the last step before the leader goes
+BY_HOST = ("compute", "rows", "hosts")  # The log has these, and in a large job they are long.
+_TICKS = os.sysconf("SC_CLK_TCK")
 
 
 def sent_by(interface: str) -> int:
@@ -60,134 +59,105 @@ class MemoryGauge:
         return round(self._before - least, 2)
 
 
-def solo(config: Path, ranks: int, overrides: Sequence[str]) -> dict[str, object]:
-    """This host's time for one row with no network, and no update.
+def cpu_seconds() -> dict[str, float]:
+    """Those of the machine's cores so far. A rank's count only while it lives.
 
-    The whole state doesn't fit one host, so it is extended from two models with fewer layers.
+    Of a rank's threads, the first is its owner side, and the busiest other is taken to run the
+    passes. The rest code, send and save. `outside` has agents, the kernel and any tunnel.
     """
-    seconds, layout = [], Layout((ranks,), ranks, (1,), micro_batch=1)
-    for layers in SOLO_LAYERS:
-        job, _ = load(config, [*overrides, f"model.layers={layers}", "train.batch=1"])
-        records = run_steps(job, layout, SOLO_STEPS)
-        seconds.append(statistics.mean(record.compute[0] for record in records[1:]))
-    slope, rest = statistics.linear_regression(SOLO_LAYERS, seconds)
-    whole = rest + slope * load(config, overrides)[0].spec.model["layers"]
-    return {"row_seconds": round(whole, 2), "digest": records[-1].digest[:16]}
+    whole = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
+    ticks = Counter(passes=0, owner=0, transfers=0, idle=whole[3] + whole[4], stolen=whole[7])
+    for pid in family(os.getpid()):
+        with suppress(OSError):  # It has ended.
+            if Path(f"/proc/{pid}/comm").read_text().startswith("sb-rank"):
+                threads = {x.name: _ticks(x) for x in Path(f"/proc/{pid}/task").iterdir()}
+                owner = threads.pop(str(pid), 0)
+                passes = max(threads.values(), default=0)
+                rest = _ticks(Path(f"/proc/{pid}")) - owner - passes
+                ticks.update(passes=passes, owner=owner, transfers=rest)
+    ticks["outside"] = sum(whole) - ticks.total()
+    return {name: count / _TICKS for name, count in ticks.items()}
 
 
-class Generation:
-    """What one host saw of it. `saved` is when the last save before it was committed."""
+def _ticks(task: Path) -> int:
+    with suppress(OSError):  # It has ended.
+        return sum(map(int, (task / "stat").read_text().rpartition(")")[2].split()[11:13]))
+    return 0
 
-    def __init__(self, started, saved: float | None, parameters: int) -> None:
-        self.started, self._saved, self._parameters = started, saved, parameters
-        self._began = time.time()
-        self._steps: list[tuple[samebits.StepRecord, float, int]] = []
-        self._saves: dict[int, float] = {}
-        self._peak_gib = 0.0
 
-    def add(self, event: msgspec.Struct, sent: int, gib: float) -> None:
-        self._peak_gib = max(self._peak_gib, gib)
-        if isinstance(event, samebits.StepRecord):
-            self._steps.append((event, time.time(), sent))
-        elif type(event).__name__ == "Saved":
-            self._saves[event.step] = time.time()
-
-    def summary(self) -> dict[str, object]:
-        found = {"generation": self.started.generation, "hosts": len(self.started.hosts)}
-        found["peak_gib"] = self._peak_gib
-        if not self._steps:
-            return found
-        records, heard, sent = zip(*self._steps, strict=True)
-        seconds = [record.seconds for record in records]
-        ends = list(accumulate(seconds))
-        # A busy store delays the news of a step, so the least delayed says when the first began.
-        running = min(at - end for at, end in zip(heard, ends, strict=True))
-        found["start_and_load_seconds"] = round(running - self._began, 1)
-        if self._saved:  # which is when a host with --die went
-            found["last_save_to_start_seconds"] = round(self._began - self._saved, 1)
-            found["last_save_to_steps_seconds"] = round(running - self._saved, 1)
-        found["steps"] = {r.step: [round(r.seconds, 2), r.digest[:16]] for r in records}
-        found["save_seconds"] = {
-            record.step: round(self._saves[record.step] - running - end, 1)
-            for record, end in zip(records, ends, strict=True)
-            if record.step in self._saves
-        }
-        if later := seconds[1:]:  # The first also connects the ranks and faults their memory in.
-            each = statistics.median(after - before for before, after in pairwise(sent))
-            found["median_seconds"] = round(statistics.median(later), 2)
-            found["slowest_seconds"] = round(max(later), 2)
-            found["bytes_a_parameter"] = round(each / self._parameters, 2)
-        return found
+def say(event: str, **facts: object) -> None:
+    line = {"event": event, "host": socket.gethostname(), "time": round(time.time(), 2)}
+    print(json.dumps(line | facts), flush=True)
 
 
 class Observer:
-    """This host is killed after step `last`, or at the first save of over `dies_above` hosts."""
+    """Prints each event. It kills this host so many seconds, `linger`, after the `last` step."""
 
-    def __init__(
-        self, interface: str, parameters: int, dies_above: int | None, last: int | None
-    ) -> None:
-        self._last = last or math.inf
-        self._interface, self._parameters, self._dies_above = interface, parameters, dies_above
-        self._gauge, self._began, self._sent = MemoryGauge(), time.time(), sent_by(interface)
-        self._saved: float | None = None
-        self.generations: list[Generation] = []
+    def __init__(self, interface: str, last: int | None, linger: float) -> None:
+        self._interface, self._last = interface, last
+        self._gauge, self._sent = MemoryGauge(), sent_by(interface)
+        self._killer = threading.Timer(linger, self._die)
+        self._killer.daemon = True
 
     def __call__(self, event: msgspec.Struct) -> None:
-        kind, gib = type(event).__name__, self._gauge.take_gib()
-        sent = sent_by(self._interface) - self._sent
-        self._print(kind, {"sent": sent, "gib": gib} | msgspec.to_builtins(event))
+        kind, facts = type(event).__name__, msgspec.to_builtins(event)
         if kind == "Started":
-            self.generations.append(Generation(event, self._saved, self._parameters))
-        elif kind == "Saved":
-            self._saved = time.time()
-        for generation in self.generations[-1:]:
-            generation.add(event, sent, gib)
-            if kind in ("StepRecord", "Saved"):
-                self._print("So far", generation.summary())
-            spare = len(generation.started.hosts) > (self._dies_above or math.inf)
-            if kind == "Saved" and spare:
-                self._die()
-            if kind == "StepRecord" and event.step >= self._last:
-                time.sleep(NEWS_SECONDS)
-                self._die()
+            ours = tuple(f"{socket.gethostname()}-{pid}-" for pid in family(os.getpid()))
+            facts["name"] = next((name for name in event.hosts if name.startswith(ours)), None)
+        if kind == "StepRecord":
+            facts["cpu"] = cpu_seconds()
+        facts = {key: value for key, value in facts.items() if key not in BY_HOST}
+        say(kind, sent=sent_by(self._interface) - self._sent, gib=self._gauge.take_gib(), **facts)
+        if kind in ("Started", "StepRecord") and self._last and event.step >= self._last:
+            self._last = None
+            self._killer.start()
 
     def _die(self) -> None:
-        self._print("Killed", {})
+        say("Killed")
         os.kill(os.getpid(), signal.SIGKILL)  # and each process dies with its parent
 
-    def _print(self, kind: str, facts: dict[str, object]) -> None:
-        at = round(time.time() - self._began, 1)
-        print(json.dumps({"event": kind, "at": at} | facts), flush=True)
+
+config_option = click.option("--config", type=Path, default=TARGET, help="A Llama's.")
 
 
-def join(config: Path, run: str, interface: str, die: bool, last, overrides, **arguments) -> None:
-    parameters = sum(info.real_size for info in load(config, overrides)[0].graph.parameters)
-    observer = Observer(interface, parameters, arguments["min_hosts"] if die else None, last)
-    try:
-        samebits.join(
-            config, run, address=interface, overrides=overrides, on_event=observer, **arguments
-        )
-    finally:
-        for generation in observer.generations:
-            print(json.dumps({"event": "Summary"} | generation.summary()), flush=True)
+@click.group(help=__doc__)
+def main() -> None:
+    pass
 
 
-@click.command(help=__doc__)
-@click.option("--run", metavar="STORE", help="Without it, this host is timed alone.")
-@click.option("--config", type=Path, default=TARGET, help="Another Llama, to rehearse with.")
+@main.command()
+@config_option
+@click.option("--ranks", default=8)
+@click.option("--seconds", default=TIMED_SECONDS, help="For each of three models.")
+@options.overrides
+def solo(config: Path, ranks: int, seconds: float, overrides: Sequence[str]) -> None:
+    """Time this host alone."""
+    found = row_seconds(config, ranks, overrides, seconds)
+    say("Solo", row_seconds=found, machine=machine.processor())
+
+
+@main.command()
+@config_option
+@click.option("--run", required=True, metavar="STORE")
 @click.option("--interface", default="eth0", help="The one that reaches the other hosts.")
 @click.option("--ranks", default=8)
 @click.option("--min-hosts", default=16)
-@click.option("--until", default=5)
-@click.option("--last", type=int, help="Kill this host after that step, so that nothing is saved.")
-@click.option("--die", is_flag=True, help="Kill this host at the first save with a host to spare.")
-@click.option("--set", "overrides", multiple=True, metavar="KEY=VALUE")
-def main(run: str | None, config: Path, ranks: int, overrides: Sequence[str], **arguments) -> None:
-    overrides = ["train.precision=bf16", "train.batch=30", *overrides]
-    if run is None:
-        print(json.dumps(solo(config, ranks, overrides)))
-    else:
-        join(config, run, overrides=overrides, ranks=ranks, **arguments)
+@click.option("--until", type=int, help="End the job after that step, with a full save.")
+@click.option("--last", type=int, help="Kill this host once the run has reached that step.")
+@click.option("--linger", default=2.0, help="Seconds from there to the kill.")
+@options.overrides
+def join(config: Path, interface: str, last: int | None, linger: float, **arguments) -> None:
+    """Train, and print each event with this host's bytes sent, peak memory and CPU time."""
+    observer = Observer(interface, last, linger)
+    samebits.join(config, address=interface, on_event=observer, **arguments)
+
+
+@main.command()
+@click.argument("run")
+def log(run: str) -> None:
+    """Print RUN's log, so that the store can go. One host is enough."""
+    for record in RunLog.open(run).history():
+        say("Entry", time=record.time, entry=msgspec.to_builtins(record.entry))
 
 
 if __name__ == "__main__":

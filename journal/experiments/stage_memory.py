@@ -8,6 +8,7 @@ Each host is told that it has 31 GiB, less what it uses.
 """
 
 import contextlib
+import json
 import os
 import re
 import shutil
@@ -32,7 +33,7 @@ GIB, TINY = 2**30, 256
 FOLDER, WHICH = Path(sys.argv[1]), sys.argv[2]
 GIVEN = {"dim": 4096, "vocab": 128256, "seq": 2048, "layers": 2, "slots": 4, "recompute": 0}
 GIVEN |= {"batch": 2, "muon": 1, "hosts": 1, "host": -1, "steps": 7}
-GIVEN |= {name: int(value) for name, value in (each.split("=") for each in sys.argv[3:])}
+GIVEN |= {name: json.loads(value) for name, value in (x.split("=") for x in sys.argv[3:])}
 # A host's agent is a fresh interpreter, so this is its sitecustomize.py.
 PATCHES = """
 import os, pathlib
@@ -135,7 +136,7 @@ def main():
     print({name: round(size / GIB, 2) for name, size in planned._asdict().items()}, flush=True)
 
     (FOLDER / "sitecustomize.py").write_text(PATCHES.format(layout=layout))
-    paths = f"{FOLDER}:{Path(samebits.__file__).parents[1]}"
+    paths = f"{FOLDER}:{Path(__file__).parents[2]}"
 
     def start(index):
         (FOLDER / f"used{index}").write_text("0")
