@@ -5,6 +5,7 @@ Every command prints JSON lines. Keep them in files, and give those to `benchmar
 
 import json
 import os
+import re
 import signal
 import socket
 import threading
@@ -90,6 +91,14 @@ def say(event: str, **facts: object) -> None:
     print(json.dumps(line | facts), flush=True)
 
 
+def _step_reached(event: msgspec.Struct) -> int:
+    """The step that an event says has been committed or loaded, or else zero."""
+    if isinstance(event, samebits.StepRecord):
+        return event.step
+    loaded = re.match(r"Loaded step (\d+)", getattr(event, "text", ""))
+    return int(loaded[1]) if loaded else 0
+
+
 class Observer:
     """Prints each event. It kills this host so many seconds, `linger`, after the `last` step."""
 
@@ -108,7 +117,7 @@ class Observer:
             facts["cpu"] = cpu_seconds()
         facts = {key: value for key, value in facts.items() if key not in BY_HOST}
         say(kind, sent=sent_by(self._interface) - self._sent, gib=self._gauge.take_gib(), **facts)
-        if kind in ("Started", "StepRecord") and self._last and event.step >= self._last:
+        if self._last and _step_reached(event) >= self._last:
             self._last = None
             self._killer.start()
 
