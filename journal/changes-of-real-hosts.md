@@ -8,3 +8,21 @@ The 2B job needs 27 GiB on each of 16 hosts, so one machine can't hold it. Its s
 2. Silence is now noticed in about 4 s. Does that raise false alarms where the links share their cores with the passes?
 
 Sixteen hosts are what those figures of 0.4.0 were measured on.
+
+## The set-up
+
+Sixteen Zen 5 virtual machines of 8 vCPUs and 31.1 GiB, whose links are tunnels on those vCPUs. The store was MinIO on eight machines of 2 vCPUs, with no parity.
+The job was `benchmarks/target.toml` in int8, with integer sums, Muon, the delay, 16 rows and `schedule.warmup=10`, at TP 8 without stages. Release 0.4.0 had run on Zen 4, with a store of 24 vCPUs.
+
+## The first run, at aa1caa9d
+
+Steps 1 to 5 had the digests that release 0.4.0 gave. A calm step took 16 s, and no host was called silent falsely in ten minutes.
+
+| Event | Seen |
+|---|---|
+| SIGTERM, and SIGKILL 15 s later | The host left within 3 s, and no finished step was redone. The next two steps ended 22 s late. The load took 23 s: 4 to set up, 12 for the bytes, and 7 to go forward and check. |
+| a join | The joiner waited 106 s, most of it for a full save. Its load hadn't ended after 18 s, when the next fault came. |
+| a silent loss | Noticed after 7.3 s, and loaded in 22 s. With the join, it cost about 48 s. |
+| **a full save, twice** | **It held training up for 45 to 50 s.** The save took 60 to 75 s, and only 128 MiB were planned for the snapshot, so the next update waited. |
+
+I had expected the loads to be the largest loss. But a full save every four minutes costs a fifth of the time by itself, and no small stand-in shows it, as those have memory to spare.
