@@ -53,6 +53,14 @@ def test_restarted_ranks_need_no_shard_from_the_store(run):
     assert restart_in_a_save(run, delete_shards).store.nbytes == 0
 
 
+def test_nor_when_two_later_saves_wait_for_their_commits(run):
+    def wait_for_the_second(checkpoint, _):
+        shards = f"checkpoints/step-{checkpoint.step + 200:09d}*/*.shard"
+        run.wait(lambda: len(list(Path(run.url).glob(shards))) == 3, "the other ranks' shards")
+
+    assert restart_in_a_save(run, wait_for_the_second).store.nbytes == 0
+
+
 def test_a_copy_that_changed_in_memory_is_read_from_the_store(run):
     def flip(checkpoint, rank):
         flipped = 0

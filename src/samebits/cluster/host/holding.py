@@ -21,6 +21,7 @@ from samebits.system import local_disk, processes
 from samebits.system.shared import Barriers
 
 DISK_SHARE = 0.5  # of the free space, at most
+MOST_SAVES = 3  # the committed one, and the two that may wait for their commits
 
 
 class HeldBlock(NamedTuple):
@@ -32,18 +33,18 @@ class HeldBlock(NamedTuple):
 
 
 def new_slots(disk: bool = True) -> list[HeldFiles]:
-    return [HeldFiles(disk) for _ in range(3)]
+    return [HeldFiles(disk) for _ in range(MOST_SAVES + 1)]
 
 
 class Holding:
     """One generation's use of the fork server's `slots`, which its ranks inherit.
 
-    Saves take turns in two, so the last committed one stays whole while the next is written. With
-    room for only one they replace it, and with none nothing is held. `loaded` has what this host
+    Saves take turns in them, so the last committed one stays whole while later ones are written.
+    With too little room they replace it, and with none nothing is held. `loaded` has what this host
     holds of the full checkpoint that the generation starts from. It serves the load, room or not.
     There are no `slots` while their disk is stalled.
 
-    Frozen shards are the same in every save, so the third slot is theirs.
+    Frozen shards are the same in every save, so the last slot is theirs.
     """
 
     def __init__(
@@ -59,8 +60,9 @@ class Holding:
         *for_saves, frozen = slots
         base = plan.chain[0] if plan.chain else plan.checkpoint
         folder = base and base.folder
-        other, self.loaded = sorted(for_saves, key=lambda slot: slot.folder == folder)
-        other.truncate()
+        *others, self.loaded = sorted(for_saves, key=lambda slot: slot.folder == folder)
+        for other in others:
+            other.truncate()
         if self.loaded.folder != folder:
             self.loaded.truncate()
         self._extents = [*_whole_extents(self.loaded), *_whole_extents(frozen)]
@@ -68,16 +70,16 @@ class Holding:
         if useless:
             room = 0
         elif all(slot.on_disk for slot in slots):
-            room = int(DISK_SHARE * (local_disk.free_bytes(other.fd) + self.loaded.nbytes))
+            room = int(DISK_SHARE * (local_disk.free_bytes(frozen.fd) + self.loaded.nbytes))
         else:
             room = _unused_memory(spec, layout, host, host_shapes(plan.hosts)[host].memory)
         part = checkpoint_part(spec, layout, host)
-        if max(self.loaded.nbytes, part) + part <= room:
-            turns, self._most_loaded = [other, self.loaded], room - part
-        elif part <= room:
-            turns, self._most_loaded = [self.loaded], room
-        else:
-            turns, self._most_loaded = [], room
+        if not plan.saving.every:  # The leader then orders a save only after the last one's commit.
+            del others[1:]
+        while others and max(self.loaded.nbytes, part) + len(others) * part > room:
+            others.pop()
+        turns = [*others, self.loaded] if part <= room else []
+        self._most_loaded = room - len(others) * part
         self._turns = cycle(turns)
         for_turns = len(turns) * part * (1 - frozen_share(spec))
         self._frozen = Slot(frozen, room - for_turns if turns else 0)
