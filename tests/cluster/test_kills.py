@@ -2,6 +2,8 @@
 
 import os
 import signal
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -59,6 +61,15 @@ def test_a_killed_rank_is_named_as_the_cause(run):
     run.stop()
 
 
+def descriptors_at_rest(server):
+    """None while it lists a rank's threads, as it does for each turn on the cores."""
+    with suppress(FileNotFoundError):
+        targets = [os.readlink(link) for link in Path(f"/proc/{server}/fd").iterdir()]
+        if not any(target.startswith("/proc/") for target in targets):
+            return len(targets)
+    return None
+
+
 @pytest.mark.parametrize(
     "overrides", [(), ("checkpoint.every=1", "train.batch=600")], ids=["loaded", "kept state"]
 )
@@ -69,7 +80,7 @@ def test_generations_leave_no_memory_or_sockets_behind(run, overrides):
         run.goes_on(after=generation)
         (server,) = (pid for pid, name in descendants(launcher.pid).items() if name == "sb-forks")
         maps = Path(f"/proc/{server}/maps").read_text().count("/dev/zero")
-        held.add((maps, len(os.listdir(f"/proc/{server}/fd"))))
+        held.add((maps, wait_for(partial(descriptors_at_rest, server), "the listing to close")))
         kill(ranks_of(server)[0])
     assert len(held) == 1
     run.stop()
