@@ -138,3 +138,16 @@ def test_the_ranks_of_one_host_among_many_take_turns_at_the_store():
     with ThreadPoolExecutor(16) as ranks:
         assert sum(map(len, ranks.map(save, range(16)))) == 16
     assert counts == [2] * 16  # and no more.
+
+
+def test_a_lone_writer_copies_only_as_many_shards_at_once_as_fit(state, store, monkeypatch):
+    monkeypatch.setattr(snapshots.machine, "available_memory", lambda: state.nbytes)
+    turnstile = store.backend
+    with ThreadPoolExecutor(1) as pool:
+        blocks = [(id, list(each)) for id, each in enumerate(state)]
+        written = pool.submit(snapshots.write_shards, store, 1, 1, 0, blocks)
+        turnstile.let_through(0)
+        has_a_second = turnstile.waiting.acquire(timeout=0.2)
+        turnstile.permits.release(PARTS)
+    assert not has_a_second
+    assert len(written.result()) == PARTS

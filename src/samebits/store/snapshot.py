@@ -7,11 +7,11 @@ as they are written. Only those that are left when the next update comes are cop
 import threading
 import time
 from collections.abc import Callable
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager
 
 from samebits.store.files import THREADS, Store, in_threads
 from samebits.store.frozen import FrozenWeights
-from samebits.store.shards import Blocks, Draft, Shard, cut, size_of
+from samebits.store.shards import SHARD_BYTES, Blocks, Draft, Shard, cut, size_of
 from samebits.system import machine
 from samebits.system.shared import Semaphore
 
@@ -47,8 +47,12 @@ def write_shards(
     blocks: Blocks,
     frozen: FrozenWeights | None = None,
 ) -> tuple[Shard, ...]:
-    """For a lone writer, whose arrays don't change until this returns."""
-    snapshot = Snapshot(rank, 1, blocks, lambda: None, nullcontext(), frozen=frozen)
+    """For a lone writer, whose arrays don't change until this returns.
+
+    The shards that it is writing take at most an eighth of the free memory.
+    """
+    slots = threading.Semaphore(max(1, machine.available_memory() // (8 * SHARD_BYTES)))
+    snapshot = Snapshot(rank, 1, blocks, lambda: None, slots, frozen=frozen)
     return snapshot.write(store, step, generation)
 
 
@@ -66,7 +70,7 @@ class Snapshot:
         ranks: int,
         blocks: Blocks,
         check: Callable[[], None],
-        slots: AbstractContextManager[None],
+        slots: AbstractContextManager[object],
         room: int | None = None,
         frozen: FrozenWeights | None = None,
     ) -> None:
