@@ -98,6 +98,7 @@ No fault test's seed or time-out was changed to make it pass. One replacement de
 **What the weaker one shows.** A machine has erred since step 26 in a way that spot checks miss, and is barred at step 80. No other machine is there. Its other hosts used to recheck, differ, and so take back
 every step's clearance. Now they wait, so nothing finds that difference. Step 79 is unproven, but the wrong checkpoints of steps 30 to 70 are not, so nothing refuses them until another machine has rechecked.
 That was already so between a void and its recheck. The rule makes that time as long as the job has only one machine. A suspect could be allowed to recheck alone if only a difference counted.
+This was [closed later](machines-in-doubt.md): those steps are now unproven from the evidence alone.
 
 ### Changed by that same reader
 

@@ -29,12 +29,12 @@ def test_a_fork_of_voided_steps_is_unproven_until_they_are_redone_alike(run, for
     steps, sound, spoiled = samebits.committed_steps(run), fork(run, 4, "sound"), fork(run, 8)
     second = fork(spoiled, 8, "second")
     void(RunLog.open(run), 11, "b")
-    assert samebits.verify(sound).ok
+    assert "nothing has checked step 3" in samebits.verify(sound).unproven[0]
     for each in spoiled, second:
         (problem,) = samebits.verify(each).unproven
         assert "step 8" in problem and "Blame b" in problem
     go_on(RunLog.open(run), "ac", steps[4:8])
-    assert samebits.verify(spoiled).ok
+    assert samebits.verify(spoiled).ok and samebits.verify(sound).ok
 
 
 def test_verify_fails_a_fork_whose_origin_was_redone_otherwise(run, fork):

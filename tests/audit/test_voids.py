@@ -73,10 +73,12 @@ def test_nothing_loads_a_voided_checkpoint(log, job, tmp_path, collected):
     ):
         with pytest.raises(samebits.Refused, match="step"):
             read()
-    assert samebits.fork(run, job, tmp_path / "fork")[0].step == 4
+    with pytest.raises(samebits.Refused, match=r"Step 4 .* is unproven"):
+        samebits.fork(run, job, tmp_path / "fork")
+    assert samebits.fork(run, job, tmp_path / "fork", step=2)[0].step == 2
     found = samebits.verify(run)
     assert found.problems == () and found.checkpoints == (2, 4)
-    assert found.unproven == ("host b-1 computes wrongly, and nothing has checked step 5 since.",)
+    assert found.unproven == ("host b-1 computes wrongly, and nothing has checked step 3 since.",)
     assert found.notes == (
         "Blame b. Steps 6 to 12 are voided. The files of 4 kept checkpoints are set aside.",
     )

@@ -3,6 +3,7 @@
 import signal
 import socket
 import time
+from collections.abc import Callable
 from contextlib import closing, suppress
 from functools import partial
 from os import PathLike
@@ -186,6 +187,8 @@ class _Generation:
             self._search(stop, tell)
             if self.has_unproven_steps:  # It was stopped.
                 steps = range(0)
+            if steps:
+                self._require_of_this_machine(search.require_a_judge)
             for part in take_steps(reference.job, steps, take_step, reference.evaluate, evaluation):
                 record, now = part.record, time.monotonic()
                 if record.step in logged and (text := redo_difference(record, logged[record.step])):
@@ -256,7 +259,7 @@ class _Generation:
             obstacle = recheck.obstacle
             try:
                 if not obstacle:
-                    self._require_no_suspect(recheck)
+                    self._require_of_this_machine(recheck.require_another_machine)
                     tell(events.Notice(f"Going back {recheck.cause}."))
                     self._recheck(recheck, stop)
             except Damaged:
@@ -274,9 +277,10 @@ class _Generation:
                 self._append(entry)
                 tell(events.Notice(text))
 
-    def _require_no_suspect(self, recheck: search.Recheck) -> None:
+    def _require_of_this_machine(self, rule: Callable[[list[str], store.RunState], None]) -> None:
+        """Logs the run's ending if `rule` refuses this machine."""
         try:
-            recheck.require_another_machine([_hostname()], self._log.state)
+            rule([_hostname()], self._log.state)
         except Diverged as error:
             self._append(store.Ended(self._number, "failed", str(error), error.exit_code))
             raise

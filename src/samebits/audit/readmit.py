@@ -14,7 +14,7 @@ from samebits.text import printable
 
 
 def readmit(run: Run, hosts: Iterable[str]) -> tuple[str, ...]:
-    """Lets hosts that a spot check found wrong, or put in doubt, train again.
+    """Lets hosts that were found wrong, or are in doubt, train again.
 
     Each is given by its hostname, or by its name in the log. Returns their hostnames.
     """
@@ -27,6 +27,8 @@ def readmit(run: Run, hosts: Iterable[str]) -> tuple[str, ...]:
             for s in suspects
             for name in (s.name, s.hostname.removesuffix("/"), s.hostname)
         }
+        for hostname in sorted(run_log.state.rechecks.doubted):
+            known |= {hostname.removesuffix("/"): hostname, hostname: hostname}
         if unknown := [name for name in wanted if name not in known]:
             out = ", ".join(dict.fromkeys(known.values()))
             those = f"Those that are: {out}." if out else "No host is."

@@ -80,6 +80,7 @@ class Status(Struct, frozen=True):
     `saturated` names the parameters whose integer sums reached their cap in any of them.
     `spot_checks` has how far they have got, the wrong results, and the hosts left out for them.
     `unchecked` has the first and last of each range of steps that they have not cleared.
+    `doubted` has the machines with a part in a step's wrong result that nothing has explained.
     `loading` says where the last generation's hosts got their checkpoint from.
     """
 
@@ -107,6 +108,7 @@ class Status(Struct, frozen=True):
     spot_checks: Checks = Checks()
     loading: Loading | None = None
     unchecked: tuple[Span, ...] = ()
+    doubted: tuple[str, ...] = ()
 
 
 def status(run: Run) -> Status:
@@ -159,6 +161,7 @@ def status(run: Run) -> Status:
         spot_checks=state.checks,
         loading=first.loading if first else None,
         unchecked=state.checks.unchecked(state.first_step, state.step),
+        doubted=tuple(sorted(state.rechecks.doubted)),
     )
 
 

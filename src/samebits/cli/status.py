@@ -62,6 +62,7 @@ def _lines(run: Status, whole: bool) -> Iterator[tuple[str, str]]:
     faults = run.spot_checks.faults
     lists["wrong"] = [f"in generation {fault.generation}: {fault.text}" for fault in faults]
     lists["barred"] = list(_barred(run))
+    lists["in doubt"] = list(_doubted(run))
     lists["generations"] = list(map(_generation, run.generations))
     for label, lines in lists.items():
         if not whole and len(lines) > _MOST_LINES + 1:
@@ -150,3 +151,9 @@ def _barred(run: Status) -> Iterator[str]:
         )
         undo = shlex.join(["samebits", "readmit", run.url, host.hostname])
         yield f"{host.hostname}, {term}, until `{undo}`"
+
+
+def _doubted(run: Status) -> Iterator[str]:
+    for hostname in run.doubted:
+        undo = shlex.join(["samebits", "readmit", run.url, hostname])
+        yield f"{hostname}: its steps are rechecked, until enough have agreed or `{undo}`"

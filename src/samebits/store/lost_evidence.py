@@ -1,6 +1,7 @@
 """Failed self-tests and disputed steps that a restored log lacks.
 
-Their entries have no note. Instead each keeps its intent until the run has no unproven step.
+Their entries have no note. Instead each keeps its intent until the run has no unproven step, and
+none of its machines is in doubt.
 """
 
 from collections.abc import Iterator
@@ -46,7 +47,10 @@ def repetition_of(entry: Retired, state: RunState) -> Retired:
 
 
 def delete_settled_evidence(store: Store, state: RunState) -> None:
-    """Deletes the intents of the evidence in this state's log, unless it has an unproven step."""
-    for intent, _ in evidence_intents(store, Outcome.LOGGED):
+    """Deletes the intents of the evidence in this state's log, once it casts no more doubt."""
+    for intent, entry in evidence_intents(store, Outcome.LOGGED):
+        dispute = entry.disputed
+        if dispute and state.rechecks.doubted.intersection(dispute.doubted + dispute.authors):
+            continue
         if intent.record.index < state.entries and not why_unproven(state, state.step):
             delete_intent(store, intent)

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from samebits.config import Checkpoints
 from samebits.store.entries import Checkpoint, Retention, RunState
+from samebits.store.unproven import unproven_steps
 
 SHORTEST_INTERVAL = 1.0
 PRICE_OF_WRITING = 0.1  # seconds of training for each second: it takes cores, links and money
@@ -131,8 +132,10 @@ def to_retire(state: RunState, finished: bool = False) -> tuple[Checkpoint, ...]
     Increments and interim saves don't count among those. They stay until the next full save.
     """
     lasting, full = kept_for_good(state), state.full_checkpoints
-    if not finished:
+    first_unproven = min(unproven_steps(state), default=0)
+    if first_unproven or not finished:
         lasting |= fallbacks(state)
+    lasting.update([each for each in full if each.step < first_unproven][-1:])  # for the recheck
     lasting.update([each for each in full if not each.interim][-retention_of(state).keep :])
     older = state.checkpoints[: state.checkpoints.index(full[-1])] if full else ()
     return tuple(each for each in older if each not in lasting)

@@ -4,6 +4,8 @@ It holds every rule about what may follow what. Writers fold an entry before the
 readers fold it again, so a history that breaks a rule can neither be written nor believed.
 """
 
+from functools import partial
+
 from msgspec.structs import replace
 
 from samebits.store.chains import chain_of, with_needed
@@ -24,6 +26,7 @@ from samebits.store.entries import (
 )
 from samebits.store.faults import Fault
 from samebits.store.self_tests import FailedTest
+from samebits.store.unproven import right_steps
 
 
 def fold(state: RunState, entry: Entry) -> RunState:
@@ -50,6 +53,7 @@ def _fold(state: RunState, entry: Entry) -> RunState:
         case Retired():
             damaged = state.damaged + (entry.checkpoints if entry.damage else ())
             checks = state.checks.after_readmitting(entry.readmitted)
+            state = replace(state, rechecks=state.rechecks.after_readmitting(entry.readmitted))
             state = _pin(state, entry.pinned)
             if entry.failed:
                 state = _note_failure(state, entry.failed)
@@ -67,7 +71,7 @@ def _fold(state: RunState, entry: Entry) -> RunState:
             checks = state.checks.after_rewind(entry.step, entry.fault)
             tests = state.self_tests.after_rewind(entry.step)
             accused = entry.fault.hosts if entry.fault else ()
-            rechecks = state.rechecks.after_rewind(entry.step, is_void=entry.fault is not None)
+            rechecks = state.rechecks.after_rewind(entry.step, entry.fault)
             rechecks = rechecks.after_accusing(accused)
             state = settled(_rewind(settled(state) if entry.settles else state, entry))
             state = replace(state, lost=state.lost + entry.lost, checks=checks)
@@ -170,11 +174,12 @@ def _note_recheck(state: RunState, entry: Retired) -> RunState:
         )
         if agreed.proven and state.current:
             agreed = replace(agreed, machines=state.current.workers)
-        state = replace(state, rechecks=state.rechecks.after_agreement(agreed))
+        rechecks = state.rechecks.after_right_steps(partial(right_steps, state, agreed))
+        state = replace(state, rechecks=rechecks.after_agreement(agreed))
     if disputed := entry.disputed:
         is_committed = disputed.step <= state.step
         _require(is_committed or disputed.repeated, f"step {disputed.step} is not committed")
-        state = replace(state, rechecks=state.rechecks.after_dispute(disputed))
+        state = replace(state, rechecks=state.rechecks.after_dispute(disputed, state.step))
     return state
 
 

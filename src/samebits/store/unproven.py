@@ -4,26 +4,84 @@ The evidence is a void, a failed self-test, or a step with two results. It casts
 its suspects' steps that no spot check has cleared, however old, and on their last step, since a
 fault may have escaped the checks. A step with no machine on record counts as theirs.
 
-Hosts recheck these steps before they commit another, and readers neither pass nor accuse them.
+A machine stays in doubt for as long as nothing explains its evidence. It may train among others,
+so that it can be named or cleared, but those steps are unproven too.
+
+Hosts recheck all these steps before a generation trains, and before they finish. Readers neither
+pass nor accuse them, nor the suspects' cleared steps, until that recheck has agreed.
 """
 
+from collections import Counter
 from collections.abc import Collection, Iterable
 from itertools import takewhile
 
 from msgspec.structs import replace
 
+from samebits.store.doubts import Doubt
 from samebits.store.entries import RunState
 from samebits.store.faults import STEPS_REMEMBERED, Fault, Gap, joined, machine_of, share_cores
+from samebits.store.rechecks import Agreement
+from samebits.text import first_few
 
 
 def unproven_steps(state: RunState) -> set[int]:
     """The steps that the evidence casts doubt on, and that no recheck has covered."""
-    if not evidence(state):
-        return set()
-    agreements = state.rechecks.agreements
-    proven = _steps(Gap(each.first, each.proven) for each in agreements)
-    covered = _steps(Gap(each.first, each.last) for each in agreements)
-    steps = set(range(state.first_step + 1, state.step + 1)) - (covered - proven)
+    steps = _steps_of_doubted_machines(state)
+    return steps | _steps_before_the_evidence(state) if evidence(state) else steps
+
+
+def first_unproven(state: RunState) -> int | None:
+    """The first step that readers don't pass until the unproven ones are rechecked.
+
+    Only that recheck shows whether spot checks miss the fault, and so whether they cleared any of
+    the suspects' steps rightly.
+    """
+    steps = unproven_steps(state)
+    if steps and evidence(state):
+        earlier = set(range(state.first_step + 1, min(steps)))
+        steps |= earlier - _proven(state) - _work_of_others(state, _suspects(state))
+    return min(steps, default=None)
+
+
+def right_steps(state: RunState, agreement: Agreement, doubt: Doubt) -> dict[str, int]:
+    """How many steps that `agreement` newly proves each hostname has computed since `doubt`."""
+    steps = _steps([Gap(agreement.first, agreement.proven)]) - _proven(state)
+    counts = Counter[str]()
+    for stay in _stays_in_doubt(state, doubt):
+        counts[stay.machine] += len(steps & _steps([stay]))
+    return {**counts, **dict.fromkeys(agreement.machines, len(steps))}
+
+
+def trained_in_doubt(state: RunState, doubt: Doubt) -> set[int]:
+    """The steps that the machines of `doubt` have trained since it arose."""
+    return _steps(_stays_in_doubt(state, doubt))
+
+
+def _stays_in_doubt(state: RunState, doubt: Doubt) -> tuple[Gap, ...]:
+    later = joined(replace(stay, first=max(stay.first, doubt.after + 1)) for stay in authors(state))
+    return tuple(stay for stay in later if doubt.names_any([stay.machine]))
+
+
+def _steps_of_doubted_machines(state: RunState) -> set[int]:
+    """Sweeps clear the steps of a machine only if it was a spot check that put it in doubt."""
+    steps = {step for doubt in state.rechecks.doubts for step in trained_in_doubt(state, doubt)}
+    if doubted := _doubted_by_spot_checks(state):
+        theirs = _steps(stay for stay in authors(state) if _is_suspect(stay.machine, doubted))
+        steps |= theirs & _unchecked(state, doubted)
+    return {step for step in steps if not state.rechecks.covers(step)}
+
+
+def _doubted_by_spot_checks(state: RunState) -> set[str]:
+    return {host.hostname for host in state.checks.suspects if not host.confirmed}
+
+
+def _proven(state: RunState) -> set[int]:
+    return _steps(Gap(each.first, each.proven) for each in state.rechecks.agreements)
+
+
+def _steps_before_the_evidence(state: RunState) -> set[int]:
+    covered = _steps(Gap(each.first, each.last) for each in state.rechecks.agreements)
+    steps = set(range(state.first_step + 1, state.step + 1)) - (covered - _proven(state))
     suspects = _suspects(state)
     theirs = steps - _work_of_others(state, suspects)
     doubted = theirs & _unchecked(state, suspects)
@@ -66,10 +124,16 @@ def why_unproven(state: RunState, step: int) -> str | None:
         return (
             f"a wrong result cast doubt on step {given_up}, and it was not possible to recheck it."
         )
-    first = min(unproven_steps(state), default=step + 1)
-    if first > step:
+    first = first_unproven(state)
+    if first is None or first > step:
         return None
-    return f"{evidence(state)}, and nothing has checked step {first} since."
+    return f"{cause_of_doubt(state)}, and nothing has checked step {first} since."
+
+
+def cause_of_doubt(state: RunState) -> str:
+    """Why a run that has unproven steps has them, in short."""
+    doubted = first_few(sorted(state.rechecks.doubted | _doubted_by_spot_checks(state)), 3)
+    return evidence(state) or f"{doubted} had a part in a wrong result that nothing has explained"
 
 
 def authors(state: RunState) -> tuple[Gap, ...]:
@@ -86,6 +150,17 @@ def authors(state: RunState) -> tuple[Gap, ...]:
     return joined(replace(stay, last=min(stay.last, state.step)) for stay in stays)
 
 
+def unaccused_authors(state: RunState, step: int) -> tuple[str, ...]:
+    """The hostnames that computed `step`, unless other evidence already points at one of them."""
+    hostnames = {stay.machine for stay in authors(state) if stay.first <= step <= stay.last}
+    hosts = [*state.checks.suspects, *(host for void in open_voids(state) for host in void.hosts)]
+    accused = [host.hostname for host in hosts if host.confirmed]
+    accused += [test.host.hostname for test in state.self_tests.failed]
+    if any(_is_suspect(hostname, accused) for hostname in hostnames):
+        return ()
+    return tuple(sorted(hostnames - {""}))
+
+
 def suspected_for(state: RunState, first: int, last: int) -> set[str]:
     """The machines that the evidence is against, and that computed an unproven step of these."""
     steps = {step for step in unproven_steps(state) if first <= step <= last}
@@ -94,9 +169,9 @@ def suspected_for(state: RunState, first: int, last: int) -> set[str]:
     if _suspects(state) is None:
         return machines
     # A machine that was readmitted is repaired, and one that now passes its self-test is too.
-    accused = [host.hostname for host in state.checks.suspects]
+    accused = state.rechecks.doubted | {host.hostname for host in state.checks.suspects}
     if dispute := state.rechecks.dispute:
-        accused += [hostname for _, hostname in dispute.places]
+        accused.update(dispute.hostnames)
     return machines & set(map(machine_of, accused))
 
 
@@ -110,7 +185,7 @@ def _suspects(state: RunState) -> set[str] | None:
         return None
     hostnames.update(test.host.hostname for test in state.self_tests.failed)
     if dispute:  # The log's result stands, so a redo was wrong.
-        hostnames.update(hostname for _, hostname in dispute.places)
+        hostnames.update(dispute.hostnames, state.rechecks.doubted)
     return hostnames
 
 

@@ -9,7 +9,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.agent import Agent
 from samebits.config import Cluster
 from samebits.errors import Damaged, NonFinite, Refused, SamebitsError, Unavailable
-from samebits.store import Ended, Retired
+from samebits.store import Ended, Retired, RunLog
 from tests.cluster.simulation import schedules
 from tests.cluster.simulation.scenes import (
     ENDLESS,
@@ -171,6 +171,12 @@ def test_a_host_that_spoils_a_total_of_all_ranks_is_found_by_halving(role, kind,
     world.sabotage = spoil
     others = names(world.hosts) - {bad.name}
     assert world.run(40 * TIMEOUT, lambda: left_out(world) and last_hosts(world) == others)
+    if kind == "error" and role != "joiner":  # A spoiled redo has put all hosts in doubt.
+        generations, known = world.promises.generations, len(world.promises.generations)
+        assert world.run(2 * TIMEOUT, lambda: len(generations) == known + 3)
+        assert [each.cause.startswith("to recheck") for each in generations[known:]] == [1, 1, 0]
+        assert all(names(each.hosts) == others for each in generations[known:])
+        assert RunLog(world.store).state.rechecks.doubted == {bad.address}
     assert goes_on_undisturbed(world, 2 * TIMEOUT)
 
 

@@ -24,6 +24,8 @@ def permit_for(
         return None
     if evidence(state) or any(not host.confirmed for host in state.checks.suspects):
         return None
+    if state.current and state.rechecks.owed_by(state.current.workers):
+        return None
     troubles = (pong.trouble for pong in pongs if pong.trouble)
     if any(each.generation == state.generation and spoils_sums(each) for each in troubles):
         return None

@@ -9,7 +9,7 @@ import msgspec
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Resize, Setup
-from samebits.cluster.protocol.search import Recheck
+from samebits.cluster.protocol.search import Recheck, require_a_judge
 from samebits.cluster.protocol.terms import not_default
 from samebits.cluster.protocol.wrong_hosts import JUDGES, doubt_among, has_worked_before
 from samebits.errors import Diverged, Refused
@@ -82,8 +82,11 @@ def _require_judges(placed: Placement, state: RunState, recheck: Recheck | None)
         if len(workers) < JUDGES:
             lack = f"Only {len(workers)} of the {len(placed.hosts)} hosts would get ranks."
         raise Diverged(f"{lack} {doubt.text} {doubt.advice}")
+    hostnames = [host.hostname for host in workers]
     if recheck:
-        recheck.require_another_machine([host.hostname for host in workers], state)
+        recheck.require_another_machine(hostnames, state)
+    else:
+        require_a_judge(hostnames, state)
 
 
 def next_generation(
@@ -109,6 +112,9 @@ def next_generation(
     until = min(until, state.boundary(step) or until, setup.steps_in(state))
     retention = retention_for(state, settings.checkpoint, until)
     saving = in_force(settings.checkpoint, retention)
+    workers = [host.hostname for host in compress(hosts, ranks)]
+    if owed := state.rechecks.owed_by(workers):  # A recheck of those steps then lifts the doubt.
+        until = min(until, state.step + owed)
     plan = m.GenerationPlan(
         number,
         hosts,
@@ -165,7 +171,7 @@ def next_generation(
         thinned=tuple(sorted(thinned)),
         marks={name: mark for name, mark in marks.items() if name in thinned or not checked},
         cores=earlier | cores,
-        workers=tuple(dict.fromkeys(host.hostname for host in plan.working_hosts)),
+        workers=tuple(dict.fromkeys(workers)),
         authors=authors(state),
     )
 

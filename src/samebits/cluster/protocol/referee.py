@@ -157,9 +157,20 @@ class Referee:
         elif code == NonFinite.exit_code and 0 < verdict.step <= state.step:
             difference = search.not_finite(verdict.step)
             self._act_on(search.stop(state, _redo_by(plan, verdict.step, difference)))
+        elif step := self._not_finite_redo(plan):
+            # The failure policy may get past it by leaving hosts out, so the log must know.
+            redo = _redo_by(plan, step, search.not_finite(step))
+            self._act_on(search.Ruling(search.dispute_entry(state, redo)))
         else:
             return False
         return True
+
+    def _not_finite_redo(self, plan: m.GenerationPlan) -> int:
+        """The committed step that a host of this generation found not to be finite, or 0."""
+        troubles = (member.pong.trouble for member in self._membership.members.values())
+        ours = (each for each in troubles if each and each.generation == plan.generation)
+        steps = (each.step + 1 for each in ours if each.failure.exit_code == NonFinite.exit_code)
+        return min((step for step in steps if step <= self._log.state.step), default=0)
 
     def _judge(
         self, plan: m.GenerationPlan, agreed: Agreement | None, step: int, difference: str | None
@@ -191,7 +202,7 @@ class Referee:
             self._witnesses_called = 0
             return
         self._policy.move_round()
-        if not search.has_a_witness(self._log.state, dict(dispute.places).values()):
+        if not search.has_a_witness(self._log.state, dispute.hostnames):
             self._witnesses_called += 1
             self._policy.quarantine.acquit(host.name for host in self._hosts)
 

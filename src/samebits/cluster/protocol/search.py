@@ -1,6 +1,6 @@
 """The search for wrong steps among the committed ones. Hosts and `reference` both follow it.
 
-While the log has unproven steps, nothing is trained. `next_recheck` says which steps to compute
+No generation begins to train while the log has unproven steps. `next_recheck` says which to compute
 again, and `judge` what a difference means. Each outcome is logged, so the search lasts through
 changes of leader, restarts, amendments and rewinds. The simulator checks its rules:
 
@@ -13,7 +13,9 @@ changes of leader, restarts, amendments and rewinds. The simulator checks its ru
 4. A recheck proves a step only if it ran on no machine that is suspected for that step, since a
    machine that errs alike on every try agrees with itself. With a suspect it takes two rechecks,
    with every machine in another place, as in rule 2. So a suspect never rechecks alone.
-5. It ends: each recheck, or pair of them, proves steps, voids steps, or brings the end nearer.
+5. A wrong result that names no machine leaves all that had a part in it in doubt (`store.doubts`).
+   None of them trains alone, and their new steps are unproven until a recheck has agreed.
+6. It ends: each recheck, or pair of them, proves steps, voids steps, or brings the end nearer.
 """
 
 import shlex
@@ -30,10 +32,13 @@ from samebits.store.entries import Amended, Checkpoint, Retired, RunState
 from samebits.store.faults import machine_of
 from samebits.store.rechecks import Agreement, Dispute
 from samebits.store.unproven import (
+    cause_of_doubt,
     disputed_step,
-    evidence,
+    first_unproven,
     open_voids,
     suspected_for,
+    trained_in_doubt,
+    unaccused_authors,
     unproven_steps,
 )
 from samebits.text import first_few, step_range
@@ -84,9 +89,8 @@ class Recheck(NamedTuple):
             " may repeat its own error, so the run stays unproven. Start the job on another"
             " machine, or on this one and another together."
         )
-        barred = [s.hostname for s in state.checks.suspects if machine_of(s.hostname) == machine]
-        if barred and not state.rechecks.dispute:
-            text += f" If {machine} is repaired, run `samebits readmit RUN {shlex.join(barred)}`."
+        if not state.rechecks.dispute:
+            text += _advice_to_readmit(machine, state)
         if state.latest:
             text += (
                 " To go on here from weights that may be wrong, run `samebits fork"
@@ -97,10 +101,31 @@ class Recheck(NamedTuple):
     def given_up(self, reason: str, state: RunState) -> tuple[Retired | None, str]:
         """The entry that lets training go on unproven, unless a step is disputed, and a notice."""
         began = self.amendments[-1].after or 0 if self.amendments else 0
-        first = min(unproven_steps(state), default=0)
+        first = first_unproven(state) or 0
         entry = Retired((), agreed=Agreement(began + 1, self.last, given_up=first))
         text = f"It was not possible {self.cause}: {reason}"
         return None if disputed_step(state) else entry, text
+
+
+def require_a_judge(hostnames: Collection[str], state: RunState) -> None:
+    """Raises `Diverged` if these hosts would train on one machine, which a redo has put in doubt.
+
+    It may be wrong on every core, and so pass its own spot checks.
+    """
+    machine, *others = set(map(machine_of, hostnames))
+    for doubt in state.rechecks.doubts:
+        if not others and machine in map(machine_of, doubt.owed):
+            raise Diverged(
+                f"{machine} may not train alone, since it had a part in a wrong result."
+                f" {doubt.difference} Start the job on another machine, or on this one and another"
+                f" together.{_advice_to_readmit(machine, state)}"
+            )
+
+
+def _advice_to_readmit(machine: str, state: RunState) -> str:
+    accused = state.rechecks.doubted | {host.hostname for host in state.checks.suspects}
+    names = shlex.join(sorted(name for name in accused if machine_of(name) == machine))
+    return f" If {machine} is repaired, run `samebits readmit RUN {names}`." if names else ""
 
 
 def _only_its_cores_differed(machine: str, state: RunState) -> bool:
@@ -108,9 +133,11 @@ def _only_its_cores_differed(machine: str, state: RunState) -> bool:
 
     They then don't err alike, so they can check each other by changing places.
     """
-    voids = open_voids(state)
+    doubted = {host for host in state.checks.suspects if machine_of(host.hostname) == machine}
+    voids = open_voids(state) + [v for v in state.checks.faults if doubted.intersection(v.hosts)]
     is_barred = any(host.confirmed for void in voids for host in void.hosts)
-    return not (is_barred or state.rechecks.dispute) and all(v.machines == {machine} for v in voids)
+    is_doubted = state.rechecks.dispute or machine in map(machine_of, state.rechecks.doubted)
+    return not (is_barred or is_doubted) and all(void.machines == {machine} for void in voids)
 
 
 def unlogged_dispute(state: RunState) -> Retired | None:
@@ -139,7 +166,7 @@ def next_recheck(state: RunState, damaged: Collection[Checkpoint]) -> Recheck | 
     # It ends where the next unproven step is nearer to another checkpoint.
     last = min([last, *(s for s in starts if s >= first and s not in steps)])
     last = max(step for step in steps if step <= last)
-    cause = f"to recheck {step_range(start + 1, last)}, as {evidence(state)}"
+    cause = f"to recheck {step_range(start + 1, last)}, as {cause_of_doubt(state)}"
     obstacle = "" if usable else "No checkpoint before them is whole."
     return Recheck(starts.get(start), last, amendments, cause, obstacle)
 
@@ -200,7 +227,7 @@ def judge(
         redo = _after(before, redo)
     if redo.agreed and redo.confirmed:
         return agreed
-    has_witness = has_a_witness(state, (hostname for _, hostname in redo.places))
+    has_witness = has_a_witness(state, redo.hostnames)
     redo = replace(redo, confirmed=redo.confirmed and has_witness)
     if not (redo.agreed or _may_void(state, redo.step)):
         return stop(state, redo, agreement, _NO_SUSPECT)
@@ -208,7 +235,14 @@ def judge(
         return stop(state, redo, agreement, _SEVERAL_RESULTS)
     if not (has_witness or can_call_a_witness or redo.agreed):
         return stop(state, redo, agreement)
-    return Ruling(Retired((), agreed=agreement, disputed=redo))
+    return Ruling(dispute_entry(state, redo, agreement))
+
+
+def dispute_entry(state: RunState, redo: Dispute, agreement: Agreement | None = None) -> Retired:
+    """The entry for a redo of a disputed step. It names the machines behind both results."""
+    doubted = () if redo.agreed else redo.hostnames
+    redo = replace(redo, doubted=doubted, authors=unaccused_authors(state, redo.step))
+    return Retired((), agreed=agreement, disputed=redo)
 
 
 def is_proof(
@@ -216,7 +250,7 @@ def is_proof(
 ) -> bool:
     """Whether `redo` ran on no suspect, or has agreed a second time with all in other places."""
     suspects = suspected_for(state, agreement.first, agreement.last)
-    if suspects.isdisjoint(machine_of(hostname) for _, hostname in redo.places):
+    if suspects.isdisjoint(map(machine_of, redo.hostnames)):
         return True
     if not (previous and previous.agreed and redo.agreed):
         return False
@@ -226,6 +260,10 @@ def is_proof(
 def _may_void(state: RunState, step: int) -> bool:
     """With no suspect, it takes spot checks, and steps that are unsaved or still await them."""
     if _suspected_machines(state) or state.self_tests.failed:
+        return True
+    if any(
+        doubt.firm and step in trained_in_doubt(state, doubt) for doubt in state.rechecks.doubts
+    ):
         return True
     is_latest = state.checks.awaiting_sweep(step - 1, state.step) == ((step, state.step),)
     return state.checks.passed > 0 and (is_latest or step > state.saved)
@@ -279,7 +317,7 @@ def stop(
             " Or leave it to three hosts on two machines or more, one of them other than"
             f" {suspects}, and give `join` --min-hosts 3."
         )
-    entry = Retired((), agreed=agreement, disputed=replace(redo, confirmed=False))
+    entry = dispute_entry(state, replace(redo, confirmed=False), agreement)
     return Ruling(entry, m.Failure(text, Diverged.exit_code), differed)
 
 

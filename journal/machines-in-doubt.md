@@ -1,0 +1,55 @@
+# Evidence that names no machine
+
+## The problem
+
+A storm ended with the wrong steps 34 to 36 in the log (`--seed 10107 --store directory --wrong --large staged --sums --with long_steps --with zones --round wrong`). Its record shows:
+
+| Time | What happened |
+|--:|---|
+| 139 s | The user readmits a machine that is still faulty. It joins while the others redo steps. |
+| 145 s | Three redos with it differ, each in another way. The ranks run on so that spot checks can name a host, but a loss that is not finite cuts them short. |
+| | The failure policy leaves the newcomer out, as for any shared failure. The three others recheck, and agree. It comes back, and all that happens once more. |
+| 236 s | The next commit drops the dispute. The log's state now has nothing against any machine. |
+| 252 s | Its quarantine ends, and it trains. |
+| 262 s | The storm stops waiting for a void. `verify` gives **0** on wrong weights. |
+
+The first report said that `verify` gave 2. It did so once, at step 35, by accident: a user's rewind had gone behind an older void, which made that void look open again.
+
+So the search settled which *result* was right, and then forgot that some *machine* had made the other one. Asking where else that happens gave four more cases:
+
+- A redo that is not finite was logged only if it ended the job. If leaving a host out cured it, nothing was.
+- After a void for a difference, the wrong step's authors trained on as if nothing had happened.
+- So did both sides of a dispute that a user had rewound.
+- Hosts whose spot check had differed with no verdict trained on among three, and their new steps passed before any sweep.
+
+## The rule
+
+Every machine with a part in a wrong result is in doubt until something explains that result. It never trains alone, and its new steps are unproven. The same function serves readers and hosts, so they are rechecked.
+
+| What ends the doubt | Why not, or why |
+|---|---|
+| Elimination: bar the machine that was in every differing redo and in no agreeing one | A guess. In this very record the bad host agreed on step 21 three times. Had a sound host died just then, it would have been barred. |
+| One recheck that the machine agrees in | The same three agreements. |
+| Three sweeps on that machine | Built first, and it passed my tests, which all ended before the sweeps did. But a fault that spot checks can't see is the likeliest reason why nobody was named. |
+| **Twenty steps that it computed and that rechecks proved**, a bar of one of the machines, or `readmit` | Chosen. It needs no spot checks. Sound machines usually earn theirs in the dispute's own rechecks. |
+
+Twenty is a judgement: about a sweep, so that spot checks get their chance to name the machine first. A fault that spoils one step in ten escapes it 12% of the time.
+
+A stored log already has disputes, and readers compare each stored state with their own fold. So the fold makes doubts only from two new keys of the entry.
+
+## A suspect's cleared steps
+
+The recheck of a suspect's last step is a probe: if it differs, the sweeps miss this fault, and no step stays cleared. Readers used to assume that the probe would agree. With no second machine it never runs,
+and the wrong checkpoints of steps 30 to 70 passed for good. Now readers pass none of a suspect's steps until the probe has agreed. Hosts recheck no more than before.
+
+The other idea was to let the suspect recheck alone, and count only a difference. A machine that errs alike on every try agrees with itself, so that would have left the same steps passing.
+
+## What it costs
+
+- Between a void and its recheck, older checkpoints and their forks are refused too, back to the suspect's first step.
+- A sound machine in doubt has up to 20 steps computed three times, and as many again as lie between them and the full checkpoint before.
+- A job with one machine needs `readmit` after a wrong redo on it.
+- A recheck with a suspect still begins again at each change of hosts, which is slow on a fleet that changes every few steps.
+
+An older fault test failed on the first version: 43 s passed in the simulator before training ran freely, where it allows 30. Hosts that owed 8 steps trained 20, and the checkpoint before those was retired, so the recheck
+began 10 steps earlier. Now a generation ends after the steps that are owed, and that checkpoint is kept.
