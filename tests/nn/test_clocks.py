@@ -6,6 +6,7 @@ import itertools
 import logging
 import os
 import resource
+import runpy
 import sys
 import time
 import timeit
@@ -131,11 +132,14 @@ def test_messages_may_be_written_though_their_streams_read_a_clock(monkeypatch, 
             harness.trace(calling(lambda: [report(), time.time()]), BATCH)
 
 
-def test_the_callers_profiler_hides_no_clock_and_goes_on():
+@pytest.mark.parametrize("as_a_command", [False, True])
+def test_the_callers_profiler_hides_no_clock_and_goes_on(as_a_command):
     def afterwards():
         pass
 
-    with cProfile.Profile() as profile:
+    # `python -m cProfile` has a second copy of the class.
+    profiler = runpy.run_path(cProfile.__file__)["Profile"] if as_a_command else cProfile.Profile
+    with profiler() as profile:
         harness.trace(calling(int), BATCH)
         with pytest.raises(Refused, match="reads a clock"):
             harness.trace(calling(time.time), BATCH)

@@ -6,7 +6,6 @@ and so does another thread's state.
 """
 
 import array
-import cProfile
 import datetime
 import gc
 import logging
@@ -104,16 +103,16 @@ class Watch:
 
     def run(self, one_pass: Callable[[], _Result]) -> _Result:
         """Runs a pass under this watch's profiler. The caller's own profiler pauses meanwhile."""
-        callers = sys.getprofile()
+        callers: Any = sys.getprofile()
         with without_collections():  # whose callbacks and finalizers would count as the model's
             sys.setprofile(self._notice)
             try:
                 return one_pass()
             finally:
-                if isinstance(callers, cProfile.Profile):
-                    callers.enable()
-                else:
+                if callers is None or callable(callers):
                     sys.setprofile(callers)
+                else:  # It is cProfile's.
+                    callers.enable()
 
     def _notice(self, frame: FrameType, event: str, called: Any) -> None:
         if self._unwatched:
