@@ -290,10 +290,11 @@ REFUSED = {
 
 
 @pytest.mark.parametrize("reason", REFUSED)
-def test_a_refusal_says_why_and_where(reason):
+def test_a_refusal_says_why_and_where(reason, capsys):
     with pytest.raises(Refused, match=reason) as refusal:
         job_of(Probe(REFUSED[reason]), data())
     assert "test_operations.py:" in str(refusal.value) and "self.function" not in str(refusal.value)
+    assert "def forward" not in capsys.readouterr().err
 
 
 def test_batch_norm_is_refused_until_its_statistics_are_fixed():

@@ -16,6 +16,7 @@ import numpy as np
 import torch
 from torch.fx._lazy_graph_module import _use_lazy_graph_module
 from torch.fx.experimental.proxy_tensor import make_fx
+from torch.fx.experimental.symbolic_shapes import GuardOnDataDependentSymNode
 
 from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
@@ -71,8 +72,11 @@ class WithLoss(torch.nn.Module):  # type: ignore[misc]
         watch = _Watch(gradients.Learning(self._adapted), self.own_lines, self.small_types)
         experts = experts_as_one_operation(self.module)
         recurrences = recurrences_as_one_operation(self.module)
-        with watch, gradients.without_checkpoints(), experts, recurrences:
-            return self.results(batch)
+        try:
+            with watch, gradients.without_checkpoints(), experts, recurrences:
+                return self.results(batch)
+        except GuardOnDataDependentSymNode as error:  # For this, export would print its graph.
+            raise _not_captured(error) from error
 
     def results(self, batch: dict[str, Any]) -> dict[str, Any]:
         if self.arguments is not None:
@@ -295,16 +299,18 @@ def export(wrapped: Any, fields: Mapping[str, Field], rows: int) -> Any:
     except Refused:
         raise
     except Exception as error:  # It runs the user's code, which may raise anything.
-        line = _users_line(reversed(list(traceback.walk_tb(error.__traceback__))))
-        reason = f"{type(error).__name__}: {str(error).strip().partition(chr(10))[0]}"
-        if "DataDependent" in reason:
-            reason = "Python can't branch on a tensor's value there. Use torch.where"
-        raise Refused(
-            f"torch.export can't capture the module{line and ' at '}{line}. {reason}."
-        ) from error
+        raise _not_captured(error) from error
     finally:
         torch.fx.config.do_not_emit_stack_traces = traceless
         before.restore()  # An export leaves copies in place of the module's containers.
+
+
+def _not_captured(error: Exception) -> Refused:
+    line = _users_line(reversed(list(traceback.walk_tb(error.__traceback__))))
+    reason = f"{type(error).__name__}: {str(error).strip().partition(chr(10))[0]}"
+    if "DataDependent" in reason:
+        reason = "Python can't branch on a tensor's value there. Use torch.where"
+    return Refused(f"torch.export can't capture the module{line and ' at '}{line}. {reason}.")
 
 
 def _follows(small: Any, large: Any, real: Any, rows: int) -> bool:
