@@ -74,12 +74,29 @@ class Unmasked(nn.Module):
         return nn.cross_entropy(self.head(self.embed(batch["inputs"])), batch["targets"])
 
 
+class LooksAhead(Unmasked):
+    def forward(self, batch):
+        x = self.embed(batch["inputs"])
+        return nn.cross_entropy(self.head(x + x.mean(1, keepdim=True)), batch["targets"])
+
+
+def test_a_model_that_reads_no_mask_scores_short_items_only_if_it_can_decode(tmp_path):
+    data, train = samebits.data.Zipf(seq=SEQ, vocab=16), samebits.Train(steps=1, batch=2)
+    samebits.train_reference(samebits.Job(Unmasked(), data, train), tmp_path / "causal")
+    model = samebits.load(tmp_path / "causal")
+    (sample,) = model.generate([[1, 2]], max_tokens=1)
+    (scored,) = model.score([(sample.prompt, sample.tokens)])
+    assert (scored.log_likelihood, scored.tokens) == (*sample.log_probs, 1)
+    samebits.train_reference(samebits.Job(LooksAhead(), data, train), tmp_path / "other")
+    with pytest.raises(samebits.Refused, match="doesn't follow the batch's mask"):
+        samebits.score(tmp_path / "other", [[1, 2, 3]], ranks=1)
+
+
 def test_bad_items_are_refused(tmp_path):
     data = samebits.data.Zipf(seq=SEQ, vocab=16)
     job = samebits.Job(Unmasked(), data, samebits.Train(steps=1, batch=2))
     samebits.train_reference(job, tmp_path)
     for item, message in [
-        ([1, 2, 3], "doesn't follow the batch's mask"),
         ([1, 16], "Item 1 has the token 16"),
         ([1] * (SEQ + 2), f"can score {SEQ + 1} at most"),
         (("a", [1]), "both text"),

@@ -15,7 +15,7 @@ from samebits.inference.batching import SharedDecoder
 from samebits.inference.hidden_keys import dropped_nodes, is_plain
 from samebits.inference.ranks import RankState
 from samebits.runtime.decoding import cache_bytes, decoded_path
-from samebits.runtime.likelihood import Term, read_by
+from samebits.runtime.likelihood import Term, keeps_all, read_by
 from samebits.runtime.log_probs import log_probs, softmax_leaves
 from samebits.runtime.program import Forward
 from samebits.system import shared
@@ -66,13 +66,14 @@ def decodes_alike(graph: Graph, term: Term, rows: Sequence[Row]) -> bool:
     """Whether decoding gives these rows the `term`, whose logits are the graph's output.
 
     It runs all of the graph that decoding leaves out, which reads no weight. For each padded row,
-    that must count just the row's own targets, and hide none of its tokens from another.
+    that must count the row's own targets, and hide none of its tokens from another.
     """
     try:
         source, *_, logits = decoded_path(graph)
     except Refused:
         return False
-    masks, hiding = term.masks or (), dropped_nodes(graph)
+    masks = [mask for mask in term.masks or () if not keeps_all(graph, mask)]
+    hiding = dropped_nodes(graph)
     nodes = [source, graph.nodes[term.node].inputs[1], *(mask.node for mask in masks), *hiding]
     (seq,), size = graph.fields["inputs"].shape, graph.leaf_rows
     given = padded([], seq, documents=True)
@@ -92,6 +93,8 @@ def decodes_alike(graph: Graph, term: Term, rows: Sequence[Row]) -> bool:
         counted, read = np.ones(seq, bool), row.scored.stop
         for mask in masks:
             counted &= (rest.pop(0) == 0) == mask.keeps_zeros
+        if "mask" not in graph.fields:  # Nothing tells it the targets, so it may count more.
+            counted &= batch["mask"][0]
         if not (
             np.array_equal(inputs, batch["inputs"][0])
             and np.array_equal(counted, batch["mask"][0])

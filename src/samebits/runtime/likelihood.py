@@ -89,6 +89,12 @@ def given_targets(graph: Graph, entropy: int) -> int:
     return targets
 
 
+def keeps_all(graph: Graph, mask: Mask) -> bool:
+    """Whether a mask keeps every target whatever the data, as that of a loss without one does."""
+    values = _constants(graph, mask.node)
+    return bool(values) and all(((x == 0) == mask.keeps_zeros).all() for x in values)
+
+
 def _later_masks(graph: Graph, entropy: int, floats: Set[str]) -> set[Mask] | None:
     """Those on every way from a cross-entropy to the loss. None if others may leave out targets."""
     nodes, types = graph.nodes, graph.types
