@@ -28,6 +28,14 @@ def test_blocks_of_any_size_add_exactly():
     assert Fraction(total, 2**149) == 2**120 + 1 + Fraction(1, 2**140)
 
 
+def test_equal_blocks_in_one_call_have_the_squares_of_each_by_itself():
+    gradient = np.random.default_rng(0).standard_normal((15, 37), np.float32)
+    expected = clipping.add_squares(map(clipping.squares, np.split(gradient, 5)))
+    assert clipping.squares_of_blocks(gradient, 5) == expected != clipping.squares(gradient)
+    gradient[7, 3] = np.inf
+    assert clipping.squares_of_blocks(gradient, 5) is None
+
+
 @pytest.mark.parametrize("bad", [np.nan, np.inf, 1e30])
 def test_one_bad_block_decides_the_step(bad):
     total = clipping.add_squares([1, clipping.squares(np.array([1, bad], np.float32)), 1])

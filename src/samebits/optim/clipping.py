@@ -3,6 +3,8 @@
 import math
 from collections.abc import Iterable
 
+import numpy as np
+
 from samebits.arithmetic import kernels
 from samebits.arithmetic.kernels import Array
 
@@ -13,7 +15,18 @@ _GUARD = 1e-6
 
 def squares(gradient: Array) -> int | None:
     """One block's sum of squares as an exact integer, or None if it is not finite."""
-    total = float(kernels.sum_squares(gradient))
+    return _in_units(float(kernels.sum_squares(gradient)))
+
+
+def squares_of_blocks(gradient: Array, blocks: int) -> int | None:
+    """The sum of `squares` over so many equal blocks, from one call of the kernel."""
+    rows = gradient.reshape(blocks, -1)
+    totals = np.empty(blocks, np.float32)
+    kernels.row_sums(totals, rows, rows)
+    return add_squares(map(_in_units, totals.tolist()))
+
+
+def _in_units(total: float) -> int | None:
     return int(total * UNITS) if math.isfinite(total) else None
 
 

@@ -16,8 +16,9 @@ from samebits.graph.nodes import ParameterInfo
 from samebits.layout.layout import Layout
 from samebits.zero.buckets import Buckets
 
-# An owner checks, updates and digests this much at a time, so that it stays in a core's cache.
-STRETCH_ELEMENTS = 1 << 15
+# An owner checks, updates and digests this much at a time, which stays in the last-level cache.
+# With less, Python's time for each stretch outweighs the gain from a nearer cache.
+STRETCH_ELEMENTS = 1 << 17
 
 
 class Piece(NamedTuple):

@@ -7,6 +7,7 @@ weights, which forward and backward read.
 
 import math
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
+from itertools import groupby
 from typing import NamedTuple
 
 import numpy as np
@@ -117,15 +118,19 @@ class ShardedOptimizer:
         self._by_name: dict[str, list[_Stretch]] = {}
         for each in self._stretches():
             self._by_name.setdefault(each.piece.info.name, []).append(each)
-        self._gradient_blocks = [
-            [
-                self.gradients.reader(x.parameter, held[x.parameter][0].within(x.start, x.stop))
-                for each in stretches
-                for x, _ in each.blocks
-                if x.parameter not in spec.graph.router_biases
-            ]
-            for stretches in self._buckets
-        ]
+        self._gradient_runs = [list(self._equal_blocks(stretches)) for stretches in self._buckets]
+
+    def _equal_blocks(self, stretches: list[_Stretch]) -> Iterator[tuple[Callable[[], Array], int]]:
+        """For the norm: the gradient of each run of equal blocks, and how many it has."""
+        for each in stretches:
+            name = each.piece.info.name
+            if name in self._spec.graph.router_biases:
+                continue
+            owned, _ = self.pieces[name]
+            for _, run in groupby(each.piece.blocks, lambda block: block.stop - block.start):
+                blocks = list(run)
+                rows = owned.within(blocks[0].start, blocks[-1].stop)
+                yield self.gradients.reader(name, rows), len(blocks)
 
     def _stretches(self) -> Iterator[_Stretch]:
         return (each for stretches in self._buckets for each in stretches)
@@ -228,7 +233,10 @@ class ShardedOptimizer:
 
     def squares(self, bucket: int) -> int | None:
         """The sum of squares of the gradients that this bucket finishes."""
-        return clipping.add_squares(clipping.squares(x()) for x in self._gradient_blocks[bucket])
+        return clipping.add_squares(
+            clipping.squares_of_blocks(gradient(), blocks)
+            for gradient, blocks in self._gradient_runs[bucket]
+        )
 
     def write_direction(self, decision: optimizer.Decision, name: str, out: Array) -> None:
         """Muon's first part, on this rank's rows of a matrix. It touches only their momentum."""
