@@ -30,8 +30,8 @@ def orthogonalized(matrix):
 
 
 @pytest.mark.parametrize("shape", [(70, 131), (131, 70), (97, 97), (1, 40), (40, 1)])
-@pytest.mark.parametrize("side", [32, 64, 640])
-def test_tiles_of_any_size_in_any_order_equal_the_definition_in_numpy(shape, side):
+@pytest.mark.parametrize("height", [32, 64, 640])
+def test_tiles_of_any_size_in_any_order_equal_the_definition_in_numpy(shape, height):
     matrix = random_matrix(shape)
     try:
         kernels.configure("numpy")
@@ -39,7 +39,7 @@ def test_tiles_of_any_size_in_any_order_equal_the_definition_in_numpy(shape, sid
     finally:
         kernels.configure()
     scratch = np.full(newton_schulz.scratch_elements(shape), 0xFFFF, np.uint16)
-    for phase in newton_schulz.phases(matrix, scratch, side):
+    for phase in newton_schulz.phases(matrix, scratch, height):
         for tile in reversed(phase.tiles):
             phase.compute(*tile)
     assert matrix.tobytes() == expected.tobytes()
@@ -116,7 +116,7 @@ def test_steps_are_as_close_to_float64_as_pytorchs_on_the_same_gradients():
 )
 def test_every_layout_equals_the_reference(ranks, tp, threads, precision):
     job = job_of(*llama(dim=72), MUON, precision=precision, skip=(2,))
-    with patch.object(whole_matrices, "TILE_SIDE", 32):
+    with patch.object(whole_matrices, "TILE_HEIGHT", 32):
         found = sharded(job, layout_of(ranks, tp, threads=threads), range(1, 6))
     assert found == reference(job, 5)
 

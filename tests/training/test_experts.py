@@ -36,7 +36,7 @@ def test_every_layout_and_the_plain_interpreter_equal_the_reference(recipe):
         layout_of([3, 0, 1, 2], tp=2, micro_batch=2),  # one group spans two hosts
         layout_of([2, 2, 1], threads=2),
     ]
-    with patch.object(whole_matrices, "TILE_SIDE", 32):
+    with patch.object(whole_matrices, "TILE_HEIGHT", 32):
         for layout in layouts:
             assert sharded(job, layout, range(1, 5)) == expected, layout
     plain = Reference(job, plain=True)

@@ -22,6 +22,11 @@ def shape(lines: int, depths: Sequence[int], leaves: int, operands: Format) -> t
     return -(-lines // LINES), LINES * (words + _SPARE_WORDS)
 
 
+def most_floats(lines: int, depth: int) -> int:
+    """The size of the panels of one array of floats, on the instruction set that needs most."""
+    return -(-lines // LINES) * LINES * (depth + _SPARE_WORDS)
+
+
 def _words(depth: int, operands: Format) -> int:
     if operands is Format.INT8:
         group = 8 if instruction_set() in ("avx2", "avx512") else 4  # the words of 16 values

@@ -1,24 +1,26 @@
 """`muon.orthogonalize` in tiles, which any process that shares the arrays can compute.
 
 No sum crosses a tile, so their size changes no bit. Two of an iteration's three products are
-symmetric, bit for bit, and only their upper tiles are computed.
+symmetric, bit for bit, and only their upper tiles are computed. A product's right operand is packed
+once for all its tiles, which can therefore be thin strips that follow the diagonal closely.
 """
 
+import math
 from collections.abc import Callable, Sequence
 from functools import partial
-from itertools import combinations_with_replacement, product
 from typing import NamedTuple
 
 import numpy as np
 
-from samebits.arithmetic import kernels
+from samebits.arithmetic import kernels, panels
 from samebits.arithmetic.kernels import Array
 from samebits.arithmetic.precision import Format
 from samebits.optim import muon
 
 Tile = tuple[slice, slice]
-_NORMALIZED_AT_ONCE = 1 << 18  # elements
-_multiply = partial(kernels.matmul, operands=Format.BF16)
+_AT_ONCE = 1 << 19  # elements that a tile normalizes or packs
+_ASPECT = 8  # a tile of the new X is up to this many times as wide as it is high
+_LEAST_STRIPS = 8  # of a symmetric product, which then computes an eighth more than half
 
 
 class Phase(NamedTuple):
@@ -29,6 +31,28 @@ class Phase(NamedTuple):
     flops: int
 
 
+class _Product:
+    """`left @ right` in tiles, with the panels of `right` in `room`. All are packed first."""
+
+    def __init__(self, left: Array, right: Array, room: Array) -> None:
+        self._left, self._right = left, right
+        shape = panels.shape(right.shape[1], [len(right)], 1, Format.BF16)
+        self._panels = room[: math.prod(shape)].reshape(shape)
+
+    def pack(self, _: slice, j: slice) -> None:
+        if (packed := self._panels_of(j)) is not None:
+            kernels.pack(packed, [self._right[:, j].T], True, 1, Format.BF16)
+
+    def tile(self, out: Array, i: slice, j: slice, addends: Sequence[Array] = ()) -> None:
+        left, right, packed = self._left[i], self._right[:, j], self._panels_of(j)
+        kernels.matmul(out, left, right, addends=addends, operands=Format.BF16, right_panels=packed)
+
+    def _panels_of(self, columns: slice) -> Array | None:
+        if not panels.available(True, Format.BF16):
+            return None
+        return self._panels[columns.start // panels.LINES : -(-columns.stop // panels.LINES)]
+
+
 def flops(shape: Sequence[int]) -> int:
     """With only half of each symmetric product."""
     short, long = sorted(shape)
@@ -36,19 +60,29 @@ def flops(shape: Sequence[int]) -> int:
 
 
 def scratch_elements(shape: Sequence[int]) -> int:
-    """In bfloat16: each row's float32 squares, a second X, its Gram matrix and the polynomial."""
-    return 2 * shape[0] + shape[0] * shape[1] + 2 * min(shape) ** 2
+    """How many bfloat16 values of scratch memory `phases` needs."""
+    return sum(_scratch_sizes(shape))
 
 
-def upper_tiles(shape: Sequence[int], side: int) -> list[Tile]:
-    return list(combinations_with_replacement(_cuts(min(shape), side), 2))
+def _scratch_sizes(shape: Sequence[int]) -> list[int]:
+    """Of the panels, each row's float32 squares, a second X, its Gram matrix and the polynomial."""
+    short, long = sorted(shape)
+    packed = max(panels.most_floats(short, long), panels.most_floats(long, short))
+    return [2 * packed, 2 * shape[0], short * long, short * short, short * short]
 
 
-def phases(matrix: Array, scratch: Array, side: int) -> list[Phase]:
-    """What orthogonalizes `matrix` in place, in tiles of about that `side`."""
+def upper_tiles(shape: Sequence[int], height: int) -> list[Tile]:
+    """Strips of a symmetric product, each from the diagonal to the right edge."""
+    short = min(shape)
+    strips = _cuts(short, min(height, short // _LEAST_STRIPS))
+    return [(strip, slice(strip.start, short)) for strip in strips]
+
+
+def phases(matrix: Array, scratch: Array, height: int) -> list[Phase]:
+    """What orthogonalizes `matrix` in place, in tiles of about that `height` at most."""
     (rows, columns), short = matrix.shape, min(matrix.shape)
-    ends = np.cumsum([2 * rows, matrix.size, short * short, short * short])
-    squares, other, gram, polynomial, _ = np.split(scratch, ends)
+    ends = np.cumsum(_scratch_sizes(matrix.shape))
+    room, squares, other, gram, polynomial, _ = np.split(scratch, ends)
     squares, other = squares.view(np.float32), other.reshape(matrix.shape)
     gram, polynomial = gram.reshape(short, short), polynomial.reshape(short, short)
     wide = muon.is_wide(matrix.shape)
@@ -59,31 +93,40 @@ def phases(matrix: Array, scratch: Array, side: int) -> list[Phase]:
     def normalize(i: slice, _: slice) -> None:
         muon.normalize(other[i], matrix[i], squares)
 
-    def multiply_lines(lines: Array, i: slice, j: slice) -> None:
-        _multiply(gram[i, j], lines[i], lines[j].T)
+    def multiply_lines(product: _Product, i: slice, j: slice) -> None:
+        product.tile(gram[i, j], i, j)
         _mirror(gram, i, j)
 
-    def combine(iteration: int, i: slice, j: slice) -> None:
+    def combine(iteration: int, product: _Product, i: slice, j: slice) -> None:
         square = np.empty(gram[i, j].shape, np.float32)
-        _multiply(square, gram[i], gram[:, j])
+        product.tile(square, i, j)
         muon.polynomial(polynomial[i, j], gram[i, j], square, iteration)
         _mirror(polynomial, i, j)
 
-    def advance(new: Array, x: Array, i: slice, j: slice) -> None:
-        left, right = (polynomial, x) if wide else (x, polynomial)
-        _multiply(new[i, j], left[i], right[:, j], addends=[x[i, j]])
+    def advance(new: Array, x: Array, product: _Product, i: slice, j: slice) -> None:
+        product.tile(new[i, j], i, j, addends=[x[i, j]])
 
-    strips = [(each, slice(None)) for each in _cuts(rows, _NORMALIZED_AT_ONCE // columns)]
-    upper = upper_tiles(matrix.shape, side)
-    every = list(product(_cuts(rows, side), _cuts(columns, side)))
+    def multiplying(
+        left: Array, right: Array, compute: Callable[..., None], tiles: list[Tile], flops: int
+    ) -> list[Phase]:
+        product = _Product(left, right, room.view(np.float32))
+        to_pack = [(slice(None), j) for j in _cuts(right.shape[1], _AT_ONCE // len(right))]
+        return [
+            Phase(product.pack, to_pack, right.size),
+            Phase(partial(compute, product), tiles, flops),
+        ]
+
+    strips = [(each, slice(None)) for each in _cuts(rows, _AT_ONCE // columns)]
+    upper = upper_tiles(matrix.shape, height)
+    every = [(i, j) for j in _cuts(columns, _ASPECT * height) for i in _cuts(rows, height)]
     found = [Phase(square_rows, strips, matrix.size), Phase(normalize, strips, matrix.size)]
     x, new = other, matrix
     for iteration in range(muon.ITERATIONS):  # an odd number, so the last X is in `matrix`
-        found += [
-            Phase(partial(multiply_lines, x if wide else x.T), upper, short * matrix.size),
-            Phase(partial(combine, iteration), upper, short**3),
-            Phase(partial(advance, new, x), every, 2 * short * matrix.size),
-        ]
+        lines = x if wide else x.T
+        left, right = (polynomial, x) if wide else (x, polynomial)
+        found += multiplying(lines, lines.T, multiply_lines, upper, short * matrix.size)
+        found += multiplying(gram, gram, partial(combine, iteration), upper, short**3)
+        found += multiplying(left, right, partial(advance, new, x), every, 2 * short * matrix.size)
         x, new = new, x
     return found
 

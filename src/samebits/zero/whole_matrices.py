@@ -32,7 +32,7 @@ from samebits.transport.mesh import Mesh
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.partition import Piece, relay_for
 
-TILE_SIDE = 384  # for one thread. See journal/muon.md.
+TILE_HEIGHT = 128  # for one thread. See journal/muon.md.
 _TILES_A_RANK = 3  # that are ready at once, so that nobody waits for the end of a phase
 
 Matrices = list[Matrix]
@@ -56,7 +56,7 @@ def queues(matrices: Matrices, layout: Layout, host: int) -> list[Matrices]:
     if not matrices:
         return []
     tiles = max(
-        len(newton_schulz.upper_tiles(matrix.shape, _side(layout, host))) for matrix in matrices
+        len(newton_schulz.upper_tiles(matrix.shape, _height(layout, host))) for matrix in matrices
     )
     wanted = 1 + _TILES_A_RANK * (layout.ranks[host] - 1) // tiles
     return _divide(matrices, [1] * min(wanted, len(matrices)))
@@ -73,8 +73,8 @@ def _scratch_elements(queue: Matrices) -> int:
     return padded_size(max(newton_schulz.scratch_elements(matrix.shape) for matrix in queue), 32)
 
 
-def _side(layout: Layout, host: int) -> int:
-    return TILE_SIDE * math.isqrt(layout.threads[host])
+def _height(layout: Layout, host: int) -> int:
+    return TILE_HEIGHT * layout.threads[host]
 
 
 def _divide(matrices: Matrices, speeds: Sequence[int]) -> list[Matrices]:
@@ -193,7 +193,7 @@ class WholeMatrices:
         self._totals: list[int] = []  # each queue's tiles in a step
         self._ends: dict[str, tuple[int, int]] = {}  # a matrix's queue, and the tiles up to its end
         for queue in range(len(memory.queues)):
-            self._add_queue(queue, _side(layout, zero.host))
+            self._add_queue(queue, _height(layout, zero.host))
         self._turns.sort(key=lambda turn: turn[:3])
         self._starts = list(accumulate((len(turn.phase.tiles) for turn in self._turns), initial=0))
 
@@ -217,13 +217,13 @@ class WholeMatrices:
             self._rows[piece.info.name], self._parts[piece.info.name] = rows, parts
         self._returning: dict[str, list[Callable[[], object]]] = {}
 
-    def _add_queue(self, queue: int, side: int) -> None:
+    def _add_queue(self, queue: int, height: int) -> None:
         memory, tiles, flops = self._memory, 0, 0
         phases = [
             (matrix.name, phase)
             for matrix in memory.queues[queue]
             for phase in newton_schulz.phases(
-                memory.matrices[matrix.name], memory.scratch[queue], side
+                memory.matrices[matrix.name], memory.scratch[queue], height
             )
         ]
         total = sum(phase.flops for _, phase in phases)
