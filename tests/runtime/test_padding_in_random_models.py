@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from samebits import nn
+from samebits.arithmetic.precision import PRECISIONS
 from samebits.graph.padding import skippable
 from samebits.nn.loss import WeightedLoss
 from tests.nn import harness
@@ -198,7 +199,7 @@ def check(seed):
     """Whether this seed's model leaves tokens out. If it does, its bits are compared."""
     draw = random.Random(-seed)
     length, leaf_rows = draw.choice([(150, 1), (150, 1), (256, 2)])
-    batch, precision = drawn_batch(draw, length), draw.choice(["fp32", "bf16", "int8"])
+    batch, precision = drawn_batch(draw, length), draw.choice(list(PRECISIONS))
     graph = harness.trace(
         Drawn(seed + 0.5, length), batch, precision=precision, leaf_rows=leaf_rows
     )
@@ -212,3 +213,22 @@ def check(seed):
 @pytest.mark.parametrize("first", range(0, 48, 12))
 def test_random_models_keep_their_bits(first):
     assert sum(check(seed) for seed in range(first, first + 12)) >= 3
+
+
+def check_at_the_limit(seed):
+    """The same for rows of nothing but padding, with the largest weights that are allowed."""
+    draw, random_numbers = random.Random(-seed), np.random.default_rng(seed)
+    batch = drawn_batch(draw, 150)
+    graph = harness.trace(Drawn(seed + 0.5, 150), batch, precision=draw.choice(list(PRECISIONS)))
+    if not (found := skippable(graph)):
+        return False
+    values = np.float32(draw.choice([[1], [-1], [1, -1], [0], [1, 0, 0, 0]])) * found.weight_limit
+    weights = {info.name: random_numbers.choice(values, info.shape) for info in graph.parameters}
+    batch["features"] = random_numbers.choice(values, batch["features"].shape)
+    batch["mask"][...] = batch["real"][...] = False
+    assert_same_bits(graph, batch, weights=weights)
+    return True
+
+
+def test_weights_at_the_limit_leave_the_padding_finite():
+    assert sum(check_at_the_limit(seed) for seed in range(30)) >= 10
