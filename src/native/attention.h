@@ -1,25 +1,8 @@
 // Attention, one head at a time: its working memory, and the loop over its blocks of queries.
 #pragma once
 #include "attention_block.h"
+#include "attention_int8.h"
 #include "attention_step.h"
-
-// Copies a float for each of a block's `count` queries.
-INLINE void move_lanes(Line *line, const Array *x, long b, long h, long first, long count,
-                       int stores) {
-    char *at = x->at + b * x->step[0] + first * x->step[1] + h * x->step[2];
-    for (long i = 0; i < (stores ? count : BLOCK); i++) {
-        float *lane = (float *)line + i, *value = (float *)(at + min(i, count - 1) * x->step[1]);
-        if (stores) *value = *lane + 0.0f;
-        else *lane = *value;
-    }
-}
-
-// Takes `floats` of working memory at `*at`.
-INLINE void *carve(uintptr_t *at, long floats) {
-    void *part = (void *)*at;
-    *at += 4 * floats;
-    return part;
-}
 
 // Lays a head's buffers out from the address `at`, and returns their end. From 0, that is their
 // size.
@@ -43,7 +26,7 @@ INLINE uintptr_t lay_out(Head *head, Kept *band, uintptr_t at, int backward) {
 }
 
 INLINE int attend(const Job *job, int backward, Mode mode) {
-    const Array *x = job->array, *seeds = &x[SEEDS];
+    const Array *x = job->array;
     const long length = SIZE('T'), group = job->integer[GROUP], capacity = x[KEY].size[1];
     const long first_head = job->integer[FIRST_HEAD] + job->start['H' - 'A'];
     const long widest = max(SIZE('D'), SIZE('E')); // keys and values get equal room
@@ -72,8 +55,7 @@ INLINE int attend(const Job *job, int backward, Mode mode) {
         for (long h = 0; h < SIZE('H'); h++) {
             long offset = !backward && x[OFFSETS].at ? index_at(&x[OFFSETS], b) : 0;
             long keys = head.causal ? offset + length : capacity;
-            if (seeds->at)
-                head.seed = (void *)(seeds->at + b * seeds->step[0] + h * seeds->step[1]);
+            head.seed = seed_of(job, b, h);
             if (h == 0 || (first_head + h) % group == 0) {
                 Operand k = positions(&x[KEY], b, (first_head + h) / group, 0, keys);
                 Operand v = positions(&x[VALUE], b, (first_head + h) / group, 0, keys);
@@ -120,5 +102,6 @@ static int attention(const Job *job) {
 }
 
 static int attention_backward(const Job *job) {
+    if (job->integer[ATTEND_BF16] == FORMAT_INT8) return attention_backward_int8(job);
     return job->integer[ATTEND_BF16] ? attend(job, 1, mode_of(1)) : attend(job, 1, AS_IS);
 }

@@ -83,6 +83,24 @@ INLINE Operand positions(const Array *x, long b, long h, long from, long count) 
     return (Operand){at, count, x->size[3], x->step[1], x->step[3], x->half};
 }
 
+// Copies a float for each of a block's `count` queries.
+INLINE void move_lanes(Line *line, const Array *x, long b, long h, long first, long count,
+                       int stores) {
+    char *at = x->at + b * x->step[0] + first * x->step[1] + h * x->step[2];
+    for (long i = 0; i < (stores ? count : BLOCK); i++) {
+        float *lane = (float *)line + i, *value = (float *)(at + min(i, count - 1) * x->step[1]);
+        if (stores) *value = *lane + 0.0f;
+        else *lane = *value;
+    }
+}
+
+// Takes `floats` of working memory at `*at`.
+INLINE void *carve(uintptr_t *at, long floats) {
+    void *part = (void *)*at;
+    *at += 4 * floats;
+    return part;
+}
+
 // Row b of an optional array of integers.
 INLINE Array integers_of(const Array *x, long b) {
     return (Array){x->at ? x->at + b * x->step[0] : NULL, {x->step[1]}};
@@ -165,13 +183,24 @@ INLINE Words mix(Words x) {
     return x ^ x >> 16;
 }
 
+INLINE const uint32_t *seed_of(const Job *job, long b, long h) {
+    const Array *seeds = &job->array[SEEDS];
+    return seeds->at ? (void *)(seeds->at + b * seeds->step[0] + h * seeds->step[1]) : NULL;
+}
+
+// The factor of each lane's query of the block, and key.
+INLINE Floats dropout_factors(Head head, Words queries, Words keys) {
+    queries += (uint32_t)(*head.seed + head.position);
+    const Mask hash = (Mask)(mix(mix(queries) + keys * 0x9E3779B9) >> 8);
+    return (Floats)((Mask)splat(head.kept) & (hash >= head.drop_under));
+}
+
 // Zeroes the dropped entries of `count` keys, and scales the rest.
 INLINE void drop(Head head, Line *x, long key, int count) {
     if (__builtin_expect(head.seed == NULL, 1)) return;
     CELLS(i, j, count) {
-        Words query = (Words)lane_numbers() + (uint32_t)(*head.seed + head.position + j * LANES);
-        Mask hash = (Mask)(mix(mix(query) + (uint32_t)(key + i) * 0x9E3779B9) >> 8);
-        x[i].at[j] *= (Floats)((Mask)splat(head.kept) & (hash >= head.drop_under));
+        const Words queries = (Words)lane_numbers() + (uint32_t)(j * LANES);
+        x[i].at[j] *= dropout_factors(head, queries, (Words){0} + (uint32_t)(key + i));
     }
 }
 

@@ -136,12 +136,11 @@ INLINE void ask_for_word(float *to, long stride, int panel, long k) {
 }
 
 // Quantizes a rotated block of LANES lines into the panels of A or, if `right`, of B, at `to`.
-// Meanwhile it asks for the place of their next block.
+// A line's scale is its `top` times `unit`. Meanwhile it asks for the place of their next block.
 INLINE void quantize(float *to, long stride, const Floats *rotated, Floats top, long size,
-                     int right) {
+                     float unit, int right) {
     const int panel = right ? TILE_COLUMNS : INT8_ROWS, bits = 32 / PER_WORD;
     float *const next = to + (HEADER + size / PER_WORD) * panel;
-    const float unit = size % (2 * GROUP_VALUES) ? 0.0019685039f : 0.0013919425f;
     const Floats inverse = 127.0f / maximum(top, splat(0x1p-64f));
     // Adding this rounds, and leaves the integer in the low bits, raised by half of their range.
     const Floats rounder = splat(0x1.8p23f + (1 << (bits - 1)));
@@ -187,6 +186,7 @@ INLINE void pack_block(float *to, long stride, Operand x, int right, float *room
     const int panel = right ? TILE_COLUMNS : INT8_ROWS;
     const long size = round_up(x.depth, GROUP_VALUES);
     const long room_stride = stride_for(words_for(INT8_BLOCK, mode_of(1)), TILE_COLUMNS);
+    const float unit = size % (2 * GROUP_VALUES) ? 0.0019685039f : 0.0013919425f;
     const Place place = place_of(x, panel);
     if (place == IN_PANEL) pack_b_panels(room, room_stride, x, mode_of(1));
     for (long line = 0; line < round_up(x.width, panel); line += LANES) {
@@ -203,7 +203,7 @@ INLINE void pack_block(float *to, long stride, Operand x, int right, float *room
             top = rotate_block(rotated, from, 4 * TILE_COLUMNS, IN_PANEL, size, next);
         }
         float *block = to + line / panel * stride + line % panel;
-        quantize(block, stride, rotated, top, size, right);
+        quantize(block, stride, rotated, top, size, unit, right);
         arrange_words(block + HEADER * panel, size / PER_WORD, right);
     }
 }

@@ -188,6 +188,30 @@ def attention_backward(d):
     return *(d.array(*each) for each in [common[0].shape] * 2 + [shape] * 2), *common, 0.3, seeds
 
 
+def int8_attention_backward(d):
+    """Some rows have several bands, and some heads several blocks of features."""
+    length = d.choice(d.size(40), d.size(140), d.size(140), d.size(300))
+    features = [d.choice(d.size(20), d.size(80), d.size(160 if length < 70 else 32)) for _ in "kv"]
+    batch, heads = (d.size(2), d.size(3)) if length < 70 else (1, 1)
+    scale = d.choice(1.0, 1e-6)
+    q, dout = (d.array(batch, length, heads, size, scale=scale) for size in features)
+    k, v = (d.array(batch, length, 2, size) for size in features)
+    results = [d.array(*x.shape) for x in (q, q, dout)]
+    seeds = d.choice(None, d.indices(-(2**31), 2**31, batch, heads).view(np.uint32))
+    at, reach = np.tile(np.arange(length, dtype=np.int32), (batch, 1)), d.size(150)
+    spans = d.choice(
+        None,
+        np.stack([at - reach, at + reach]),
+        np.stack([at // reach * reach, at // reach * reach + reach]),
+        np.sort(d.indices(-40, length + 5, 2, batch, length), 0),
+        np.stack([at - 50, at - 40]),
+    )
+    visible = d.choice(None, d.indices(0, d.choice(2, 9), batch, length), np.int32(at >= reach))
+    sinks = [d.f32(*q.shape[:3]) for _ in range(d.choice(0, 2))]
+    settings = d.choice(0.125, 3.0), 2, d.choice(0, 1), Format.INT8, d.flag(), 0.3
+    return *results, dout, q, k, v, *settings, seeds, spans, visible, *sinks
+
+
 def _positions(d, batch, length):
     """Of packed documents, some of which are longer than a chunk of the delta rule."""
     starts = d.rng.random((batch, length)) < d.choice(0, 0.02, 0.3)
@@ -264,7 +288,7 @@ CASES = {
         *(matmul, int8_matmul, add, convert, column_sums, row_sums, scatter_add, activation),
         *(activation_backward, norm, norm_backward, rotary, attention, attention_backward),
         *(softmax, cross_entropy_leaves, cross_entropy_backward, adamw, sgd),
-        *(add_rounded, matmul_rounded),
+        *(add_rounded, matmul_rounded, int8_attention_backward),
         *(causal_conv, causal_conv_backward, delta_rule, delta_rule_backward),
     )
 }

@@ -171,7 +171,8 @@ def test_neon_gives_the_same_bits(tmp_path, monkeypatch, isa):
             _native, "bind", lambda *job: lambda: run_on(driver, bind(*job), job[1])
         )
         selftest.check()
-        for name in CASES if isa == "neon" else ["int8_matmul"]:  # nothing else differs
+        in_int8 = [name for name in CASES if name.startswith("int8")]
+        for name in CASES if isa == "neon" else in_int8:  # nothing else differs
             for seed in range(30):
                 options = {"special": NON_FINITE} if seed > 20 else {}
                 same = run(kernels, name, seed, **options) == run(oracle, name, seed, **options)

@@ -302,7 +302,10 @@ def attention_backward(
     sinks: Array | None = None,
     dsinks: Array | None = None,
 ) -> Call:
-    """dk and dv have a head for each query head, for the caller to add by the tree."""
+    """dk and dv have a head for each query head, for the caller to add by the tree.
+
+    Unlike the forward pass, it has a form in `Format.INT8`.
+    """
     under, kept = oracle.dropout_rule(dropout)
     arrays = (dq, q, k, v, seeds, *_limits(spans), visible, sinks, dk, dv, dout, dsinks)
     return _bind(

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from samebits.arithmetic import elementary, int8, tree
+from samebits.arithmetic import elementary, int8, int8_attention, tree
 from samebits.arithmetic.floats import (
     BF16,
     F32,
@@ -320,8 +320,18 @@ def attention_backward(
         seen = _seen(b, at, at, causal, spans, visible)
         qs, douts = (_heads(x[b], heads, operands) for x in (q, dout))
         ks, vs = (_heads(x[b], (first + heads) // group, operands) for x in (k, v))
-        e, sunk, inverse = _exponentials(qs, ks, seen, scale, None if sinks is None else sinks[b])
         kept = F32(1) if seeds is None else _kept(seeds[b], at, at, dropout)
+        if operands == Format.INT8:
+            shown = np.full(len(at), True) if visible is None else visible[b] != 0
+            sunk = np.full(q.shape[1:3], -np.inf, F32) if sinks is None else sinks[b]
+            for h, factors in enumerate(np.broadcast_to(kept, (len(heads), *seen.shape))):
+                inputs = douts[h], qs[h], ks[h], vs[h], scale, seen, shown, factors, sunk[:, [h]]
+                gradients = int8_attention.backward(*inputs)
+                for out, x in zip((dq, dk, dv, dsinks), gradients, strict=True):
+                    if out is not None:
+                        _put(out[b, :, h], x)
+            continue
+        e, sunk, inverse = _exponentials(qs, ks, seen, scale, None if sinks is None else sinks[b])
         dp = np.where(seen, chain(douts, vs.mT), _ZERO) * kept
         mean = chain(e[..., None, :], dp[..., None])[..., 0] * inverse
         if sinks is not None and dsinks is not None:

@@ -16,6 +16,7 @@ KNOWN = {
     "products": "da7213383b3baf3e",
     "int8_products": "47e5f8dce8994879",
     "attention": "8b0b2b897044c1e3",
+    "int8_attention": "a422b4e2217364dc",
     "recurrences": "ad4dd9afa39db4d7",
     "rows": "ad996d008b010a4b",
     "integer_sums": "e17e82c3f8579501",
@@ -53,6 +54,12 @@ def _attention() -> Iterator[Array]:
         kernels.attention(out, q, k, v, 0.1, operands=operands)
         kernels.attention_backward(dq, dk, dv, out, q, k, v, 0.1, operands=operands)
         yield arrays
+
+
+def _int8_attention() -> Iterator[Array]:
+    q, k, v, dout, dq, dk, dv = arrays = _values(7, 1, 35, 1, 18)
+    kernels.attention_backward(dq, dk, dv, dout, q, k, v, 0.1, operands=Format.INT8)
+    yield arrays
 
 
 def _recurrences() -> Iterator[Array]:
@@ -116,7 +123,7 @@ def _functions() -> Iterator[Array]:
 def answers() -> dict[str, str]:
     """A short hash of each family's results on fixed inputs."""
     families = (
-        *(_products, _int8_products, _attention, _recurrences, _rows),
+        *(_products, _int8_products, _attention, _int8_attention, _recurrences, _rows),
         *(_integer_sums, _optimizers, _functions),
     )
     return {
