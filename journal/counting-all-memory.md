@@ -67,3 +67,22 @@ Making blocks on demand also cut a fork server's set-up on 256 hosts from 1.6 s 
 
 The embedding's estimate has 2 GiB of scratch that is never touched, so the rest of it is about 0.8 GiB too low. We left that slack. A head of 4,096 by 248,320 needs more than one machine's 30 GiB, and wasn't run.
 The batches had one to four leaves, so few activations waited for a slot.
+
+## Stages that recompute, and the delay's outboxes
+
+[stage_passes.py](experiments/stage_passes.py) runs the passes of one stage of the layout for 64 hosts, with its real slots and recomputation, at TP 8. It has no optimizer and one copy of the weights,
+so `plan`'s figure here is for those parts alone. That figure includes frames that wait for a slot, which this run doesn't have: up to 0.6 GiB at 2,048 tokens, and 2.4 at 8,192. GiB, one run each:
+
+| Model | Tokens | First stage: peak, `plan` | A middle one | The last |
+|---|--:|---|---|---|
+| `nine_billion.toml` | 2,048 | 16.5, 17.6 | 18.6, 20.1 | 10.3, 10.9 |
+| the same | 8,192 | 16.5, 18.6 | 19.5, 22.1 | 18.2, 19.1 |
+
+A whole host with two layers at 8,192 tokens, recomputing at 0.625 with AdamW, peaked at 13.4 GiB through a save and a killed rank, where `plan` said 14.0. We ended that run before its replaced host had finished a step.
+
+So the passes are counted well. **The coded sums were not.** With the delay they lie in outboxes, whose pages stay. We counted 0.7 bytes for each value that leaves the host, but an outbox has the host's own values too,
+and the first steps' finer quanta make them larger. A small Llama's blocks took 1.62, 1.68, 1.06 and 0.92 bytes in steps 1 to 4, with 24 leaves a host. That is 1.1 GiB too much in a 9B stage.
+It would explain why the 2B job on 16 real hosts stayed at 29 GiB in its first generation, where the count was 27.
+
+Counting 1.75 bytes gave 29.0 for that job, which would have made it recompute on 15 hosts for the sake of two steps. So an outbox now has room for one byte a value, and that is counted.
+What doesn't fit leaves as copies, of which only 32 MiB a rank may wait. The price is that a fault during a run's first two or three updates may redo that step's leaves.

@@ -19,6 +19,7 @@ import time
 from pathlib import Path
 
 import numpy as np
+from stage_passes import used_by
 
 import samebits
 from benchmarks.watch import family
@@ -110,22 +111,6 @@ def be_host(index):
     )
 
 
-def used_by(pid):
-    """Private pages, page tables, and all of each shared object, even if no process maps it now."""
-    private, objects = 0, {}
-    for member in family(pid):
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            text = "".join(
-                Path(f"/proc/{member}/{x}").read_text() for x in ("smaps_rollup", "status")
-            )
-            private += 1024 * sum(map(int, re.findall(r"(?:Pss_Anon|VmPTE):\s+(\d+)", text)))
-            maps = Path(f"/proc/{member}/maps").read_text()
-            for span, inode in re.findall(r"^(\S+) rw-s \S+ \S+ (\d+)", maps, re.MULTILINE):
-                if inode not in objects:
-                    objects[inode] = os.stat(f"/proc/{member}/map_files/{span}").st_blocks * 512
-    return private, sum(objects.values())
-
-
 def main():
     shutil.rmtree(FOLDER, ignore_errors=True)
     FOLDER.mkdir()
@@ -157,7 +142,7 @@ def main():
     try:
         while any(host.poll() is None for host in hosts):
             time.sleep(0.5)
-            used = [used_by(host.pid) for host in hosts]
+            used = [used_by(family(host.pid)) for host in hosts]
             if sum(map(sum, used)) > 30 * GIB:
                 raise SystemExit(f"Over 30 GiB: {used}")
             for index, parts in enumerate(used):

@@ -120,7 +120,7 @@ def target(batch, *more):
 @pytest.mark.parametrize(("hosts", "ranks"), [(16, 8), (64, 16)])
 def test_with_integer_sums_and_a_delay_the_target_fits_with_a_replica_on_each_host(hosts, ranks):
     spec = target(45, "train.gradients=integer", "train.delay=1", "optimizer.kind=muon")
-    layout = choose_layout(spec, [HostShape(ranks, 8, 29 * GIB)] * hosts, ANYTHING)
+    layout = choose_layout(spec, [HostShape(ranks, 8, 30 * GIB)] * hosts, ANYTHING)
     assert (layout.tp, layout.micro_batch, layout.recompute) == (ranks, 1, False)
 
 

@@ -27,7 +27,7 @@ from samebits.training.kept_leaves.sealing import Sealer
 from samebits.training.worker import Worker
 from samebits.transport.pipes import run_clean
 from samebits.zero import buckets
-from samebits.zero.integer import coding
+from samebits.zero.integer import coding, reduce_scatter
 from tests.training.harness import job_of, layout_of, llama, staged
 from tests.training.test_experts import sparse_job
 from tests.training.test_integer_sums import line_job
@@ -140,9 +140,18 @@ def _through(job, cuts, layout, _):
         return spawn.run_ranks(layout.ranks, memories_for(job, layout, sealed).__getitem__, work)
 
 
-def leaves_computed(job, cuts, layout):
+def _through_small_outboxes(*arguments):
+    with (
+        patch("samebits.zero.integer.memory.OUTBOX_BYTES", 0),
+        patch("samebits.zero.integer.memory._OUTBOX_SLACK", 3000),
+        patch.object(reduce_scatter, "_MOST_COPIED_BYTES", 100),
+    ):
+        return _through(*arguments)
+
+
+def leaves_computed(job, cuts, layout, through=_through):
     """By `layout` after the cuts, in `STEP` and the next. Their records must be the reference's."""
-    results = run_clean(partial(_through, job, cuts, layout), lambda _: None)
+    results = run_clean(partial(through, job, cuts, layout), lambda _: None)
     trainer, computed = Reference(job), []
     expected = [trainer.step() for _ in range(STEP + 2)][STEP - 1 :]
     alike = {"seconds": 0.0, "compute": (), "rows": (), "kept_rows": 0}
@@ -177,6 +186,11 @@ def test_with_a_delay_sums_that_were_sent_and_written_over_are_kept_too(stages):
     layout = staged(job, [2, 2, 2], [[0], [1, 2]], tp=2) if stages else LAYOUTS[1]
     this, following = leaves_computed(job, [Cut(layout, 1.6)], layout if stages else LAYOUTS[0])
     assert this == 0 and following < job.spec.graph.leaves
+
+
+def test_sums_that_overflowed_their_outboxes_are_computed_again():
+    job, cuts = small_job(delay=1), [Cut(LAYOUTS[1], 1.6)]
+    assert leaves_computed(job, cuts, LAYOUTS[0], _through_small_outboxes)[0] > 0
 
 
 @pytest.mark.parametrize("delay", [0, 1])

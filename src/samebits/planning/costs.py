@@ -27,7 +27,7 @@ from samebits.store.snapshot import shards_at_once
 from samebits.zero import whole_matrices
 from samebits.zero.all_gather import sent_bytes
 from samebits.zero.buckets import Buckets, dense_sizes
-from samebits.zero.integer.memory import accumulator_bytes
+from samebits.zero.integer.memory import OUTBOX_BYTES, accumulator_bytes
 from samebits.zero.sharded_optimizer import state_bytes
 from samebits.zero.summed_gradients import summed_bytes
 from samebits.zero.tree import exponents
@@ -71,6 +71,7 @@ class _StageBytes(NamedTuple):
     split: float  # the part of those that TP divides
     held_tables: int
     accumulator: int  # one rank's, for integer sums
+    summed: int  # the values of one replica's sums
     # The rest are for all its owners together.
     owned_copy: int
     state: int
@@ -89,6 +90,7 @@ def _stage_bytes(
         split=copy_bytes([info for info in held if info.split]) / max(1, copy_bytes(held)),
         held_tables=overhead.HELD_BYTES_A_BLOCK * sum(map(blocks, held)),
         accumulator=accumulator_bytes(spec.graph, stage.summed, tp),
+        summed=sum(map(_size, stage.summed)),
         owned_copy=copy_bytes(owned),
         state=state_bytes(spec, owned) + summed_bytes(owned, summed_elsewhere),
         totals=summed_bytes([x for each in stages for x in each.summed if x.name in names]),
@@ -191,7 +193,11 @@ class CostModel:
             activations = sum(self._pass_bytes(1, rank in local) for rank in ranks)
         totals = self._sizes[stage.number].totals
         in_flight = (1 + self.spec.train.delay) * totals * self._owned_share(host)
-        return rank_bytes * len(ranks), activations, in_flight + self.links[stage.number].gradient
+        coded = self.links[stage.number].gradient
+        if self.spec.train.delay and not layout.on_one_host:
+            values = self._sizes[stage.number].summed * len(self._tp_ranks[host]) / layout.tp
+            coded = OUTBOX_BYTES * values
+        return rank_bytes * len(ranks), activations, in_flight + coded
 
     def replica_activations(self, stage: Stage, before: Stage) -> int:
         """The bytes of a pipeline stage's passes on one replica, and of the frames that may wait

@@ -220,7 +220,8 @@ class Estimator:
         costs, has_peers = self.costs, group.hosts > 1
         owners = costs.of_owners + has_peers * costs.between_owners
         replica = costs.of_a_replica + self._scratch + FRAMES_LEAVING * costs.frames
-        on_host = costs.of_a_host + (1 - 1 / group.hosts) * costs.coded_sums
+        coded = 1 if self._spec.train.delay else 1 - 1 / group.hosts
+        on_host = costs.of_a_host + coded * costs.coded_sums
         return on_host + group.replicas_there * (replica + owners / group.replicas)
 
     def _slot_bytes(self, recompute: Table | float) -> Table:

@@ -6,7 +6,7 @@ tries its present division, which `Moves` gives a head start.
 """
 
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import accumulate, chain, groupby, pairwise
 from statistics import fmean, median, mode
 from typing import NamedTuple
@@ -57,6 +57,10 @@ def check_stages(graph: Graph, stages: int | None, hosts: int | None = None) -> 
         )
 
 
+def _unevenness(division: Division) -> int:
+    return sum(len(hosts) ** 2 for hosts in division.groups)
+
+
 class _Fitted(NamedTuple):
     lacking: int  # the bytes by which it doesn't fit
     seconds: float
@@ -88,7 +92,11 @@ class PipelineSearch:
     def best(self) -> CostModel:
         """Of the fastest layout that was found to fit, or else of the one that came nearest."""
         if kept := self._moves.survivors:
-            self._try_near(self._with_joiners(kept))
+            # Rough sizes can send a joiner past a stage that lost a host, so both ways are fitted.
+            even = self._with_joiners(kept, _unevenness)
+            if len(even.groups) in self._counts and all(even.groups):
+                self._fit(even)
+            self._try_near(self._with_joiners(kept, self._estimator.seconds))
             if self._least_seconds() < math.inf:
                 return self._ranked()[0].costs
         self._try(self._divisions(self._offered, self._counts), ESTIMATES_ERROR)
@@ -149,8 +157,8 @@ class PipelineSearch:
         seconds = self._seconds(division, costs.layout)
         self._fitted[division] = _Fitted(max(-min(free), 0), seconds, costs)
 
-    def _with_joiners(self, division: Division) -> Division:
-        """Each host without a stage goes where it helps most in its zone.
+    def _with_joiners(self, division: Division, cost: Callable[[Division], float]) -> Division:
+        """Each host without a stage goes to the one in its zone that gives the least `cost`.
 
         A small one may help nowhere, and then gets no ranks.
         A stage that has lost all its hosts takes a joiner, or else one from the largest stage.
@@ -167,7 +175,7 @@ class PipelineSearch:
             stages = self._stages_for(host, zones, range(len(zones)))
             options = [division.with_host(host, stage) for stage in stages]
             options += [] if host in usual else [division]
-            division = min(options, key=self._estimator.seconds)
+            division = min(options, key=cost)
         return division
 
     def _with_moves(self, division: Division) -> Division:

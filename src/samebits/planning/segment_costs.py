@@ -28,7 +28,7 @@ from samebits.runtime.program import activation_bytes
 from samebits.runtime.recomputed_blocks import Level, blocks_of, computed_twice, product_flops
 from samebits.spec import Spec
 from samebits.zero.all_gather import sent_bytes
-from samebits.zero.integer.memory import scratch_sizes
+from samebits.zero.integer.memory import OUTBOX_BYTES, scratch_sizes
 from samebits.zero.sharded_optimizer import state_bytes
 from samebits.zero.working_copy import bytes_of_copies
 
@@ -102,14 +102,14 @@ class SegmentCosts:
         blocks = total(partial(block_count, graph))
         # These bytes are on each host, on each replica, and on all the owners together.
         self.of_a_host = total(lambda x: bytes_of_copies([x], delay)) + HELD_BYTES_A_BLOCK * blocks
-        self.coded_sums = CODED_BYTES * trained
+        self.coded_sums = (OUTBOX_BYTES if delay else CODED_BYTES) * trained
         self.of_a_replica = 4 * (trained + largest)
         self.state = total(lambda info: state_bytes(spec, [info]))
         sums = (4 * (2 + delay) + MOST_LOGGED_BYTES) * trained
         self.of_owners = self.state + sums + 2 * in_matrices + OWNED_BYTES_A_BLOCK * blocks
         self.between_owners = total(lambda info: info.copy_bytes) + 2 * in_matrices
         # These are for one step.
-        self.sums_and_weights = self.coded_sums + total(sent_bytes)  # from or to each host
+        self.sums_and_weights = CODED_BYTES * trained + total(sent_bytes)  # from or to each host
         self.muon_bytes = 4 * in_matrices
         self.muon_flops = total(muon_flops)
 

@@ -18,6 +18,8 @@ from samebits.zero.integer.progress import Progress
 
 _LINE = 16  # values in a cache line
 _SCRATCH_ROWS = 256
+# For each value. Usual sums fit. A run's first ones take nearly twice that, and are then not kept.
+OUTBOX_BYTES = 1
 _OUTBOX_SLACK = 1 << 20  # bytes, for the labels of a small model's parcels
 
 
@@ -108,7 +110,9 @@ class IntegerMemory:
             for rank, space in zip(ranks, spaces, strict=True)
         }
         self.progress = Progress(ranks, layout.tp)
-        self.outboxes = {x: Tape(len(spaces[0]) + _OUTBOX_SLACK) for x in ranks if has_outboxes}
+        values = sum(math.prod(local_shape(info, layout.tp)) for info in stage.summed)
+        room = OUTBOX_BYTES * values + _OUTBOX_SLACK
+        self.outboxes = {rank: Tape(room) for rank in ranks if has_outboxes}
         groups = {rank % layout.tp: layout.dp_group_on(host, rank % layout.tp) for rank in ranks}
         self.written = {at: Barriers([len(group)] * buckets) for at, group in groups.items()}
         self.read = {at: Barriers([len(group)] * buckets) for at, group in groups.items()}

@@ -9,7 +9,7 @@ stages is in a bucket of each, and its owner adds those totals.
 import math
 import struct
 import threading
-from collections import defaultdict
+from collections import defaultdict, deque
 from typing import NamedTuple
 
 import numpy as np
@@ -31,6 +31,7 @@ from samebits.zero.sharded_optimizer import ShardedOptimizer
 
 _LABEL = struct.Struct("<3I")  # the step, the bucket, and how many leaves
 _OPERATION = "integer sums"
+_MOST_COPIED_BYTES = 32 << 20  # of a rank's frames that wait for the link outside an outbox
 
 
 class Reduced(NamedTuple):
@@ -87,6 +88,8 @@ class IntegerReduceScatter:
             for bucket, pieces in self._own.items()
         }
         self._leaving: list[list[Transfer]] = [[] for _ in sums]
+        self._copies: deque[tuple[Transfer, int]] = deque()  # with their bytes outside an outbox
+        self._copied_bytes = 0
         self._encoder = coding.Encoder()
         self._steps = 0
         self.kept_leaves: dict[int, int] = {}
@@ -162,8 +165,10 @@ class IntegerReduceScatter:
         self._leaving[bucket].clear()
         label = _LABEL.pack(step, bucket, leaves)
         for owner, pieces in self._relayed[bucket].items():
-            frame = [label, *self._encode(step, bucket, pieces, outbox), CODE_SLACK]
-            self._leaving[bucket].append(self._mesh.send(owner, step, _OPERATION, frame, bulk=True))
+            codes = self._encode(step, bucket, pieces, outbox)
+            sent = self._mesh.send(owner, step, _OPERATION, [label, *codes, CODE_SLACK], bulk=True)
+            self._leaving[bucket].append(sent)
+            self._limit_copies(sent, sum(len(code) for code in codes if isinstance(code, bytes)))
         if total := self._totals.get((step % self._in_flight, bucket)):
             with total.changed:
                 for piece, sums in zip(self._own[bucket], total.parts, strict=True):
@@ -172,6 +177,16 @@ class IntegerReduceScatter:
                 total.count(leaves)
             if outbox:
                 self._encode(step, bucket, self._own[bucket], outbox)
+
+    def _limit_copies(self, sent: Transfer, nbytes: int) -> None:
+        """Wait while too many copied bytes have yet to leave, since coding can outrun the link."""
+        if nbytes:
+            self._copies.append((sent, nbytes))
+            self._copied_bytes += nbytes
+        while self._copied_bytes > _MOST_COPIED_BYTES and len(self._copies) > 1:
+            oldest, size = self._copies.popleft()
+            oldest.wait()
+            self._copied_bytes -= size
 
     def _encode(
         self, step: int, bucket: int, pieces: list[Piece], outbox: Tape | None
