@@ -227,6 +227,8 @@ grain = math.lcm(*(degree for degree in range(1, train.max_tp + 1) if divisible 
 V = math.ceil(model.vocab / grain) * grain
 L = train.batch // train.leaf_rows
 op = np.asarray if train.precision == "fp32" else bf
+int8, full = train.precision.startswith("int8"), train.precision == "int8-full"
+kept = bf if full else np.asarray
 
 # docs/canonical-order/sample-order.md: the sample order.
 
@@ -251,37 +253,46 @@ def use(name, leaves):
     uses[name].append(leaves)
 
 
-def joint(pairs, n, output_layer=False):
+def joint(pairs, n, in_int8=int8):
     leaves, pairs = [0] * n, list(pairs)
     long = any(a.shape[-1] // n >= 32 for a, _ in pairs)
-    leaf = int8_chain if train.precision == "int8" and long and not output_layer else chain
+    leaf = int8_chain if in_int8 and long else chain
     for a, b in pairs:
         leaves = list(map(leaf, np.split(op(a), n, -1), np.split(op(b), n, -2), leaves))
     return tree(leaves) + 0
 
 
-def product(a, b, n=1, output_layer=False):
-    return joint([(a, b)], n, output_layer)
+def product(a, b, n=1, in_int8=int8):
+    return joint([(a, b)], n, in_int8)
 
 
 def columns(dy):
     return sum(dy.swapaxes(0, 1))
 
 
+def with_exact_peaks(dy, w):
+    c = abs(dy).argmax(-1, keepdims=True)
+    rest = np.where(np.arange(V) == c, 0, dy)
+    return product(rest, w, grain) + np.take_along_axis(dy, c, -1) * w[c[..., 0]] + 0
+
+
 def linear(x, *names, output_layer=False):
     """All the column-parallel layers that read x."""
+    in_int8 = full if output_layer else int8
 
     def forward(name):
-        y = product(x, weight[f"{name}.weight"].T, 1, output_layer)
+        y = product(x, weight[f"{name}.weight"].T, 1, in_int8)
         return y + weight[f"{name}.bias"] + 0 if f"{name}.bias" in weight else y
 
     def backward(*dys):
         for name, dy in zip(names, dys, strict=True):
-            use(f"{name}.weight", product(dy.mT, x, 1, output_layer))
+            use(f"{name}.weight", product(dy.mT, x, 1, in_int8))
             if f"{name}.bias" in weight:
                 use(f"{name}.bias", columns(dy))
         weights = (weight[f"{name}.weight"] for name in names)
-        return joint(zip(dys, weights, strict=True), grain, output_layer)
+        if output_layer and full:
+            return with_exact_peaks(*map(bf, (*dys, *weights)))
+        return joint(zip(dys, weights, strict=True), grain, in_int8)
 
     return *map(forward, names), backward
 
@@ -317,9 +328,9 @@ def expert_linear(x, name, chosen, summed=False):
 
 
 def router(x, name):
-    """Each token's experts and their weights. Like an output layer, it is never in int8."""
+    """Each token's experts and their weights. It is never in int8."""
     scores, bias = f"{name}.scores.weight", f"{name}.bias"
-    logits = product(x, weight[scores].T, output_layer=True)
+    logits = product(x, weight[scores].T, in_int8=False)
     e = exp(logits - top(logits), -38)
     p = e * (1 / rowsum(e))
     chosen = np.argsort(-(p + weight.get(bias, 0)), -1, "stable")[..., : experts.choices]
@@ -336,10 +347,10 @@ def router(x, name):
         np.put_along_axis(dp, chosen, dw, -1)
         dp = load * f32(experts.balancing_loss) + dp
         dlogits = p * (dp - rowsum(dp, p))
-        use(scores, product(dlogits.mT, x, output_layer=True))
+        use(scores, product(dlogits.mT, x, in_int8=False))
         if bias in weight:
             use(bias, c.reshape(L, -1, experts.count).sum(1, keepdims=True))
-        return product(dlogits, weight[scores], output_layer=True)
+        return product(dlogits, weight[scores], in_int8=False)
 
     return chosen, w, backward
 
@@ -356,6 +367,7 @@ def embedding(ids, name):
 
 def norm(x, name):
     gain, n = weight[f"{name}.weight"], model.dim
+    x = kept(x)
     scale = 1 / np.sqrt(rowsum(x, x) / n + model.norm_eps)
     unit = x * scale
 
@@ -525,11 +537,12 @@ def initial(name, shape):
 
 def mlp(x, name):
     g, u, back_gu = linear(x, f"{name}.gate", f"{name}.up")
+    g, u = kept(g), kept(u)
     y, slope = silu(g)
     down, back_down = row_linear(y * u, f"{name}.down")
 
     def backward(dy):
-        ds = back_down(dy)
+        ds = kept(back_down(dy))
         return back_gu(ds * u * slope, ds * y)
 
     return down, backward
@@ -538,14 +551,14 @@ def mlp(x, name):
 def sparse_mlp(x, name):
     chosen, w, back_router = router(x, f"{name}.router")
     gu, back_gu = expert_linear(x, f"{name}.experts.gate_up", chosen)
-    g, u = np.split(gu, 2, -1)
+    g, u = np.split(kept(gu), 2, -1)
     y, slope = silu(g)
     out, back_down = expert_linear(y * u * w[..., None], f"{name}.experts.down", chosen, True)
     shared, back_shared = mlp(x, f"{name}.shared") if experts.shared_ffn else (0, np.zeros_like)
 
     def backward(dy):
         dh = back_down(dy)
-        ds, dw = dh * w[..., None], rowsum(dh * (y * u))[..., 0]
+        ds, dw = kept(dh * w[..., None]), rowsum(dh * (y * u))[..., 0]
         dx = back_shared(dy) + back_gu(np.concatenate([ds * u * slope, ds * y], -1))
         return dx + back_router(dw) + 0
 

@@ -55,7 +55,7 @@ NAMES |= {TIED: "tied", UNTIED: "untied", WIDE: "wide", INTEGER: "integer", LATE
     ("text", "precision"),
     [
         *product([TIED, UNTIED, INTEGER, LATE], ["fp32", "bf16"]),
-        *product([TIED, WIDE, EXPERTS], ["int8"]),
+        *product([TIED, WIDE, EXPERTS], ["int8", "int8-full"]),
         (EXPERTS, "fp32"),
         (BIASED, "bf16"),
     ],

@@ -86,6 +86,10 @@ static const char *check_values(int kernel, const Job *job) {
                  "the leaves don't divide K");
     } else if (kernel == KERNEL_add || kernel == KERNEL_add_bf16) {
         NEED(job->ints == job->arrays - 1 && is_schedule(n, job->ints), "that is not a schedule");
+    } else if (kernel == KERNEL_activation || kernel == KERNEL_activation_backward) {
+        for (int i = 2; i <= (kernel == KERNEL_activation ? 2 : 3); i++)
+            NEED(!job->array[i].at || job->array[i].half == job->array[1].half,
+                 "the inputs must have one type");
     } else if (kernel == KERNEL_rotary) {
         NEED(SIZE('D') == 2 * SIZE('E'), "the tables must be half as wide as a head");
         NEED(all_within(&job->array[4], SIZE('P') - 1), "a position is outside the tables");

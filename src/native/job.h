@@ -40,10 +40,10 @@ typedef struct {
     X(row_sums, "!~f:R x:RC ?x:RC", 0, 0, "R")                                                     \
     X(scatter_add, "!f:VC ~i:R x:RC", 0, 0, "C")                                                   \
     X(add_rounded, "!i:RC !~i:R f:RC ~f:R f:E", 2, 0, "R")                                         \
-    X(activation, "!x:RC f:RC ?f:RC", 1, 0, "RC")                                                  \
-    X(activation_backward, "!x:RC f:RC f:RC ?f:RC !?x:RC !?x:RC", 1, 0, "RC")                      \
-    X(norm, "!x:RC f:RC f:C ?f:C", 1, 1, "R")                                                      \
-    X(norm_backward, "!x:RC !f:RC f:RC f:RC f:C ?f:RC", 1, 1, "R")                                 \
+    X(activation, "!x:RC x:RC ?x:RC", 1, 0, "RC")                                                  \
+    X(activation_backward, "!x:RC x:RC x:RC ?x:RC !?x:RC !?x:RC", 1, 0, "RC")                      \
+    X(norm, "!x:RC x:RC f:C ?f:C", 1, 1, "R")                                                      \
+    X(norm_backward, "!x:RC !f:RC f:RC x:RC f:C ?f:RC", 1, 1, "R")                                 \
     X(rotary, "!x:RHD f:RHD f:PE f:PE ~i:R", 1, 0, "R")                                            \
     X(attention, "!x:BTHE x:BTHD x:BSGD x:BSGE ?~i:BH ?~i:BT ?~i:BT ?~i:BS ?f:BTH "               \
                  "?~i:B", 5, 2, "BH")                                                              \

@@ -2,10 +2,11 @@
 #pragma once
 #include "functions.h"
 
-// Row r of the job's array n: as it is, known to be float32, and its first value.
+// Row r of the job's array n: as it is, in a known format, in float32, and its first value.
 #define ROWS(r) for (long r = 0; r < SIZE('R'); r++)
 #define ROW(n, r) row_of(&job->array[n], r, 0, SIZE('C'))
-#define FLOAT_ROW(n, r) ((Row){ROW(n, r).at, SIZE('C'), 0})
+#define ROW_IN(half, n, r) ((Row){ROW(n, r).at, SIZE('C'), half})
+#define FLOAT_ROW(n, r) ROW_IN(0, n, r)
 #define FLOAT(n, r) (*(float *)ROW(n, r).at)
 
 // Goes along a row TOGETHER vectors at a time. The body is compiled twice: for whole strips, whose
@@ -89,10 +90,11 @@ static int scatter_add(const Job *job) {
 }
 
 // Backward can give the forward result again too, for a caller that didn't keep it.
-INLINE int activate_rows(const Job *job, long kind, int backward) {
+// Either all inputs are bfloat16, or none.
+INLINE int activate_rows(const Job *job, long kind, int backward, int half) {
     ROWS(r) {
-        Row dx = ROW(0, r), dy = FLOAT_ROW(1, r), x = FLOAT_ROW(1 + backward, r);
-        Row up = FLOAT_ROW(2 + backward, r);
+        Row dx = ROW(0, r), dy = ROW_IN(half, 1, r), x = ROW_IN(half, 1 + backward, r);
+        Row up = ROW_IN(half, 2 + backward, r);
         Row dup = ROW(4 * backward, r), out = ROW(5 * backward, r);
         STRIPS(x.size) {
             Floats e[TOGETHER];
@@ -115,15 +117,19 @@ INLINE int activate_rows(const Job *job, long kind, int backward) {
     return 0;
 }
 
-// SwiGLU is common enough for a loop of its own.
-static int activation(const Job *job) {
+// SwiGLU is common enough for loops of its own.
+INLINE int activate_any(const Job *job, int backward, int half) {
     long kind = job->integer[0];
-    return kind == SILU ? activate_rows(job, SILU, 0) : activate_rows(job, kind, 0);
+    if (kind == SILU) return activate_rows(job, SILU, backward, half);
+    return activate_rows(job, kind, backward, half);
+}
+
+static int activation(const Job *job) {
+    return job->array[1].half ? activate_any(job, 0, 1) : activate_any(job, 0, 0);
 }
 
 static int activation_backward(const Job *job) {
-    long kind = job->integer[0];
-    return kind == SILU ? activate_rows(job, SILU, 1) : activate_rows(job, kind, 1);
+    return job->array[1].half ? activate_any(job, 1, 1) : activate_any(job, 1, 0);
 }
 
 // A normalized row is (x - mean) * scale.
@@ -144,10 +150,10 @@ INLINE Moments moments(Row x, int center, float eps) {
     return (Moments){mean, 1 / sqrtf(horizontal_sum(squares) / x.size + eps)};
 }
 
-static int norm(const Job *job) {
+INLINE int norm_rows(const Job *job, int half) {
     Row gain = FLOAT_ROW(2, 0), bias = FLOAT_ROW(3, 0);
     ROWS(r) {
-        Row out = ROW(0, r), x = FLOAT_ROW(1, r);
+        Row out = ROW(0, r), x = ROW_IN(half, 1, r);
         Moments m = moments(x, job->integer[0], job->real[0]);
         VECTORS(i, x.size) {
             ASK_PAST(below(x, i), x);
@@ -159,12 +165,16 @@ static int norm(const Job *job) {
     return 0;
 }
 
-static int norm_backward(const Job *job) {
+static int norm(const Job *job) {
+    return job->array[1].half ? norm_rows(job, 1) : norm_rows(job, 0);
+}
+
+INLINE int norm_rows_backward(const Job *job, int half) {
     Row gain = FLOAT_ROW(4, 0);
     int center = job->integer[0];
     ROWS(r) {
-        Row dx = ROW(0, r), products = FLOAT_ROW(1, r), dy = FLOAT_ROW(2, r), x = FLOAT_ROW(3, r);
-        Row addend = FLOAT_ROW(5, r);
+        Row dx = ROW(0, r), products = FLOAT_ROW(1, r), dy = FLOAT_ROW(2, r);
+        Row x = ROW_IN(half, 3, r), addend = FLOAT_ROW(5, r);
         Moments m = moments(x, center, job->real[0]);
         Sum dots = {0}, sum = {0};
         VECTORS(i, x.size) {
@@ -185,6 +195,10 @@ static int norm_backward(const Job *job) {
         }
     }
     return 0;
+}
+
+static int norm_backward(const Job *job) {
+    return job->array[3].half ? norm_rows_backward(job, 1) : norm_rows_backward(job, 0);
 }
 
 static int rotary(const Job *job) {

@@ -34,6 +34,8 @@ BAD = [
     ("32-bit integers", k.scatter_add, f(2, 3), np.zeros(1, np.int64), f(1, 3)),
     ("outside the tables", k.rotary, f(1, 1, 4), f(1, 1, 4), f(5, 2), f(5, 2), i(5)),
     ("outside the tables", k.rotary, f(1, 1, 4), f(1, 1, 4), f(5, 2), f(5, 2), i(-1)),
+    ("one type", k.activation, f(3), f(3), "silu", np.zeros(3, np.uint16)),
+    ("one type", k.activation_backward, f(3), f(3), f(3), "silu", np.zeros(3, np.uint16)),
     ("half as wide", k.rotary, f(1, 1, 4), f(1, 1, 4), f(5, 4), f(5, 4), i(0)),
     ("no key head", k.attention, Q, Q, Q, Q, 1.0, 1, 1),
     ("out of range", k.attention_backward, Q, Q, Q, Q, Q, Q, Q, 1.0, 0),

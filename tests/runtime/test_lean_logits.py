@@ -33,8 +33,8 @@ def llama(vocab, head="own"):
 
 
 @pytest.mark.usefixtures("every_layer_is_large")
-@pytest.mark.parametrize("precision", ["fp32", "bf16", "int8"])
-@pytest.mark.parametrize(("vocab", "head"), [(5, "own"), (101, "tied"), (64, "frozen")])
+@pytest.mark.parametrize("precision", ["fp32", "bf16", "int8", "int8-full"])
+@pytest.mark.parametrize(("vocab", "head"), [(5, "own"), (101, "tied"), (164, "frozen")])
 def test_every_layout_has_the_plain_interpreters_bits(vocab, head, precision):
     batch = harness.token_batch(4, 36, vocab)
     graph = harness.trace(llama(vocab, head), batch, precision=precision)

@@ -93,6 +93,16 @@ def test_built_in_models(model, precision, length, ends, prompt, leaf_rows, opti
     assert bool(extent.first_logit) == bool(prompt)
 
 
+@pytest.mark.parametrize("model", MODELS)
+@pytest.mark.parametrize(
+    ("length", "leaf_rows", "stop"), [(301, 1, 301), (400, 1, 384), (384, 2, 384)]
+)
+def test_an_output_layer_in_int8_leaves_out_whole_blocks(model, length, leaf_rows, stop):
+    batch = chats(length, [290, 280], 0.85)
+    graph = harness.trace(MODELS[model](), batch, precision="int8-full", leaf_rows=leaf_rows)
+    assert assert_same_bits(graph, batch, tp=2) == Extent(stop, 128)
+
+
 @pytest.mark.parametrize("kind", ["qwen3", "gemma3_text", "gpt_neox", "olmo2", "phi3"])
 def test_models_of_transformers(kind):
     needs.module("torch")

@@ -78,15 +78,17 @@ def test_a_wait_lies_between_a_write_and_any_other_members_touch(seed, monkeypat
 
 @pytest.mark.parametrize("kv_heads", [1, 4])
 @pytest.mark.parametrize("recompute", [False, True])
-def test_ranks_that_share_panels_have_no_race_either(kv_heads, recompute):
+@pytest.mark.parametrize("precision", ["int8", "int8-full"])
+def test_ranks_that_share_panels_have_no_race_either(kv_heads, recompute, precision):
     model = Llama(LlamaConfig(256, 1, 4, 512, VOCAB, kv_heads=kv_heads))
-    assert races(model, 4, recompute, length=64, precision="int8") == 0
+    assert races(model, 4, recompute, length=64, precision=precision) == 0
 
 
-def test_a_layer_with_packed_products_has_ten_waits():
+@pytest.mark.parametrize("precision", ["int8", "int8-full"])
+def test_a_layer_with_packed_products_has_ten_waits(precision):
     def waits(layers):
         model = Llama(LlamaConfig(1024, layers, 8, 2048, VOCAB, kv_heads=4))
-        plan = plans_of(model, 4, length=256, precision="int8")[0]
+        plan = plans_of(model, 4, length=256, precision=precision)[0]
         return sum(call.function is barriers.wait for call in plan.calls)
 
     assert waits(3) - waits(2) == 10

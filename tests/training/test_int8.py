@@ -1,4 +1,4 @@
-"""`train.precision = "int8"` keeps its bits in every layout, and stays near bfloat16's results."""
+"""`int8` and `int8-full` keep their bits in every layout, and stay near bfloat16's results."""
 
 from functools import cache
 
@@ -47,20 +47,26 @@ def job(name, precision="int8"):
 
 
 @cache
-def expected(name):
-    return reference(job(name), 3)
+def expected(name, precision):
+    return reference(job(name, precision), 3)
+
+
+BOTH = pytest.mark.parametrize("precision", ["int8", "int8-full"])
 
 
 @pytest.mark.parametrize("layout", LAYOUTS, ids=lambda layout: f"{layout.ranks} TP {layout.tp}")
-@pytest.mark.parametrize("name", ["llama", "bf16 gradients"])
-def test_every_layout_equals_the_reference(name, layout):
-    assert sharded(job(name), layout, range(1, 4)) == expected(name)
+@pytest.mark.parametrize(
+    ("name", "precision"), [("llama", "int8"), ("bf16 gradients", "int8"), ("llama", "int8-full")]
+)
+def test_every_layout_equals_the_reference(name, precision, layout):
+    assert sharded(job(name, precision), layout, range(1, 4)) == expected(name, precision)
 
 
 @pytest.mark.parametrize("name", ["llama", "bf16 gradients", "heads"])
-def test_the_plain_interpreter_agrees(name):
-    plain = Reference(job(name), plain=True)
-    assert [plain.step().digest for _ in range(3)] == [step[3] for step in expected(name).steps]
+@BOTH
+def test_the_plain_interpreter_agrees(name, precision):
+    plain, steps = Reference(job(name, precision), plain=True), expected(name, precision).steps
+    assert [plain.step().digest for _ in range(3)] == [step[3] for step in steps]
 
 
 def test_output_layers_and_those_that_share_their_input_stay_in_bfloat16():
@@ -70,18 +76,20 @@ def test_output_layers_and_those_that_share_their_input_stay_in_bfloat16():
     assert (len(layers), in_int8) == (5, {"first", "down"})
 
 
-def test_losses_and_gradients_are_near_those_of_bfloat16():
-    ours, theirs = (Reference(job("llama", precision)).step() for precision in ("int8", "bf16"))
+@BOTH
+def test_losses_and_gradients_are_near_those_of_bfloat16(precision):
+    ours, theirs = (Reference(job("llama", each)).step() for each in (precision, "bf16"))
     assert ours.digest != theirs.digest
     assert ours.loss == pytest.approx(theirs.loss, rel=1e-3)
     assert ours.grad_norm == pytest.approx(theirs.grad_norm, rel=1e-2)
 
 
 @pytest.mark.parametrize("tp", [1, 3])
-def test_decoded_logits_equal_the_training_forward_pass(tp):
+@BOTH
+def test_decoded_logits_equal_the_training_forward_pass(tp, precision):
     model, _ = llama(**WIDE)
     batch = harness.token_batch(2, 37, 257)
-    graph = harness.trace(model, batch, precision="int8", max_tp=6)
+    graph = harness.trace(model, batch, precision=precision, max_tp=6)
     copies = harness.working_copies(graph, harness.random_weights(graph))
     whole = harness.predict(graph, copies, batch).reshape(2, 37, -1)
 

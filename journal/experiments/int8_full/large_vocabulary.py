@@ -1,4 +1,4 @@
-"""Tokenize the start of the learning corpus again, with a vocabulary of 150,000 that is made for it.
+"""Tokenize the start of the learning corpus again, with a new vocabulary of 150,000.
 
 python large_vocabulary.py DATA OUT.npy
 """

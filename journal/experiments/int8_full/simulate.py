@@ -154,7 +154,9 @@ class Llama:
         ffn = round(width * 8 / 3 / BLOCK) * BLOCK
         shapes = (3 * width, width), (width, width), (2 * ffn, width), (width, ffn)
         self.layers = [[matrix(*shape) for shape in shapes] for _ in range(layers)]
-        self.gains = [torch.ones(width, device=DEVICE, requires_grad=True) for _ in range(2 * layers + 1)]
+        self.gains = [
+            torch.ones(width, device=DEVICE, requires_grad=True) for _ in range(2 * layers + 1)
+        ]
         self.table, self.output = matrix(classes, width), matrix(classes, width)
         self.others = [self.table, self.output, *self.gains]
         self.weights = self.others + [weight for layer in self.layers for weight in layer]
@@ -218,7 +220,9 @@ def train(args, rows, run):
         for weight, value in zip(model.weights, values, strict=True):
             weight.data = value
 
-    batches = torch.randperm(len(rows), device=DEVICE)[: args.steps * args.rows].view(args.steps, -1)
+    batches = torch.randperm(len(rows), device=DEVICE)[: args.steps * args.rows].view(
+        args.steps, -1
+    )
     for step, picks in enumerate(batches, 1):
         done = step / args.steps
         cosine = 0.55 + 0.45 * math.cos((done - 0.1) / 0.9 * math.pi)

@@ -1,7 +1,7 @@
 """What each value of `train.precision` means. Sums, and all that isn't a product, are float32."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import IntEnum
 from typing import Any
 
@@ -28,11 +28,20 @@ class Precision:
     matmul: Format  # the products that a model writes with `@`
     attention: Format  # the products inside attention, and so the key/value cache
     weights: Format  # the working copies of linear layers' and embeddings' matrices
+    # The kinds of norm and of activation that round their inputs to bfloat16
+    rounds_inputs_of: frozenset[str] = frozenset()
 
 
+_BF16 = Precision(Format.BF16, Format.BF16, Format.BF16, Format.BF16, Format.BF16)
 PRECISIONS: Mapping[str, Precision] = {
     "fp32": Precision(Format.FP32, Format.FP32, Format.FP32, Format.FP32, Format.FP32),
-    "bf16": Precision(Format.BF16, Format.BF16, Format.BF16, Format.BF16, Format.BF16),
-    # An output layer in int8 learns measurably worse. See journal/int8-scheme.md.
-    "int8": Precision(Format.INT8, Format.BF16, Format.BF16, Format.BF16, Format.BF16),
+    "bf16": _BF16,
+    "int8": replace(_BF16, linear=Format.INT8),
+    # The other activations are what losses, gates and clamps are written with.
+    "int8-full": replace(
+        _BF16,
+        linear=Format.INT8,
+        output=Format.INT8,
+        rounds_inputs_of=frozenset({"rms", "layer", "silu", "gelu", "gelu_tanh"}),
+    ),
 }

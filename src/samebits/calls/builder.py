@@ -18,7 +18,7 @@ from numpy.typing import DTypeLike
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
-from samebits.arithmetic.precision import Precision
+from samebits.arithmetic.precision import Format, Precision
 from samebits.calls.caches import CachePool
 from samebits.calls.gradients import Accumulator
 from samebits.calls.group import Alone, Group, GroupRank
@@ -66,6 +66,8 @@ class Call:
     divisible: bool = False  # every rank would make this same call, and may do only some rows
     weight_gradient: bool = False  # it hands one to the accumulator, and no call depends on it
     fusable: bool = False  # an addition, which the call that makes one of its terms may take over
+    rounding: bool = False  # from `Builder.rounded`, so needless if its source is in bfloat16
+    last_reader: bool = False  # it saves a copy only if its source's other readers come before it
 
     def bind(self, *first: Any, **more: Any) -> Callable[[], object]:
         """Once its views are real arrays: the call, with these arguments too, ready to repeat."""
@@ -215,6 +217,18 @@ class Builder:
         out = self.new(x.shape, x.buffer.dtype)
         self.rowwise(np.copyto, out.written, x)
         return out
+
+    def rounded(self, x: View, to_overwrite: bool = False) -> View:
+        """A copy of a matrix in bfloat16, which `passes.downcast` drops where it can."""
+        out = self.new(x.shape, Format.BF16.dtype)
+        self.rowwise(kernels.convert, out.written, x.operand(Format.BF16))
+        self.calls[-1] = replace(self.calls[-1], rounding=True, last_reader=to_overwrite)
+        return out
+
+    def rows_for(self, kind: str, x: View) -> View:
+        """`x` as the matrix that a norm or an activation of this kind reads."""
+        rows = self.rows(x)
+        return self.rounded(rows) if kind in self.precision.rounds_inputs_of else rows
 
     def packed(self, x: View) -> View:
         return x if x.packed else self.copy(x)

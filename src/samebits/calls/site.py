@@ -19,6 +19,7 @@ class Site(NamedTuple):
     types: list[Type]
     inputs: list[View]
     format: Format  # of its products, if it is a linear layer
+    exact_peaks: bool  # see `Graph.has_exact_peaks`
 
     @property
     def label(self) -> str:

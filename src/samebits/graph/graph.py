@@ -85,6 +85,8 @@ class Graph(Data, frozen=True, dict=True):
         if source in self._unrounded_layers_read:
             return Format.FP32
         precision = PRECISIONS[self.precision]
+        if source in self._split_routers_read and precision.linear is Format.INT8:
+            return Format.BF16
         return precision.output if source in self._output_layers_read else precision.linear
 
     def layer_format(self, index: int) -> Format:
@@ -93,7 +95,12 @@ class Graph(Data, frozen=True, dict=True):
         if node.op == "expert_linear":
             return precision.linear
         shared = self.linear_format(node.inputs[0])
-        return precision.output if index in self.routers and shared is Format.INT8 else shared
+        return Format.BF16 if index in self.routers and shared is Format.INT8 else shared
+
+    def has_exact_peaks(self, source: int, format: Format) -> bool:
+        """Whether the layers in `format` that read node `source` keep peaks out of its gradient's
+        product. See tensor_parallel/peaks.py."""
+        return format is Format.INT8 and source in self._output_layers_read
 
     @cached_property
     def routers(self) -> frozenset[int]:
@@ -132,9 +139,13 @@ class Graph(Data, frozen=True, dict=True):
 
     @cached_property
     def _output_layers_read(self) -> frozenset[int]:
-        """A split router counts too, since it shares a product with its input's other readers."""
-        split = {index for index in self.routers if self.types[index].split is not None}
-        return frozenset(self.nodes[index].inputs[0] for index in self.output_layers | split)
+        return frozenset(self.nodes[index].inputs[0] for index in self.output_layers)
+
+    @cached_property
+    def _split_routers_read(self) -> frozenset[int]:
+        """A split router shares a product with its input's other readers."""
+        split = (index for index in self.routers if self.types[index].split is not None)
+        return frozenset(self.nodes[index].inputs[0] for index in split)
 
     @cached_property
     def output_layers(self) -> frozenset[int]:

@@ -29,6 +29,7 @@ class Skippable(NamedTuple):
     unit: int
     nodes: frozenset[int]  # of the shape [batch, length, ...], where no token reads a later one
     head: frozenset[int]  # those of them that need no token before the first target either
+    head_unit: int  # in multiples of which they leave those out
     counts: frozenset[int]  # `count` nodes, which read those and have no tokens themselves
     masks: tuple[int, ...]  # nodes of the data: no result reads a token that is in none of them
     ids: tuple[Ids, ...]
@@ -42,7 +43,8 @@ def skippable(graph: Graph) -> Skippable | None:
         return None
     if rows[0] != graph.batch:
         return None  # A row's later sequences would get other lanes, blocks and dropout counters.
-    unit = int8.BLOCK if PRECISIONS[graph.precision].linear is Format.INT8 else LANES
+    precision = PRECISIONS[graph.precision]
+    unit = _unit(precision.linear)
     if graph.leaf_rows > 1 and rows[1] % unit:
         return None  # A leaf's later rows would move to other lanes and blocks.
     needed = needed_nodes(graph.nodes, graph.results)
@@ -102,11 +104,17 @@ def skippable(graph: Graph) -> Skippable | None:
         unit,
         frozenset(nodes),
         head,
+        _unit(precision.output),
         frozenset(counts),
         tuple(sorted(set(masks))),
         tuple(ids),
         limit,
     )
+
+
+def _unit(format: Format) -> int:
+    """How many tokens stay together in a weight's gradient."""
+    return int8.BLOCK if format is Format.INT8 else LANES
 
 
 def _is_zero(graph: Graph, index: int) -> bool:
@@ -173,7 +181,7 @@ def _head(graph: Graph, nodes: set[int], readers: Counter[int]) -> frozenset[int
     if len(graph.output_layers) != 1 or not graph.output_layers <= nodes:
         return frozenset()
     (layer,) = graph.output_layers
-    if readers[graph.nodes[layer].inputs[0]] > 1 or graph.layer_format(layer) is Format.INT8:
+    if readers[graph.nodes[layer].inputs[0]] > 1:
         return frozenset()
     head = frozenset(index for index in nodes if index >= layer)
     if any(i not in head and head.intersection(x.inputs) for i, x in enumerate(graph.nodes)):

@@ -43,8 +43,8 @@ from samebits.system import machine
 PREEMPTIONS_A_DAY = (1, 10)
 USUAL_LINK_GBIT = 10.0
 # A core's GFLOP/s in training, in the ratios of docs/benchmarks.md.
-_GFLOPS = {"fp32": 60.0, "bf16": 60.0, "int8": 75.0}
-_GFLOPS_WITH_BF16_INSTRUCTIONS = {"fp32": 60.0, "bf16": 100.0, "int8": 125.0}
+_GFLOPS = {"fp32": 60.0, "bf16": 60.0, "int8": 75.0, "int8-full": 80.0}
+_GFLOPS_WITH_BF16_INSTRUCTIONS = {"fp32": 60.0, "bf16": 100.0, "int8": 125.0, "int8-full": 140.0}
 _MOST_RANKS = 16_384
 _MANY_HOSTS = 8
 _DAY = 86_400

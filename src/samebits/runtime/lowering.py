@@ -35,7 +35,7 @@ from samebits.runtime.passes import ALL, Passes, chunk_loss, penalties
 from samebits.runtime.passes.dead_calls import needed_calls
 from samebits.runtime.recomputed_blocks import Block, recomputed_blocks
 from samebits.tensor_parallel.collectives import all_gather
-from samebits.tensor_parallel.linear import split_product, tree_of_products
+from samebits.tensor_parallel.linear import joint_product, tree_of_products
 
 
 class Lowering:
@@ -134,7 +134,9 @@ class Lowering:
     def _operation(self, index: int, inputs: list[View]) -> View:
         b, node, kind = self.b, self._nodes[index], self.graph.types[index]
         types = [self.graph.types[i] for i in node.inputs]
-        site = Site(index, node, kind, types, inputs, self.graph.layer_format(index))
+        format = self.graph.layer_format(index)
+        exact_peaks = self.graph.has_exact_peaks(node.inputs[0], format)
+        site = Site(index, node, kind, types, inputs, format, exact_peaks)
         with b.in_common(self._is_unsplit(index, *node.inputs)):
             chunked = b.passes.chunk_loss and chunk_loss.lower(
                 b, self.graph, site, self._values, self._backwards, self._recompute
@@ -219,7 +221,8 @@ class Lowering:
             return total
         if columns := [each for each in reversed(gradients) if isinstance(each, ColumnTerm)]:
             format = self.graph.linear_format(index)
-            total = split_product(b, label, columns, format).reshape(*shape)
+            exact_peaks = self.graph.has_exact_peaks(index, format)
+            total = joint_product(b, label, columns, format, exact_peaks).reshape(*shape)
         in_place = False
         for each in gradients:
             if isinstance(each, SliceTerm):

@@ -10,7 +10,7 @@ from samebits.calls.group import Alone
 from samebits.graph import ops
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import padded_size
-from samebits.graph.padding import LANES, Skippable
+from samebits.graph.padding import Skippable
 from samebits.graph.shortening import Extent, shortened
 from samebits.runtime.program import Forward
 
@@ -53,8 +53,9 @@ class Extents:
         return extent if all(is_within(x, self.weight_limit) for x in floats) else None
 
     def _first_logit(self, first_target: int, stop: int) -> int:
+        unit = self._skippable.head_unit
         for share in _FIRST_LOGITS:
-            start = int(stop * share) // LANES * LANES
+            start = int(stop * share) // unit * unit
             if start <= first_target and share * self._head_share >= _LEAST_SAVING:
                 return start
         return 0

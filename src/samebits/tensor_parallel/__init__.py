@@ -3,6 +3,7 @@
 linear          column- and row-parallel layers
 embedding       the vocabulary-parallel embedding
 cross_entropy   the vocabulary-parallel loss
+peaks           the entries of an output layer's gradient that stay exact in int8
 collectives     `all_reduce` and `all_gather`, which those put into a rank's program
 shared_memory   a group inside one host
 tcp             a group that spans hosts

@@ -18,33 +18,40 @@ from samebits.calls.site import Gradient, Lowered, Site, SparseGradient
 from samebits.calls.views import View
 from samebits.errors import Refused
 from samebits.tensor_parallel.collectives import all_reduce
-from samebits.tensor_parallel.linear import whole_matrix
 
 
 def embedding(b: Builder, site: Site) -> Lowered:
     kind, shape = site.types[1], b.shape(site.type)
     ids, table = b.packed(site.inputs[0]).reshape(-1), b.weights[kind.parameter]
-    held, dim = table.shape
-    first = 0 if kind.split is None else b.tp_rank * held
-    look_up = partial(_look_up, count=kind.shape[0], what=f"The ids for {kind.parameter}")
-
-    def part(span: Span) -> Call:
-        lo, hi = (leaf * held // b.share for leaf in span)
-        return call(look_up, ids, table.cut(0, lo, hi), first + lo)
-
-    if kind.split is None or b.shares:
-        out = b.new((ids.size, dim))
-        with b.in_common():
-            # With one axis, the table isn't divided along with the rows.
-            b.rowwise(look_up, out.written, ids.insert(1), whole_matrix(table).reshape(-1), 0)
-    else:
-        out = all_reduce(b, site.label, (ids.size, dim), part)
+    split, what = kind.split is not None, f"The ids for {kind.parameter}"
+    out = table_rows(b, site.label, ids, table, split, kind.shape[0], what)
 
     def backward(dy: View) -> list[Gradient]:
-        by_leaf = ids.reshape(b.leaves, -1)
+        by_leaf, held = ids.reshape(b.leaves, -1), table.shape[0]
+        first = b.tp_rank * held if split else 0
         return [None, SparseGradient(call(_scatter, by_leaf, b.rows(dy), first, held))]
 
     return out.reshape(*shape), backward
+
+
+def table_rows(
+    b: Builder, label: str, ids: View, table: View, split: bool, count: int, what: str
+) -> View:
+    """The row of each id, on every rank. Ids from `count` on are refused, and named as `what`."""
+    held, dim = table.shape
+    look_up = partial(_look_up, count=count, what=what)
+
+    def part(span: Span) -> Call:
+        lo, hi = (leaf * held // b.share for leaf in span)
+        return call(look_up, ids, table.cut(0, lo, hi), b.tp_rank * held + lo)
+
+    if split and not b.shares:
+        return all_reduce(b, label, (ids.size, dim), part)
+    # With one axis, the table isn't divided along with the rows.
+    out, whole = b.new((ids.size, dim)), View.of(table.buffer, (table.buffer.size,))
+    with b.in_common():
+        b.rowwise(look_up, out.written, ids.insert(1), whole, 0)
+    return out
 
 
 _TO_SKIP = (

@@ -17,6 +17,7 @@ from samebits.calls.site import ColumnTerm, DenseGradient, Gradient, Lowered, Si
 from samebits.calls.views import View
 from samebits.tensor_parallel.collectives import all_reduce
 from samebits.tensor_parallel.grid import LEAST_ROWS, grid
+from samebits.tensor_parallel.peaks import take_peaks
 
 # What an element of a partial sum costs, written and read again, in bytes of operands read.
 _PARTIAL_SUM_BYTES = 16
@@ -29,9 +30,12 @@ def column_parallel(b: Builder, site: Site) -> Lowered:
 
     def backward(dy: View) -> list[Gradient]:
         dy = b.rows(dy)
-        dx: Gradient = ColumnTerm(dy, weight)  # one `split_product` for all that read x
+        dx: Gradient = ColumnTerm(dy, weight)  # one `joint_product` for all that read x
         if site.type.split is None:
-            dx = _product(b, dy, weight, site.format).reshape(*site.inputs[0].shape)
+            left, addends = dy, list[View]()
+            if site.exact_peaks:
+                left, *addends = take_peaks(b, site.label, dy, weight, split=False)
+            dx = _product(b, left, weight, site.format, addends).reshape(*site.inputs[0].shape)
         return [dx, *_parameter_gradients(b, site, dy, x, dy)]
 
     return out.reshape(*b.shape(site.type)), backward
@@ -50,6 +54,20 @@ def row_parallel(b: Builder, site: Site) -> Lowered:
         return [dx, *_parameter_gradients(b, site, x, dy, dy)]
 
     return out.reshape(*b.shape(site.type)), backward
+
+
+def joint_product(
+    b: Builder, op: str, layers: Sequence[tuple[View, View]], format: Format, exact_peaks: bool
+) -> View:
+    """The gradient of an input, from the `dy` and the weight of each column-parallel reader."""
+    if not exact_peaks:
+        return split_product(b, op, layers, format)
+    pairs, addends = [], []
+    for dy, weight in layers:
+        rest, addend = take_peaks(b, op, dy, weight, split=True)
+        pairs.append((rest, weight))
+        addends.append(addend)
+    return split_product(b, op, pairs, format, addends)
 
 
 def split_product(

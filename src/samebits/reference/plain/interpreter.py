@@ -201,13 +201,16 @@ class Leaf:
             precision = replace(precision, linear=graph.layer_format(index))
         if node.unrounded:
             precision = replace(precision, matmul=Format.FP32)
-        return Context(node, shape, start, types, graph.grain, precision, seed, step)
+        exact_peaks = graph.has_exact_peaks(node.inputs[0], precision.linear)
+        return Context(node, shape, start, types, graph.grain, precision, exact_peaks, seed, step)
 
     def _add_readers(self, index: int, terms: Sequence[Array | ColumnTerm]) -> Array:
         """`terms` has the last reader's first. Column-parallel layers go ahead of them all."""
         others = [term for term in terms if not isinstance(term, ColumnTerm)]
         if layers := [term for term in reversed(terms) if isinstance(term, ColumnTerm)]:
-            joint = joint_product(layers, self.graph.linear_format(index), self.graph.grain)
+            pairs = [(layer.dy, layer.weight) for layer in layers]
+            joint = joint_product(pairs, self.graph.linear_format(index), self.graph.grain)
+            joint = reduce(plus, [each for layer in layers for each in layer.addends], joint)
             others.insert(0, joint.reshape(self.values[index].shape))
         return np.asarray(reduce(plus, others))
 

@@ -1,5 +1,6 @@
 """The layers of docs/canonical-order/operations.md. Each returns a value and its backward."""
 
+from functools import reduce
 from itertools import groupby
 from typing import Any
 
@@ -12,6 +13,7 @@ from samebits.graph.ops.attention import Settings, learning_inputs, optional_inp
 from samebits.reference.plain.primitives import (
     attend,
     attend_backward,
+    bf,
     by_rows,
     columns,
     empty,
@@ -21,7 +23,23 @@ from samebits.reference.plain.primitives import (
     product,
     tree,
 )
-from samebits.reference.plain.rule import ColumnTerm, Context, Gradient, Result, indices
+from samebits.reference.plain.rule import (
+    ColumnTerm,
+    Context,
+    Gradient,
+    Result,
+    indices,
+    input_as_read,
+)
+
+
+def _take_peaks(dy: Array, weight: Array) -> tuple[Array, Array]:
+    """`dy` with a zero for each row's peak, and each peak times its row of the weight."""
+    rest = bf(dy)
+    rows, at = np.arange(len(rest)), np.abs(rest).argmax(1)
+    addend = rest[rows, at, None] * weight[at]
+    rest[rows, at] = 0
+    return rest, addend
 
 
 def linear(c: Context, x: Array, weight: Array, bias: Array | None = None) -> Result:
@@ -29,11 +47,12 @@ def linear(c: Context, x: Array, weight: Array, bias: Array | None = None) -> Re
 
     def backward(dy: Array) -> list[Gradient]:
         dy = matrix(dy)
+        rest, *addends = _take_peaks(dy, weight) if c.exact_peaks else [dy]
         dx: Gradient
         if c.input_types[1].split is None:
-            dx = product(dy, weight, c.precision.linear).reshape(x.shape)
+            dx = reduce(plus, addends, product(rest, weight, c.precision.linear)).reshape(x.shape)
         else:
-            dx = ColumnTerm(pad(dy, 1, c.grain), pad(weight, 0, c.grain))
+            dx = ColumnTerm(pad(rest, 1, c.grain), pad(weight, 0, c.grain), addends)
         dweight = product(dy.T, matrix(x), c.precision.linear)
         return [dx, dweight] if bias is None else [dx, dweight, columns(dy)]
 
@@ -67,7 +86,7 @@ def embedding(c: Context, ids: Array, table: Array) -> Result:
 def norm(c: Context, x: Array, *affine: Array) -> Result:
     (eps,), center = c.node.floats, c.node.name == "layer"
     gain, *bias = affine or [np.ones(x.shape[-1], F32)]
-    rows = matrix(x)
+    rows = matrix(input_as_read(c, x))
 
     def backward(dy: Array) -> list[Gradient]:
         dx, products = empty(*rows.shape), empty(*rows.shape)

@@ -15,7 +15,7 @@ from samebits.reference.plain.primitives import (
     row_sums,
     sum_over,
 )
-from samebits.reference.plain.rule import Context, Gradient, Result, indices
+from samebits.reference.plain.rule import Context, Gradient, Result, indices, input_as_read
 
 _ZERO = F32(0)
 
@@ -97,10 +97,12 @@ def detach(c: Context, x: Array) -> Result:
 
 
 def activation(c: Context, x: Array, *up: Array) -> Result:
-    rows, kind, gated = matrix(x), c.node.name, [matrix(each) for each in up]
+    kind = c.node.name
+    rows, *gated = (matrix(input_as_read(c, each)) for each in (x, *up))
 
     def backward(dy: Array) -> list[Gradient]:
         dx, *dup = (empty(*x.shape) for _ in c.node.inputs)
+        dy = input_as_read(c, dy)
         kernels.activation_backward(matrix(dx), matrix(dy), rows, kind, *gated, *map(matrix, dup))
         return [dx, *dup]
 

@@ -69,10 +69,15 @@ def columns(x: Array) -> Array:
     return total
 
 
+def bf(x: Array) -> Array:
+    """`x` rounded to bfloat16, and still in float32."""
+    return kernels.widened(kernels.to_bf16(x))
+
+
 def weight_as_read(info: ParameterInfo, master: Array) -> Array:
     """A parameter as operations see it: without padding, and rounded if the precision says so."""
     weight = master[: info.rows]
-    return kernels.widened(kernels.to_bf16(weight)) if info.downcast else weight
+    return bf(weight) if info.downcast else weight
 
 
 def joint_product(pairs: Sequence[tuple[Array, Array]], operands: Format, leaves: int) -> Array:

@@ -9,6 +9,7 @@ from samebits.arithmetic.floats import Array
 from samebits.arithmetic.precision import Precision
 from samebits.errors import Refused
 from samebits.graph.nodes import Node, Shape, Type
+from samebits.reference.plain.primitives import bf
 
 
 class Context(NamedTuple):
@@ -20,6 +21,7 @@ class Context(NamedTuple):
     input_types: Sequence[Type]
     grain: int
     precision: Precision
+    exact_peaks: bool  # see `Graph.has_exact_peaks`
     seed: int
     step: int | None  # None in evaluation, which has no dropout
 
@@ -29,6 +31,7 @@ class ColumnTerm(NamedTuple):
 
     dy: Array
     weight: Array
+    addends: Sequence[Array]
 
 
 Gradient = Array | ColumnTerm | None
@@ -37,6 +40,11 @@ Backward = Callable[[Array], Sequence[Gradient]]
 Result = tuple[Array, Backward | None]
 # Takes a context, and then the value of each input.
 Rule = Callable[..., Result]
+
+
+def input_as_read(c: Context, x: Array) -> Array:
+    """What a norm or an activation makes of an input."""
+    return bf(x) if c.node.name in c.precision.rounds_inputs_of else x
 
 
 def indices(c: Context, x: Array, count: int) -> Array:

@@ -1,6 +1,7 @@
 """Operations on each element alone, with broadcasting."""
 
 from collections.abc import Callable
+from functools import partial
 from itertools import pairwise
 from types import MappingProxyType
 
@@ -145,14 +146,15 @@ def activation(b: Builder, site: Site) -> Lowered:
 
     # Halves are read where they lie, and their gradients are written side by side.
     whole = _whole_of_halves(site.inputs)
-    x, *up = halves(b.rows(whole)) if whole else map(b.rows, site.inputs)
+    read = partial(b.rows_for, name)
+    x, *up = halves(read(whole)) if whole else map(read, site.inputs)
     out = b.new(x.shape)
     b.rowwise(kernels.activation, out.result, x, name, *up)
 
     def backward(dy: View) -> list[Gradient]:
         both = b.new(whole.shape) if whole else None
         dx, *dup = halves(b.rows(both)) if both else [b.new(x.shape) for _ in site.inputs]
-        dy, gated = b.rows(dy), [*up, *(view.result for view in dup)]
+        dy, gated = read(dy), [*up, *(view.result for view in dup)]
         b.rowwise(kernels.activation_backward, dx.result, dy, x, name, *gated)
         return [*halves(both)] if both else [view.reshape(*shape) for view in (dx, *dup)]
 

@@ -64,7 +64,7 @@ def softmax(b: Builder, site: Site) -> Lowered:
 
 
 def norm(b: Builder, site: Site) -> Lowered:
-    shape, x = b.shape(site.type), b.rows(site.inputs[0])
+    shape, x = b.shape(site.type), b.rows_for(site.node.name, site.inputs[0])
     affine = [view.at(0, 0) for view in site.inputs[1:]]
     gain = affine[0] if affine else b.fixed(np.ones(shape[-1], np.float32))
     (eps,), center = site.node.floats, site.node.name == "layer"

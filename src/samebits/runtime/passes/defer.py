@@ -27,7 +27,7 @@ def weight_gradients(calls: Sequence[Call]) -> list[Call]:
             deferred.append(call)
             continue
         waits = call.divisible and any(x.buffer.shared and not x.writes for x in call.views())
-        if waits:
+        if waits or call.last_reader:
             result += sums + deferred
             sums, deferred = [], []
         result.append(call)

@@ -18,7 +18,7 @@ from samebits.calls.site import DenseGradient, Gradient
 from samebits.calls.views import View
 from samebits.graph.graph import Graph
 from samebits.tensor_parallel.cross_entropy import SoftmaxRows
-from samebits.tensor_parallel.linear import split_product
+from samebits.tensor_parallel.linear import joint_product
 
 # Fewer take too little memory to be worth the work. The rows' length has no say, so that a shorter
 # pass always fits in a longer one's memory.
@@ -40,7 +40,7 @@ def large_output_layers(graph: Graph) -> list[int]:
             (node.op, len(node.inputs)) == ("linear", 2)
             and graph.types[index].split is not None
             and graph.types[index].shape[-1] >= _LEAST_CLASSES
-            and graph.layer_format(index) in (Format.FP32, Format.BF16)
+            and (index in graph.output_layers or graph.layer_format(index) is not Format.INT8)
             and sum(other.inputs.count(node.inputs[0]) for other in graph.nodes) == 1
         ):
             found.append(index)
@@ -79,7 +79,8 @@ class LeanOutputLayer:
         b, stop = self._b, start + dlogits.shape[0]
         b.call(np.copyto, self._tops.cut(1, start, stop).written, b.own(softmax.stats, 0).at(2, 0))
         b.call(np.copyto, self._factors.cut(1, start, stop).written, factors)
-        dx = split_product(b, self._label, [(dlogits, self._matrix)], self._format)
+        exact_peaks = self._format is Format.INT8
+        dx = joint_product(b, self._label, [(dlogits, self._matrix)], self._format, exact_peaks)
         with b.in_common():
             b.rowwise(np.copyto, self._dx.cut(0, start, stop).written, dx)
 

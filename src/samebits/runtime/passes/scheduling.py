@@ -108,4 +108,5 @@ def _rewritten(b: Builder, slot: Slot) -> list[Call]:
         calls = fuse.additions_and_copies(calls)
     if passes.downcast:
         downcast.operands(calls)
+        calls = downcast.without_needless_rounding(calls)
     return calls
