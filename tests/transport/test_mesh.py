@@ -215,6 +215,14 @@ def test_a_dialer_waits_for_a_peer_that_is_a_generation_behind(network):
     assert network.start(1, generation=2).receive(0, 1, "x").wait() == b"new"
 
 
+def test_a_dialer_tries_again_if_a_stopped_generation_took_its_connection(network):
+    network.start(0, timeout=0.2).send(1, 1, "x", [b"new"])
+    with network.listeners[1].accept()[0]:
+        transfer = network.start(1).receive(0, 1, "x")
+        wait_for(lambda: transfer.done)
+    assert transfer.wait() == b"new" and not network.failures
+
+
 def test_another_secret_gets_nothing_through(network):
     a, b = network.start(0, b"another secret!!", timeout=0.3), network.start(1)
     with pytest.raises(PeerLost, match="did not accept the run's secret"):

@@ -23,6 +23,7 @@ MAX_STRANGERS = 512
 REDIAL_SECONDS = 0.05
 PROOF_TIME_OUTS = 40  # for a dialer that has its answer; the slowest that we have seen took 3
 FEWEST_DIALS = 8  # a starved dialer can use up the whole time-out on one
+PATIENCE_GROWTH = 4  # from one unanswered dial to the next
 _MIN_RTT = struct.Struct("148xI")  # in linux/tcp.h's tcp_info, in microseconds
 _MAX_BUFFERS = 512  # in one system call; the kernel's limit is 1,024
 _READ_AHEAD = 16 << 10  # past a header: copying this much costs less than a second system call
@@ -108,8 +109,13 @@ class Link:
         self._attach(sock, conversation())
 
     def dial(self, address: Address, ours: Credentials, number: int, timeout: float) -> None:
-        """Connect. A listener that hangs up may be a generation behind, so it is tried again."""
+        """Connect. A listener that hangs up may be a generation behind, so it is tried again.
+
+        So is one that doesn't answer: an old generation may have accepted the connection just as
+        it stopped. It may also be only late, so each such wait is longer, and none is a failure.
+        """
         deadline: float | None = None
+        patience = timeout
         dials = itertools.count(1)
 
         def conversation() -> Reader[None]:
@@ -125,7 +131,16 @@ class Link:
                 return not_connected(problem)
             self._redial = redial
             self._loop.unwatch(sock)
+            self._loop.later(patience, lambda: redial_if_unanswered(sock))
             return self._attach(sock, conversation())
+
+        def redial_if_unanswered(sock: socket.socket) -> None:
+            nonlocal patience
+            if self._sock is sock and not self.opened:
+                patience *= PATIENCE_GROWTH
+                self._redial = None
+                self._hang_up()
+                connect()
 
         def connect() -> None:
             if self._closed:
