@@ -1,7 +1,7 @@
 """Plays a seeded spot fleet with real compute, and says where the lost time went.
 
-It needs root, `minio`, and a core for each host, with one more for the store. The job first runs
-calmly, then through the changes, and at last loses all its hosts at once.
+It needs root, `minio`, and a core for each host. The job first runs calmly, then through the
+changes, and at last loses all its hosts at once.
 """
 
 import math
@@ -12,22 +12,25 @@ from collections.abc import Sequence
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
+from statistics import fmean, median_low
 
 import click
+from msgspec.structs import astuple
 
 import samebits
 from benchmarks import options
 from benchmarks.network.report import check
 from benchmarks.spot import schedule
-from benchmarks.spot.account import Account
+from benchmarks.spot.account import KEPT, Account
 from benchmarks.spot.fleet import SpotFleet
 from benchmarks.spot.schedule import Life
 from samebits.job import load
+from samebits.results.times import Times
 from samebits.store import Steps
 from samebits.system import machine
 
 SAVE_SECONDS, WEIGHTS_SECONDS = 30.0, 10.0  # as measured for the 2B model on real hosts
-WARM_UP = 2  # steps
+EXCHANGE_SECONDS = 4.5  # of a step on such links, in which hosts wait for sums and weights
 
 
 @click.command(help=__doc__)
@@ -36,10 +39,11 @@ WARM_UP = 2  # steps
 @click.option("--hosts", default=16, help="The most. It begins with three quarters of them.")
 @click.option("--changes", default=12, help="Half of them are losses.")
 @click.option("--gap", default=240.0, help="Mean seconds between changes.")
-@click.option("--step", default=14.0, help="Seconds of compute in a step, on the first hosts.")
+@click.option("--step", default=14.0, help="Seconds that a step should take on the first hosts.")
 @click.option("--batch", type=int, help="In place of --step, to repeat a run's job exactly.")
 @click.option("--calm", default=12, help="Steps that give the rate without faults.")
-@click.option("--speed", default=1.0, help="Divides these times, but none of samebits' own.")
+@click.option("--lose-all/--no-lose-all", default=True, help="Times the loss of all hosts.")
+@click.option("--compare/--no-compare", default=True, help="With the reference, at equal cost.")
 @click.option("--python", default=sys.executable, help="The hosts', for another release.")
 @click.option("--reference", type=Path, help="A folder that keeps the reference's runs.")
 @click.option("--keep", type=Path, help="A new folder for the store and the hosts' output.")
@@ -53,41 +57,53 @@ def main(
     step: float,
     batch: int | None,
     calm: int,
-    speed: float,
+    lose_all: bool,
+    compare: bool,
     python: str,
     reference: Path | None,
     keep: Path | None,
     overrides: Sequence[str],
 ) -> None:
-    *cpus, _ = cores = machine.cores()
-    if len(cpus) < hosts:
-        raise click.UsageError(f"{hosts} hosts need {hosts + 1} cores, not {len(cores)}.")
-    lives = schedule.plan(seed, changes, gap, hosts, speed)
+    cores = machine.cores()
+    if len(cores) < hosts:
+        raise click.UsageError(f"{hosts} hosts need {hosts} cores, not {len(cores)}.")
+    lives = schedule.plan(seed, changes, gap, hosts)
     first_hosts = sum(life.comes < 0 for life in lives)
-    batch = batch or _batch_for(config, overrides, first_hosts * step / speed)
+    batch = batch or batch_for(config, overrides, first_hosts * (step - EXCHANGE_SECONDS))
     overrides = [*overrides, f"train.batch={batch}"]
     sizes = samebits.plan(config, hosts=hosts, ranks=hosts, overrides=overrides)
-    line = [str(config), "--ranks=1", f"--min-hosts={hosts // 2}"]
+    line = [str(config), "--ranks=1", f"--min-hosts={schedule.fewest_hosts(hosts)}"]
     line += [f"--set={each}" for each in overrides]
     rates = {
-        "link_rate": 2 * sizes.parameters / WEIGHTS_SECONDS * speed,
-        "store_rate": sizes.checkpoint_bytes / SAVE_SECONDS * speed,
+        "link_rate": 2 * sizes.parameters / WEIGHTS_SECONDS,
+        "store_rate": sizes.checkpoint_bytes / SAVE_SECONDS,
     }
     print(f"{machine.processor()}; batch {batch}; {len(lives)} machines in all", flush=True)
     with tempfile.TemporaryDirectory() as scratch:
         folder = keep or Path(scratch)
         with SpotFleet(folder, len(lives) + first_hosts, python, line, **rates) as fleet:
-            _measure(fleet, lives, cpus, calm, changes * gap / speed, sizes.checkpoint_bytes)
+            _start_first_hosts(fleet, lives, cores, 0)
+            calm_steps, usual = _run_calmly(fleet, first_hosts, calm, sizes.checkpoint_bytes)
+            if changes:  # The last step must end within their time, or changes would be too rare.
+                played = _play(fleet, lives, cores, changes * gap - usual)
+                steps = range(calm_steps.stop, _steps_later(fleet, 1) + 1)
+                _report(Account(fleet.log, played, calm_steps), steps, changes)
+            if lose_all:
+                _lose_all(fleet, lives, cores)
+            fleet.take_all()
             entries = (record.entry for record in fleet.log.history())
             records = [r for entry in entries if isinstance(entry, Steps) for r in entry.records]
         last = max(record.step for record in records)
+        print(f"Step {records[-1].step} has the digest {records[-1].digest[:16]}", flush=True)
+        if not compare:
+            return
         run = str((reference or Path(scratch)) / load(config, overrides)[0].spec.hash[:16])
         samebits.train_reference(config, run, until=last, threads=len(cores), overrides=overrides)
         check(records, run)
     print(f"All {last} steps, and {len(records) - last} redone ones, equal the reference.")
 
 
-def _batch_for(config: Path, overrides: Sequence[str], core_seconds: float) -> int:
+def batch_for(config: Path, overrides: Sequence[str], core_seconds: float) -> int:
     """Times a few steps of four leaves on one core."""
     rows = load(config, overrides)[0].spec.train.leaf_rows
     steps, overrides = [], [*overrides, f"train.batch={4 * rows}"]
@@ -97,44 +113,53 @@ def _batch_for(config: Path, overrides: Sequence[str], core_seconds: float) -> i
     return rows * max(1, round(core_seconds / (steps[-1].compute[0] / 4)))
 
 
-def _measure(
-    fleet: SpotFleet,
-    plan: Sequence[Life],
-    cpus: Sequence[int],
-    calm: int,
-    seconds: float,
-    checkpoint_bytes: int,
+def _start_first_hosts(
+    fleet: SpotFleet, plan: Sequence[Life], cpus: Sequence[int], first_machine: int
 ) -> None:
-    first_hosts = [life for life in plan if life.comes < 0]
-    for number, life in enumerate(first_hosts):
-        fleet.start(number, cpus[life.core])
+    for machine_number, life in enumerate(plan, first_machine):
+        if life.comes < 0:
+            fleet.start(machine_number, cpus[life.core])
+
+
+def _run_calmly(fleet: SpotFleet, hosts: int, count: int, save_bytes: int) -> tuple[range, float]:
+    """Returns the steps that were timed, and their median seconds."""
     log = fleet.log
-    fleet.wait(
-        lambda: log.state.current and len(log.state.current.hosts) == len(first_hosts), "all hosts"
-    )
-    warm = _steps_later(fleet, WARM_UP + 1)
+    fleet.wait(lambda: log.state.current and len(log.state.current.hosts) == hosts, "all hosts")
+    warm = _steps_later(fleet, 1)
     written = fleet.store.passed["written"]
-    calm_end = _steps_later(fleet, calm)
-    saves = (fleet.store.passed["written"] - written) / checkpoint_bytes / (calm_end - warm)
+    steps = range(warm + 1, _steps_later(fleet, count) + 1)
+    saves = (fleet.store.passed["written"] - written) / save_bytes / len(steps)
+    seconds = list(map(Account(log, [], steps).seconds, steps))
+    print(
+        f"Calm steps: median {median_low(seconds):.2f} s, mean {fmean(seconds):.2f}, "
+        f"each with {saves:.2f} of a full save",
+        flush=True,
+    )
+    return steps, median_low(seconds)
 
-    lives = _play(fleet, plan, cpus, seconds)
-    last = _steps_later(fleet, 1)
 
+def _report(account: Account, steps: range, changes: int) -> None:
+    spent, kept = account.host_seconds(steps), account.kept(steps)
+    total = spent.total()
+    spent["dearer steps than at first"] = spent.pop(KEPT) - kept
+    gap = sum(map(account.seconds, steps)) / changes
+    print(f"Kept {kept / total:.1%} of {total:.0f} host-seconds, with a change every {gap:.0f} s")
+    for name, seconds in spent.most_common():
+        if seconds:
+            print(f"{seconds / total:6.1%} {name}")
+    print(*account.restarts(steps), sep="\n")
+    before, after = (account.commits[step].record.times for step in (steps[0] - 1, steps[-1]))
+    if before and after:
+        times = Times(*(b - a for a, b in zip(astuple(before), astuple(after), strict=True)))
+        print(f"By the account of `status`: {times.shares()[KEPT]:.1%}", flush=True)
+
+
+def _lose_all(fleet: SpotFleet, plan: Sequence[Life], cpus: Sequence[int]) -> None:
     fleet.take_all()
     lost_at = time.time()
-    for number, life in enumerate(first_hosts, len(plan)):
-        fleet.start(number, cpus[life.core])
-    final = _steps_later(fleet, 1)
-    fleet.take_all()
-
-    account = Account(log, lives)
-    cost = account.host_seconds(warm, calm_end).total() / (calm_end - warm)
-    usual = cost / len(first_hosts)
-    print(f"Calm: {usual:.2f} s a step, in which the store gets {saves:.2f} of a full save")
-    print(f"Through the changes, in {log.state.generation} generations:")
-    for name, share in account.shares(calm_end, last, cost).items():
-        print(f"  {share:6.1%}  {name}")
-    print(f"After all hosts were lost, a new step took {account.reached[final] - lost_at:.1f} s")
+    _start_first_hosts(fleet, plan, cpus, len(plan))
+    _steps_later(fleet, 1)
+    print(f"After all hosts were lost, a new step took {time.time() - lost_at:.0f} s", flush=True)
 
 
 def _steps_later(fleet: SpotFleet, steps: int) -> int:

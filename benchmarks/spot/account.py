@@ -1,72 +1,108 @@
 """Where a fleet's host-seconds went, from the times in the run's log and the machines' lives."""
 
-from bisect import bisect_right
-from collections import Counter
-from collections.abc import Sequence
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
+from statistics import median_low
 from typing import NamedTuple
 
 from benchmarks.spot.schedule import Life
+from samebits.results.record import StepRecord
 from samebits.store import Generation, RunLog, Steps
 
-NEW = "new steps"
-_TICK = 0.02  # seconds
+KEPT = "kept"
 
 
-class Phase(NamedTuple):
-    """What the generation's `members` did until the time `ends`. Machines go by their numbers."""
+class Commit(NamedTuple):
+    """A step's first commit, by a generation that `began` with these machines as `members`."""
 
-    ends: float
-    name: str
+    time: float
+    began: float
     members: frozenset[int]
+    record: StepRecord
 
 
 class Account:
-    """`lives` has wall-clock times, as the log does."""
+    """A step costs the seconds of all living machines since the step before it was committed.
 
-    def __init__(self, log: RunLog, lives: Sequence[Life]) -> None:
-        self._lives = lives
-        self.reached: dict[int, float] = {}  # when each step was first committed
-        self._phases: list[Phase] = []
-        members, is_first = frozenset[int](), False
-        for record in log.history():
-            entry = record.entry
+    `lives` has wall-clock times, as the log does. The `calm` steps came before the first change.
+    """
+
+    def __init__(self, log: RunLog, lives: Sequence[Life], calm: range) -> None:
+        self._lives, self._calm = lives, calm
+        self.commits: dict[int, Commit] = {}
+        for logged in log.history():
+            entry = logged.entry
             if isinstance(entry, Generation):
-                self._phases.append(Phase(record.time, "cut steps and stops", members))
+                began = logged.time
                 members = frozenset(int(h.name.split("-")[0][4:]) for h in entry.hosts)
-                is_first = True
             if isinstance(entry, Steps):
-                ends = record.time - sum(step.seconds for step in entry.records)
-                if is_first:
-                    self._phases.append(Phase(ends, "starting and loading", members))
-                    is_first = False
-                for step in entry.records:
-                    ends += step.seconds
-                    name = "redone steps" if step.step in self.reached else NEW
-                    self._phases.append(Phase(ends, name, members))
-                    self.reached.setdefault(step.step, ends)
+                ends = logged.time - sum(record.seconds for record in entry.records)
+                for record in entry.records:
+                    ends += record.seconds
+                    self.commits.setdefault(record.step, Commit(ends, began, members, record))
 
-    def host_seconds(self, first: int, last: int) -> Counter[str]:
-        """Those of all living machines, from the end of step `first` to that of step `last`."""
-        spent, ends = Counter[str](), [phase.ends for phase in self._phases]
-        began, ended = self.reached[first], self.reached[last]
-        for tick in range(int((ended - began) / _TICK)):
-            now = began + tick * _TICK
-            phase = self._phases[bisect_right(ends, now)]
-            is_bereft = any(self._lives[machine].taken <= now for machine in phase.members)
+    def seconds(self, step: int) -> float:
+        return self.commits[step].time - self.commits[step - 1].time
+
+    def host_seconds(self, steps: range) -> Counter[str]:
+        """What these steps were worth, as `KEPT`, and what else they cost, by its cause."""
+        spent = Counter[str]()
+        for step, worth in self._worths(steps).items():
+            before, after = self.commits[step - 1], self.commits[step]
+            cause = self._cause(step)
+            spent[KEPT] += worth
+            spent[cause] -= worth
             for machine, life in enumerate(self._lives):
-                if not life.comes <= now < life.taken:
+                alive = min(life.taken, after.time) - max(life.comes, before.time)
+                if alive <= 0:
                     continue
-                if machine not in phase.members:
-                    spent["left early" if life.warned <= now else "waiting to join"] += _TICK
-                elif is_bereft and phase.name != NEW:
-                    spent["noticing a loss"] += _TICK
+                if machine in before.members | after.members:
+                    spent[cause] += alive
                 else:
-                    spent[phase.name] += _TICK
+                    spent["left early" if life.warned < after.time else "waiting to join"] += alive
         return spent
 
-    def shares(self, first: int, last: int, calm_cost: float) -> dict[str, float]:
-        """A new step keeps the `calm_cost` host-seconds that one takes with no faults."""
-        spent = self.host_seconds(first, last)
-        total, kept = spent.total(), (last - first) * calm_cost
-        spent["slower new steps"] = spent.pop(NEW) - kept
-        return {"kept": kept / total} | {name: part / total for name, part in spent.most_common()}
+    def kept(self, steps: range) -> float:
+        """Host-seconds, and never more than so many steps cost before the first change."""
+        as_at_first = len(steps) * median_low(map(self._cost, self._calm))
+        return min(sum(self._worths(steps).values()), as_at_first)
+
+    def restarts(self, steps: range) -> Iterator[str]:
+        """A line for each step that followed one."""
+        for step, worth in self._worths(steps).items():
+            before, after = self.commits[step - 1], self.commits[step]
+            if before.began != after.began:
+                yield (
+                    f"{self._cause(step)}, {len(before.members)} to {len(after.members)} hosts: "
+                    f"{after.began - before.time:.0f} + {after.time - after.began:.0f} s "
+                    f"for a step of {worth / len(after.members):.0f}"
+                )
+
+    def _cost(self, step: int) -> float:
+        return self.seconds(step) * len(self.commits[step].members)
+
+    def _worths(self, steps: range) -> dict[int, float]:
+        """A step is worth the median cost of those that as many hosts took without a restart.
+
+        Fewer hosts share a step better, and that must not pass for time kept. Where no such step
+        was seen, the cheapest size of the fleet counts.
+        """
+        costs = defaultdict[int, list[float]](list)
+        for step in [*self._calm, *steps]:
+            if self.commits[step].began == self.commits[step - 1].began:
+                costs[len(self.commits[step].members)].append(self._cost(step))
+        usual = {hosts: median_low(each) for hosts, each in costs.items()}
+        cheapest = min(usual.values())
+        return {step: usual.get(len(self.commits[step].members), cheapest) for step in steps}
+
+    def _cause(self, step: int) -> str:
+        """If several changes came within the step, the worst one."""
+        before, after = self.commits[step - 1], self.commits[step]
+        if before.began == after.began:
+            return "slower steps"
+        lost = [self._lives[machine] for machine in before.members - after.members]
+        if any(life.warned == life.taken for life in lost):
+            return "silent loss"
+        if lost:
+            return "notice"
+        return "join" if after.members - before.members else "other restart"

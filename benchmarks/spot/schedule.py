@@ -18,23 +18,29 @@ class Life:
     taken: float = math.inf
 
 
-def plan(seed: int, changes: int, gap: float, cores: int, speed: float) -> list[Life]:
+def fewest_hosts(cores: int) -> int:
+    return cores * 3 // 8
+
+
+def plan(seed: int, changes: int, gap: float, cores: int) -> list[Life]:
     """Half of the changes are losses, with each notice equally often, and the others are joins.
 
     They come at random times, `gap` apart on average. The fleet begins with three quarters of
-    `cores` hosts, and keeps at least half. All times are divided by `speed`.
+    `cores` hosts, and keeps half of those. Three seeds in a row begin with different notices, so
+    short runs can be added up.
     """
     chance = random.Random(seed)
+    losses = [NOTICES[(seed + n) % len(NOTICES)] for n in range(changes // 2)]
+    notices = [*losses, *[None] * (changes - len(losses))]
     for _ in range(10_000):
-        if lives := _draw(chance, changes, gap / speed, cores, speed):
+        if lives := _draw(chance, notices, gap, cores):
             return lives
     raise SystemExit(f"{changes} changes, {gap} s apart, don't fit a fleet of {cores} cores.")
 
 
-def _draw(chance: random.Random, changes: int, gap: float, cores: int, speed: float) -> list[Life]:
-    """Empty if some change finds no host to take, or no free core."""
-    notices: list[int | None] = [NOTICES[n % len(NOTICES)] for n in range(changes // 2)]
-    notices += [None] * (changes - len(notices))
+def _draw(chance: random.Random, notices: list[int | None], gap: float, cores: int) -> list[Life]:
+    """Empty if some change finds no host to take, or no free core. A join's notice is None."""
+    changes = len(notices)
     chance.shuffle(notices)
     # The last gap is left for the last change to play out.
     times = sorted(chance.uniform(0, (changes - 1) * gap) for _ in range(changes))
@@ -47,9 +53,9 @@ def _draw(chance: random.Random, changes: int, gap: float, cores: int, speed: fl
             lives += changed
         else:
             sound = [life for life in lives if life.warned == math.inf]
-            changed = chance.sample(sound, min(wanted, len(sound) - cores // 2))
+            changed = chance.sample(sound, min(wanted, len(sound) - fewest_hosts(cores)))
             for life in changed:
-                life.warned, life.taken = now, now + notice / speed
+                life.warned, life.taken = now, now + notice
         if not changed:
             return []
     return lives

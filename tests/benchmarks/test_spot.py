@@ -13,29 +13,53 @@ from samebits.store import Generation, Steps
 
 @pytest.mark.parametrize("seed", range(20))
 def test_a_fleet_has_the_promised_changes_and_a_core_for_each_host(seed):
-    lives = schedule.plan(seed, changes=12, gap=240, cores=16, speed=2)
+    lives = schedule.plan(seed, changes=12, gap=240, cores=16)
     losses = Counter((x.warned, round(x.taken - x.warned)) for x in lives if x.taken < math.inf)
     joins = Counter(x.comes for x in lives if x.comes >= 0)
-    assert Counter(notice for _, notice in losses) == {0: 2, 15: 2, 60: 2}
+    assert Counter(notice for _, notice in losses) == {0: 2, 30: 2, 120: 2}
     assert len(joins) == 6 and max((losses + joins).values()) <= 6
     for now in [*joins, *(at for at, _ in losses)]:
         cores = [x.core for x in lives if x.comes <= now < x.taken]
-        assert 8 <= len(cores) == len(set(cores))
+        assert 6 <= len(cores) == len(set(cores))
+
+
+def test_three_short_runs_have_each_notice_once():
+    plans = [schedule.plan(seed, changes=2, gap=240, cores=16) for seed in (4, 5, 6)]
+    lost = [next(x for x in lives if x.taken < math.inf) for lives in plans]
+    assert sorted(round(x.taken - x.warned) for x in lost) == [0, 30, 120]
+
+
+def generation(at, *machines):
+    hosts = [SimpleNamespace(name=f"host{n}-1-ab") for n in machines]
+    return SimpleNamespace(time=at, entry=Generation(1, "", hosts, None))
+
+
+def step(at, number):
+    return SimpleNamespace(time=at, entry=Steps(1, (StepRecord(number, 0.0, 0.0, 1, 1.0, ""),)))
+
+
+def account_of(lives, *later):
+    """Two hosts have taken two calm steps of 10 s."""
+    history = [generation(0, 0, 1), step(10, 1), step(20, 2), *later]
+    return Account(SimpleNamespace(history=lambda: history), lives, calm=range(2, 3))
 
 
 def test_every_host_second_is_put_down_to_its_cause():
-    def generation(at, *machines):
-        hosts = [SimpleNamespace(name=f"host{n}-1-ab") for n in machines]
-        return SimpleNamespace(time=at, entry=Generation(1, "", hosts, None))
+    lives = [Life(0, -math.inf, 110, 150), Life(1, -math.inf, 25, 25), Life(1, 70)]
+    account = account_of(
+        lives,
+        *(generation(30, 0), step(45, 2), step(65, 3), step(85, 4)),
+        *(generation(86, 0, 2), step(100, 5), step(112, 6)),
+        *(generation(113, 2), step(135, 7), step(155, 8)),
+    )
+    losses = {"silent loss": 30, "waiting to join": 15, "join": 10, "slower steps": 4}
+    losses |= {"notice": 26, "left early": 15}
+    assert account.host_seconds(range(3, 9)) == {"kept": 120} | losses
+    assert account.kept(range(3, 9)) == 120
 
-    def step(at, number, seconds):
-        record = StepRecord(number, 0.0, 0.0, 1, seconds, "")
-        return SimpleNamespace(time=at, entry=Steps(1, (record,)))
 
-    history = [generation(0, 0, 1), step(10, 1, 10), step(20, 2, 10)]
-    history += [generation(40, 0), step(65, 2, 20), step(85, 3, 20)]
-    lives = [Life(0, -math.inf), Life(1, -math.inf, 25, 25), Life(1, 70)]
-    shares = Account(SimpleNamespace(history=lambda: history), lives).shares(1, 3, calm_cost=18)
-    seconds = {"kept": 36, "slower new steps": 4, "cut steps and stops": 10, "redone steps": 20}
-    seconds |= {"noticing a loss": 15, "starting and loading": 5, "waiting to join": 15}
-    assert shares == pytest.approx({name: part / 105 for name, part in seconds.items()}, abs=0.002)
+@pytest.mark.parametrize(("alone", "worth"), [(15, 15), (25, 20)])
+def test_steps_that_get_cheaper_or_dearer_add_nothing_to_the_time_kept(alone, worth):
+    lives = [Life(0, -math.inf), Life(1, -math.inf, 25, 25)]
+    account = account_of(lives, generation(30, 0), step(60, 3), step(60 + alone, 4))
+    assert account.kept(range(3, 5)) == 2 * worth
