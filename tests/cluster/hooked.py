@@ -128,6 +128,13 @@ def install(traps):
             if (traps / "flip offer").exists():
                 sealed.offer.terms.popitem()
 
+    def lose_the_mount(*_, **__):
+        """For as long as the file `store errs` or `store hangs` is there."""
+        while (traps / "store hangs").exists():
+            time.sleep(0.05)
+        if (traps / "store errs").exists():
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+
     def at_a_term(place):
         """In the midst of some backward pass."""
         return lambda progress, rank: progress.done(rank) % 97 == 50 and place
@@ -147,6 +154,8 @@ def install(traps):
     hook(optimizer, "decide", lambda *_, **__: "vote")
     hook(optimizer, "update", lambda *_, **__: "update")
     hook(muon, "polynomial", lambda *_, **__: "orthogonalize")
+    for call in "create", "settle", "replace", "read", "read_into", "size", "list", "delete":
+        hook(Directory, call, lose_the_mount)
     hook(Directory, "create", create)
     hook(Directory, "delete", lambda _, name: name.startswith("checkpoints/") and "prune")
     hook(shard_exchange, "read_blocks", lambda *_: "read blocks")

@@ -1,4 +1,4 @@
-"""Real hosts wait out a MinIO that is down or silent for far longer than their time-out."""
+"""Real hosts wait out a store that is down or silent for far longer than their time-out."""
 
 import signal
 import time
@@ -29,3 +29,16 @@ def test_the_generation_outlasts_the_outage(tmp_path, monkeypatch, how):
     finally:
         run.stop()
         minio.stop()
+
+
+@pytest.mark.parametrize("how", ["errs", "hangs"])
+def test_the_generation_outlasts_a_directorys_outage_and_the_watchdog(run, how):
+    launcher = run.train(2, 2, cluster__timeout=TIMEOUT, cluster__watchdog=4 * TIMEOUT)
+    generation = run.goes_on().generation
+    run.trap(f"store {how}").touch()
+    time.sleep(8 * TIMEOUT)
+    run.trap(f"store {how}").unlink()
+    run.goes_on()
+    assert run.goes_on().generation == generation, run.causes
+    assert "No host can use the store" in launcher.output
+    run.stop()

@@ -1,4 +1,4 @@
-"""A bucket that fails every host is waited for. One that fails a single host costs only that."""
+"""A store that fails every host is waited for. One that fails a single host costs only that."""
 
 import pytest
 
@@ -20,20 +20,22 @@ from tests.cluster.simulation.scenes import (
 )
 from tests.cluster.simulation.world import World
 
+stores = pytest.mark.parametrize("remote", [True, False], ids=["bucket", "directory"])
 
-def in_a_bucket(hosts=4, seed=0, **options):
+
+def in_a_store(remote, hosts=4, seed=0, **options):
     world = World(seed, ENDLESS, **options)
-    world.launch(hosts, remote=True, joining=True)
+    world.launch(hosts, remote=remote, joining=True)
     world.run(10 + 5 * world.rng.random())
     assert len(world.promises.generations) == 1 and world.promises.step > 5
     return world
 
 
 @pytest.mark.parametrize("saving", [Checkpoints(), Checkpoints(every=5), Checkpoints(every=10**6)])
-@pytest.mark.parametrize("kind", ["down", "full"])
+@pytest.mark.parametrize(("remote", "kind"), [(True, "down"), (True, "full"), (False, "down")])
 @pytest.mark.parametrize("hosts", [1, 4])
-def test_ten_minutes_without_the_store_lose_no_work_and_end_no_host(hosts, kind, saving):
-    world = in_a_bucket(hosts, checkpoint=saving)
+def test_ten_minutes_without_the_store_lose_no_work_and_end_no_host(hosts, remote, kind, saving):
+    world = in_a_store(remote, hosts, checkpoint=saving)
     world.fail_store(kind, 620)
     world.run(620)
     assert goes_on_undisturbed(world, 4 * TIMEOUT) and len(world.promises.generations) == 1
@@ -43,16 +45,34 @@ def test_ten_minutes_without_the_store_lose_no_work_and_end_no_host(hosts, kind,
         assert sum("No host can use the store" in text for text in notices) == 1
 
 
-def test_the_job_ends_if_the_store_never_comes_back():
-    world = in_a_bucket()
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("hosts", [1, 4])
+def test_a_mount_that_hangs_for_longer_than_the_watchdog_loses_no_work(hosts, seed):
+    world = in_a_store(False, hosts, seed, checkpoint=Checkpoints(every=1))
+    back_at = world.now + 800
+
+    def hanging(call):
+        return lambda *arguments: world.at(max(world.now, back_at), call, *arguments)
+
+    for host in world.hosts:
+        host._perform, host.ranks.write = hanging(host._perform), hanging(host.ranks.write)
+    world.run(800)
+    assert goes_on_undisturbed(world, 4 * TIMEOUT) and len(world.promises.generations) == 1
+    assert not world.promises.redone and all(host.alive for host in world.hosts)
+
+
+@stores
+def test_the_job_ends_if_the_store_never_comes_back(remote):
+    world = in_a_store(remote)
     world.fail_store("down", 10**6)
     world.finish(LONGEST_OUTAGE + 4 * TIMEOUT)
     assert world.now > LONGEST_OUTAGE and {kind for kind, _ in errors(world.hosts)} == {Unavailable}
 
 
+@stores
 @roles
-def test_a_host_that_alone_loses_the_store_holds_up_nobody(role):
-    world = in_a_bucket(checkpoint=Checkpoints(every=5))
+def test_a_host_that_alone_loses_the_store_holds_up_nobody(role, remote):
+    world = in_a_store(remote, checkpoint=Checkpoints(every=5))
     bad = pick(world, role)
     world.fail_store("down", 10**6, bad)
     world.run(5 * TIMEOUT)
@@ -62,9 +82,10 @@ def test_a_host_that_alone_loses_the_store_holds_up_nobody(role):
     assert role != "leader" or not bad.alive
 
 
+@stores
 @roles
-def test_a_host_that_is_lost_during_an_outage_ends_no_other(role):
-    world = in_a_bucket()
+def test_a_host_that_is_lost_during_an_outage_ends_no_other(role, remote):
+    world = in_a_store(remote)
     lost = pick(world, role)
     world.fail_store("down", 600)
     world.run(100)
@@ -75,9 +96,10 @@ def test_a_host_that_is_lost_during_an_outage_ends_no_other(role):
     assert goes_on_undisturbed(world, 2 * TIMEOUT)
 
 
+@stores
 @roles
-def test_a_host_that_is_told_to_leave_doesnt_wait_for_the_store(role):
-    world = in_a_bucket()
+def test_a_host_that_is_told_to_leave_doesnt_wait_for_the_store(role, remote):
+    world = in_a_store(remote)
     leaver = pick(world, role)
     world.fail_store("down", 600)
     world.run(100)
@@ -89,7 +111,7 @@ def test_a_host_that_is_told_to_leave_doesnt_wait_for_the_store(role):
 
 @pytest.mark.parametrize("seed", range(40))
 def test_outages_among_other_faults_break_no_promise(seed):
-    world = in_a_bucket(seed=seed, checkpoint=Checkpoints(every=4))
+    world = in_a_store(True, seed=seed, checkpoint=Checkpoints(every=4))
     for _ in range(3):
         world.fail_store(world.rng.choice(["down", "full"]), world.rng.uniform(1, 8 * TIMEOUT))
         world.run(world.rng.uniform(0, 4 * TIMEOUT))

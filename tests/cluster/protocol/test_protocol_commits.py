@@ -4,6 +4,7 @@ import pytest
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.commit_tracker import RUN_AHEAD, CommitTracker, History
+from samebits.cluster.protocol.context import LONGEST_OUTAGE
 from samebits.config import Checkpoints, Cluster, Evaluation
 from samebits.errors import Damaged, Diverged, NonFinite, Refused, SamebitsError, Unavailable
 from samebits.results.record import StepRecord
@@ -310,8 +311,9 @@ def test_a_joiner_or_a_resume_with_another_spec_is_refused_alone_and_writes_noth
 @pytest.mark.parametrize("kind", ["down", "full", "nearly full"])
 def test_a_store_that_stays_unusable_halts_every_host_and_loses_nothing_saved(kind):
     world = training()
-    world.fail_store(kind, 8 * TIMEOUT)
-    world.finish(7 * TIMEOUT)
+    waited = LONGEST_OUTAGE if kind == "down" else 0
+    world.fail_store(kind, waited + 8 * TIMEOUT)
+    world.finish(waited + 7 * TIMEOUT)
     assert {error for error, _ in errors(world.hosts)} == {Unavailable}
     saved = world.promises.kept[-1]
     world.run(8 * TIMEOUT)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from samebits.cluster.protocol import requests
 from samebits.cluster.protocol.messages import Failure
 from samebits.cluster.protocol.requests import Reply, Request
-from samebits.errors import Damaged, SamebitsError, Unavailable
+from samebits.errors import Damaged, Full, SamebitsError, Unavailable
 from samebits.results.times import Times
 from samebits.store import Entry, Generation, RunLog, RunState, Store
 from samebits.store.commit import Incomplete, ShardLost, collect_garbage, write_manifest
@@ -53,7 +53,7 @@ class StoreClient:
         except SamebitsError as error:
             if isinstance(request, requests.CollectGarbage):  # Files left over cost only space.
                 return Reply(request.queue, str(error))
-            return Reply(request.queue, failure=Failure.of(error))
+            return Reply(request.queue, failure=Failure.of(error), is_full=isinstance(error, Full))
 
     def _answer(self, request: Request) -> object:
         match request:

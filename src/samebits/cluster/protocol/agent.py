@@ -69,7 +69,7 @@ class Agent:
             self._follower.advance()
 
     def _is_outage(self) -> bool:
-        """Whether a job's bucket fails this host, and as far as it knows, all the others too.
+        """Whether a job's store fails this host, and as far as it knows, all the others too.
 
         Then nothing would be gained by another leader or another host, so the job waits as it is.
         """

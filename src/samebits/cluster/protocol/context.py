@@ -31,7 +31,7 @@ Then = Callable[[Any], None]
 
 NO_LAST_STEP = 2**31
 STORE_PATIENCE = 3  # time-outs
-LONGEST_OUTAGE = 900.0  # seconds for which a job waits for a bucket that fails all its hosts
+LONGEST_OUTAGE = 900.0  # seconds for which a job waits for a store that fails all its hosts
 
 
 class Resize(Struct, frozen=True):
@@ -54,7 +54,7 @@ class Setup(Struct, frozen=True):
     describes how two encoded specs differ. A host that is `joining` was started on its own, so
     more may follow it. `store` is where this host sees the run. It found the `damaged` checkpoints
     before it started, and a run that ends at one of those has not ended.
-    A store that is `remote` has outages that pass. A directory's errors need a person.
+    A store that is `remote` is waited for even when it is full.
     """
 
     me: m.Peer
@@ -111,6 +111,7 @@ class _Queue:
         self.began = self.failing_from = 0.0
         self.retry_at: float | None = None
         self.problem = ""
+        self.is_full = False
 
 
 class Context:
@@ -139,6 +140,7 @@ class Context:
         self.generation = 0  # the last one that this host was in
         self.pings = 0  # counted across spells as leader, so that no old answer looks new
         self._excused_until = 0.0  # Failures of the store up to then were not this host's own.
+        self._is_outage = False
         self._queues = {name: _Queue() for name in ("lease", "log", "garbage", "layout")}
 
     def set_clock(self, clock: float) -> None:
@@ -210,20 +212,26 @@ class Context:
     @property
     def waits_for_log(self) -> bool:
         """A look ahead holds up no rank. In an outage, the ranks wait for the store themselves."""
-        is_outage = self.now < self._excused_until
+        is_outage = self._is_outage or self.now < self._excused_until
         return is_outage or any(
             not isinstance(each[0], LookAhead) for each in self._queues["log"].waiting
         )
 
     @property
     def lacks_store(self) -> bool:
-        """Whether a bucket is failing this host, or is slow to answer about the lease."""
+        """Whether the store is failing this host, or is slow to answer about the lease.
+
+        A full directory is no outage: it needs a person, who learns of it when the job ends.
+        """
+        lease, log = self._queues["lease"], self._queues["log"]
+        if not self.setup.remote and (lease.is_full or log.is_full):
+            return False
         is_slow = self.waited("lease") > self.timeout / 3
-        log = self._queues["log"]
-        return self.setup.remote and (is_slow or bool(log.waiting and log.failing_from < self.now))
+        return is_slow or bool(log.waiting and log.failing_from < self.now)
 
     def on_reply(self, reply: Reply) -> None:
         queue = self._queues[reply.queue]
+        queue.is_full = reply.is_full
         if reply.failure and reply.failure.exit_code == Unavailable.exit_code:
             queue.problem, queue.retry_at = reply.failure.text, self.now + self.beat
             waited = min(self.now - queue.began, self.timeout)  # A silence counts as failing too.
@@ -245,6 +253,7 @@ class Context:
 
         The time of an outage, in which no host is known to reach the store, doesn't count.
         """
+        self._is_outage = is_outage
         longest = 0.0
         for queue in (self._queues["lease"], self._queues["log"], self._queues["layout"]):
             if not queue.waiting:

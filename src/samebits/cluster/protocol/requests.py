@@ -122,3 +122,4 @@ class Reply(Struct, frozen=True):
     queue: str
     answer: Any = None
     failure: Failure | None = None
+    is_full: bool = False  # whether the failure is a lack of space
