@@ -205,6 +205,8 @@ def test_a_joiner_whose_memory_is_too_small_for_any_layout_is_left_out():
     start(2**31)
     world.run(5)
     small = start(2**29)
+    assert goes_on_undisturbed(world, 3 * TIMEOUT)
+    schedules.kill_rank(world, world.leader)
     assert recovery_time(world) < 3 and left_out(world) == {small.name}
     assert goes_on_undisturbed(world, 3 * TIMEOUT)
 

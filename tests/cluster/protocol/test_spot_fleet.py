@@ -6,6 +6,7 @@ from samebits.cluster.protocol.requests import CollectGarbage
 from samebits.config import Checkpoints, Cluster
 from samebits.store import RunLog, Steps
 from tests.cluster.simulation.chains import SummingRanks, with_sums
+from tests.cluster.simulation.ranks import Ranks
 from tests.cluster.simulation.scenes import (
     ENDLESS,
     TIMEOUT,
@@ -21,7 +22,7 @@ from tests.cluster.simulation.world import Host, World
 PASS_SECONDS = 300
 
 
-class SteadyRanks(SummingRanks):
+class SteadyRanks(Ranks):
     """Like real ranks, these take equally long for each step, and read orders at its end."""
 
     def vote(self):
@@ -34,10 +35,17 @@ class SteadyRanks(SummingRanks):
         self.later(0.05, self.apply, self.world.now)
 
 
-def fleet(step_seconds, seed=0, has_held_out=False, checkpoint=None, **cluster):
+class SteadySummingRanks(SteadyRanks, SummingRanks):
+    pass
+
+
+def fleet(step_seconds, seed=0, has_held_out=False, checkpoint=None, sums=True, **cluster):
     """Six hosts, just after their fourth step."""
-    world = with_sums(World(seed, ENDLESS, checkpoint, Cluster(**cluster)))
-    world.ranks_class, world.has_held_out = SteadyRanks, has_held_out
+    world = World(seed, ENDLESS, checkpoint, Cluster(**cluster))
+    if sums:
+        with_sums(world)
+    world.ranks_class = SteadySummingRanks if sums else SteadyRanks
+    world.has_held_out = has_held_out
     world.step_seconds, world.write_seconds = step_seconds, step_seconds / 3
     world.launch(6, has_held_out=has_held_out)
     reach(world, 4)
@@ -179,14 +187,15 @@ def test_a_job_that_is_stopped_whole_finishes_its_step_and_no_other():
     assert {host.result.saved for host in world.hosts} == {5}
 
 
-def test_a_leaver_doesnt_wait_for_a_held_out_pass():
-    world = fleet(2, has_held_out=True)
-    reach(world, 99)
+@pytest.mark.parametrize(("sums", "step"), [(True, 99), (False, 99), (False, 199)])
+def test_a_leaver_doesnt_wait_for_a_held_out_pass(sums, step):
+    world = fleet(2, has_held_out=True, sums=sums)
+    reach(world, step)
     world.run(30)
     leaver = members(world)[0]
     leaver.terminate()
     assert until_next_generation(world) < 13
-    assert leaver.result.saved == 99
+    assert leaver.result.saved == step
 
 
 def test_a_flapping_host_helps_to_save_much_work_before_it_is_left_out():

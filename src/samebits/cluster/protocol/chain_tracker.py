@@ -49,12 +49,6 @@ class ChainTracker(CommitTracker):
         return self._is_amended or (len(self.chain) > 2 * LONG_CHAIN and not self.is_hurried)
 
     @property
-    def has_saved_every_step(self) -> bool:
-        """Whether the ranks are known to have finished no step after the last checkpoint."""
-        is_saved = bool(self.chain) and self.reached == self.whole_step
-        return self.ready and is_saved and not self._stepped
-
-    @property
     def is_writing_in_full(self) -> bool:
         return self.saved < self._full_step
 

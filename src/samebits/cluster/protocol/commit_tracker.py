@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.stragglers import Stragglers
 from samebits.cluster.protocol.time_kept import STEPS_TIMED, TimeKept
 from samebits.errors import Diverged
 from samebits.results.digest import finish
@@ -24,6 +25,7 @@ from samebits.store.snapshot import SHARDS_A_JOB
 RUN_AHEAD = 256  # steps that ranks may be ahead of the log
 COSTS_KEPT = 3  # The cheapest recent save counts, since a pause makes any one look slow.
 WRITES_ASSUMED = 500  # A young run is taken to have lasted this long: ten writes between saves.
+SHORTEST_NOTICE = 15.0  # seconds that a leaver is taken to have, without `cluster.notice`
 
 SaveCost = tuple[float, float]  # seconds of writing, and of stalled training
 
@@ -84,6 +86,9 @@ class CommitTracker:
         self.loaded: set[str] = set()
         self._loadings: list[Loading] = []
         self._stepped: dict[int, dict[str, m.Stepped]] = {}
+        self._reported_at: dict[int, dict[str, float]] = {}  # when those parts came
+        self.stragglers = Stragglers(plan)
+        self._pass_seconds: float | None = None  # of the last held-out pass
         self._written: dict[int, dict[str, m.Written]] = {}
 
     @property
@@ -109,6 +114,11 @@ class CommitTracker:
     def reached(self) -> int:
         """The step of the last committed checkpoint."""
         return self.saved
+
+    @property
+    def has_saved_every_step(self) -> bool:
+        """Whether the ranks are known to have finished no step after the last checkpoint."""
+        return self.ready and 0 < self.reached == self.whole_step and not self._stepped
 
     @property
     def usual_wait(self) -> float | None:
@@ -154,6 +164,7 @@ class CommitTracker:
             case m.Stepped():
                 parts = self._stepped.setdefault(report.record.step, {})
                 parts[host] = report
+                self._reported_at.setdefault(report.record.step, {})[host] = now
                 if len(parts) == len(self.workers) and report.record.step == self.whole_step + 1:
                     self.stepped_at = now
                     self._complete(self._stepped.pop(report.record.step))
@@ -183,7 +194,7 @@ class CommitTracker:
             or not self.ready
             or self.saving_since
             or not self.is_saving
-            or now < self.saved_at + self.interval
+            or (now < self.saved_at + self.interval and not self._precedes_a_long_pass())
         ):
             return False
         self._order_save(now)
@@ -223,6 +234,15 @@ class CommitTracker:
             intervals = (save_interval(*cost, self._uptime(write=cost[0])) for cost in self._costs)
             self.interval = self.plan.saving.seconds or min(intervals)
 
+    def _precedes_a_long_pass(self) -> bool:
+        """Whether to save the step under way, since a notice may not outlast the next one's scores.
+
+        A pass that has not been timed counts as long once the generation has lasted as long.
+        """
+        seconds = self._pass_seconds or self.stepped_at - self._began
+        is_next = self.is_scored(self.whole_step + 2) and not self.plan.saves_sums
+        return is_next and seconds > SHORTEST_NOTICE and self.plan.saving.seconds is None
+
     def _order_save(self, now: float) -> None:
         self._save, self.saving_since = self.saved + 1, now
 
@@ -255,7 +275,10 @@ class CommitTracker:
         words = np.frombuffer(b"".join(part.partial_digest for part in parts.values()), np.uint16)
         digest = finish(words.reshape(len(parts), -1).sum(axis=0, dtype=np.uint16))
         record = replace(parts[self.workers[0]].record, digest=digest)
+        if self.is_scored(record.step) and self._step_seconds:
+            self._pass_seconds = record.seconds - median_low(self._step_seconds)
         self._step_seconds.append(record.seconds)
+        self.stragglers.on_step(record, self._reported_at.pop(record.step))
         self._on_whole(record, parts[self.workers[0]].spot_checks)
 
     def _on_whole(self, record: StepRecord, checks: Round | None) -> None:

@@ -202,7 +202,7 @@ class Leader:
         """A roll call doesn't wait for a host in quarantine that has nothing to report."""
         monitor = self._monitor
         return name in self._policy.quarantine and (
-            monitor is None or name not in monitor.tracker.workers or name in monitor.flapping
+            monitor is None or name not in monitor.tracker.workers or name in monitor.holding_up
         )
 
     def _open_if_due(self) -> None:
@@ -259,7 +259,7 @@ class Leader:
             self._ending.fail(verdict.end)
             return
         self._gatherer.cause = verdict.cause
-        self._steps_down = self._context.name in monitor.flapping
+        self._steps_down = self._context.name in monitor.holding_up
         if self._context.name in verdict.dismissed:
             self._ending.leave(verdict.dismissed)
             return

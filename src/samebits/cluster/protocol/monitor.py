@@ -7,12 +7,15 @@ from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
 from samebits.cluster.protocol.membership import Membership, some
 from samebits.cluster.protocol.overdue import Overdue
+from samebits.cluster.protocol.recheck_tracker import RecheckTracker
+from samebits.cluster.protocol.small_joiners import SmallJoiners
 from samebits.cluster.protocol.stalls import Stalls
-from samebits.cluster.protocol.stop_timing import StopTiming
+from samebits.cluster.protocol.stop_timing import ChainStopTiming, StopTiming
 from samebits.errors import Unavailable
 from samebits.store.entries import RunState
 
 AMENDED = "the run was amended"
+STRAGGLER_STEPS = 10  # about what it costs to try a slow host again: two restarts and slow steps
 
 
 class GenerationMonitor:
@@ -43,10 +46,10 @@ class GenerationMonitor:
         self.overdue = Overdue(context, membership, tracker)
         self._out_of_touch: list[str] = []
         self._stuck: list[str] = []
-        self.flapping: list[str] = []
-        self._timing: StopTiming | None = None
-        if isinstance(tracker, ChainTracker):
-            self._timing = StopTiming(context, tracker, policy.restarts)
+        self.holding_up: list[str] = []  # hosts that are left out for their pauses or their speed
+        timing = ChainStopTiming if isinstance(tracker, ChainTracker) else StopTiming
+        self._timing = timing(context, tracker, policy.restarts)
+        self._small_joiners = SmallJoiners(context, tracker.plan)
 
     @property
     def heartbeat(self) -> tuple[int, m.Orders]:
@@ -69,7 +72,7 @@ class GenerationMonitor:
         self._context.silence_limit = self._silence_limit()
         tracker.time_kept.idle_hosts = len(self._membership.members.keys() - self._planned)
         leavers = self._leavers()
-        if leavers and self._timing:
+        if leavers:
             self._timing.on_leaving(leavers)
         if (
             tracker.stopped
@@ -88,7 +91,7 @@ class GenerationMonitor:
             self._cause, self.running = f"{some(leavers)} left", False  # No step is lost.
         elif not tracker.stopping and (change := self._change(state, leavers)):
             self._cause, tracker.stopping = change, True
-        elif tracker.stopping and self._should_halt(state):
+        elif tracker.stopping and self._timing.should_halt(state):
             self.running = False
         elif not tracker.ask_for_save(self._context.now):
             return
@@ -142,9 +145,6 @@ class GenerationMonitor:
         members = self._membership.members
         needed = {*self.tracker.workers, self._context.name}
         return [name for name in members if members[name].pong.leaving and name in needed]
-
-    def _should_halt(self, state: RunState) -> bool:
-        return self._timing is not None and self._timing.should_halt(state)
 
     def _troubles(self) -> dict[str, m.Trouble]:
         return {
@@ -218,7 +218,7 @@ class GenerationMonitor:
             return False
         reason = "kept falling silent and holding up training"
         self._cause = f"{some(names)} {reason}{policy.leave_out(names, f'it {reason}')}"
-        self.flapping += names
+        self.holding_up += names
         if self.tracker.unsaved_seconds > 2 * self._context.timeout:
             self.tracker.stopping = True
             return False
@@ -239,14 +239,31 @@ class GenerationMonitor:
                 self._policy.keep_out_in_doubt(name, state)
             if name not in planned and name not in self._policy.quarantine:
                 joining.append(name)
-        can_wait = self._timing is not None and self._timing.can_wait()
+        can_wait = self._timing.can_wait()
         if leavers and not can_wait:
             return f"{some(leavers)} left"
         if state.is_amended_before(self.tracker.last_step):
             return AMENDED
+        if not can_wait and (cause := self._leave_out_stragglers()):
+            return cause
         pays = self._policy.restarts.pays(len(joining), len(self.tracker.workers), context.now)
         if not (joining and pays) or (can_wait and not leavers):
             return ""
         first = min(membership.members[name].arrived for name in joining)
         all_here_at = min(membership.last_arrival + 2 * context.beat, first + context.timeout)
-        return f"{some(joining)} joined" if context.now >= all_here_at else ""
+        hosts = [membership.members[name].pong.host for name in joining]
+        if context.now < all_here_at or not self._small_joiners.would_work(hosts, state):
+            return ""
+        return f"{some(joining)} joined"
+
+    def _leave_out_stragglers(self) -> str:
+        """Returns the cause of the stop, if there is to be one. A recheck needs its hosts."""
+        policy, tracker = self._policy, self.tracker
+        names = [name for name in tracker.stragglers.names if name not in policy.quarantine]
+        can_spare = 0 < len(names) <= policy.spare_hosts(len(tracker.plan.hosts))
+        if not can_spare or isinstance(tracker, RecheckTracker):
+            return ""
+        reason = "slowed the job down"
+        self.holding_up += names
+        left_out = policy.leave_out(names, f"it {reason}", STRAGGLER_STEPS * tracker.longest_step)
+        return f"{some(names)} {reason}{left_out}"

@@ -9,20 +9,20 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from samebits.cluster.protocol.chain_tracker import ChainTracker
+from samebits.cluster.protocol.commit_tracker import SHORTEST_NOTICE, CommitTracker
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.kept_leaves import permit_for
 from samebits.cluster.protocol.restarts import Restarts
 from samebits.store.entries import RunState
 
 UPDATE = 1 / 3  # the last part of a step, in which owners may be changing their state
-SHORTEST_NOTICE = 15.0  # seconds that a leaver is taken to have, without `cluster.notice`
 USABLE_NOTICE = 0.8  # The rest is slack for a slow step.
 
 
 class StopTiming:
-    """For a generation that saves sums. Any other stops at the end of the step under way."""
+    """A generation stops at the end of the step under way, but for a long held-out pass."""
 
-    def __init__(self, context: Context, tracker: ChainTracker, restarts: Restarts) -> None:
+    def __init__(self, context: Context, tracker: CommitTracker, restarts: Restarts) -> None:
         self._context, self._tracker, self._restarts = context, tracker, restarts
         self._deadline: float | None = None  # for the first leaver's last commit
         self._others_stay = True
@@ -33,6 +33,31 @@ class StopTiming:
             notice = context.setup.settings.cluster.notice or SHORTEST_NOTICE
             self._deadline = context.now + USABLE_NOTICE * notice
         self._others_stay = not set(self._tracker.workers) <= set(names)
+
+    def can_wait(self) -> bool:
+        """Whether to put off a stop for joiners or leavers."""
+        return False
+
+    def should_halt(self, state: RunState) -> bool:
+        """Whether a generation that has been told to stop had better end in mid-step.
+
+        A scored step is computed again with its held-out pass, and so gets the same record.
+        """
+        tracker = self._tracker
+        is_scoring = tracker.is_scored(tracker.whole_step + 1)
+        return self._is_overdue() and is_scoring and tracker.has_saved_every_step
+
+    def _is_overdue(self) -> bool:
+        return self._deadline is not None and self._context.now >= self._deadline
+
+
+class ChainStopTiming(StopTiming):
+    """For a generation that saves sums."""
+
+    _tracker: ChainTracker
+
+    def on_leaving(self, names: Collection[str]) -> None:
+        super().on_leaving(names)
         self._tracker.is_hurried = self._others_stay
 
     def can_wait(self) -> bool:
@@ -43,13 +68,11 @@ class StopTiming:
         return is_stated and self._others_stay and self._commit_time(steps=2) < self._deadline
 
     def should_halt(self, state: RunState) -> bool:
-        """Whether a generation that has been told to stop had better end in mid-step."""
         context, tracker, deadline = self._context, self._tracker, self._deadline
         if not tracker.has_saved_every_step or tracker.stops_in_full:
             return False
-        if deadline is not None and context.now >= deadline:
-            # The step is redone with its held-out pass, and so gets the same record.
-            return tracker.is_scored(tracker.whole_step + 1)
+        if self._is_overdue():
+            return super().should_halt(state)
         usual = self._restarts.usual_step or 0.0
         left = tracker.stepped_at + usual - context.now
         if left < max(UPDATE * usual, 2 * context.beat) or not self._keeps_leaves(state):

@@ -1,0 +1,100 @@
+"""A slow or small host must not make a job slower than it would be without it."""
+
+import pytest
+from msgspec.structs import replace
+
+from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.agent import Agent
+from samebits.config import Cluster
+from tests.cluster.simulation import schedules
+from tests.cluster.simulation.ranks import Ranks
+from tests.cluster.simulation.scenes import (
+    ENDLESS,
+    goes_on_undisturbed,
+    last_hosts,
+    names,
+    pick,
+    recovery_time,
+    roles,
+)
+from tests.cluster.simulation.world import Host, World
+
+STEP = 10.0  # seconds
+
+
+class TimedRanks(Ranks):
+    """`world.work` has a host's rows, and the seconds of its passes and its update, if unusual."""
+
+    def compute(self):
+        usual = 12, STEP, 0.0
+        work = [self.world.work.get(host.name, usual) for host in self.plan.hosts]
+        self.rows, self.seconds, updates = zip(*work, strict=True)
+        wait = max(self.seconds) + updates[self.index]
+        self.world.after(wait, self._run, self.apply, (self.world.now,))
+
+
+class TimedHost(Host):
+    def deliver(self, event):
+        if isinstance(event, m.Stepped):
+            record = replace(event.record, rows=self.ranks.rows, compute=self.ranks.seconds)
+            event = replace(event, record=record)
+        super().deliver(event)
+
+
+def timed_job(**cluster):
+    world = World(0, ENDLESS, None, Cluster(**cluster))
+    world.ranks_class, world.work = TimedRanks, {}
+    for _ in range(4):
+        TimedHost(world, expected=4)
+    world.run(3 * STEP)
+    return world
+
+
+@roles
+@pytest.mark.parametrize("work", [(1, 3 * STEP, 0.0), (1, STEP, 5.0)], ids=["leaf", "update"])
+def test_a_host_that_costs_more_than_it_adds_is_left_out_until_it_is_well(role, work):
+    world = timed_job()
+    slow, first = pick(world, role), world.promises.step
+    world.work[slow.name] = work
+    world.run(15 * STEP)
+    assert last_hosts(world) == names(world.hosts) - {slow.name}
+    world.run(135 * STEP)
+    assert world.promises.step - first > 130 and not world.promises.redone
+    world.work.clear()
+    assert world.run(200 * STEP, lambda: slow.name in last_hosts(world))
+
+
+@pytest.mark.parametrize(
+    ("work", "seconds", "min_hosts"),
+    [((4, STEP, 1.0), 40 * STEP, 1), ((1, 9 * STEP, 0.0), STEP, 1), ((1, 3 * STEP, 0.0), 200, 4)],
+    ids=["it adds more", "for one step", "it is needed"],
+)
+def test_other_slow_hosts_stay(work, seconds, min_hosts):
+    world = timed_job(min_hosts=min_hosts)
+    world.work[pick(world, "member").name] = work
+    world.after(seconds, world.work.clear)
+    world.run(40 * STEP)
+    assert len(world.promises.generations) == 1
+
+
+@pytest.mark.parametrize("least", [2**28, 2**30])
+def test_a_small_joiner_gets_a_restart_only_if_it_would_get_ranks(least):
+    def start(memory):
+        host = Host(world)
+        setup = host.agent._context.setup
+        host.agent = Agent(replace(setup, me=replace(setup.me, memory=memory)))
+        return host
+
+    def place(hosts, _):
+        return {}, tuple(int(host.memory >= least) for host in hosts)
+
+    world = World(steps=ENDLESS, place=place)
+    start(2**31)
+    world.run(5)
+    small = start(2**29)
+    if least > 2**29:
+        assert goes_on_undisturbed(world, 60)
+        notices = [each.text for each in small.shown if isinstance(each, m.Notice)]
+        assert sum("0.5 GiB of memory would not" in text for text in notices) == 1
+        schedules.kill_rank(world, world.leader)
+    assert recovery_time(world) < 3 and last_hosts(world) == names(world.hosts)
