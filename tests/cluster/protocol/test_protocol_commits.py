@@ -406,7 +406,7 @@ def test_a_store_that_hangs_halts_every_host():
     world = training(3, cluster=Cluster(watchdog=30))
     world.store_latency = 1e9
     world.excuses.add(Unavailable)
-    world.finish(2 * (30 + 4 * TIMEOUT))
+    world.finish(LONGEST_OUTAGE + 2 * (30 + 4 * TIMEOUT))
     assert all("doesn't answer" in text for _, text in errors(world.hosts))
 
 

@@ -226,7 +226,7 @@ class Host:
             case m.StartRanks(plan, index, orders):
                 require(self.ranks is None, "ranks were started on top of others")
                 world.promises.on_start(self, plan)
-                self.ranks = world.ranks_class(self, plan, index, orders)
+                self.ranks = world.ranks_class(self, plan, sum(plan.ranks[:index]), orders)
             case m.KillRanks():
                 self.ranks.die()
                 self.ranks = None
