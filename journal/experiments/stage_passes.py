@@ -46,6 +46,8 @@ def used_by(pids):
 
 def main():
     job = load(sys.argv[1], sys.argv[3:])[0]
+    job.seal()
+    job.weights = None  # The ranks would get a copy of all of them.
     hosts = [HostShape(8, 8, int(30.6 * GIB))] * 64
     chosen = choose_layout(job.spec, hosts, LayoutWishes(link_gbit=2.4))
     for number in map(int, sys.argv[2].split(",")):

@@ -13,9 +13,10 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
+from samebits.arithmetic.precision import PRECISIONS, Format
 from samebits.graph import ops
 from samebits.graph.cuts import Cut, Cuts, Segment, leaf_size, whole
-from samebits.graph.graph import Graph
+from samebits.graph.graph import LINEAR, Graph
 from samebits.graph.nodes import ParameterInfo
 from samebits.optim import newton_schulz
 from samebits.optim.matrices import matrices_of
@@ -37,18 +38,30 @@ Table = NDArray[np.float64]  # [i, j] is of the segment from cut i to cut j
 MOST_CUTS = 200
 FIRST_CUTS = 9  # span every kind of block in a usual model
 FLOPS_AN_ELEMENT = 10  # for what isn't a product, so that no node is free
+# The time of a product's operation, against one in int8. See journal/balancing-stages.md.
+COST_OF_FORMAT = {Format.INT8: 1.0, Format.BF16: 1.7, Format.FP32: 3.4}
+COST_OF_SMALL_PRODUCTS = 1.6  # in attention and recurrences, with the work between them
 # A cut that costs more bytes is considered only if it leaves this much less between two cuts.
 FINER = 1.25
 LEVELS = tuple(level / Level.ATTENTION for level in Level)  # as values of `recompute`
 
 
 def node_flops(graph: Graph, index: int) -> float:
-    """For one leaf, forward and backward."""
+    """A node's time for one leaf, forward and backward, in FLOP of the model's linear layers."""
     node, kind = graph.nodes[index], graph.types[index]
     if node.op not in ops.OPS:
         return 0.0
-    products = product_flops(graph, index)
+    usual = COST_OF_FORMAT[PRECISIONS[graph.precision].linear]
+    products = product_flops(graph, index) * _cost_of_a_flop(graph, index) / usual
     return (products + FLOPS_AN_ELEMENT * kind.size * bool(kind.batch)) / graph.leaves
+
+
+def _cost_of_a_flop(graph: Graph, index: int) -> float:
+    op, precision = graph.nodes[index].op, PRECISIONS[graph.precision]
+    if op in (*LINEAR, "expert_linear"):
+        return COST_OF_FORMAT[graph.layer_format(index)]
+    formats = {"attention": precision.attention, "matmul": precision.matmul}
+    return COST_OF_FORMAT[formats.get(op, Format.FP32)] * COST_OF_SMALL_PRODUCTS
 
 
 class SegmentCosts:

@@ -310,12 +310,7 @@ class Worker:
 
     def _set_first_quanta(self, compute: IntegerCompute) -> None:
         """No gradient has been seen yet, so the first leaves' are measured."""
-
-        def peaks_of(leaf: int) -> quanta.Peaks:
-            peaks = compute.between_passes(partial(compute.first_peaks, leaf))
-            return self._totals.all_reduce(Totals(f"leaf {leaf}", self.rank, peaks=peaks)).peaks
-
-        first = quanta.first(self._spec, map(peaks_of, quanta.first_leaves(self._spec)))
+        first = quanta.first(self._spec, compute.peaks_by_leaf())
         self._detach_snapshot()
         self.optimizer.set_quanta(first)
         for later in range(1 + self._delay):

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from samebits.arithmetic.tree import Span
 from samebits.data import Dataset
 from samebits.training.compute.claims import Answer, Claims
-from samebits.training.compute.integer import IntegerCompute
+from samebits.training.compute.integer import MEASURED_AT_ONCE, IntegerCompute
 from samebits.training.compute.replica import PassResult
 from samebits.training.totals import Totals
 
@@ -33,6 +33,9 @@ class ClaimedCompute(IntegerCompute):
         self._halted.set()
 
     def first_peaks(self, number: int) -> dict[str, float]:
+        groups = min(self._layout.replicas, MEASURED_AT_ONCE)
+        if number % groups != self._mesh.rank // self._layout.tp % groups:
+            return {}
         replica, leaf, finder = self._replica, Span(number, number + 1), self._peak_finder()
         program = replica.forward(1, leaf)
         replica.backward(program, 1, leaf, finder)

@@ -7,7 +7,7 @@ owner side finishes this one. Another thread ships each bucket once the host has
 import os
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from typing import TypeVar
@@ -36,6 +36,7 @@ Result = TypeVar("Result")
 
 # Every host waits for an owner's update, and none for one host's next pass. So passes make way.
 _NICENESS = 10
+MEASURED_AT_ONCE = 3  # leaves, for the first quanta, which usually need no more
 
 
 class IntegerCompute(ABC):
@@ -78,10 +79,21 @@ class IntegerCompute(ABC):
 
     @abstractmethod
     def first_peaks(self, number: int) -> dict[str, float]:
-        """Of this rank's slices of the gradient of a leaf of step 1, in float32."""
+        """Of this rank's slices of a leaf's float32 gradient in step 1, if it has that leaf."""
 
     @abstractmethod
     def halt(self) -> None: ...
+
+    def peaks_by_leaf(self) -> Iterator[quanta.Peaks]:
+        """Those of step 1's first leaves, which different replicas measure at the same time."""
+        self.warm_up(1)
+        leaves = quanta.first_leaves(self._spec)
+        for start in leaves[::MEASURED_AT_ONCE]:
+            some = leaves[start : start + MEASURED_AT_ONCE]
+            found = {leaf: self._between_passes(partial(self.first_peaks, leaf)) for leaf in some}
+            for leaf, peaks in found.items():
+                part = Totals(f"leaf {leaf}", self._mesh.rank, peaks=peaks)
+                yield self._totals.all_reduce(part).peaks
 
     def warm_up(self, step: int) -> None:
         """Lower a step's program and touch its memory, in the background."""
@@ -117,9 +129,9 @@ class IntegerCompute(ABC):
         return total
 
     def score(self, dataset: Dataset, batches: int, step: int) -> Totals:
-        return self.between_passes(partial(self._score, dataset, batches, step))
+        return self._between_passes(partial(self._score, dataset, batches, step))
 
-    def between_passes(self, function: Callable[[], Result]) -> Result:
+    def _between_passes(self, function: Callable[[], Result]) -> Result:
         """Run something that needs the replica, after all the steps that are allowed."""
         return self._submit(function).result()
 
