@@ -9,6 +9,6 @@ from samebits.store.shards import Draft
 
 def test_it_is_not_reported_as_written(tmp_path):
     draft = Draft([(0, [bytes(100)]), (1, [bytes(100)])])
-    draft._bytes[-17] ^= 1  # the last byte before the last tag
+    draft.data[-17] ^= 1  # the last byte before the last tag
     with pytest.raises(Diverged, match="changed in memory"):
         draft.write(open_store(tmp_path), 1, 1, 0, 0)

@@ -1,5 +1,7 @@
 """A snapshot's copies, with the writer at any point when the next update comes."""
 
+import errno
+import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,6 +13,7 @@ from samebits.store import Manifest, Store, read_blocks, read_manifest, shards, 
 from samebits.store import snapshot as snapshots
 from samebits.store.directory import Directory
 from samebits.store.snapshot import SHARDS_A_HOST, Snapshot, upload_slots
+from samebits.system import local_disk, processes
 
 PARTS = 6
 
@@ -81,9 +84,10 @@ def test_an_update_copies_only_what_is_left_and_waits_for_no_store(state, store,
 
 
 @pytest.mark.parametrize(("free", "room"), [(0, None), (2**40, 0)])
-def test_without_room_for_copies_an_update_waits_for_the_writer(
+def test_without_room_for_copies_or_a_disk_an_update_waits_for_the_writer(
     state, store, monkeypatch, free, room
 ):
+    monkeypatch.setattr(local_disk, "unnamed_file", lambda: None)
     monkeypatch.setattr(snapshots.machine, "available_memory", lambda: free)
     expected, snapshot = state.tobytes(), snapshot_of(state, room=room)
     with ThreadPoolExecutor() as pool:
@@ -97,6 +101,63 @@ def test_without_room_for_copies_an_update_waits_for_the_writer(
         store.backend.permits.release()
     assert loaded(store, writing.result()) == expected
     assert snapshot.stall > 0
+
+
+@pytest.fixture
+def disk(monkeypatch):
+    monkeypatch.setattr(local_disk, "unnamed_file", processes.memory_file)
+    monkeypatch.setattr(local_disk, "free_bytes", lambda _: 2**40)
+
+
+def test_without_room_the_copies_wait_on_the_disk_and_the_update_for_no_store(state, store, disk):
+    expected, snapshot = state.tobytes(), snapshot_of(state, room=0)
+    snapshot.detach()
+    state.fill(-1)
+    snapshot._spiller.join()
+    assert not any(draft.data for draft in snapshot._drafts.values())
+    store.backend.permits.release(PARTS)
+    assert loaded(store, snapshot.write(store, 1, 1)) == expected
+
+
+def test_a_copy_that_changed_on_the_disk_fails_the_save(state, store, disk):
+    snapshot = snapshot_of(state, room=0)
+    snapshot.detach()
+    os.pwrite(snapshot._disk._fd, b"flip", 400)
+    store.backend.permits.release(PARTS)
+    with pytest.raises(Diverged):
+        snapshot.write(store, 1, 1)
+
+
+@pytest.mark.parametrize("fault", ["full", "stalled"])
+def test_a_save_does_without_a_bad_disk(state, store, disk, monkeypatch, fault):
+    tried, answers = threading.Event(), threading.Event()
+
+    def pwrite(*_):
+        tried.set()
+        answers.wait(60 * (fault == "stalled"))
+        raise OSError(errno.ENOSPC, "full")
+
+    monkeypatch.setattr(os, "pwrite", pwrite)
+    expected, snapshot = state.tobytes(), snapshot_of(state, room=0)
+    store.backend.permits.release(PARTS)
+    with ThreadPoolExecutor() as pool:
+        update = pool.submit(lambda: (snapshot.detach(), state.fill(-1)))
+        assert tried.wait(60)
+        written = snapshot.write(store, 1, 1)
+        update.result(60)
+    answers.set()
+    assert loaded(store, written) == expected
+
+
+def test_a_failed_check_on_the_way_to_the_disk_stops_the_writer(state, store, disk):
+    def check():
+        raise Diverged("flipped")
+
+    snapshot = snapshot_of(state, check, room=0)
+    snapshot._spill()
+    store.backend.permits.release(PARTS)
+    with pytest.raises(Diverged):
+        snapshot.write(store, 1, 1)
 
 
 def test_a_failed_check_stops_both_the_update_and_the_writer(state, store):
@@ -123,6 +184,8 @@ def test_the_ranks_of_one_host_among_many_take_turns_at_the_store():
     pair = threading.Barrier(2)
 
     class Crowded:
+        backend = Directory
+
         def create(self, name, parts):
             inside.append(name)
             pair.wait(60)  # Two are let in together,

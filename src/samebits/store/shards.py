@@ -111,18 +111,21 @@ class Shard(Struct, frozen=True, omit_defaults=True):
 
 
 class Draft:
-    """A copy of one shard's blocks, laid out as in its file, in memory that a disk can read."""
+    """A copy of one shard's blocks, laid out as in its file, in memory that a disk can read.
+
+    `data` may wait elsewhere, since writing checks it against the blocks' checksums.
+    """
 
     def __init__(self, blocks: Blocks) -> None:
         size = _HEADER.size + sum(size_of(arrays) + _TAG_BYTES for _, arrays in blocks)
-        self._bytes, self._blocks = pages.zeros(size).data, []
+        self.data, self._blocks = pages.zeros(size).data, []
         end = _HEADER.size
         for id, arrays in blocks:
             start = end
             for view in map(as_bytes, arrays):
-                self._bytes[end : end + len(view)] = view
+                self.data[end : end + len(view)] = view
                 end += len(view)
-            self._blocks.append(StoredBlock(id, end - start, _checksum([self._bytes[start:end]])))
+            self._blocks.append(StoredBlock(id, end - start, _checksum([self.data[start:end]])))
             end += _TAG_BYTES
         self.checksum = _table_checksum(self._blocks)
 
@@ -140,22 +143,23 @@ class Draft:
         return self._write_as(store, shard, "The writer's")
 
     def _write_as(self, store: Store, shard: Shard, whose: str) -> Shard:
-        self._bytes[: _HEADER.size] = shard.header
+        self.data[: _HEADER.size] = shard.header
         views = [
-            [self._bytes[at : at + block.size], self._bytes[at + block.size :][:_TAG_BYTES]]
+            [self.data[at : at + block.size], self.data[at + block.size :][:_TAG_BYTES]]
             for at, block in located(shard)
         ]
         for block, (_, tag) in zip(self._blocks, views, strict=True):
             tag[:] = _tag(self.checksum, block.id, block.checksum)
-        is_new = store.create(shard.name, [self._bytes])
+        is_new = store.create(shard.name, [self.data])
         # Checked last, so that a change during a slow upload is found too.
         if not all(map(StoredBlock.is_intact, shard.blocks, views)):
             raise Diverged(
                 f"{whose} copy of {shard.name} changed in memory while it was being saved. "
-                "No committed checkpoint holds the change. Test that host's memory, then resume."
+                "No committed checkpoint holds the change. Test that host's memory and local disk, "
+                "then resume."
             )
         if not is_new and shard.frozen:
-            data = bytes(self._bytes)
+            data = bytes(self.data)
             if store.size(shard.name) != shard.size or store.read(shard.name, shard.size) != data:
                 store.replace(shard.name, data)  # atomically, since others may be reading it
         elif not is_new:
@@ -163,7 +167,7 @@ class Draft:
             if store.size(shard.name) is None:
                 raise Unavailable(f"{store.path(shard.name)} is said to exist, but can't be read.")
             check_header(store, shard)
-            if store.read(shard.name, shard.size) != bytes(self._bytes):
+            if store.read(shard.name, shard.size) != bytes(self.data):
                 raise _damaged(store, shard, "was there already, with other bytes")
         return shard
 

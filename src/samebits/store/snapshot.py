@@ -1,18 +1,21 @@
 """The writer of checkpoints' shards, for ranks, the reference and forks.
 
 Blocks don't change between one update and the next, so shards are copied from them one at a time,
-as they are written. Only those that are left when the next update comes are copied ahead.
+as they are written. Only those that are left when the next update comes are copied ahead: into
+memory if there is room, and otherwise onto the local disk.
 """
 
 import threading
 import time
 from collections.abc import Callable
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, suppress
 
+from samebits.errors import Diverged
 from samebits.store.files import THREADS, Store, in_threads
 from samebits.store.frozen import FrozenWeights
 from samebits.store.shards import SHARD_BYTES, Blocks, Draft, Shard, cut, size_of
 from samebits.system import machine
+from samebits.system.local_disk import SpillFile
 from samebits.system.shared import Semaphore
 
 SHARDS_A_HOST = 16  # being written at once
@@ -84,6 +87,9 @@ class Snapshot:
         self._live_bytes = sum(size_of(arrays) for _, arrays in (*own, *lasting))
         self._drafts: dict[int, Draft] = {}
         self._copied = threading.Condition()
+        self._disk = SpillFile()
+        self._spilled: dict[int, range] = {}  # where the bytes of some drafts are on the disk
+        self._spiller: threading.Thread | None = None
 
     def write(self, store: Store, step: int, generation: int) -> tuple[Shard, ...]:
         """Make it durable. Any thread may call this, once."""
@@ -94,27 +100,56 @@ class Snapshot:
                     if part in self._live:
                         self._copy(part)
                     draft = self._drafts.pop(part)
+                if place := self._spilled.get(part):
+                    draft.data = self._disk.read(place)
                 if part >= self._own_parts:
                     return draft.write_frozen(store)
                 return draft.write(store, step, generation, self._rank, part)
 
+        if store.backend.remote:  # A directory may be on that same disk, and as fast.
+            self._spill_if_short()
         threads = min(THREADS, -(-SHARDS_A_HOST // self._ranks))
         shards = tuple(in_threads(write_part, range(self._parts), threads))
         if self._frozen:
             shards = self._frozen.completed(shards)
         with self._copied:  # so that `stall` is final
+            self._disk = SpillFile()
             return shards
 
     def detach(self) -> None:
-        """Let go of the blocks. Where the host has no room for their copies, wait for `write`."""
+        """Let go of the blocks. Without room for their copies, wait for the disk or the store."""
         began = time.perf_counter()
         while self._live:
             with self._copied:
                 if self._live and not self._has_room():
+                    self._spill_if_short()
                     self._copied.wait()
                 elif self._live:
                     self._copy(max(self._live))
                 self.stall = time.perf_counter() - began
+
+    def _spill_if_short(self) -> None:
+        with self._copied:
+            if not (self._has_room() or (self._spiller and self._spiller.is_alive())):
+                self._spiller = threading.Thread(target=self._spill, daemon=True)
+                self._spiller.start()
+
+    def _spill(self) -> None:
+        """Moves the last shards to the disk. One that is full or stalled only holds up this thread.
+
+        Whoever copies the last shard next finds any corruption again, and reports it.
+        """
+        with suppress(OSError, Diverged):
+            while self._disk.has_room(self._ranks * self._live_bytes):
+                with self._copied:
+                    if self._has_room():
+                        return
+                    self._copy(part := max(self._live))
+                    data = self._drafts[part].data
+                place = self._disk.append(data)
+                with self._copied:
+                    if draft := self._drafts.get(part):
+                        self._spilled[part], draft.data = place, memoryview(b"")
 
     def _has_room(self) -> bool:
         """Free memory alone can't tell: a later step may need what no step has touched yet."""

@@ -5,9 +5,14 @@ import os
 import re
 import shutil
 import tempfile
+import weakref
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import cached_property
 from pathlib import Path
+
+from samebits.errors import Unavailable
+from samebits.system import pages
 
 # Not tmpfs, whose pages can't be dropped, and nothing that crosses a network.
 LOCAL_KINDS = frozenset({"ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "overlay"})
@@ -30,6 +35,46 @@ def unnamed_file() -> int | None:
         with suppress(OSError), tempfile.TemporaryFile(dir=name) as file:
             return os.dup(file.fileno())
     return None
+
+
+class SpillFile:
+    """Bytes that wait on the disk, for want of memory. One thread appends, and any may read."""
+
+    def __init__(self) -> None:
+        self._size = 0
+        self._has_failed = False
+
+    @cached_property
+    def _fd(self) -> int:
+        if (fd := unnamed_file()) is None:
+            return -1
+        weakref.finalize(self, os.close, fd)
+        return fd
+
+    def has_room(self, nbytes: int) -> bool:
+        """Whether the disk works, and would keep half of its free space."""
+        return self._fd >= 0 and not self._has_failed and 2 * nbytes <= free_bytes(self._fd)
+
+    def append(self, data: memoryview) -> range:
+        place = range(self._size, self._size + len(data))
+        try:
+            while self._size < place.stop:
+                self._size += os.pwrite(self._fd, data[self._size - place.start :], self._size)
+        except OSError:
+            self._has_failed = True
+            raise
+        return place
+
+    def read(self, place: range) -> memoryview:
+        data = pages.zeros(len(place)).data
+        try:
+            os.preadv(self._fd, [data], place.start)
+        except OSError as error:
+            raise Unavailable(
+                f"Can't read back a temporary file on this host's disk: {error.strerror}. "
+                "Check that disk, or name another in TMPDIR."
+            ) from None
+        return data
 
 
 @contextmanager
