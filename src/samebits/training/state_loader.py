@@ -1,12 +1,14 @@
 """Fills a rank's optimizer state from a checkpoint, and checks it against the digest."""
 
 from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 
 from samebits.arithmetic.kernels import Array
 from samebits.errors import Damaged
 from samebits.results import digest
 from samebits.spec import Spec
 from samebits.store import Checkpoint, Manifest, Store
+from samebits.store.files import in_threads
 from samebits.system.timeline import Timeline
 from samebits.training.going_forward import GoingForward, Stale
 from samebits.training.totals import Totals, TotalsAllReduce
@@ -55,15 +57,19 @@ class StateLoader:
         read: Reader,
         increments: Sequence[Checkpoint | Manifest],
         stale: Stale | None = None,
+        meanwhile: Callable[[], None] | None = None,
     ) -> None:
         """Read a base and take it forward, and check the digest before each increment.
 
         If only some rows are `stale`, there is no whole state on the way, and so no such check.
+        `meanwhile` runs while the base is read.
         """
         optimizer = self._optimizer
         wanted = stale or Stale([piece for piece, _ in optimizer.pieces.values()])
         forward, ids = GoingForward(store, self._spec, increments, optimizer, wanted), wanted.ids
-        read(store, base, {x.id: arrays for x, arrays in optimizer.blocks() if x.id in ids})
+        blocks = {x.id: arrays for x, arrays in optimizer.blocks() if x.id in ids}
+        read_base: Callable[[], None] = partial(read, store, base, blocks)
+        in_threads(lambda job: job(), [read_base, meanwhile] if meanwhile else [read_base])
         matrices = self._matrices.without(stale.kept) if stale and increments else self._matrices
         reached: Checkpoint | Manifest = base
         for increment in increments:

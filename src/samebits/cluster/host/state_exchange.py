@@ -4,6 +4,7 @@ Only what no host has is read from the checkpoint's files. The digest checks all
 """
 
 from collections.abc import Callable, Iterable, Set
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -23,6 +24,7 @@ from samebits.transport.mesh import Transfer
 from samebits.zero.partition import Piece
 
 Blocks = list[tuple[Block, list[Array]]]
+Load = Callable[[Stale, Callable[[], None] | None], None]  # as `StateLoader.read_chain` ends
 
 
 class StateExchange(BlockExchange):
@@ -34,7 +36,7 @@ class StateExchange(BlockExchange):
         self._is_tight = bool(memory.state and memory.state.is_tight)
         self._is_first = worker.rank == worker.layout.ranks_on(memory.host).start
 
-    def read(self, step: int, goes_forward: bool, load: Callable[[Stale], None]) -> bool:
+    def read(self, step: int, goes_forward: bool, load: Load) -> bool:
         """Fills the optimizer's blocks, unless no host has kept any. Returns whether it did.
 
         If any rank lacks some, all call `load`, while the rest moves.
@@ -55,15 +57,15 @@ class StateExchange(BlockExchange):
         stale = Stale(self._stale_pieces(found, matrices & total.stale), names - total.stale)
         stale_ids = stale.ids
         kept = [(block, arrays) for block, arrays in blocks if block.id not in stale_ids]
-        moving = None
-        if total.flags:
-            self._move_in_rounds(step, offers, kept)
-        else:
+        if not total.flags:
             moving = self._move_in_background(step, offers, kept)
-        if total.stale:
-            load(stale)
-        if moving:
+            if total.stale:
+                load(stale, None)
             moving.wait()
+        elif total.stale:  # Rounds all-reduce, so they must end before the ranks go forward.
+            load(stale, partial(self._move_in_rounds, step, offers, kept))
+        else:
+            self._move_in_rounds(step, offers, kept)
         return True
 
     def _stale_pieces(self, found: Set[int], whole: Set[str]) -> list[Piece]:
