@@ -11,6 +11,7 @@ import pytest
 from samebits.cluster.host.state_exchange import StateExchange
 from samebits.config import Optimizer, Train
 from samebits.job import Job
+from samebits.layout.layout import NO_SEAT
 from samebits.models import LoRA
 from samebits.store import open_store, read_blocks, read_manifest
 from samebits.training import spawn
@@ -134,6 +135,13 @@ def test_a_joiner_in_rank_0_s_place_gets_both_copies_and_the_frozen_weights(tmp_
     job = wide_job("delayed and partly frozen")
     counts = resized(job, tmp_path, TWO, UNEVEN, [None, 0, 1], step=step)
     assert counts.early_ranks == 5 and counts.weights_sent
+
+
+@pytest.mark.parametrize("recipe", ["integer in fp32", "delayed and partly frozen"])
+def test_a_joiner_without_a_seat_gets_weights_and_no_state(tmp_path, recipe):
+    after = layout_of([2, 2, 2], tp=2, micro_batch=1, seats=(0, 2, NO_SEAT))
+    counts = resized(wide_job(recipe), tmp_path, TWO, after, [0, 1, None])
+    assert counts.weights_sent and not counts.state_moved and not counts.blocks_read
 
 
 def tear_host_1(memories):

@@ -1,6 +1,7 @@
 """The layout: everything about a generation that decides its speed, and none of its bits."""
 
 from bisect import bisect_right
+from collections.abc import Sequence
 from functools import cached_property
 from itertools import accumulate
 
@@ -38,6 +39,9 @@ class KnownSizes(msgspec.Struct, frozen=True):
     sizes: tuple[tuple[tuple[int, ...], tuple[int, int]], ...]
 
 
+NO_SEAT = -1
+
+
 class Layout(msgspec.Struct, frozen=True, dict=True):
     """Ranks are numbered host by host, and every `tp` consecutive ranks are one replica.
 
@@ -60,6 +64,7 @@ class Layout(msgspec.Struct, frozen=True, dict=True):
     stages: tuple[StageLayout, ...] = ()  # none, or at least two
     known_sizes: KnownSizes | None = None  # which make the next choice of stages quick
     # A number for each host, which it keeps through resizes. See `zero.partition.in_seat_order`.
+    # A host with `NO_SEAT` computes, but owns no state.
     seats: tuple[int, ...] = ()
 
     @cached_property
@@ -98,6 +103,12 @@ class Layout(msgspec.Struct, frozen=True, dict=True):
 
     def host_of(self, rank: int) -> int:
         return bisect_right(self._first_ranks, rank) - 1
+
+    def owners_among(self, ranks: Sequence[int]) -> Sequence[int]:
+        """Those whose hosts own state."""
+        if NO_SEAT not in self.seats:
+            return ranks
+        return [rank for rank in ranks if self.seats[self.host_of(rank)] != NO_SEAT]
 
     def stage_of(self, host: int) -> int:
         return self._stage_numbers.get(host, 0)

@@ -64,7 +64,7 @@ class Buckets:
         return {self._graph.uses[use].parameter: self.bucket_of[use] for use in stage.segment.uses}
 
     def _for_stage(self, graph: Graph, layout: Layout, stage: Stage) -> list[Bucket]:
-        uses, replicas = stage.segment.uses, len(stage.ranks) // layout.tp
+        uses, replicas = stage.segment.uses, len(layout.owners_among(stage.ranks)) // layout.tp
         dense = [aligned(size) for size in dense_sizes(graph, layout.tp)]
         total, one_host = sum(dense[use] for use in uses), layout.on_one_host
         elements = OWNER_ELEMENTS if one_host else _between_hosts(graph, layout, sum(dense))

@@ -159,7 +159,7 @@ def in_seat_order(layout: Layout, ranks: Sequence[int], bucket: int) -> Sequence
     if not layout.seats:
         return ranks
     order = [xxh3_64_intdigest(str(seat).encode(), bucket) for seat in layout.seats]
-    return sorted(ranks, key=lambda rank: order[layout.host_of(rank)])
+    return sorted(layout.owners_among(ranks), key=lambda rank: order[layout.host_of(rank)])
 
 
 def _middle(run: BlockRun, at: int) -> int:

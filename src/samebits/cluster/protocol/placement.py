@@ -13,11 +13,13 @@ from samebits.cluster.protocol.search import Recheck, require_a_judge
 from samebits.cluster.protocol.terms import not_default
 from samebits.cluster.protocol.wrong_hosts import JUDGES, doubt_among, has_worked_before
 from samebits.errors import Diverged, Refused
-from samebits.layout.layout import StageLayout
+from samebits.layout.layout import NO_SEAT, StageLayout
 from samebits.store.chains import shortest_chain
 from samebits.store.entries import Checkpoint, Generation, Host, Quarantined, RunState
 from samebits.store.retention import in_force, retention_for, streaks_after
 from samebits.store.unproven import authors
+
+MOST_UNSEATED = 0.2  # of the working hosts. The others do their part of each update.
 
 
 class Placement(NamedTuple):
@@ -40,7 +42,14 @@ def choose(
             resize = resize_of(state.current, hosts, bool(recheck)) if resizing else None
             placed = Placement(hosts, *setup.place(hosts, resize))
             _require_judges(placed, state, recheck)
-            return placed if recheck else _seated(placed, resize)
+            if recheck:
+                return placed
+            has_chain = (
+                bool(setup.full_bytes and state.latest) and setup.settings.checkpoint.saves_sums
+            )
+            if resize and has_chain and (unmoved := _with_same_owners(placed, resize)):
+                return unmoved
+            return _seated(placed, resize)
         except (Refused, Diverged) as error:
             failures[len(hosts)] = m.Failure.of(error)
     return failures[max(failures)]
@@ -61,16 +70,47 @@ def resize_of(last: Generation | None, hosts: Sequence[m.Peer], is_recheck: bool
     return Resize(last.layout if last else {}, places, may_move=not by_place)
 
 
+def _with_same_owners(placed: Placement, resize: Resize) -> Placement | None:
+    """A few joiners get no seat, so that no state moves and they need only the weights.
+
+    That takes all the last owners, with the same work, which their memory is known to hold.
+    """
+    before, places = resize.layout, resize.places
+    is_alike = all(
+        before.get(x) == placed.layout.get(x) for x in ("tp", "micro_batch", "recompute")
+    )
+    has_stages = before.get("stages") or placed.layout.get("stages")
+    spans_hosts = any(used % placed.layout.get("tp", 1) for used in placed.ranks)
+    if has_stages or spans_hosts or not (is_alike and resize.may_move and before.get("seats")):
+        return None
+    seats = [NO_SEAT if place is None else before["seats"][place] for place in places]
+    if _owners(seats, placed.ranks) != _owners(before["seats"], before.get("ranks", ())):
+        return None
+    working = list(compress(seats, placed.ranks))
+    if not 0 < working.count(NO_SEAT) <= MOST_UNSEATED * len(working):
+        return None
+    kept = {"seats": seats, "save_bytes": before.get("save_bytes")}
+    return placed._replace(layout=placed.layout | kept)
+
+
+def _owners(seats: Sequence[int], ranks: Sequence[int]) -> dict[int, int]:
+    """The number of ranks in each seat that has any."""
+    return {
+        seat: used for seat, used in zip(seats, ranks, strict=False) if used and seat != NO_SEAT
+    }
+
+
 def _seated(placed: Placement, resize: Resize | None) -> Placement:
-    """Gives each host its earlier place's seat, or else the lowest that is free.
+    """Gives each host its earlier place's seat, or else the lowest that was free.
 
     A recheck has no seats, so that a host's place alone decides which blocks it owns.
     """
-    kept = [None] * len(placed.hosts)
-    if resize and (before := resize.layout.get("seats")):
-        kept = [None if place is None else before[place] for place in resize.places]
-    free = (seat for seat in count() if seat not in kept)
-    seats = [next(free) if seat is None else seat for seat in kept]
+    before = resize.layout.get("seats", ()) if resize else ()
+    kept = [NO_SEAT] * len(placed.hosts)
+    if resize and before:
+        kept = [NO_SEAT if place is None else before[place] for place in resize.places]
+    free = (seat for seat in count() if seat not in before)
+    seats = [next(free) if seat == NO_SEAT else seat for seat in kept]
     return placed._replace(layout=placed.layout | {"seats": seats})
 
 
@@ -148,6 +188,11 @@ def next_generation(
     blameless = {name for name in mended if not has_worked_before(name, step, state)}
     if state.current:  # Other kernels use other parts of a core.
         changed = state.checks.machines.keys() & _with_other_stages(state.current, named, layout)
+        seats = zip(named, layout.get("seats", ()), strict=False)
+        unseated = {
+            host.hostname for host, seat in seats if seat == NO_SEAT
+        }  # They update nothing.
+        changed |= state.checks.machines.keys() & unseated
         if state.current.layout.get("isa") != layout.get("isa"):
             changed = set(state.checks.machines)
         blameless.update(changed - thinned)
