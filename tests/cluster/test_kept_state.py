@@ -1,10 +1,13 @@
 """Survivors keep their state in memory, so that only a lost host's part is taken forward."""
 
+from pathlib import Path
+
 import pytest
 
+from samebits.layout.layout import NO_SEAT
 from samebits.store import Generation, Steps
 from tests.cluster.real import kill, session
-from tests.cluster.test_increments import DELAYED, INTEGER, SUMS, with_increments
+from tests.cluster.test_increments import DELAYED, INTEGER, SUMS, verified, with_increments
 
 LARGER = ("model.layers=4", "model.dim=64", "model.ffn=512", "model.vocab=2048")
 RECIPES = {
@@ -78,3 +81,48 @@ def test_a_kill_at_any_moment_leaves_no_state_that_spoils_a_bit(run, place):
     run.release(place)
     with_increments(run, 1, after=generation)
     run.stop()
+
+
+def test_a_loss_during_muons_long_part_leaves_the_others_their_state_and_weights(run):
+    run.overrides = (*DELAYED, *LARGER, "layout.tp=1")
+    run.trap("save every step").touch()
+    run.trap("notes").touch()
+    launchers = join_one_by_one(run, 1, 1, 1)
+    run.arm("orthogonalize")
+    caught = run.caught("orthogonalize")
+
+    def has_sums_of_the_open_step():
+        lines = run.trap("notes").read_text().splitlines()
+        step = (
+            max(int(line.split()[1]) for line in lines) - 1
+        )  # With the delay, passes get one step further.
+        shards = Path(run.url).glob(f"checkpoints/step-{step:09d}-*-sums/*.shard")
+        return len(list(shards)) == 3 and run.state.saved == step - 1
+
+    run.wait(has_sums_of_the_open_step, "the sums, before their update")
+    (victim,) = (each for each in launchers if caught in session(each.pid))
+    kill(*session(victim.pid))
+    victim.wait()
+    run.goes_on(2, after=3)
+    loading = last_load(run)
+    assert loading.computing and not loading.sent
+    assert loading.own.nbytes and loading.store.nbytes
+    run.stop()
+
+
+def test_a_fifth_host_owns_nothing_until_an_owner_is_lost(run):
+    run.overrides = (*DELAYED, *LARGER, "layout.tp=1")
+    settings = SUMS | {"checkpoint__seconds": 1}
+    launchers = [run.join(1, **settings) for _ in range(4)]
+    seats = run.goes_on(4).current.layout["seats"]
+    run.join(1, **settings)
+    state = run.goes_on(5)
+    assert state.current.layout["seats"] == [*seats, NO_SEAT]
+    *_, loading = (entry.loading for entry in run.entries(Steps) if entry.loading)
+    assert not loading.peers.nbytes + loading.store.nbytes
+    run.wait(lambda: run.state.full_checkpoints[-1].generation == state.generation, "a full save")
+    launchers[1].terminate()
+    launchers[1].ends_with(75)
+    assert NO_SEAT not in run.goes_on(4).current.layout["seats"]
+    run.stop()
+    verified(run.url)

@@ -46,7 +46,9 @@ class Muon:
         kernels.sgd(state[0], wide, wide, copy, momentum=0.0, **numbers)
 
 
-def direction(out: Array, buffer: Array, gradient: Array, scale: float, momentum: float) -> None:
+def direction(
+    out: Array | None, buffer: Array, gradient: Array, scale: float, momentum: float
+) -> None:
     """Add a gradient to the momentum `buffer`, and write Nesterov's step to the bfloat16 `out`."""
     scale *= 1.0 - momentum
     ahead = gradient * F32(scale)

@@ -142,10 +142,10 @@ def decide(
 
 
 def direction(
-    spec: Spec, decision: Decision, out: NDArray[Any], arrays: Sequence[Floats], gradient: Floats
+    spec: Spec, decision: Decision, out: NDArray[Any] | None, momentum: Floats, gradient: Floats
 ) -> None:
     """Muon's first part on some rows: update their momentum, and write their direction."""
-    muon.direction(out, arrays[1], gradient, decision.scale, spec.optimizer.momentum or 0.0)
+    muon.direction(out, momentum, gradient, decision.scale, spec.optimizer.momentum or 0.0)
 
 
 def update(
@@ -189,7 +189,7 @@ def update_alone(
     orthogonalized = None
     if decision.applies and is_muon(spec, info):
         orthogonalized = np.empty(info.shape, kernels.BF16)
-        direction(spec, decision, orthogonalized, arrays, gradient)
+        direction(spec, decision, orthogonalized, arrays[1], gradient)
         for matrix in matrices.matrices_of(spec.graph, info):
             muon.orthogonalize(orthogonalized[matrix.rows])
     update(spec, info, decision, arrays, gradient, orthogonalized)

@@ -81,7 +81,7 @@ class GoingForward:
 
         def write_direction(decision: optimizer.Decision, name: str, out: Array) -> None:
             for rows, state, gradient in self._stretches(name):
-                optimizer.direction(spec, decision, out[rows], state, gradient)
+                optimizer.direction(spec, decision, out[rows], state[1], gradient)
 
         for decision in fetched.logged.decisions:
             for piece, state in self._pieces.values():

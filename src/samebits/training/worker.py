@@ -166,10 +166,16 @@ class Worker:
         return self._totals.all_reduce(part)
 
     def step(
-        self, step: int, flags: Callable[[], int] = int, norms: bool = False, scored: bool = False
+        self,
+        step: int,
+        flags: Callable[[], int] = int,
+        norms: bool = False,
+        scored: bool = False,
+        before_update: Callable[[int], None] = lambda flags: None,
     ) -> StepPart:
         """Run one step. The `flags` of all ranks come back OR-ed, so that all can act together.
         They are read as late as can be, so that an order to stop costs no further step.
+        `before_update` gets them as soon as the step's sums and decision are recorded.
 
         With `norms`, the record has each layer's. If the step will be `scored` on held-out data, no
         work is done ahead: a pass that failed would leave its TP group unable to run another.
@@ -206,6 +212,7 @@ class Worker:
         decision = self._decide(step, total)
         if recorder := self.optimizer.recorder:
             recorder.add_decision(decision)
+        before_update(total.flags)
 
         # 4. The sharded update, and 5. the all-gather, which a later forward pass waits for.
         self._checks.enter("update")
@@ -371,12 +378,11 @@ class Worker:
     ) -> digest.Partial:
         """Each bucket's weights leave as soon as they are written, the first layers' first."""
         step, layout = decision.step, self.layout
+        if decision.applies and self._memory.matrices.homes:
+            self._orthogonalize(decision)
         self._detach_snapshot()
         self._mark_state(0)
         self._all_gather_for(step).begin_writing(step + 1 + self._delay)
-        if decision.applies and self._memory.matrices.homes:
-            with self._span("orthogonalize"):
-                self._matrices.run(step, partial(self.optimizer.write_direction, decision))
         digests = [self.optimizer.frozen_digest]
         # What other threads updated would have to come back from their caches to be hashed. But
         # with a delay they are computing the next step.
@@ -387,6 +393,19 @@ class Worker:
         kernels.configure(layout.isa, layout.threads[self._memory.host])
         self._mark_state(step)
         return digest.add(digests)
+
+    def _orthogonalize(self, decision: optimizer.Decision) -> None:
+        """Muon's long part, which needs every host and changes no state.
+
+        If each step is a checkpoint, no rank goes on before all can. A host that is lost meanwhile
+        then leaves the others with the committed state and its weights.
+        """
+        with self._span("orthogonalize"):
+            self._matrices.run(decision.step, partial(self.optimizer.write_direction, decision))
+            if self.optimizer.recorder:
+                self._matrices.wait_for_all()
+                self._detach_snapshot()
+                self._totals.all_reduce(Totals(f"the update of step {decision.step}", self.rank))
 
     def _record(self, decision: optimizer.Decision, total: Totals, seconds: float) -> StepRecord:
         hosts = range(len(self.layout.ranks))

@@ -6,7 +6,7 @@ weights, which forward and backward read.
 """
 
 import math
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import groupby
 from typing import NamedTuple
 
@@ -47,19 +47,16 @@ class _Stretch(NamedTuple):
     def piece(self) -> Piece:
         return self.copies[0].stretch
 
-    def renew_state(self, first: int, stop: int | None = None) -> None:
-        for slot in range(first, stop or len(self.arrays)):
+    def renew_state(self, first: int) -> None:
+        for slot in range(first, len(self.arrays)):
             self.state_checksums[slot] = xxh3_64_intdigest(self.arrays[slot].data)
 
     def check(self, rank: int, turn: int | None) -> None:
         """Raises unless the state, and that working copy, are as they were written."""
         if turn is not None:
             self.copies[turn if self.piece.info.trainable else 0].check()
-        self.check_state(rank, self.state_checksums)
-
-    def check_state(self, rank: int, slots: Container[int]) -> None:
         for slot, checksum in self.state_checksums.items():
-            if slot in slots and xxh3_64_intdigest(self.arrays[slot].data) != checksum:
+            if xxh3_64_intdigest(self.arrays[slot].data) != checksum:
                 piece, what = self.piece, "moments" if slot else "master weights"
                 raise Diverged(
                     f"Rank {rank}'s {what} of {piece.info.name} changed in memory after they were "
@@ -239,13 +236,10 @@ class ShardedOptimizer:
         )
 
     def write_direction(self, decision: optimizer.Decision, name: str, out: Array) -> None:
-        """Muon's first part, on this rank's rows of a matrix. It touches only their momentum."""
+        """Muon's first part, on this rank's rows of a matrix. Only `update` changes their state."""
         for each in self._by_name[name]:
-            each.check_state(self.rank, slots=[1])
-            optimizer.direction(
-                self._spec, decision, out[each.within], each.arrays, each.gradient()
-            )
-            each.renew_state(first=1, stop=2)
+            momentum = each.arrays[1].copy()
+            optimizer.direction(self._spec, decision, out[each.within], momentum, each.gradient())
 
     def layer_squares(self, not_finite: Iterable[str]) -> Iterator[tuple[str, metrics.Total]]:
         """What this rank's blocks add to their layers' norms. Ask before the update.
@@ -281,6 +275,7 @@ class ShardedOptimizer:
             info, direction = each.piece.info, None
             if decision.applies and optimizer.is_muon(spec, info):
                 direction = orthogonalized(info.name)[each.within]
+                optimizer.direction(spec, decision, None, each.arrays[1], each.gradient())
             # The rule's kernel can write the copy while the new weights are in its registers.
             at_once = info.downcast and decision.applies and not spec.train.delay
             copy = each.copies[turn].values if at_once else None

@@ -260,6 +260,11 @@ class WholeMatrices:
             memory.finished.wait(*self._end_of(name), self._spin)
             self._send_back(name, step)
 
+    def wait_for_all(self) -> None:
+        """Return once all of this rank's rows are back."""
+        for parameter in self._rows:
+            self.orthogonalized(parameter)
+
     def orthogonalized(self, parameter: str) -> Array:
         """This rank's rows of a parameter, once they are back."""
         for wait in self._returning.pop(parameter, ()):

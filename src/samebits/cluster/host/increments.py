@@ -2,7 +2,9 @@
 
 import threading
 import time
+from collections import deque
 from collections.abc import Callable
+from concurrent.futures import Future
 from contextlib import AbstractContextManager
 from functools import partial
 
@@ -17,13 +19,15 @@ from samebits.system import processes
 HOLD, FLUSH = 8, 16  # flags that are all-reduced with a step's totals. The second overrules.
 MOST_HELD_BYTES = 32 << 20
 MOST_HELD_SECONDS = 60.0
+MOST_OPEN = 2  # increments that are being written
 
 
 class IncrementWriter:
     """A step's sums wait for the next step's while the last increment is recent, or uncommitted.
 
     So fast steps share a commit, and a slow store makes increments longer before it slows training.
-    They have upload `slots` of their own, and so never wait for a full save.
+    They have upload `slots` of their own, and so never wait for a full save. The generation
+    `began` at that time of `time.perf_counter`.
     """
 
     def __init__(
@@ -35,34 +39,60 @@ class IncrementWriter:
         slots: AbstractContextManager[None],
         report: Callable[[Summed], None],
         fail: Callable[[BaseException], None],
+        began: float,
     ) -> None:
         self._recorder, self._store, self._plan, self._rank = recorder, store, plan, rank
         self._slots, self._report, self._fail = slots, report, fail
-        self._after, self._cut_at = plan.step, time.monotonic()
-        self.thread: threading.Thread | None = None  # that writes the last increment
+        self._began, self._cut_at = began, time.perf_counter()
+        self._cuts = deque([plan.step] * MOST_OPEN, MOST_OPEN)  # where the last increments end
+        self._writers: deque[threading.Thread] = deque(maxlen=MOST_OPEN)
+        self._is_last: Future[bool] | None = None  # of an increment whose step has yet to end
+        self._has_failed = False
 
-    def flags(self, reached: int) -> int:
+    @property
+    def thread(self) -> threading.Thread | None:
+        """The one that writes and reports the last increment."""
+        return self._writers[-1] if self._writers else None
+
+    def flags(self, step: int, reached: int) -> int:
         """`reached` is the step of the last committed checkpoint."""
-        held = time.monotonic() - self._cut_at
+        now = time.perf_counter()
+        held = now - self._cut_at
         if self._recorder.nbytes >= MOST_HELD_BYTES or held >= MOST_HELD_SECONDS:
             return FLUSH
-        return HOLD if held < SHORTEST_INTERVAL or reached < self._after else 0
+        if now - self._began >= (step - self._plan.step) * SHORTEST_INTERVAL:
+            # Slow steps can end close together: after a load, or with a delay.
+            return HOLD if reached < self._cuts[0] else 0
+        return HOLD if held < SHORTEST_INTERVAL or reached < self._cuts[-1] else 0
 
-    def after_step(self, step: int, flags: int, in_full: bool, last: bool) -> None:
-        """Later increments can be built on a save `in_full` only if one ends at its step."""
+    def cut_if_due(self, step: int, flags: int, must: bool) -> None:
+        """End an increment at this step, and begin to write it. The update need not have begun."""
         plan = self._plan
         is_before_scores = (step + 1) % plan.evaluation.every == 0  # which may take minutes
-        if flags & HOLD and not (flags & FLUSH or in_full or last or is_before_scores):
+        is_held = flags & HOLD and not (flags & FLUSH or must or is_before_scores)
+        if is_held or self._cuts[-1] == step:
             return
         blocks = self._recorder.take()
         if step != plan.until and not plan.begins_chain_at(step):
-            if self.thread:
-                self.thread.join()
-            write = partial(self._write, blocks, step, last and not in_full)
-            self.thread = processes.in_background(write, self._fail)
-        self._after, self._cut_at = step, time.monotonic()
+            if len(self._writers) == MOST_OPEN:
+                self._writers[0].join()
+            self._is_last = Future()
+            write = partial(self._write, blocks, step, self._is_last, self.thread)
+            self._writers.append(processes.in_background(write, self._on_error))
+        self._cuts.append(step)
+        self._cut_at = time.perf_counter()
 
-    def _write(self, blocks: Blocks, step: int, last: bool) -> None:
+    def after_step(self, step: int, flags: int, in_full: bool, last: bool) -> None:
+        """Later increments can be built on a save `in_full` only if one ends at its step."""
+        self.cut_if_due(step, flags, must=in_full or last)
+        if self._is_last:
+            self._is_last.set_result(last and not in_full)
+            self._is_last = None
+
+    def _write(
+        self, blocks: Blocks, step: int, is_last: Future[bool], earlier: threading.Thread | None
+    ) -> None:
+        """The leader hears of an increment only after its step, and after the one before."""
         generation, parts, began = self._plan.generation, cut(blocks), time.perf_counter()
 
         def write_part(part: int) -> Shard:
@@ -71,4 +101,12 @@ class IncrementWriter:
                 return draft.write(self._store, step, generation, self._rank, part, has_sums=True)
 
         shards = tuple(in_threads(write_part, range(len(parts))))
-        self._report(Summed(generation, step, shards, last, seconds=time.perf_counter() - began))
+        seconds = time.perf_counter() - began
+        if earlier:
+            earlier.join()
+        if not self._has_failed:  # or the chain would have a gap
+            self._report(Summed(generation, step, shards, is_last.result(), seconds=seconds))
+
+    def _on_error(self, error: BaseException) -> None:
+        self._has_failed = True
+        self._fail(error)

@@ -209,15 +209,18 @@ class Rank:
         if plan.saves_sums:
             self._increments = self._record_sums(worker)
 
-        def flags_now() -> int:
-            for_sums = self._increments.flags(context.orders.reached()) if self._increments else 0
-            return context.orders.flags(last_saved) | for_sums
+        def flags_now(step: int) -> int:
+            flags = context.orders.flags(last_saved)
+            if self._increments:
+                flags |= self._increments.flags(step, context.orders.reached())
+            return flags
 
         def take_step(step: int) -> StepPart:
             with span("step", step=step):
                 context.orders.wait_for(step)
                 scored = self._works_no_further(step)
-                return worker.step(step, flags_now, plan.evaluation.has_norms(step), scored)
+                norms, save_sums = plan.evaluation.has_norms(step), partial(self._save_sums, step)
+                return worker.step(step, partial(flags_now, step), norms, scored, save_sums)
 
         steps = range(plan.step + 1, plan.until + 1)
         for part in take_steps(context.job, steps, take_step, worker.evaluate, plan.evaluation):
@@ -271,7 +274,13 @@ class Rank:
         context, rank = self._context, self._rank
         recorder = worker.optimizer.recorder = SumsRecorder(context.job.spec, describes=rank == 0)
         where = context.store, context.plan, rank, context.sums_slots
-        return IncrementWriter(recorder, *where, self._report, self._fail)
+        return IncrementWriter(recorder, *where, self._report, self._fail, context.began)
+
+    def _save_sums(self, step: int, flags: int) -> None:
+        """They leave for the store during the update, so that the commit can follow it at once."""
+        if self._increments:
+            with self._span("save wait"):
+                self._increments.cut_if_due(step, flags, must=bool(flags & (SAVE | STOP)))
 
     def _load(self, worker: Worker, checkpoint: Checkpoint, *increments: Checkpoint) -> Loading:
         """The manifest takes tens of megabytes in each rank, so nothing keeps it past this call."""

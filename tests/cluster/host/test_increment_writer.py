@@ -1,0 +1,46 @@
+"""When a rank ends an increment, and in what order the leader hears of them."""
+
+from contextlib import nullcontext
+from time import perf_counter
+from types import SimpleNamespace
+
+from samebits.cluster.host.increments import HOLD, IncrementWriter
+from samebits.cluster.protocol.messages import GenerationPlan
+from samebits.config import Checkpoints, Evaluation
+from samebits.errors import Unavailable
+
+
+def writer_of(reports, seconds_ago=0, create=lambda name, parts: True):
+    recorder = SimpleNamespace(nbytes=0, take=lambda: [(0, [b"sums"])])
+    plan = GenerationPlan(1, (), (), {}, None, 99, Checkpoints(), Evaluation(), "")
+    where = SimpleNamespace(create=create), plan, 0, nullcontext()
+    began = perf_counter() - seconds_ago
+    return IncrementWriter(recorder, *where, reports.append, reports.append, began)
+
+
+def test_slow_steps_that_end_together_are_held_only_behind_two_open_increments():
+    writer = writer_of([], seconds_ago=1000)
+    for step in 1, 2:
+        assert writer.flags(step, reached=0) == 0
+        writer.after_step(step, 0, in_full=False, last=False)
+    assert (writer.flags(3, reached=0), writer.flags(3, reached=1)) == (HOLD, 0)
+
+
+def test_fast_steps_share_an_increment():
+    writer = writer_of([], seconds_ago=-1000)
+    writer.after_step(1, 0, in_full=False, last=False)
+    assert writer.flags(2, reached=0) == HOLD
+
+
+def test_no_increment_is_reported_after_one_that_failed():
+    def create(name, parts):
+        if "step-000000002" in name:
+            raise Unavailable("down")
+        return True
+
+    writer = writer_of(reports := [], create=create)
+    for step in 1, 2, 3:
+        writer.after_step(step, 0, in_full=False, last=False)
+    writer.thread.join()
+    assert [each.step for each in reports if not isinstance(each, Unavailable)] in ([], [1])
+    assert any(isinstance(each, Unavailable) for each in reports)
