@@ -177,8 +177,8 @@ def _note_recheck(state: RunState, entry: Retired) -> RunState:
         rechecks = state.rechecks.after_right_steps(partial(right_steps, state, agreed))
         state = replace(state, rechecks=rechecks.after_agreement(agreed))
     if disputed := entry.disputed:
-        is_committed = disputed.step <= state.step
-        _require(is_committed or disputed.repeated, f"step {disputed.step} is not committed")
+        has_begun = disputed.step <= state.step + 1
+        _require(has_begun or disputed.repeated, f"step {disputed.step} is not committed")
         state = replace(state, rechecks=state.rechecks.after_dispute(disputed, state.step))
     return state
 

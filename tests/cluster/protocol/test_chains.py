@@ -4,9 +4,11 @@ import pytest
 
 from samebits.cluster.protocol.chain_tracker import LONG_CHAIN, STEPS_A_FULL_SAVE
 from samebits.config import Checkpoints
+from samebits.errors import Damaged, Unavailable
 from samebits.store import RunLog, Saved, chains, retention, rules
-from tests.cluster.simulation.chains import KINDS, run, with_sums
+from tests.cluster.simulation.chains import KINDS, SummingRanks, run, with_sums
 from tests.cluster.simulation.promises import Broken
+from tests.cluster.simulation.scenes import last_hosts, members
 from tests.cluster.simulation.world import World
 
 SCHEDULES = {"schedules": 100, "commands": 50, "amendments": 50, "wrong": 50, "search": 10}
@@ -94,3 +96,62 @@ def test_a_recheck_computes_its_steps_from_a_full_checkpoint_and_saves_no_sums()
     assert rechecks and not any(plan.saves_sums for plan in rechecks)
     starts = [plan.checkpoint for plan in rechecks if plan.checkpoint and not plan.amendments]
     assert starts and not any(each.is_increment for each in starts)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_an_update_that_a_lost_host_spoiled_is_given_up_with_no_host_left_out(is_replaced):
+    world = calm(1000)
+    world.launch(5)
+    world.sweep, world.logs_errors = 5, False
+    assert world.run(1000, lambda: world.promises.step == 11)
+    bad = members(world)[0]
+    world.wrong[bad.address] = -1  # in no kind of piece
+    assert world.run(100, lambda: world.promises.damaged)
+    bad.kill()
+    world.launch(is_replaced, joining=True)
+    assert world.run(1000, lambda: world.promises.faults)
+    generations = world.promises.generations
+    assert not any(each.quarantined for each in generations)
+    assert sum(each.checkpoint in world.promises.damaged for each in generations) <= 3
+    assert not world.promises.wrong_steps
+
+
+def test_a_host_that_goes_forward_wrongly_costs_no_increment():
+    class Misloading(SummingRanks):
+        def read_blocks(self):
+            if bad.name in self.plan.workers:
+                self.step, self.shares_trouble = self.plan.chain[0].step, True
+                raise Damaged(f"It has the digest {self.plan.workers.index(bad.name)}.")
+            return super().read_blocks()
+
+    world = calm(1000)
+    world.launch(2)
+    assert world.run(1000, lambda: world.promises.step == 11)
+    bad, lost = members(world)[:2]
+    world.ranks_class = Misloading
+    lost.kill()
+    assert world.run(1000, lambda: world.promises.step == 13)
+    assert not RunLog(world.store).state.damaged and bad.name not in last_hosts(world)
+
+
+@pytest.mark.parametrize("has_spoiled_steps", [False, True])
+def test_a_kept_leaf_that_differs_leaves_no_host_out_and_is_evidence(has_spoiled_steps):
+    def notice_it(ranks, step):
+        if hit := ranks.host is sound and ranks.plan.generation == last + 1:
+            ranks.trouble("kept leaf", "Stage 1 received other values.", Unavailable.exit_code)
+        return hit
+
+    world = calm(1000)
+    world.launch(1)
+    world.sweep = 5
+    assert world.run(1000, lambda: world.promises.step == 11)
+    bad, sound = members(world)[:2]
+    world.wrong[bad.address] = -1 if has_spoiled_steps else None
+    assert world.run(1000, lambda: saved(world)[-1].step == 13)
+    assert bool(world.promises.wrong_steps) == has_spoiled_steps
+    last, world.sabotage = len(world.promises.generations), notice_it
+    bad.kill()
+    assert world.run(1000, lambda: world.promises.step == 40)
+    assert not any(each.quarantined for each in world.promises.generations)
+    assert not world.promises.wrong_steps and not world.promises.barred
+    assert RunLog(world.store).state.rechecks.doubted == {bad.address}

@@ -63,7 +63,7 @@ class SummingRanks(Ranks):
         for part in self.plan.chain or [*read_manifest(store, checkpoint).chain, checkpoint]:
             if not has_digest(blocks := read_part(store, part, blocks), part):
                 self.shares_trouble = True
-                raise Damaged(f"The checkpoint of step {part.step} has another digest.")
+                raise Damaged(f"The checkpoint of step {part.step} has the state {blocks}.")
             self.step = part.step
         return {id: blocks[id] for id in range(self.index, BLOCKS, self.workers)}
 

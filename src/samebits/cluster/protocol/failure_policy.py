@@ -7,6 +7,7 @@ a host gets that host quarantined. One that stays with the work, whoever does it
 from collections import Counter
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
+from operator import ne
 
 from msgspec import Struct
 
@@ -78,6 +79,8 @@ class _Case:
     """The generations that have failed in one way since the job last got on."""
 
     step: int
+    first_text: str
+    first_places: tuple[str, ...]  # the hosts of the first, in order
     tries: int = 0
     groups: int = 0
     witnesses: Counter[str] = field(default_factory=Counter)
@@ -212,9 +215,16 @@ class FailurePolicy:
         if trouble.kind == "link":
             ends = [name for name, t in troubles.items() for name in (name, plan.host_of(t.peer))]
             return Verdict(cause + self._on_link(ends, plan, text))
+        if trouble.kind == "kept leaf":  # The next generation keeps none.
+            return Verdict(text)
         if trouble.kind == "paused":
             return Verdict(cause + self.on_absence(alike, text))
         case = self._case(trouble, plan, state)
+        if _may_be_a_wrong_increment(case, plan, trouble):
+            if case.tries > 1:
+                return self._on_confirmed(case, plan, trouble, text, state)
+            self.move_round()
+            return Verdict(text)
         if trouble.shared or way[0] == "not finite" or (trouble.kind == "stuck" and not alike):
             return self._judge_shared(case, plan, trouble, state)
         if not alike:
@@ -234,7 +244,8 @@ class FailurePolicy:
         way, code = _way(trouble)
         # Memory runs out at the same step each time, and preemption strikes at any.
         detail = {"damaged": plan.checkpoint, "killed": trouble.step}.get(way, code)
-        case = self._cases.setdefault((way, detail), _Case(state.step))
+        new = _Case(state.step, trouble.failure.text, tuple(plan.workers))
+        case = self._cases.setdefault((way, detail), new)
         case.tries += 1
         return case
 
@@ -354,6 +365,21 @@ def _way(trouble: m.Trouble) -> tuple[str, int]:
     """What two failures have in common if they are the same: a key of `RULES`, and a code."""
     code = trouble.failure.exit_code
     return ERRORS.get(code, "error") if trouble.kind == "error" else trouble.kind, code
+
+
+def _may_be_a_wrong_increment(case: _Case, plan: m.GenerationPlan, trouble: m.Trouble) -> bool:
+    """Whether an increment missed its digest, for the first time or just as it did then.
+
+    A bad core errs on other rows in another place. So if the hosts get the same digest again with
+    each in another place, the error was made when the step was trained.
+    """
+    part = next((each for each in plan.chain if each.step > trouble.step), None)
+    if not (trouble.shared and part and part.is_increment and len(plan.workers) > 1):
+        return False
+    have_moved = all(map(ne, case.first_places, plan.workers))
+    have_stayed = set(case.first_places) <= set(plan.workers)
+    is_repeated = have_moved and have_stayed and trouble.failure.text == case.first_text
+    return case.tries == 1 or is_repeated
 
 
 def _lasting(trouble: m.Trouble, tries: int, step: int, cause: str) -> m.Failure:

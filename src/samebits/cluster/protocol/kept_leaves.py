@@ -24,12 +24,13 @@ def permit_for(
         return None
     if evidence(state) or any(not host.confirmed for host in state.checks.suspects):
         return None
-    if state.current and state.rechecks.owed_by(state.current.workers):
+    workers = state.current.workers if state.current else ()
+    if state.rechecks.owed_by(workers):
         return None
     troubles = (pong.trouble for pong in pongs if pong.trouble)
     if any(each.generation == state.generation and spoils_sums(each) for each in troubles):
         return None
-    return m.LeafPermit(state.generation, state.step)
+    return m.LeafPermit(state.generation, state.step, workers)
 
 
 def steps_kept(last: m.GenerationPlan, new: m.GenerationPlan, delay: int) -> range:

@@ -70,6 +70,7 @@ class LeafPermit(Struct, frozen=True):
 
     generation: int
     after: int
+    hostnames: tuple[str, ...] = ()  # that had ranks in that generation
 
 
 class GenerationPlan(Struct, frozen=True):
@@ -191,6 +192,7 @@ class Trouble(Struct, frozen=True, tag=True):
 
     - "error": it raised `failure`;
     - "damaged": it found the checkpoint damaged while loading it, in the part after `step`;
+    - "kept leaf": it got other values for a leaf than the last generation had;
     - "crashed": it died by itself, as in a segmentation fault;
     - "killed": something outside it sent SIGKILL or SIGTERM;
     - "paused": it was stopped for longer than the time-out;
@@ -212,7 +214,8 @@ class Trouble(Struct, frozen=True, tag=True):
     @property
     def order(self) -> int:
         """Low for a kind that is a cause, and high for one that may only be an effect."""
-        return ("damaged", "error", "crashed", "killed", "paused", "link", "stuck").index(self.kind)
+        kinds = "damaged", "kept leaf", "error", "crashed", "killed", "paused", "link", "stuck"
+        return kinds.index(self.kind)
 
 
 # Between agents.

@@ -16,6 +16,7 @@ from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.recheck_tracker import RecheckTracker
 from samebits.errors import Diverged, NonFinite, Refused
+from samebits.store.entries import Retired
 from samebits.store.rechecks import Agreement, Dispute
 from samebits.store.spares import Spares
 
@@ -161,14 +162,28 @@ class Referee:
             # The failure policy may get past it by leaving hosts out, so the log must know.
             redo = _redo_by(plan, step, search.not_finite(step))
             self._act_on(search.Ruling(search.dispute_entry(state, redo)))
+        elif dispute := self._leaf_with_two_results(plan):
+            self._act_on(search.Ruling(Retired((), disputed=dispute)))
         else:
             return False
         return True
 
+    def _troubles_in(self, plan: m.GenerationPlan) -> list[m.Trouble]:
+        troubles = (member.pong.trouble for member in self._membership.members.values())
+        return [each for each in troubles if each and each.generation == plan.generation]
+
+    def _leaf_with_two_results(self, plan: m.GenerationPlan) -> Dispute | None:
+        """Neither result is committed, but the wrong one's host may have spoiled earlier steps."""
+        for trouble in self._troubles_in(plan):
+            if trouble.kind == "kept leaf" and plan.kept_leaves:
+                redo = _redo_by(plan, self._log.state.step + 1, trouble.failure.text)
+                doubted = tuple(sorted({*redo.hostnames, *plan.kept_leaves.hostnames}))
+                return replace(redo, doubted=doubted, authors=plan.kept_leaves.hostnames)
+        return None
+
     def _not_finite_redo(self, plan: m.GenerationPlan) -> int:
         """The committed step that a host of this generation found not to be finite, or 0."""
-        troubles = (member.pong.trouble for member in self._membership.members.values())
-        ours = (each for each in troubles if each and each.generation == plan.generation)
+        ours = self._troubles_in(plan)
         steps = (each.step + 1 for each in ours if each.failure.exit_code == NonFinite.exit_code)
         return min((step for step in steps if step <= self._log.state.step), default=0)
 
