@@ -8,7 +8,7 @@ import pytest
 import samebits
 from samebits.audit import backup as module
 from samebits.errors import Damaged, Refused, Unavailable
-from samebits.store import Rewound, RunLog, open_store
+from samebits.store import Retired, Rewound, RunLog, open_store
 from samebits.store.holes import missing_entries
 from samebits.store.records import entry_name
 from samebits.store.restores import require_consistent
@@ -74,6 +74,27 @@ def test_the_run_may_change_at_any_request(tmp_path, monkeypatch, change):
         require_resumable(target)
         assert not copy.lacking and copy.head in [each.hash for each in writer.log.history()]
     assert moment > 50
+
+
+def test_a_run_that_outpaces_its_backup_costs_it_only_checkpoints_that_the_run_gave_up(
+    tmp_path, monkeypatch
+):
+    def copy_slowly(source, target, copy_frozen, checkpoint):
+        is_copied = copy_checkpoint(source, target, copy_frozen, checkpoint)
+        writer.save(*range(writer.log.state.step + 1, writer.log.state.step + 3))
+        return is_copied
+
+    writer, copy_checkpoint = Writer(open_store(tmp_path / "run")), module._copy_checkpoint
+    writer.append(Retired((), pinned=(1,)))
+    writer.save(1, 2, 3)
+    with monkeypatch.context() as patch:
+        patch.setattr(module, "_copy_checkpoint", copy_slowly)
+        copy = samebits.backup(tmp_path / "run", tmp_path / "copy")
+    require_resumable(target := open_store(tmp_path / "copy"))
+    assert copy.checkpoints == (1, RunLog(target).state.saved)
+    load(target, RunLog(target).checkpoint(1))
+    assert copy.lacking and not {each.step for each in writer.log.state.stored} & set(copy.lacking)
+    assert not samebits.backup(tmp_path / "run", target.url).lacking
 
 
 def test_a_backup_that_is_cut_off_leaves_the_earlier_one_and_can_be_repeated(tmp_path, monkeypatch):
