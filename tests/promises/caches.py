@@ -36,6 +36,18 @@ def kept_rows(history):
     return {(number, r["step"]): r["kept_rows"] for number, r in records if r.get("kept_rows")}
 
 
+def hosts_with_only_kept_rows(record, layout, passes):
+    """Those with rows but no pass, if their stage's such rows are no more than the step kept."""
+    if not record.get("kept_rows"):
+        return set()
+    rows, found = record["rows"], set()
+    for stage in [each["hosts"] for each in layout["stages"]] or [range(len(rows))]:
+        hosts = [host for host in stage if rows[host] and passes.get(host) is False]
+        if sum(rows[host] for host in hosts) <= record["kept_rows"]:
+            found.update(hosts)
+    return found
+
+
 def no_doubtful_leaf_is_kept(history):
     """protocol.md: only survivors keep any, only of a new step, and only if nothing doubts it."""
     for generation, step in sorted(kept_rows(history).keys() - set(_may_keep_leaves(history))):

@@ -515,11 +515,14 @@ def compute_times_are_the_hosts(history):
             # Every replica measures the first quanta. A late step's passes may precede its trace.
             traced = not (integer and step == 1) and not (train.get("delay") and step > began + 1)
             share = math.ceil(batch / len(replicas)) if even else batch
+            passes = {}
             for host, ranks in enumerate(hosts):
                 row = traces.get((entry["generation"], step, host))
-                if record.get("kept_rows") and 0 < record["rows"][host] <= record["kept_rows"]:
-                    row = row and row | {"forward": True}  # perhaps all in the last generation
-                if traced and row and row["ranks"] == ranks and row["forward"] != (host in timed):
+                if traced and row and row["ranks"] == ranks:
+                    passes[host] = row["forward"]
+            kept = caches.hosts_with_only_kept_rows(record, generation["layout"], passes)
+            for host, has_passed in passes.items():
+                if (has_passed or host in kept) != (host in timed):
                     yield f"step {step} has the compute times {times}, against host {host}'s trace"
             if (
                 len(times) != len(hosts)

@@ -20,6 +20,17 @@ def test_a_feed_whose_rewards_never_repeat_has_one_history(tmp_path):
     assert missed_by_the_check(record, FEED_DOCTORS) == []
 
 
+def test_kept_rows_excuse_only_so_many_rows_of_each_stage_from_a_pass():
+    def excused(passes, *stages):
+        record, layout = {"rows": [8, 8, 8], "kept_rows": 9}, [{"hosts": each} for each in stages]
+        return caches.hosts_with_only_kept_rows(record, {"stages": layout}, dict(enumerate(passes)))
+
+    assert excused([False, True, True]) == {0}
+    assert excused([False, False, True]) == excused([False, False, False]) == set()
+    assert excused([False, False, True], [0], [1, 2]) == {0, 1}
+    assert excused([False, False, False], [0], [1, 2]) == {0}
+
+
 def keep_leaves_through_a_cold_start(record):
     (fault,) = events(record, "fault", name="frozen")
 

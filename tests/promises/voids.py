@@ -7,6 +7,7 @@ from functools import cache
 
 REMEMBERED = 1000  # steps, for which a host that has left answers for its work
 JUDGES = 3
+OWED = 20  # right steps, which end a doubt about a machine
 BITS = ("digest", "loss", "grad_norm")
 
 
@@ -147,12 +148,41 @@ def a_rewind_that_was_cut_short_is_finished(history):
                 yield f"`verify` at {call['at']:.1f} s passed steps that a rewind had given up"
 
 
+def _spans_of_work_in_doubt(history):
+    """From each entry with steps of a machine in doubt to the next generation's first steps.
+
+    A doubt ends at a readmit, or once the machine has trained as many new steps as it owed.
+    """
+    owed, workers, last, commits = {}, (), 0, history.logged("steps")
+    for entry in history.entries:
+        dispute, hosts = entry.get("disputed") or {}, (entry.get("fault") or {}).get("hosts", ())
+        owed |= dict.fromkeys([*dispute.get("doubted", ()), *dispute.get("authors", ())], OWED)
+        owed |= {host["hostname"]: math.inf for host in hosts if not host["confirmed"]}
+        owed |= dict.fromkeys(entry.get("readmitted", ()), 0)
+        workers = entry.get("workers", workers)
+        last = entry["step"] if entry["type"] == "rewound" else last
+        if entry["type"] == "steps":
+            new = sum(each["step"] > last and not each.get("skipped") for each in entry["records"])
+            last = max(last, entry["records"][-1]["step"])
+            for name in [name for name in workers if owed.get(name, 0) > 0]:
+                owed[name] -= new
+                later = (e["index"] for e in commits if e["generation"] > entry["generation"])
+                yield entry["index"], next(later, math.inf)
+                if owed[name] == math.inf and (entry.get("passed") or {}).get("cleared"):
+                    owed[name] = 0  # Sweeps end the doubt that a spot check cast.
+
+
 def rightly_unproven(history, call):
-    """Whether it was refused so between evidence of a wrong result and the next committed step."""
+    """Whether it was refused so between evidence of a wrong result and the next committed step,
+    or while a machine in doubt had trained steps that awaited their recheck."""
     if call["code"] in (2, 75) and "cut short" in call["error"]:
         return _may_have_met_an_intent(history, call)
     if call["code"] != 2 or "unproven" not in call["error"]:
         return False
+    if "had a part in a wrong result" in call["error"]:
+        spans = _spans_of_work_in_doubt(history)
+        times = [(history.ledger.not_before(a), history.ledger.not_after(b)) for a, b in spans]
+        return any(first <= call["at"] and call["began"] <= last for first, last in times)
     ledger, steps = history.ledger, [entry["index"] for entry in history.logged("steps")]
     evidence = [e["index"] for e in history.entries if _is_evidence(e)]
     return any(
