@@ -47,7 +47,7 @@ def test_so_does_one_that_took_the_sources_before_a_restart_with_other_held_out_
 def test_so_does_one_whose_amendment_an_earlier_release_made_once_a_checkpoint_has_followed(
     monkeypatch,
 ):
-    monkeypatch.setattr("samebits.store.log.files_named_by", lambda *_: set())
+    monkeypatch.setattr("samebits.store.appending.files_named_by", lambda *_: set())
     backup_across(lambda: samebits.amend("run", {"data.files": "b.txt"}), ["specs", "sources"])
     assert "samebits recover" in samebits.verify("backup").problems[0]
     samebits.recover("backup")
@@ -55,7 +55,7 @@ def test_so_does_one_whose_amendment_an_earlier_release_made_once_a_checkpoint_h
 
 
 def test_its_repair_asks_for_that_release(monkeypatch):
-    monkeypatch.setattr("samebits.store.log.files_named_by", lambda *_: set())
+    monkeypatch.setattr("samebits.store.appending.files_named_by", lambda *_: set())
     configure('kind = "text", files = "a.txt"')
     train(2)
     before = set(Path("run/specs").iterdir())

@@ -9,9 +9,9 @@ import pytest
 import samebits
 from samebits.errors import Unavailable
 from samebits.store import Ended, Manifest, Rewound, RunLog, open_store, write_manifest
-from samebits.store.log import skip_damage
 from samebits.store.records import entry_name
 from samebits.store.snapshot import write_shards
+from samebits.store.survey import skip_damage
 from tests.store.writer import Writer
 
 

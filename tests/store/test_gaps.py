@@ -6,8 +6,8 @@ import pytest
 
 from samebits.errors import Damaged
 from samebits.store import RunLog, open_store
-from samebits.store.log import skip_damage, survey
 from samebits.store.records import Flaw, entry_name
+from samebits.store.survey import skip_damage, survey
 from tests.store.writer import Fenced, Writer
 
 

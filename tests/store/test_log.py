@@ -9,8 +9,8 @@ from blake3 import blake3
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.store import Ended, Generation, Illegal, Rewound, RunLog, Steps, records
 from samebits.store.hashed import encode_hashed
-from samebits.store.log import skip_damage
 from samebits.store.records import entry_name
+from samebits.store.survey import skip_damage
 from tests.store.writer import Fenced, Writer, flip, load, record_of, spied
 
 

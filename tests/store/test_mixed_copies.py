@@ -160,7 +160,7 @@ def test_the_steps_of_an_amended_backup_dont_count_once_its_splice_is_skipped(
 def test_the_next_start_marks_what_a_killed_rewind_did_not(run, monkeypatch):
     log = Writer(open_store(run)).save(1, 2).log
     with monkeypatch.context() as patch, pytest.raises(SystemExit):
-        patch.setattr(RunLog, "_mark_voided", lambda *_: sys.exit())
+        patch.setattr("samebits.store.log.notes_after_entry", lambda *_: sys.exit())
         log.append(Rewound(1))
     Writer(open_store(run))
     assert [mark.parent for mark in run.glob("checkpoints/*/voided")] == [

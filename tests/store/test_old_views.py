@@ -12,9 +12,9 @@ from samebits.cluster.host import launch
 from samebits.cluster.protocol.messages import Outcome
 from samebits.store import Retired, Rewound, RunLog, Store, open_store
 from samebits.store.faults import Fault
-from samebits.store.log import survey
 from samebits.store.reading import read_whole
 from samebits.store.records import entry_name
+from samebits.store.survey import survey
 from tests.jobs import small_job
 from tests.store.writer import Writer
 

@@ -8,8 +8,8 @@ import pytest
 import samebits
 from samebits.errors import Damaged, Unavailable
 from samebits.store import Rewound, RunLog, open_store, read_manifest
-from samebits.store.log import skip_damage
 from samebits.store.records import entry_name
+from samebits.store.survey import skip_damage
 from tests.jobs import small_job
 from tests.store.writer import Writer, flip
 

@@ -24,9 +24,9 @@ from samebits.store import (
 from samebits.store.description import write_by_hash
 from samebits.store.directory import Directory
 from samebits.store.links import UNLINKED
-from samebits.store.log import survey
 from samebits.store.records import Flaw, entry_name
 from samebits.store.starting import keep_weights
+from samebits.store.survey import survey
 from tests.jobs import small_job
 from tests.store.writer import Writer, flip, load, record_of, spied
 

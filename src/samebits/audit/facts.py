@@ -33,9 +33,9 @@ from samebits.store import (
 )
 from samebits.store.description import read_sources, read_spec
 from samebits.store.hashed import FORMAT
-from samebits.store.log import last_good_state
 from samebits.store.settling import settled_survey
 from samebits.store.steps import committed
+from samebits.store.survey import last_good_state
 
 EventKind = Literal["start", "generation", "fault", "checkpoint", "rewind", "amendment", "end"]
 

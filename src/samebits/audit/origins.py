@@ -6,8 +6,8 @@ from samebits.audit.status import Run
 from samebits.audit.stretches import open_parent
 from samebits.errors import SamebitsError
 from samebits.store import RunLog, RunState
-from samebits.store.log import last_good_state
 from samebits.store.origins import is_in_the_same_store
+from samebits.store.survey import last_good_state
 
 
 def ancestors_of(log: RunLog, parents: Sequence[Run]) -> Iterator[tuple[RunLog, RunState]]:

@@ -12,8 +12,8 @@ from samebits.errors import Refused
 from samebits.results.record import StepRecord
 from samebits.store import Record, Rewound, RunState
 from samebits.store.entries import Hash, Number
-from samebits.store.log import last_good_state
 from samebits.store.steps import committed
+from samebits.store.survey import last_good_state
 from samebits.text import printable
 from samebits.userfiles import expanded, read_text
 

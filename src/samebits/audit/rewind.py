@@ -6,15 +6,11 @@ import warnings
 from samebits.audit.interject import interject
 from samebits.audit.status import Run
 from samebits.errors import Refused
-from samebits.store import (
-    Rewound,
-    RunLog,
-    log,
-    open_store,
-)
+from samebits.store import Rewound, RunLog, open_store
 from samebits.store.enclosures import files_named_in
 from samebits.store.folders import last_generation
 from samebits.store.incoming import finish_incoming
+from samebits.store.survey import skip_damage
 from samebits.text import printable
 
 
@@ -44,7 +40,7 @@ def rewind(run: Run, step: int, reason: str = "") -> int:
 def skip_damaged(run: Run) -> list[str]:
     """Lets a run go on without its damaged log entries. Returns what was wrong with each."""
     store = open_store(run)
-    flaws = log.skip_damage(store)
+    flaws = skip_damage(store)
     specs = {f"specs/{name}" for name in store.files("specs")}
     if flaws and specs - files_named_in(RunLog(store).state):
         warnings.warn(

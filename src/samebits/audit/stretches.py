@@ -12,9 +12,9 @@ from samebits.errors import Damaged, Refused
 from samebits.results.record import StepRecord
 from samebits.store import Amended, Checkpoint, Parent, Record, RunLog, RunState
 from samebits.store.checkpoints import manifest_name
-from samebits.store.log import last_good_state
 from samebits.store.retention import kept_for_good
 from samebits.store.steps import committed
+from samebits.store.survey import last_good_state
 
 
 class NoParent(Refused):

@@ -29,7 +29,7 @@ from samebits.store.description import read_sources, read_spec
 from samebits.store.faults import Span
 from samebits.store.fed_rows import LoggedRows
 from samebits.store.held_out import held_out_in
-from samebits.store.log import NoCheckpoint, last_good_state
+from samebits.store.log import NoCheckpoint
 from samebits.store.origins import unproven_origins
 from samebits.store.reading import ATTEMPTS, read_whole, was_retired
 from samebits.store.records import Flaw
@@ -38,6 +38,7 @@ from samebits.store.self_description import read_description
 from samebits.store.settling import settled_log, settled_survey, went_back
 from samebits.store.starting import StoredWeights
 from samebits.store.steps import committed, drop_voided, with_lost_rewinds
+from samebits.store.survey import last_good_state
 from samebits.store.unproven import why_unproven
 
 

@@ -4,25 +4,30 @@ import os
 import shlex
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from typing import Any
 
 import msgspec
-from msgspec.structs import replace
 
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.results.record import StepRecord
 from samebits.spec import Spec
+from samebits.store.appending import (
+    claim_slot,
+    head_is_stored,
+    record_for,
+    settled_entry,
+    with_advice_on_damage,
+)
 from samebits.store.checkpoints import MANIFEST, PENDING
 from samebits.store.description import read_sources, read_spec, spec_after, write_by_hash
-from samebits.store.enclosures import copies_of, files_named_by, files_named_in
+from samebits.store.enclosures import copies_of, files_named_in
 from samebits.store.entries import (
     Amended,
     Checkpoint,
     Descent,
     Entry,
     Generation,
-    Lost,
     Parent,
     Retired,
     Rewound,
@@ -32,17 +37,11 @@ from samebits.store.entries import (
     Steps,
     logged_steps,
 )
-from samebits.store.files import MAX_DOCUMENT_BYTES, Store, open_store
-from samebits.store.folders import Folder, has_all_files, is_pending, list_folders
-from samebits.store.hashed import encode_hashed
+from samebits.store.files import Store, open_store
+from samebits.store.folders import is_pending, list_folders
 from samebits.store.holes import missing_entries
 from samebits.store.intents import (
-    Intent,
     Outcome,
-    delete_intent,
-    evidence_in,
-    intent_name,
-    read_intent,
 )
 from samebits.store.links import claim_checkpoints, note_mount, note_own_folder
 from samebits.store.records import (
@@ -58,15 +57,13 @@ from samebits.store.records import (
     read_record,
     scan,
 )
-from samebits.store.rules import fold
 from samebits.store.self_description import SelfDescription
 from samebits.store.steps import backwards_with_lost_rewinds, committed
 from samebits.store.void_notes import (
-    finish_intent,
+    finish_intent_after,
     finish_intents,
-    mark_voided,
-    own_folders,
-    write_intent,
+    notes_after_entry,
+    notes_before_entry,
 )
 
 _LIST_EVERY = 16  # entries
@@ -106,7 +103,7 @@ class RunLog:
     def refresh(self) -> list[Entry]:
         """Reads and folds the entries that others have appended, and returns them."""
         new = []
-        with _way_past(self.store):
+        with with_advice_on_damage(self.store):
             while (data := self.store.appeared(entry_name(self.state.entries))) is not None:
                 record = parse_or_read_again(self.store, self.state.entries, data)
                 self._accept(record)
@@ -118,7 +115,8 @@ class RunLog:
 
         If this raises `Unavailable`, the entry may be stored. Appending it again is safe.
         """
-        if not _stands(self.store, self.state, self.head, durable=self.head == self._written):
+        wrote_the_head = self.head == self._written
+        if not head_is_stored(self.store, self.state, self.head, durable=wrote_the_head):
             self._read_tail()
             return False
         if isinstance(entry, Start | Generation | Retired):
@@ -130,19 +128,13 @@ class RunLog:
         due = isinstance(entry, Steps) and self.state.entries % _LIST_EVERY == 0
         if due or isinstance(entry, Generation | Saved):
             self._require_whole()
-        if self.head != self._written:
-            self._finish_earlier_intent()
-        ours = _record_for(
+        if not wrote_the_head:
+            finish_intent_after(self.store, self.head)
+        ours = record_for(
             self.store, self.state, self.head, self._writer, entry, self._states_until
         )
-        voided, intent = [], None
-        if isinstance(entry, Rewound) and not (entry.adopted or entry.repeats):
-            # Listed before the run can save anew.
-            voided = [folder for folder in list_folders(self.store) if folder.step > entry.step]
-            intent = write_intent(self.store, ours, voided)
-        elif evidence_in(entry):
-            intent = write_intent(self.store, ours, [])
-        record = _claim(self.store, ours)
+        voided, intent = notes_before_entry(self.store, ours)
+        record = claim_slot(self.store, ours)
         if record is None:
             if intent:
                 finish_intents(self.store, Outcome.OVERTAKEN)
@@ -153,25 +145,8 @@ class RunLog:
         self._accept(record)
         self._written = record.hash
         if isinstance(entry, Rewound) and (intent or voided or entry.fault):
-            self._mark_voided(voided, intent)
+            notes_after_entry(self.store, self.state, voided, intent)
         return True
-
-    def _finish_earlier_intent(self) -> None:
-        """Gives the next slot to an intent's entry, which may have had it before a restore."""
-        if intent := read_intent(self.store, intent_name(self.head)):
-            finish_intent(self.store, intent)
-
-    def note_voids(self) -> None:
-        """Writes the notes that the writers of this log's voids had no time or no room for."""
-        if self.state.checks.faults:
-            self._mark_voided([])
-
-    def _mark_voided(self, folders: Sequence[Folder], intent: Intent | None = None) -> None:
-        """Writes notes and marks in place of the intent. The entry counts even if that fails."""
-        with suppress(Refused, Unavailable):
-            own = own_folders(self.store, folders)
-            if own is not None and mark_voided(self.store, own, self.state) and intent:
-                delete_intent(self.store, intent)
 
     def _unmark(self, name: str) -> None:
         """A store that can't delete can still train, and only one save waits to find that out."""
@@ -185,7 +160,7 @@ class RunLog:
 
     def _require_whole(self) -> None:
         if missing := missing_entries(self.store, self.state):
-            with _way_past(self.store):
+            with with_advice_on_damage(self.store):
                 name = self.store.path(entry_name(missing[0]))
                 raise Damaged(f"The log entry {name} is missing.")
 
@@ -200,9 +175,9 @@ class RunLog:
         False means that it is one, or that this view of the log no longer ends at `head`.
         """
         index = self.state.entries
-        if self.head != head or (data := _settled_entry(self.store, index)) is None:
+        if self.head != head or (data := settled_entry(self.store, index)) is None:
             return False
-        with _way_past(self.store):
+        with with_advice_on_damage(self.store):
             record = parse(self.store, index, data)
             pruned = isinstance(record.entry, Retired) and not record.entry.damage
             if harmless := pruned or isinstance(record.entry, Amended):
@@ -282,7 +257,7 @@ class RunLog:
         With `after`, it may begin at any entry before those of the steps after that one.
         """
         first = self.slot_before(after) if after > self.state.first_step else 0
-        with _way_past(self.store):
+        with with_advice_on_damage(self.store):
             for found in scan(self.store, self.state.entries, self.state.lost, first, packed=True):
                 if isinstance(found, Flaw):
                     raise Damaged(found.problem)
@@ -317,13 +292,13 @@ class RunLog:
         """The entries in some slots, but for lost ones. Hashes are checked, the chain is not."""
         gaps = [range(gap.index, gap.index + gap.count) for gap in self.state.lost]
         kept = (index for index in slots if not any(index in gap for gap in gaps))
-        with _way_past(self.store):
+        with with_advice_on_damage(self.store):
             yield from _intact(self.store, kept)
 
     def _read_through(self, last: int) -> None:
         self.state = RunState()
         self.head = ""
-        with _way_past(self.store):
+        with with_advice_on_damage(self.store):
             tail: list[Record] = []
             for record in _intact(self.store, range(last, -1, -1)):
                 if record.state:
@@ -352,114 +327,3 @@ def _intact(store: Store, slots: Iterable[int]) -> Iterator[Record]:
 
 def no_run(store: Store) -> Refused:
     return Refused(f"There is no run in {store.url}. Give the place that you passed to --run.")
-
-
-def survey(store: Store) -> list[Record | Flaw]:
-    """Every entry that has not been given up as lost, or what is wrong with it."""
-    entries = last_index(store) + 1
-    if not entries:
-        raise no_run(store)
-    found = list(scan(store, entries))
-    lost = [gap for gap in last_good_state(found).lost if gap.index + gap.count < entries]
-    return list(scan(store, entries, lost)) if lost else found
-
-
-def last_good_state(found: Iterable[Record | Flaw]) -> RunState:
-    """The state after the last entry that an unbroken chain joins to a stored state."""
-    state, joined = RunState(), False
-    for record in found:
-        if isinstance(record, Flaw) or (not record.state and record.index != state.entries):
-            joined = False
-        elif record.state:
-            state, joined = record.state, True
-        elif joined:
-            state = fold(state, record.entry)
-    return state
-
-
-def skip_damage(store: Store) -> tuple[Flaw, ...]:
-    """Appends an entry that gives up on the damaged ones, and returns what was wrong with them.
-
-    The run goes on from the last state that is certain. Steps after it are done again.
-    """
-    finish_intents(store, Outcome.PENDING)
-    found = survey(store)
-    entries = found[-1].index + 1
-    flaws = tuple(flaw for flaw in found if isinstance(flaw, Flaw))
-    if not flaws:
-        return ()
-    state = last_good_state(found)
-    if not state.entries:
-        raise Damaged(f"{flaws[0].problem} No entry that describes the run is left.")
-    # Any of the unreadable entries may have begun a generation, and a number is never used twice.
-    unknown = sum(flaw.count for flaw in flaws if flaw.index >= state.entries)
-    state = replace(state, entries=entries, generation=state.generation + unknown)
-    if unknown:  # They may also have retired checkpoints.
-        gone = [c for c in state.checkpoints if c != state.origin and not has_all_files(store, c)]
-        kept = tuple(c for c in state.checkpoints if c not in gone)
-        state = replace(state, checkpoints=kept, damaged=(*state.damaged, *gone))
-    gaps = tuple(Lost(flaw.index, flaw.previous, flaw.count) for flaw in flaws)
-    head = found[-1].hash if isinstance(found[-1], Record) else ""
-    entry = Rewound(state.step, "damaged entries were skipped", gaps, settles=True)
-    record = _record_for(store, state, head, store.new_writer(), entry)
-    if not (_stands(store, state, head) and _claim(store, record)):
-        raise Refused(f"Something is still writing to {store.url}. Stop it first.")
-    return flaws
-
-
-def _stands(store: Store, state: RunState, head: str, durable: bool = False) -> bool:
-    """Whether the last entry is still there. Unless it is known to be `durable`, this makes it so.
-
-    A store may forget an entry whose writer died, and a folder may be restored or deleted under its
-    writer. To go on would then leave a gap.
-    """
-    if not head:
-        return True
-    index = state.entries - 1
-    data = store.read(entry_name(index)) if durable else _settled_entry(store, index)
-    with _way_past(store):
-        return data is not None and parse_or_read_again(store, index, data).hash == head
-
-
-def _settled_entry(store: Store, index: int) -> bytes | None:
-    return store.settled(entry_name(index), successor=entry_name(index + 1))
-
-
-def _record_for(
-    store: Store, state: RunState, head: str, writer: str, entry: Entry, states_until: int = 0
-) -> Record:
-    index = state.entries
-    after = fold(state, entry)
-    is_bare = isinstance(entry, Steps) and index % STATE_EVERY and index >= states_until
-    carried = None if is_bare else after
-    files = copies_of(store, files_named_by(entry) - files_named_in(state), {}) if index else {}
-    return Record(index, head, store.stamp(), writer, entry, carried, files=files)
-
-
-def _claim(store: Store, proposed: Record) -> Record | None:
-    """Tries to store a record. Returns the one in its slot, if that has its writer and entry."""
-    index = proposed.index
-    data, _ = encode_hashed(proposed)
-    if len(data) > MAX_DOCUMENT_BYTES:
-        raise Refused(f"A log entry would have {len(data):,} bytes, and the limit is 64 MiB.")
-    ours = parse(store, index, data)  # Never store what can't be read back.
-    # What a directory has just created is durable, and needs no reading back.
-    created = not store.backend.remote and store.create(entry_name(index), [data])
-    found = data if created else store.claim(entry_name(index), data, entry_name(index + 1))
-    if found == data:
-        return ours
-    with _way_past(store):
-        record = parse(store, index, found)
-    same = msgspec.json.encode(record.entry) == msgspec.json.encode(ours.entry)
-    return record if same and record.writer == ours.writer else None
-
-
-@contextmanager
-def _way_past(store: Store) -> Iterator[None]:
-    try:
-        yield
-    except Damaged as error:
-        raise Damaged(
-            f"{error} Restore it from a copy, or go on without it: "
-            f"samebits rewind {shlex.quote(store.url)} --skip-damaged"
-        ) from None

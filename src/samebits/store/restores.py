@@ -22,7 +22,7 @@ from samebits.store.lost_evidence import unlogged_evidence
 from samebits.store.self_description import intact_description
 from samebits.store.splices import splice_in
 from samebits.store.unproven import why_unproven
-from samebits.store.void_notes import finish_intents, lost_faults
+from samebits.store.void_notes import finish_intents, lost_faults, notes_after_entry
 
 _LOOKS = 3
 _INTENT_LOOKS, _LOOK_SECONDS = 30, 0.1
@@ -38,7 +38,8 @@ def require_consistent(store: Store) -> None:
         except Damaged:  # The job's start reports that.
             return
         restore_enclosed(store, log.state)
-        log.note_voids()
+        if log.state.checks.faults:  # Their writers may have had no time or room for notes.
+            notes_after_entry(store, log.state)
         if not log.state.start or not (doubt := next(doubts(store, log.state), None)):
             return
         # A live job saves past any log that was just read, and has passed this check itself.

@@ -11,8 +11,9 @@ from contextlib import suppress
 from samebits.errors import Damaged, Rejected
 from samebits.store.entries import Ended, Entry, Retired, Rewound, RunState
 from samebits.store.files import Store
-from samebits.store.log import RunLog, no_run, survey
+from samebits.store.log import RunLog, no_run
 from samebits.store.records import Flaw, Record, entry_name, read_record
+from samebits.store.survey import survey
 
 _SYNCED_SECONDS = 60.0
 _LOOKS, _LOOK_SECONDS = 10, 0.1

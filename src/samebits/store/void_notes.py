@@ -15,10 +15,10 @@ from msgspec.structs import replace
 from samebits.errors import Damaged, Full, Refused, SamebitsError, Unavailable
 from samebits.store.checkpoints import MANIFEST, VOIDED
 from samebits.store.directory import mount_at
-from samebits.store.entries import Checkpoint, Descent, RunState
+from samebits.store.entries import Checkpoint, Descent, Rewound, RunState
 from samebits.store.faults import Fault, share_cores
 from samebits.store.files import Store
-from samebits.store.folders import Folder, saved_past_the_log
+from samebits.store.folders import Folder, list_folders, saved_past_the_log
 from samebits.store.hashed import decode_hashed, encode_hashed
 from samebits.store.intents import (
     Intent,
@@ -26,8 +26,10 @@ from samebits.store.intents import (
     claim_intent,
     delete_intent,
     evidence_in,
+    intent_name,
     is_taken,
     outcome_of,
+    read_intent,
     read_intents,
 )
 from samebits.store.links import claim_checkpoints, is_unclaimed
@@ -59,7 +61,27 @@ class _Note(Struct, frozen=True):
         return bool(self.fault.hosts) and self.fault.kept <= self.common.get(generation, -1)
 
 
-def own_folders(store: Store, folders: Iterable[Folder]) -> list[Folder] | None:
+def notes_before_entry(store: Store, record: Record) -> tuple[list[Folder], Intent | None]:
+    """Writes the record's intent, if it needs one. Also returns the folders that it gives up."""
+    entry = record.entry
+    if isinstance(entry, Rewound) and not (entry.adopted or entry.repeats):
+        # Listed before the run can save anew.
+        voided = [folder for folder in list_folders(store) if folder.step > entry.step]
+        return voided, _write_intent(store, record, voided)
+    return [], _write_intent(store, record, []) if evidence_in(entry) else None
+
+
+def notes_after_entry(
+    store: Store, state: RunState, voided: Sequence[Folder] = (), intent: Intent | None = None
+) -> None:
+    """Writes notes and marks in place of the intent. The entry counts even if that fails."""
+    with suppress(Refused, Unavailable):
+        own = _own_folders(store, voided)
+        if own is not None and mark_voided(store, own, state) and intent:
+            delete_intent(store, intent)
+
+
+def _own_folders(store: Store, folders: Iterable[Folder]) -> list[Folder] | None:
     """Those of the folders that this run may mark, or None if it may write nothing beside them."""
     with suppress(Refused):
         if not is_unclaimed(store):
@@ -68,14 +90,14 @@ def own_folders(store: Store, folders: Iterable[Folder]) -> list[Folder] | None:
     return None
 
 
-def write_intent(store: Store, record: Record, folders: Sequence[Folder]) -> Intent | None:
+def _write_intent(store: Store, record: Record, folders: Sequence[Folder]) -> Intent | None:
     """Stores the intent of a record. If another has the slot first, it finishes that.
 
     A disk of checkpoints that is full, or fails apart from the log's, must not keep a void out of
     the log, since the finding would then end with the job. The entry is its only record until a
     later start or collection of garbage can write the note.
     """
-    if (own := own_folders(store, folders)) is None or not record.state:
+    if (own := _own_folders(store, folders)) is None or not record.state:
         return None
     if is_taken(store, record.index):  # A deposed writer may have listed its successor's folders.
         return None
@@ -96,7 +118,7 @@ def finish_intent(store: Store, intent: Intent) -> bool:
     The record names that writer, who so takes the entry for its own.
     """
     record = intent.record
-    if (own := own_folders(store, intent.folders)) is None or not record.state:
+    if (own := _own_folders(store, intent.folders)) is None or not record.state:
         return True
     slot, successor = entry_name(record.index), entry_name(record.index + 1)
     if outcome_of(store, intent) is Outcome.PENDING:
@@ -114,6 +136,12 @@ def finish_intent(store: Store, intent: Intent) -> bool:
             return False
     delete_intent(store, intent)
     return True
+
+
+def finish_intent_after(store: Store, head: str) -> None:
+    """Gives the slot after `head` to an intent's entry, which may have had it before a restore."""
+    if intent := read_intent(store, intent_name(head)):
+        finish_intent(store, intent)
 
 
 def finish_intents(store: Store, *outcomes: Outcome) -> None:

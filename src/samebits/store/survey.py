@@ -1,0 +1,82 @@
+"""Reads a log that may be damaged, entry by entry, and gives up on the damaged ones."""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from samebits.errors import Damaged, Refused
+from samebits.store.appending import claim_slot, head_is_stored, record_for
+from samebits.store.entries import (
+    Lost,
+    Rewound,
+    RunState,
+)
+from samebits.store.files import Store
+from samebits.store.folders import has_all_files
+from samebits.store.intents import (
+    Outcome,
+)
+from samebits.store.log import no_run
+from samebits.store.records import (
+    Flaw,
+    Record,
+    last_index,
+    scan,
+)
+from samebits.store.rules import fold
+from samebits.store.void_notes import (
+    finish_intents,
+)
+
+
+def survey(store: Store) -> list[Record | Flaw]:
+    """Every entry that has not been given up as lost, or what is wrong with it."""
+    entries = last_index(store) + 1
+    if not entries:
+        raise no_run(store)
+    found = list(scan(store, entries))
+    lost = [gap for gap in last_good_state(found).lost if gap.index + gap.count < entries]
+    return list(scan(store, entries, lost)) if lost else found
+
+
+def last_good_state(found: Iterable[Record | Flaw]) -> RunState:
+    """The state after the last entry that an unbroken chain joins to a stored state."""
+    state, joined = RunState(), False
+    for record in found:
+        if isinstance(record, Flaw) or (not record.state and record.index != state.entries):
+            joined = False
+        elif record.state:
+            state, joined = record.state, True
+        elif joined:
+            state = fold(state, record.entry)
+    return state
+
+
+def skip_damage(store: Store) -> tuple[Flaw, ...]:
+    """Appends an entry that gives up on the damaged ones, and returns what was wrong with them.
+
+    The run goes on from the last state that is certain. Steps after it are done again.
+    """
+    finish_intents(store, Outcome.PENDING)
+    found = survey(store)
+    entries = found[-1].index + 1
+    flaws = tuple(flaw for flaw in found if isinstance(flaw, Flaw))
+    if not flaws:
+        return ()
+    state = last_good_state(found)
+    if not state.entries:
+        raise Damaged(f"{flaws[0].problem} No entry that describes the run is left.")
+    # Any of the unreadable entries may have begun a generation, and a number is never used twice.
+    unknown = sum(flaw.count for flaw in flaws if flaw.index >= state.entries)
+    state = replace(state, entries=entries, generation=state.generation + unknown)
+    if unknown:  # They may also have retired checkpoints.
+        gone = [c for c in state.checkpoints if c != state.origin and not has_all_files(store, c)]
+        kept = tuple(c for c in state.checkpoints if c not in gone)
+        state = replace(state, checkpoints=kept, damaged=(*state.damaged, *gone))
+    gaps = tuple(Lost(flaw.index, flaw.previous, flaw.count) for flaw in flaws)
+    head = found[-1].hash if isinstance(found[-1], Record) else ""
+    entry = Rewound(state.step, "damaged entries were skipped", gaps, settles=True)
+    record = record_for(store, state, head, store.new_writer(), entry)
+    if not (head_is_stored(store, state, head) and claim_slot(store, record)):
+        raise Refused(f"Something is still writing to {store.url}. Stop it first.")
+    return flaws
