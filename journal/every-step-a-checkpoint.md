@@ -84,7 +84,7 @@ Storms with `--sums` broke no promise: `claimed` on all three stores (108 faults
 [Computing during the load](computing-during-the-load.md) has since kept the working copies, and moved Muon's homes for a partial load.
 
 - **A leaver's state is lost with it,** though it is alive. It could serve its blocks before it goes, and a notice would then cost what a join does.
-- **An increment that misses its digest is slow to be given up.** If a bad host spoiled an update and then died, the leader takes the shared failure for one of the present hosts'. In an independent storm it left sound hosts out in turn for eight generations, and then voided just the wrong steps. Hosts in other places that all get the same other digest should settle it at once.
+- **An increment that misses its digest is slow to be given up.** If a bad host spoiled an update and then died, the leader takes the shared failure for one of the present hosts'. In an independent storm it left sound hosts out in turn for eight generations, and then voided just the wrong steps. Hosts in other places that all get the same other digest should settle it at once. That was [done later](machines-in-doubt.md#a-lost-hosts-wrong-results).
 - Sums are not held on local disks, and each rank reads each increment's manifest by itself. Above 128 hosts, increments take no turns at the store.
 - The sums of SGD with no momentum are more than a sixth of its state, so the limit on bytes can't hold there.
 - The `Loaded` line doesn't count the bytes of sums.

@@ -53,3 +53,23 @@ The other idea was to let the suspect recheck alone, and count only a difference
 
 An older fault test failed on the first version: 43 s passed in the simulator before training ran freely, where it allows 30. Hosts that owed 8 steps trained 20, and the checkpoint before those was retired, so the recheck
 began 10 steps earlier. Now a generation ends after the steps that are owed, and that checkpoint is kept.
+
+## Why nobody was named
+
+Twice in that record the ranks ran on in a trial, only for the spot checks' sake, and the fourth step ended them. It has no targets, and the bad host made its loss a little more than zero, which is infinite for each target.
+The first piece is compared in just that step. A trial commits nothing, so it now skips a step that is not finite.
+A recheck's own steps must not: two skipped redos would have the same digest, and so confirm each other against a sound step.
+
+## A lost host's wrong results
+
+Both cases below blamed a host that was present for the error of one that had gone.
+
+- **A kept leaf.** A stage that got other values than before raised an error that counted as its own. Dropping the sums and going on would accuse nobody, but would also forget that a leaf had two results, while the lost host's
+  last steps stand. So it is logged as a dispute of the step under way. In the simulator, the recheck then voids those steps.
+- **An update.** An increment that misses its digest fails on all hosts, so the leader looked for the cause by halving. Now the hosts first move round. The same wrong digest twice settles it, by the argument that decides a void.
+  A host that goes forward wrongly gives another digest in another place, and is still found by halving.
+
+## A backup that lacks a retired checkpoint
+
+After three rounds, `backup` accepts a copy without checkpoints that the run has retired meanwhile. That loses nothing that the run keeps: the copy has its log's last checkpoint, and all that are kept for good. It may lack the last
+cleared one, so a void in a restored copy can redo more steps. Demanding that one too would make a slow link fail where it now gives a copy that resumes. So it stays, with a test.
