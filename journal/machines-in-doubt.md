@@ -73,3 +73,16 @@ Both cases below blamed a host that was present for the error of one that had go
 
 After three rounds, `backup` accepts a copy without checkpoints that the run has retired meanwhile. That loses nothing that the run keeps: the copy has its log's last checkpoint, and all that are kept for good. It may lack the last
 cleared one, so a void in a restored copy can redo more steps. Demanding that one too would make a slow link fail where it now gives a copy that resumes. So it stays, with a test.
+
+## The storm again
+
+A seed fixes a storm's faults, but not their timing. Seed 10107 was run twice more.
+
+| Code | Result |
+|---|---|
+| The rule alone | No broken promise, in 46 generations with 11 entries of disputes. |
+| With all of this page | **It failed**, with 33 findings from one cause: the machine was not barred within the storm's 120 s. Its wrong steps 37 to 39 were in the log at the end, and `verify` gave 2. |
+
+In the second, a kept leaf differed and left no host out, and two rechecks named the machine. After the next readmit, the layout gave ranks to only it and one other host, and its rechecks were not finite in their first step, before any spot check.
+The failure policy left it out twice, and it had trained for 14 s when time ran out. So no reader passed a wrong step, but naming is still open. Two things would help: a layout that gives ranks to three hosts while one is in doubt,
+and comparing each host's own part of a step between two redos, which would need no spot check.
