@@ -3,6 +3,8 @@ import pytest
 
 import samebits
 from samebits import nn
+from samebits.training.totals import TRIAL
+from tests.training.harness import layout_of, on_workers
 
 
 class Two(nn.Module):
@@ -35,3 +37,19 @@ def test_integer_sums_log_the_references_norms_in_a_step_that_isnt_finite(tmp_pa
     assert found == wanted
     (skipped,) = [each for each in found if each["grad_norm/second"] is None]
     assert skipped["grad_norm/first.0"] is not None
+
+
+def test_in_a_trial_the_ranks_go_on_past_a_step_that_isnt_finite():
+    def skipped_steps(flags):
+        def run(worker):
+            worker.initialize()
+            return sum(worker.step(step, lambda: flags).record.skipped for step in range(1, 5))
+
+        return on_workers(job, layout_of([1, 1]), run)
+
+    data = rows()
+    data["b"][5] = np.nan
+    job = samebits.Job(Two(), data, samebits.Train(steps=4, batch=4))
+    assert skipped_steps(TRIAL) == [1, 1]
+    with pytest.raises(samebits.NonFinite):
+        skipped_steps(0)

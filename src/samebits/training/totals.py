@@ -31,6 +31,8 @@ ROOM_A_REPLICA = 512
 ROOM_A_NAME = 128  # and the name's own
 ROOM_A_LEAF = 32  # for integer sums, whose losses come one by one
 
+SAVE, STOP, TRIAL = 1, 2, 4  # the leader's orders, as flags in a step's totals
+
 
 class Balancing(msgspec.Struct, frozen=True, array_like=True):
     """What travels with the totals for `Rebalancing`. Nothing else reads it."""

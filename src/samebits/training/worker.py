@@ -45,7 +45,7 @@ from samebits.training.spawn import RankProcess
 from samebits.training.spot_checks.checks import SpotChecks
 from samebits.training.spot_checks.tally import Tally
 from samebits.training.state_loader import Reader, StateLoader, require_digest
-from samebits.training.totals import Totals, TotalsAllReduce, named
+from samebits.training.totals import TRIAL, Totals, TotalsAllReduce, named
 from samebits.zero.all_gather import WeightAllGather
 from samebits.zero.sharded_optimizer import ShardedOptimizer
 from samebits.zero.whole_matrices import WholeMatrices
@@ -357,6 +357,8 @@ class Worker:
 
     def _decide(self, step: int, total: Totals) -> optimizer.Decision:
         spec = self._spec
+        if total.flags & TRIAL:  # Nothing is committed, and spot checks need more steps.
+            spec = replace(spec, train=replace(spec.train, non_finite="skip"))
         divisor = metrics.divisor(spec.graph, total.sums, total.count)
         if total.exact_sum is None or not math.isfinite(total.loss + divisor):
             # If a corrupted weight is the cause, some rank must report that instead.

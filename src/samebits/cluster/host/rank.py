@@ -42,15 +42,16 @@ from samebits.system.processes import Child
 from samebits.system.shared import Counters, Semaphore
 from samebits.training.feeding import FeederKilled, fork_feeder
 from samebits.training.host_memory import HostMemory
+from samebits.training.kept_leaves.exchange import KeptLeafDiffers
 from samebits.training.loop import StepPart, is_scored, take_steps
 from samebits.training.spawn import RankProcess, fork_rank
 from samebits.training.state_loader import WrongDigest
+from samebits.training.totals import SAVE, STOP, TRIAL
 from samebits.training.worker import Worker
 from samebits.transport.addresses import Address
 from samebits.transport.key_pairs import KeyPair
 from samebits.transport.mesh import Mesh, PeerLost, RankKeys
 
-SAVE, STOP, TRIAL = 1, 2, 4  # the flags that are all-reduced with a step's totals
 CROWDED = 4  # threads for each core, past which ranks make way for the agents' heartbeats
 NICE_STEP = 1.25  # what each step of niceness divides a thread's share of a core by
 
@@ -349,6 +350,8 @@ class Rank:
         kind, peer = ("link", error.rank) if isinstance(error, PeerLost) else (kind, -1)
         if isinstance(error, FeederKilled):
             kind = "killed"
+        if isinstance(error, KeptLeafDiffers):
+            kind = "kept leaf"
         shared = isinstance(error, WrongDigest)
         miscomputed = isinstance(error, WrongAnswer)
         generation = self._context.plan.generation

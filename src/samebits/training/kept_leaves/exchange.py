@@ -27,6 +27,10 @@ from samebits.zero.partition import Piece
 _NOTHING = KeptStep()
 
 
+class KeptLeafDiffers(Unavailable):
+    """A leaf has had two results. Any host of the last generation or of this may be the cause."""
+
+
 class _Report(msgspec.Struct, frozen=True, array_like=True):
     """A rank's offers, and by step and parameter the hashes of the weights that it owns."""
 
@@ -95,7 +99,7 @@ class KeptLeaves:
         stage = self._memory.stage.number
         before = self._steps.get(step, _NOTHING).inputs.get(stage, {}).get(leaf)
         if before and before[self._mesh.rank % self._layout.tp] != inputs:
-            raise Unavailable(
+            raise KeptLeafDiffers(
                 f"Stage {stage} received other values for leaf {leaf} of step {step} than before "
                 "the hosts changed. The step starts again without the sums that were kept."
             )
