@@ -13,6 +13,7 @@ from samebits.config import Table
 from samebits.data import hub, vocabulary
 from samebits.data.links import require_inside
 from samebits.data.messages import ROLES, Chat, Messages, is_context, normalised
+from samebits.data.template_ends import GAP, with_short_loops
 from samebits.data.turns import CLOSE, OPEN, Span, answers
 from samebits.errors import Refused
 from samebits.text import printable
@@ -49,9 +50,8 @@ class ChatTemplate:
         chat = self._fitted(chat)
         self._require_known_roles(chat.messages)
         chat = chat._replace(messages=self._with_system_kept(chat.messages))
-        found = answers(
-            chat.messages, partial(self._render, chat, tags=True), self._ending, training
-        )
+        render = partial(self._render, chat, tags=True)
+        found = answers(chat.messages, render, partial(render, end=True), self._ending, training)
         if chat.tools:
             without = self._render(chat._replace(tools=None), chat.messages, False)
             if found[0].startswith(without):
@@ -146,16 +146,18 @@ class ChatTemplate:
                 message["content"] = None
         return chat._replace(messages=messages)
 
-    def _render(self, chat: Chat, messages: Messages, prompt: bool, tags: bool = False) -> str:
+    def _render(
+        self, chat: Chat, messages: Messages, prompt: bool, tags: bool = False, end: bool = False
+    ) -> str:
+        """With `end`, it may leave out the start of the text."""
         name = "tool_use" if chat.tools and "tool_use" in self.templates else "default"
-        template = _compiled(self.templates[name], tags)
+        template = _compiled(self.templates[name], tags, end)
         keys = {"messages": messages, "tools": chat.tools, "add_generation_prompt": prompt}
         try:
-            return str(
-                template.render({"documents": None, **self.tokens, **chat.variables, **keys})
-            )
+            text = template.render({"documents": None, **self.tokens, **chat.variables, **keys})
         except Exception as error:  # A template is a program, and may raise anything.
             raise Refused(f"The chat template fails: {printable(str(error))}.") from None
+        return str(text.rpartition(GAP)[2] if end else text)
 
 
 def _any_of(tokens: Sequence[str]) -> str:
@@ -184,14 +186,14 @@ def load_template(
             "chat_template.jinja beside it."
         )
     for source in sources.values():
-        _compiled(source, False)
+        _compiled(source, False, False)
     named = {key: vocabulary.content(keys[key]) for key in keys if key.endswith("_token")}
     tokens = {key: text for key, text in named.items() if text}
     return ChatTemplate(sources, tokens, ends, added)
 
 
-@lru_cache(maxsize=8)
-def _compiled(source: str, marked: bool) -> Any:
+@lru_cache(maxsize=16)
+def _compiled(source: str, marked: bool, end: bool) -> Any:
     jinja, extensions = hub.extra("jinja2"), hub.extra("jinja2.ext")
 
     class Generation(extensions.Extension):  # type: ignore[misc,name-defined]
@@ -215,7 +217,7 @@ def _compiled(source: str, marked: bool) -> Any:
     environment.globals["raise_exception"] = refuse
     environment.globals["strftime_now"] = lambda form: datetime.now().strftime(form)
     try:
-        return environment.from_string(source)
+        return with_short_loops(environment, source) if end else environment.from_string(source)
     except jinja.TemplateSyntaxError as error:
         raise Refused(f"The chat template is not valid, at line {error.lineno}: {error}") from None
 

@@ -6,9 +6,12 @@ through its end token, and never reaches a mark of another message.
 """
 
 import re
+from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from functools import cached_property
 from itertools import takewhile, zip_longest
+from operator import itemgetter
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -31,17 +34,19 @@ _EDGE = re.compile(r"(?:\s|<[^<>]*>)*")
 _REVERSED_EDGE = re.compile(r"(?:\s|>[^<>]*<)*")
 _REST_OF_LINE = re.compile(r".*\n+|")
 _SYMBOL = re.compile(r"<[^<>]*>|\[[^\[\]]*\]|.", re.DOTALL)
+_FEW = 8  # messages, whose whole prompt takes no longer to render than its end
 
 
 def answers(
-    messages: Messages, render: Render, ending: re.Pattern[str], training: bool
+    messages: Messages, render: Render, render_end: Render, ending: re.Pattern[str], training: bool
 ) -> tuple[str, list[Span]]:
     """The chat's text, and its ranges that are targets. `ending` matches what ends an answer.
 
     Only `training` needs an end token. To be scored, an answer may end with its line.
+    `render_end` gives an end of what `render` does, in less time.
     """
     marked, layout = _laid_out(messages, render)
-    text, parts = layout.text, _parts(messages, marked, layout, render, ending)
+    text, parts = layout.text, _parts(messages, marked, layout, render, render_end, ending)
     spans: list[Span] = []
     done = 0
     for part, following in zip_longest(parts, parts[1:]):
@@ -83,14 +88,20 @@ class _Part(NamedTuple):
 
 
 def _parts(
-    messages: Messages, marked: Messages, layout: "_Layout", render: Render, ending: re.Pattern[str]
+    messages: Messages,
+    marked: Messages,
+    layout: "_Layout",
+    render: Render,
+    render_end: Render,
+    ending: re.Pattern[str],
 ) -> list[_Part]:
     """One for each answer, or two if its text follows the results of its calls, as in Gemma 4."""
     starts = {}
     for index, message in enumerate(messages):
         if message["role"] != "assistant":
             continue
-        prompt = _prompt(marked[:index], render, layout, has_calls="tool_calls" in message)
+        prompt = _prompts_end(marked[:index], render_end, layout) if index > _FEW else None
+        prompt = prompt or _prompt(marked[:index], render, layout, "tool_calls" in message)
         starts[index] = layout.start(index, prompt, ending)
         if prompt is None:
             first = layout.before_rest(index, starts[index], message)
@@ -141,12 +152,18 @@ class _Layout:
         self._tags = list(zip(tags[::2], tags[1::2], strict=False))
 
     def places(self, index: float) -> list[int]:
-        owners, places = self._columns
-        return list(places[owners == index].tolist())
+        return self._by_owner.get(index, [])
+
+    @cached_property
+    def _by_owner(self) -> dict[float, list[int]]:
+        found: dict[float, list[int]] = {}
+        for (owner, _), place in self.marks.items():
+            found.setdefault(owner, []).append(place)
+        return found
 
     @cached_property
     def _columns(self) -> tuple[NDArray[Any], NDArray[Any]]:
-        """The marks' owners, and their places."""
+        """The marks' owners, and their places, once `move_text` has moved all that it will."""
         return np.array([owner for owner, _ in self.marks]), np.fromiter(self.marks.values(), int)
 
     def before_tags(self, at: int, message: Mapping[str, Any]) -> int:
@@ -173,7 +190,7 @@ class _Layout:
             return None
         for name in names:
             self.marks[behind + 0.5, name] = self.marks.pop((index, name))
-        del self._columns
+        del self._by_owner
         return behind + 0.5
 
     def start(self, index: int, prompt: "_Layout | None", ending: re.Pattern[str]) -> int:
@@ -209,9 +226,12 @@ class _Layout:
 
         It may leave out the reasoning, as templates do whose prompts turn thinking off.
         """
-        spans = [tag for tag in self._tags if tag[0] < answer[1] and tag[1] > answer[0]]
+        first = bisect_right(self._tags, answer[0], key=itemgetter(1))
+        spans = self._tags[first : bisect_left(self._tags, answer[1], key=itemgetter(0))]
+        if not spans:
+            return []
         before, after = self.neighbours(index, answer[0])
-        if not spans or spans[0][0] < before or spans[-1][1] > after:
+        if spans[0][0] < before or spans[-1][1] > after:
             return []
         has_thought = self.text[: spans[0][0]].rstrip().endswith("</think>")
         for name in ("textend",) if has_thought else ("text", "textend"):
@@ -227,7 +247,8 @@ def _prompt(messages: Messages, render: Render, layout: _Layout, has_calls: bool
     """None for an answer that opens the chat, if the template can't ask for one."""
     try:
         if messages:
-            return _from_last_mark(render(messages, True), layout)
+            rendered = render(messages, True)
+            return _from_last_mark(rendered, layout) or _Layout(rendered)
         prompt = _Layout(render(messages, True))
         if not (layout.places(0) or has_calls):
             return prompt
@@ -240,17 +261,24 @@ def _prompt(messages: Messages, render: Render, layout: _Layout, has_calls: bool
         return None
 
 
-def _from_last_mark(rendered: str, whole: _Layout) -> _Layout:
+def _prompts_end(messages: Messages, render_end: Render, layout: _Layout) -> _Layout | None:
+    """What `_prompt` would give, if the end of the prompt's text is enough to tell."""
+    with suppress(Refused):
+        return _from_last_mark(render_end(messages, True), layout)
+    return None
+
+
+def _from_last_mark(rendered: str, whole: _Layout) -> _Layout | None:
     """As much of a prompt as `whole.start` reads: all from the last mark that both have.
 
-    That is the prompt's very last mark, unless `whole` lacks it or another is at the same place.
+    None unless that is the prompt's very last mark, and no other is at the same place.
     """
     at = rendered.rfind(_LEFT)
     if at > 0 and not OPEN <= rendered[at - 1] <= _RIGHT:
         end = _Layout(rendered[at:])
         if any(mark in whole.marks for mark in end.marks):
             return end
-    return _Layout(rendered)
+    return None
 
 
 def _before_a_text(messages: Messages, render: Render) -> _Layout:
