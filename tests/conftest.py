@@ -24,6 +24,12 @@ signal.signal(signal.SIGINT, signal.default_int_handler)
 signal.signal(signal.SIGHUP, signal.SIG_DFL)
 
 
+@pytest.fixture(autouse=True, scope="session")
+def own_tokenizer_cache(tmp_path_factory):
+    """Otherwise the commands that tests run would fill the user's."""
+    os.environ["HF_ASSETS_CACHE"] = str(tmp_path_factory.mktemp("assets"))
+
+
 @pytest.fixture(autouse=True)
 def stop_signals_restored():
     """A command that trains leaves them ignored, and later tests' children would inherit that."""

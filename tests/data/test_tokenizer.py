@@ -159,14 +159,30 @@ def test_a_run_keeps_what_transformers_built(tmp_path, monkeypatch):
     assert "data.tokenizer_rules" in page.read_text() and "tokenizer_built" not in page.read_text()
 
 
-def test_another_process_gives_the_same_answer(tmp_path, monkeypatch):
+def test_another_process_gives_the_same_answer_which_is_cached(tmp_path, monkeypatch):
     sentence_piece(tmp_path)
     configure(tmp_path, tokenizer_class="LlamaTokenizer", eos_token="</s>")
     needs.module("transformers")
     here = load_tokenizer(tmp_path).built
     monkeypatch.delitem(sys.modules, "transformers")
+    monkeypatch.setattr("huggingface_hub.constants.HF_ASSETS_CACHE", str(tmp_path / "cache"))
     assert load_tokenizer(tmp_path).built == here
     assert "transformers" not in sys.modules
+
+    def require_asked():
+        with pytest.raises(samebits.Refused, match="asked again"):
+            load_tokenizer(tmp_path)
+
+    monkeypatch.setattr(auto_tokenizer, "ask", lambda *_: {"error": "asked again"})
+    monkeypatch.syspath_prepend(tmp_path / "cache")
+    for new in tmp_path / "tokenizer.model", tmp_path / "cache" / "sentencepiece-9.dist-info":
+        new.touch()
+        require_asked()
+        new.unlink()
+        assert load_tokenizer(tmp_path).built == here
+    (entry,) = tmp_path.glob("cache/samebits/tokenizers/*")
+    entry.write_bytes(entry.read_bytes().replace(b"</s>", b"</t>"))
+    require_asked()
 
 
 def test_a_run_keeps_no_copy_of_a_unigram_vocabulary(tmp_path):

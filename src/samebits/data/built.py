@@ -14,7 +14,7 @@ from blake3 import blake3
 from msgspec import UNSET, UnsetType
 
 from samebits.config import Table
-from samebits.data import auto_tokenizer, hub
+from samebits.data import auto_tokenizer, hub, tokenizer_cache
 
 Scores = Literal["written", "read"]
 
@@ -70,6 +70,17 @@ def build(
         return earlier
     if not settings:
         return Built(files, scores="read" if exact else UNSET)
+
+    def ask() -> bytes:
+        return msgspec.json.encode(_asked(path, content, backend, settings, exact))
+
+    answer = tokenizer_cache.cached(path.parent, f"{path.name} {files} {exact}", ask)
+    return msgspec.json.decode(answer, type=Built)
+
+
+def _asked(
+    path: Path, content: bytes, backend: Any, settings: Mapping[str, Table], exact: bool
+) -> Built:
     if path.name == "tokenizer.json":
         answer = auto_tokenizer.ask(*hub.name_of(path.parent))
     else:
@@ -86,6 +97,7 @@ def build(
     # The library reads some of a Unigram vocabulary's scores one bit off, which `scores` records.
     model = _changes(written["model"], _changes(read, theirs))
     scores: Scores = "read" if theirs.get("vocab") == read.get("vocab") else "written"
+    files = hash_of(content, settings)
     return Built(files, _changes(before, after), model, answer["keys"], scores if exact else UNSET)
 
 
