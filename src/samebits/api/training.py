@@ -3,7 +3,7 @@
 import copy
 import warnings
 from collections.abc import Callable, Iterator
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from os import PathLike, fspath
 from os.path import isfile
@@ -244,10 +244,11 @@ def job_for(
         job.require_targets(evaluation=settings.eval)
         require_no_nan_from_infinities(job)
         require_plain_rows(job)
-        if job.unchecked.model:
-            check = partial(require_as_in_pytorch, job)
-            check_once(store, f"cluster/imports/{job.spec.hash}", settings.cluster.timeout, check)
-        sources = with_samples(job)
+        with job.other_batches.exported_ahead() if job.other_batches else nullcontext():
+            if job.unchecked.model:
+                name, timeout = f"cluster/imports/{job.spec.hash}", settings.cluster.timeout
+                check_once(store, name, timeout, partial(require_as_in_pytorch, job))
+            sources = with_samples(job)
         job = _with_kept_weights(store, job)
         job.sources = sources
         return job

@@ -2,7 +2,8 @@
 
 import copy
 import warnings
-from collections.abc import Container, Mapping
+from collections.abc import Container, Iterator, Mapping
+from contextlib import ExitStack, contextmanager
 from functools import cached_property
 
 from msgspec.structs import replace
@@ -43,9 +44,19 @@ class OtherBatches:
     ) -> None:
         self._model = model
         self._fields, self._train, self._graph, self._thawed = fields, train, graph, thawed
+        self._most = 4 * train.batch + (_FAR // train.leaf_rows + 1) * train.leaf_rows
 
     def __reduce__(self) -> tuple[type, tuple[()]]:
         return type(None), ()
+
+    @contextmanager
+    def exported_ahead(self) -> Iterator[None]:
+        """Meanwhile, other processes make the exports that `span` and an import's check need."""
+        with ExitStack() as ending:
+            if isinstance(model := self._model, Imported):
+                with model.eager.as_captured():
+                    model.capture.check_ahead([self._train.batch, self._most], ending)
+            yield
 
     @cached_property
     def span(self) -> tuple[int, int]:
@@ -54,12 +65,11 @@ class OtherBatches:
         A number of rows that the model uses shows at either end, and so does a threshold.
         """
         batch, leaf = self._train.batch, self._train.leaf_rows
-        most = 4 * batch + (_FAR // leaf + 1) * leaf
-        if not self._holds(most, far=True):
+        if not self._holds(self._most, far=True):
             return batch, batch
         # Code with squeeze(), say, may need more than one row.
         small = (rows for rows in (leaf, 2 * leaf) if rows < batch and self._holds(rows))
-        return next(small, batch), most
+        return next(small, batch), self._most
 
     def _holds(self, rows: int, far: bool = False) -> bool:
         model, train = self._model, replace(self._train, batch=rows, ramp=())

@@ -46,6 +46,8 @@ def _items(container: Any) -> list[Any]:
     """A dict's keys and values alternate."""
     if isinstance(container, list):
         return list.copy(container)
+    if not dict.__len__(container):  # as most of a PyTorch module's are
+        return []
     return list(chain.from_iterable(_base(container).items(container)))
 
 

@@ -48,14 +48,30 @@ def require_as_in_pytorch(job: Job) -> None:
     """Refuses an imported model that computes something else. A job is checked only once."""
     if (model := job.unchecked.model) is None:
         return
-    batch = job.graph.batch
-    model = model.without_balancing(batch)
+    model = model.without_balancing(job.graph.batch)
     if model.packs_rows(job.data.fields):
         _require_documents_apart(job.graph)
     with model.eager.as_captured():
         model.capture.require_steady_constants()
-        model.capture.require_any_batch(batch)
-        if job.draft.train.ramp:
+    try:
+        _compare(job, model)
+    except Exception:
+        _require_any_batch(job, model)  # Its refusal would name the cause.
+        raise
+    _require_any_batch(job, model)  # It comes late, since another process may be at it.
+    with model.eager.as_captured():
+        model.eager.require_one_mode(model.capture)
+    job.unchecked.model = None
+
+
+def _require_any_batch(job: Job, model: Imported) -> None:
+    with model.eager.as_captured():
+        model.capture.require_any_batch(job.graph.batch)
+
+
+def _compare(job: Job, model: Imported) -> None:
+    if job.draft.train.ramp:
+        with model.eager.as_captured():
             _require_mean(job, model)
     compared, graph = _for_short_rows(job, model) or (model, job.graph)
     threads = using_threads(machine.core_count())
@@ -66,12 +82,9 @@ def require_as_in_pytorch(job: Job) -> None:
             try:
                 check(rows)
             except Refused:
-                if rows > 1 or batch == 1:
+                if rows > 1 or job.graph.batch == 1:
                     raise
                 check(2)  # Code with squeeze(), say, may need more than one row.
-    with model.eager.as_captured():
-        model.eager.require_one_mode(model.capture)
-    job.unchecked.model = None
 
 
 def _for_short_rows(job: Job, model: Imported) -> tuple[Imported, Graph] | None:

@@ -3,6 +3,7 @@
 import pickle
 import random
 import time
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -13,9 +14,11 @@ from samebits.config import Settings
 from samebits.errors import Refused
 from samebits.reference.imports import require_as_in_pytorch
 from samebits.store import open_store
+from tests import needs
 from tests.models.pytorch import modules
 from tests.models.pytorch.modules import VOCAB, torch
 
+capture = needs.module("samebits.models.pytorch.capture")
 F = torch.nn.functional
 
 
@@ -153,6 +156,19 @@ def test_what_would_train_otherwise_is_refused_before_a_step(tmp_path, message):
     with pytest.raises(Refused, match=message):
         samebits.train_reference(job_of(Net(**REFUSED[message]), batch=64), tmp_path)
     assert not list(tmp_path.glob("log/*"))
+
+
+@pytest.mark.parametrize(("limit", "batches"), [(32, None), (99, (64, 64)), (9999, (1, 1281))])
+def test_other_processes_make_the_checks_exports(tmp_path, monkeypatch, limit, batches):
+    monkeypatch.setattr(capture, "_WORTH_A_PROCESS", 0)
+    job = job_of(Net(lambda m, h: h if len(h) < limit else 2 * h), batch=64, leaf_rows=1)
+    job.unchecked.model.capture._seconds = 60
+    exported, plain = [], capture.export
+    monkeypatch.setattr(capture, "export", lambda *x: exported.append(x[-1]) or plain(*x))
+    with nullcontext() if batches else pytest.raises(Refused, match="size of the batch"):
+        assert job_for(open_store(tmp_path), job, Settings(), None).sources["batches"] == batches
+    failed = [rows for rows in (64, 1281) if rows > limit]
+    assert [rows for rows in exported if rows >= 64] == failed[:1]
 
 
 @pytest.mark.parametrize("name", ACCEPTED)

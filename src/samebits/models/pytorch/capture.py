@@ -4,9 +4,12 @@ import contextlib
 import inspect
 import linecache
 import math
+import os
+import time
 import traceback
 import warnings
 from collections.abc import Container, Iterable, Mapping
+from functools import partial
 from itertools import zip_longest
 from pathlib import Path
 from types import FrameType
@@ -38,11 +41,13 @@ from samebits.models.pytorch.rewriting import as_called
 from samebits.models.pytorch.small_integers import types_in_question
 from samebits.nn.containers import Snapshot
 from samebits.nn.purity import without_collections
+from samebits.system import machine, processes
 
 _NOT_THE_USERS = (*torch.__path__, str(Path(__file__).parent), contextlib.__file__)
 # Whose functions have the backward that their forward implies.
 _TRUE_GRADIENTS = ("torch.", "transformers.models.")
 _IGNORED = -100
+_WORTH_A_PROCESS = 1.0  # seconds of an export
 # Plain rows need neither of the last two, which job/padding.py checks.
 _NOT_PASSED = {"inputs", "targets", "mask", "labels", "attention_mask", "position_ids"}
 _NO_STEPS = ("dropout", "detach", "alias", "clone", "contiguous")
@@ -374,7 +379,11 @@ class Capture:
     def __init__(self, wrapped: WithLoss, fields: Mapping[str, Field]) -> None:
         module = wrapped.module
         require_capturable(module)
-        small, large = (export(wrapped, fields, rows) for rows in (ROWS, ROWS + 1))
+        small = export(wrapped, fields, ROWS)
+        began = time.thread_time()
+        large = export(wrapped, fields, ROWS + 1)
+        self._seconds = time.thread_time() - began  # of an export
+        self._checkers: dict[int, processes.Child] = {}  # by their batches
         self._wrapped, self._programs, self._fields = wrapped, (small, large), fields
         first_names = {id(value): name for name, value in module.named_parameters()}
         held = dict(wrapped.named_buffers(remove_duplicate=False)) | small.constants
@@ -439,8 +448,30 @@ class Capture:
             if isinstance(value, torch.Tensor):
                 require_own_memory(parameters | {name.removeprefix("module."): value.detach()})
 
+    def check_ahead(self, batches: Iterable[int], ending: contextlib.ExitStack) -> None:
+        """Forks a process for each batch that `require_any_batch` will be asked about."""
+
+        def check(batch: int, _: object) -> None:
+            torch.set_num_threads(1)  # A fork has none of its parent's.
+            try:
+                self.require_any_batch(batch)
+            except Exception:  # The parent then meets the same error, and reports it.
+                os._exit(1)
+
+        if self._seconds < _WORTH_A_PROCESS or machine.core_count() == 1:
+            return
+        for batch in batches:
+            self._checkers[batch] = child = processes.fork("sb-export", partial(check, batch))
+            ending.callback(child.end)
+        ending.callback(self._checkers.clear)
+
     def require_any_batch(self, batch: int) -> None:
         """Refuses a module that treats this batch otherwise than the two small ones suggest."""
+        child = self._checkers.get(batch)
+        # A fork may wait for ever, for a lock that one of the user's other threads held.
+        with contextlib.suppress(ChildProcessError):  # The caller's program ignores SIGCHLD.
+            if child and child.ends_by(time.monotonic() + 3 * self._seconds) and child.code == 0:
+                return
         small, large = self._programs
         rows = max(batch, ROWS + 1)
         real = large if rows == ROWS + 1 else export(self._wrapped, self._fields, rows)

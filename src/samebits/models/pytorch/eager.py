@@ -294,7 +294,8 @@ class Eager:
         for p, trains in self._trains.items():
             if p.dtype in _SHORT_FLOATS:
                 _convert(p, torch.Tensor.float)
-            if trains and not p.any():  # Zeros would hide the gradients of earlier layers.
+            # Zeros would hide the gradients of earlier layers. The first values usually tell.
+            if trains and not (p.flatten()[:64].any() or p.any()):
                 p.data = torch.empty_like(p).normal_(0, 0.02, generator=draws)
         named = self._wrapped.module.named_parameters()
         return {name: lazy_values(p) or p.detach().numpy() for name, p in named}

@@ -5,7 +5,6 @@ import inspect
 import os
 import sys
 from collections.abc import Callable
-from pathlib import Path
 from typing import Any
 
 # transformers and those that wrap its layers. Its configs describe what their code computes.
@@ -22,7 +21,7 @@ def is_known(path: str) -> bool:
 
 
 def is_installed(path: str) -> bool:
-    beside_torch = str(Path(sys.modules["torch"].__path__[0]).parent)
+    beside_torch = os.path.dirname(sys.modules["torch"].__path__[0])
     return "-packages" in path or path.startswith(beside_torch) or is_known(path)
 
 
