@@ -36,9 +36,10 @@ void *scratch(size_t bytes) {
     return at;
 }
 
-// In decoding, the heads that share keys stay together, unless that would leave threads idle.
+// In decoding, the heads that share keys stay together, unless that would leave half of the
+// threads idle. A thread with parts of two groups reads the keys of both.
 static long part_unit(const Job *job, char axis, long threads) {
-    if (axis == 'H' && SIZE('T') == 1 && SIZE('B') * SIZE('G') >= threads)
+    if (axis == 'H' && SIZE('T') == 1 && 2 * SIZE('B') * SIZE('G') > threads)
         return job->integer[GROUP];
     return axis == 'C' || axis == 'N' ? 32 : axis == 'M' ? 16 : 1;
 }

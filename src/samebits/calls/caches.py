@@ -42,6 +42,7 @@ class CachePool:
         self.arrays: dict[str, Array] = {}
         self.new: Sequence[NewTokens] = ()
         self.places: Array = np.empty(0, np.intp)  # of the new tokens
+        self._index: Array | slice = self.places  # the same, as a slice if that can say it
         self.bound: dict[Hashable, Callable[[], None]] = {}  # kernel calls on the present arrays
         self._spans: dict[tuple[int, int], tuple[Array, Array]] = {}
         self._current_windows: set[int] = set()
@@ -71,6 +72,7 @@ class CachePool:
 
     def begin_pass(self, new: Sequence[NewTokens], places: Array) -> None:
         self.new, self.places = new, places
+        self._index = slice(int(places[0]), int(places[-1]) + 1) if len(new) == 1 else places
         self._current_windows.clear()
 
     def spans(self, window: int) -> tuple[Array, Array]:
@@ -93,7 +95,7 @@ class CachePool:
     def write(self, name: str, values: Array) -> None:
         """Keeps the new tokens' keys or values, which are [1, tokens, heads, features]."""
         by_head = values[0, : len(self.places)].swapaxes(0, 1)
-        self._array(name, by_head)[:, self.places] = by_head
+        self._array(name, by_head)[:, self._index] = by_head
 
     def read(self, cache: Cache, first: int, stop: int) -> dict[str, Array]:
         """Views of the keys and values at some of a cache's positions."""

@@ -11,6 +11,7 @@ from samebits.config import NonNegative, Section, Seed, Whole
 from samebits.errors import NonFinite
 
 _UNIT = np.float32(1 << 32)  # the weight of the likeliest token
+_GROUP = 512  # tokens. Their total takes less time than their running sum.
 
 
 class Sampling(Section, frozen=True):
@@ -30,9 +31,12 @@ def choose(logits: NDArray[np.float32], sampling: Sampling, stream: str, positio
     if np.float32(sampling.temperature) == 0:
         return best
     with np.errstate(over="ignore"):
-        scaled = np.maximum((logits - logits[best]) / np.float32(sampling.temperature), -80)
+        scaled = logits - logits[best]
+        scaled /= np.float32(sampling.temperature)
+    np.maximum(scaled, -80, out=scaled)
     kernels.activation(scaled, scaled, "exp")
-    weights = (scaled * _UNIT).astype(np.int64)
+    scaled *= _UNIT
+    weights = scaled.astype(np.int64)
     # Tokens that tie with the last one kept are kept too, so no rule for ties is needed.
     if 0 < sampling.top_k < len(weights):
         weights *= logits >= np.partition(logits, -sampling.top_k)[-sampling.top_k]
@@ -40,6 +44,16 @@ def choose(logits: NDArray[np.float32], sampling: Sampling, stream: str, positio
         falling = np.sort(weights[weights > 0])[::-1]
         sums = falling.cumsum()
         weights *= weights >= falling[np.searchsorted(sums, sampling.top_p * int(sums[-1]))]
-    bounds = weights.cumsum()
     low, high = random.words(sampling.seed, stream, position, 0, 2).tolist()
-    return int(np.searchsorted(bounds, (high << 32 | low) * int(bounds[-1]) >> 64, "right"))
+    return _drawn(weights, high << 32 | low)
+
+
+def _drawn(weights: NDArray[np.int64], draw: int) -> int:
+    """The first token at which the running sum exceeds `draw` / 2^64 of all weights."""
+    bounds = np.add.reduceat(weights, np.arange(0, len(weights), _GROUP)).cumsum()
+    point = draw * int(bounds[-1]) >> 64
+    group = int(bounds.searchsorted(point, "right"))
+    if group:
+        point -= int(bounds[group - 1])
+    first = group * _GROUP
+    return first + int(weights[first : first + _GROUP].cumsum().searchsorted(point, "right"))
