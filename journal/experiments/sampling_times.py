@@ -32,10 +32,10 @@ def sample(model, prompts, count, **options):
 
 
 def step(model, prompts):
-    """The median time from one pass to the next."""
+    """The time from one pass to the next that a tenth of them beat, as others share the machine."""
     times = []
     sample(model, prompts, 48, on_token=lambda n, *_: n or times.append(time.perf_counter()))
-    return 1000 * statistics.median(np.diff(times))
+    return 1000 * np.quantile(np.diff(times), 0.1)
 
 
 def next_turn(model):
@@ -59,7 +59,8 @@ def memory(model):
     cores = len(os.sched_getaffinity(0))
     parts = np.array_split(np.ones(4 * 269_000_000 // 8, np.uint64), cores)
     with ThreadPoolExecutor(cores) as pool:
-        return statistics.median(timed(lambda: list(pool.map(np.max, parts))) for _ in range(9)) / 4
+        times = [timed(lambda: list(pool.map(np.max, parts))) for _ in range(20)]
+    return np.quantile(times, 0.1) / 4
 
 
 CASES = {
