@@ -128,11 +128,11 @@ def test_long_freezes_make_the_job_patient_only_if_several_hosts_have_them():
 
 
 @pytest.mark.parametrize("into_step", range(0, 60, 6))
-def test_a_joiner_waits_for_no_long_step_and_costs_no_finished_one(into_step):
+def test_a_joiner_waits_for_the_steps_end_and_costs_no_finished_one(into_step):
     world = fleet(60)
     world.run(into_step)
     Host(world)
-    assert until_next_generation(world) < (7 if into_step < 38 else 26)
+    assert 0 < into_step + until_next_generation(world) - 60 < 6
     assert len(last_hosts(world)) == 7 and not redone(world)
 
 

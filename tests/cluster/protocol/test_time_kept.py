@@ -4,8 +4,11 @@ from collections import deque
 
 import pytest
 
+from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.commit_tracker import CommitTracker, History
 from samebits.cluster.protocol.time_kept import TimeKept
 from samebits.config import Checkpoints
+from samebits.results.record import StepRecord
 from samebits.results.times import Times
 from samebits.store import Steps
 from tests.cluster.protocol.test_spot_fleet import fleet, reach
@@ -25,6 +28,17 @@ def test_a_first_step_is_worth_a_calm_one_on_as_many_hosts(first_step, expected)
     account.on_ready(3)
     account.on_step(first_step, stalled=0, is_scored=False)
     assert account.times == expected
+
+
+def test_passes_during_the_load_are_counted_once():
+    plan = fleet(1).leader.ranks.plan
+    history = History({}, [], times=Times(kept=100), calm_costs=deque([60.0]))
+    tracker = CommitTracker(plan, history, now=0)
+    step = m.Stepped(plan.generation, StepRecord(1, 1.0, 1.0, 1, 9.0, ""), bytes(64))
+    for now, report in (15, m.Ready(plan.generation)), (16, step):
+        for host in plan.workers:
+            tracker.add(host, report, now)
+    assert tracker.time_kept.times == Times(kept=110, starting=6)
 
 
 def test_a_held_out_pass_after_a_restart_is_no_loss():

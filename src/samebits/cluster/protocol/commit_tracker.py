@@ -65,7 +65,7 @@ class CommitTracker:
         self.stopping = False
         self.stopped = False
         self.stalls = self._stalls_timed = 0  # how often a step was overdue
-        self.moved_at = self.saved_at = now
+        self.moved_at = self.saved_at = self._ready_at = now
         self.stepped_at = now  # when the step under way began
         self.saving_since: float | None = None
         self.interval = plan.saving.seconds or SHORTEST_INTERVAL
@@ -158,6 +158,7 @@ class CommitTracker:
                 self._loadings += [report.loading] if report.loading else []
                 self.saved_at = now
                 if self.ready:
+                    self._ready_at = now
                     self.time_kept.on_ready(now - self._began)
             case m.Written() if self.is_saving:
                 self._on_written(host, report, now)
@@ -266,7 +267,10 @@ class CommitTracker:
         usual = median_low(self._step_seconds)
         stalled = max(record.seconds - usual, 0.0) if self.stalls > self._stalls_timed else 0.0
         self._stalls_timed = self.stalls
-        self.time_kept.on_step(record.seconds, stalled, self.is_scored(record.step))
+        seconds = record.seconds
+        if record.step == self.plan.step + 1:  # Its passes may have run during the load.
+            seconds = min(seconds, self.stepped_at - self._ready_at)
+        self.time_kept.on_step(seconds, stalled, self.is_scored(record.step))
         times = self.time_kept.times
         left = max(self._length - record.step, 0) * usual
         return replace(times, left=round(left / (times.shares().get("kept") or 1), 3))

@@ -1,7 +1,8 @@
 """When a generation ends for joiners or leavers: at once, at this step's end, or later.
 
 Ending at once is cheap only while every finished step is a checkpoint, and hosts can keep their
-finished leaves of the step under way.
+finished leaves of the step under way. Even then it leaves few passes to hide the load behind, so
+joiners wait for the step's end.
 """
 
 from collections.abc import Collection
@@ -69,7 +70,7 @@ class ChainStopTiming(StopTiming):
 
     def should_halt(self, state: RunState) -> bool:
         context, tracker, deadline = self._context, self._tracker, self._deadline
-        if not tracker.has_saved_every_step or tracker.stops_in_full:
+        if deadline is None or not tracker.has_saved_every_step or tracker.stops_in_full:
             return False
         if self._is_overdue():
             return super().should_halt(state)
@@ -77,8 +78,6 @@ class ChainStopTiming(StopTiming):
         left = tracker.stepped_at + usual - context.now
         if left < max(UPDATE * usual, 2 * context.beat) or not self._keeps_leaves(state):
             return False
-        if deadline is None:  # A joiner may move the cuts between stages, which drops the leaves.
-            return not tracker.plan.layout.get("stages")
         return self._others_stay and self._commit_time(steps=1) > deadline
 
     def _commit_time(self, steps: int) -> float:
