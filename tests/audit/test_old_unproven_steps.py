@@ -8,7 +8,7 @@ from samebits import nn
 from samebits.api import reference
 from samebits.cluster.protocol.self_tests import entry_for
 from samebits.reference.trainer import Reference
-from samebits.store import RunLog
+from samebits.store import RunLog, unproven
 from samebits.store.faults import STEPS_REMEMBERED, Suspect
 from samebits.store.unproven import unproven_steps
 
@@ -68,7 +68,20 @@ def test_old_sound_steps_pass_after_a_recheck(train_on):
     assert samebits.verify(train_on("good")).ok
 
 
+def test_a_machine_that_the_log_no_longer_names_still_answers_for_its_steps(train_on, monkeypatch):
+    monkeypatch.setattr(unproven, "MOST_STAYS", 1)
+    train_on("first", 2)
+    train_on("bad", 4, wrongly=True)
+    train_on("good", STEPS_REMEMBERED + 8)
+    run = train_on("good")
+    assert [stay.machine for stay in RunLog.open(run).state.current.authors] == ["good"]
+    assert not unproven_after_a_failed_self_test(run, "newcomer")
+    assert unproven_after_a_failed_self_test(run, "bad") == {1, 2, 3, 4}
+    with pytest.raises(samebits.Diverged, match="Step 3 was redone"):
+        train_on("good")
+
+
 def test_old_steps_that_release_0_4_0_logged_may_be_any_machines(train_on, monkeypatch):
-    monkeypatch.setattr(reference, "authors", lambda state: ())
+    monkeypatch.setattr(reference, "with_authors", lambda entry, state: entry)
     train_on("bad", 4)
     assert unproven_after_a_failed_self_test(train_on("good"), "bad") == {1, 2, 3, 4}

@@ -50,7 +50,7 @@ from samebits.store.lease import require_idle
 from samebits.store.rechecks import Agreement, Dispute
 from samebits.store.restores import require_consistent
 from samebits.store.spares import Spares, best_first, find_spares, has_lost_all, none_whole
-from samebits.store.unproven import authors, unproven_steps
+from samebits.store.unproven import unproven_steps, with_authors
 from samebits.system import machine
 from samebits.system.processes import Guard
 from samebits.system.signals import STOP_SIGNALS, fatal_by_default, handled
@@ -242,8 +242,8 @@ class _Generation:
             revived=self._checkpoint is not None and self._checkpoint not in state.checkpoints,
             marks=state.checks.marks_before(state.step),
             workers=(_hostname(),),
-            authors=authors(state),
         )
+        entry = with_authors(entry, state)
         self._append(with_held_out(self._log.store, entry, held_out_record(self.reference.job)))
         if damaged := tuple(c for c in self._damaged if c in state.checkpoints):
             self._append(store.Retired(damaged, damage))

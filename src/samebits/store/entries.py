@@ -11,6 +11,7 @@ from samebits.errors import Diverged
 from samebits.results.record import StepRecord
 from samebits.store.faults import Checks, Fault, Gap, Passed
 from samebits.store.loading import Loading
+from samebits.store.old_authors import OldAuthors
 from samebits.store.rechecks import Agreement, Dispute, Rechecks
 from samebits.store.self_tests import FailedTest, SelfTests
 
@@ -168,6 +169,7 @@ class Generation(Struct, frozen=True, tag="generation"):
     cores: dict[str, tuple[str, ...]] = {}
     workers: tuple[str, ...] = ()  # the hostnames of those with ranks, spot-checked or not
     authors: tuple[Gap, ...] = ()  # the steps that each machine committed before it
+    old_authors: OldAuthors | UnsetType = UNSET  # those that no longer fit in `authors`
 
     @property
     def hostnames(self) -> dict[str, None]:

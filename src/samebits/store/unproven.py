@@ -18,10 +18,13 @@ from itertools import takewhile
 from msgspec.structs import replace
 
 from samebits.store.doubts import Doubt
-from samebits.store.entries import RunState
+from samebits.store.entries import Generation, RunState
 from samebits.store.faults import STEPS_REMEMBERED, Fault, Gap, joined, machine_of, share_cores
+from samebits.store.old_authors import NO_OLD_AUTHORS, OldAuthors
 from samebits.store.rechecks import Agreement
 from samebits.text import first_few
+
+MOST_STAYS = 1024  # that a generation's entry names, unless more are recent
 
 
 def unproven_steps(state: RunState) -> set[int]:
@@ -147,7 +150,41 @@ def authors(state: RunState) -> tuple[Gap, ...]:
         forgotten = Gap(state.first_step + 1, min(first - 1, state.step - STEPS_REMEMBERED))
         stays += current.authors or [forgotten]
         stays += [Gap(first, state.position, name) for name in current.workers or current.hostnames]
+    if (old := _old_authors(state)).last:
+        names = filter(old.may_include, _present_or_accused(state))
+        stays += [Gap(state.first_step + 1, old.last, name) for name in names]
     return joined(replace(stay, last=min(stay.last, state.step)) for stay in stays)
+
+
+def with_authors(entry: Generation, state: RunState) -> Generation:
+    """The next generation's entry, with the authors so far. The oldest go to `old_authors`.
+
+    A spot fleet has thousands of machines in a week. A stay since a doubt arose is always named,
+    since its steps count towards lifting that doubt.
+    """
+    stays, old = authors(state), _old_authors(state)
+    ends = sorted(stay.last for stay in stays)[:-MOST_STAYS]
+    limit = min([state.step - STEPS_REMEMBERED, *(each.after for each in state.rechecks.doubts)])
+    last = max([min(old.last, state.step), *(end for end in ends if end <= limit)])
+    if not last:
+        return replace(entry, authors=stays)
+    named = tuple(stay for stay in stays if stay.last > last or not stay.machine)
+    hostnames = (stay.machine for stay in stays if stay.last <= last)
+    return replace(entry, authors=named, old_authors=old.plus(hostnames, last))
+
+
+def _old_authors(state: RunState) -> OldAuthors:
+    return (state.current and state.current.old_authors) or NO_OLD_AUTHORS
+
+
+def _present_or_accused(state: RunState) -> set[str]:
+    """The hostnames whose old steps can matter now."""
+    hosts = [*state.checks.suspects, *(test.host for test in state.self_tests.failed)]
+    hosts += [host for void in open_voids(state) for host in void.hosts]
+    hostnames = {host.hostname for host in hosts} | state.rechecks.doubted
+    if dispute := state.rechecks.dispute:
+        hostnames.update(dispute.hostnames)
+    return hostnames.union(state.current.workers if state.current else ())
 
 
 def unaccused_authors(state: RunState, step: int) -> tuple[str, ...]:
@@ -199,7 +236,8 @@ def _work_of_others(state: RunState, suspects: Collection[str] | None) -> set[in
     theirs = (stay for stay in stays if not stay.machine or _is_suspect(stay.machine, suspects))
     # `self_tests.saved` says whose results the checkpoints hold, but only for recent steps.
     old = (replace(stay, last=min(stay.last, state.step - STEPS_REMEMBERED)) for stay in stays)
-    return _steps([*state.self_tests.saved, *old]) - _steps(theirs)
+    oldest = Gap(state.first_step + 1, _old_authors(state).last)
+    return _steps([*state.self_tests.saved, *old, oldest]) - _steps(theirs)
 
 
 def _unchecked(state: RunState, suspects: Collection[str] | None) -> set[int]:

@@ -265,5 +265,5 @@ class GenerationMonitor:
             return ""
         reason = "slowed the job down"
         self.holding_up += names
-        left_out = policy.leave_out(names, f"it {reason}", STRAGGLER_STEPS * tracker.longest_step)
-        return f"{some(names)} {reason}{left_out}"
+        cost = round(STRAGGLER_STEPS * tracker.longest_step)
+        return f"{some(names)} {reason}{policy.leave_out(names, f'it {reason}', cost)}"

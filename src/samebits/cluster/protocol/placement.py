@@ -17,7 +17,7 @@ from samebits.layout.layout import NO_SEAT, StageLayout
 from samebits.store.chains import shortest_chain
 from samebits.store.entries import Checkpoint, Generation, Host, Quarantined, RunState
 from samebits.store.retention import in_force, retention_for, streaks_after
-from samebits.store.unproven import authors
+from samebits.store.unproven import with_authors
 
 MOST_UNSEATED = 0.2  # of the working hosts. The others do their part of each update.
 
@@ -199,7 +199,7 @@ def next_generation(
         thinned.update(changed)
     marks = state.checks.marks_before(state.step)
     marks = {name: mark for name, mark in marks.items() if name not in blameless}
-    return plan, Generation(
+    entry = Generation(
         number,
         setup.me.name,
         named,
@@ -217,8 +217,8 @@ def next_generation(
         marks={name: mark for name, mark in marks.items() if name in thinned or not checked},
         cores=earlier | cores,
         workers=tuple(dict.fromkeys(workers)),
-        authors=authors(state),
     )
+    return plan, with_authors(entry, state)
 
 
 def _failed_to_start(state: RunState) -> bool:
