@@ -19,6 +19,8 @@ FRAME_ELEMENTS = 1 << 18
 FEWEST_BUCKETS = 16
 # Integer sums have far fewer bytes, so fewer buckets give frames as large, and a tail as short.
 INTEGER_BUCKETS = 12
+# Between hosts those are sized for one of these counts, so that few resizes change them.
+FEW_OWNERS, MANY_OWNERS = 8, 128
 # Between hosts it is cut up to this much finer, while a micro-batch has these FLOP a message.
 MOST_FINER = 16
 FLOPS_A_MESSAGE = 1 << 27
@@ -71,6 +73,8 @@ class Buckets:
         target = max(elements * replicas, total // MOST_BUCKETS)
         if graph.integer_sums:  # whose embeddings are dense
             sizes = [math.prod(self.shapes[use]) for use in uses]
+            if not one_host:  # Other buckets would give most blocks other owners.
+                target = elements * (FEW_OWNERS if replicas <= 8 * FEW_OWNERS else MANY_OWNERS)
             target = max(target, sum(sizes) // INTEGER_BUCKETS)
             return _group(sizes, target, target, uses.start)
         most = min(FRAME_ELEMENTS * replicas, total // FEWEST_BUCKETS)
