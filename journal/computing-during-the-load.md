@@ -108,3 +108,5 @@ The machine's other 23 cores were overloaded throughout, and a calm step took 20
 Hosts spent 85.5% of their time in new steps. A quiet machine would tell these apart. Six changes are also a small sample.
 
 After all hosts were lost, a new step took **174 s**, of which 101 was the load. Loads with survivors took 13 to 29 s, so they were as long as the step that ran beside them.
+
+[Cheaper changes](cheaper-changes-of-hosts.md) has since taken up Muon's chain, the time before a commit, and the joiner's link.

@@ -62,3 +62,15 @@ The first version let a process's eight writers copy and hash side by side. `ben
 fell to 59% of the disk's rate. The likely cause is that a copy holds the interpreter's lock, while a
 hash gives it up at every block and must then wait for it. With one writer at a time copying and
 hashing, the rate was 100%.
+
+## Shards that wait on the disk
+
+On 16 real hosts of 31 GiB, a full save of the 2B job took 60 to 75 s, and its steps 16. The layout left no room for a copy, so each save stalled training for 45 to 50 s.
+
+| Option | |
+|---|---|
+| The planner reserves the whole copy | Not built. It is 2 GiB of 31 here and 6 for the 9B model, paid for in every step by recomputation or more stages. |
+| Copy into a mapping of a file | Not built. A disk that stalls would hold the interpreter's lock, and one that fails would kill the rank. |
+| **A thread writes the last shards to a temporary file** | It races the writer, which begins with the first. So a full or stalled disk is no worse than none. |
+
+With a bucket it begins at once, since a disk may need the whole step. With a directory it begins at the next update, since that may be the same disk.

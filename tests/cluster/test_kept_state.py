@@ -1,13 +1,19 @@
 """Survivors keep their state in memory, so that only a lost host's part is taken forward."""
 
+import os
+import re
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
 from samebits.layout.layout import NO_SEAT
 from samebits.store import Generation, Steps
+from samebits.store.held import HeldFiles
+from samebits.system import local_disk
 from tests.cluster.real import kill, session
 from tests.cluster.test_increments import DELAYED, INTEGER, SUMS, verified, with_increments
+from tests.processes import descendants
 
 LARGER = ("model.layers=4", "model.dim=64", "model.ffn=512", "model.vocab=2048")
 RECIPES = {
@@ -126,3 +132,43 @@ def test_a_fifth_host_owns_nothing_until_an_owner_is_lost(run):
     assert NO_SEAT not in run.goes_on(4).current.layout["seats"]
     run.stop()
     verified(run.url)
+
+
+def zero_held_directions(launcher):
+    (server,) = (pid for pid, name in descendants(launcher.pid).items() if name == "sb-forks")
+    for link in list(Path(f"/proc/{server}/fd").iterdir()):
+        with suppress(FileNotFoundError):
+            if os.readlink(link).endswith("(deleted)"):
+                files = HeldFiles(disk=False)
+                with link.open("r+b") as file:
+                    os.dup2(file.fileno(), files.fd)
+                for extent in files.extents() if re.fullmatch(r"\d+-\d+", files.folder) else ():
+                    os.pwrite(files.fd, bytes(extent.size), extent.start)
+
+
+@pytest.mark.skipif(not local_disk.exists(), reason="there is no local disk")
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_a_load_orthogonalizes_only_if_the_held_directions_are_damaged(run, is_damaged):
+    """Each matrix of this model has one owner, so some other host can be its home."""
+    run.overrides = (*DELAYED, "model.layers=8", "layout.tp=1", "train.max_tp=1")
+    *survivors, leaver = (run.join(x, **SUMS, cluster__min_hosts=3) for x in (2, 1, 1, 1))
+    run.goes_on(4)
+    with_increments(run, 2)
+    run.arm("kept state")
+    leaver.terminate()
+    run.caught("kept state")
+    for launcher in survivors if is_damaged else ():
+        zero_held_directions(launcher)
+    places = "orthogonalize", "vote"
+    for place in places:
+        run.arm(place)
+    run.release("kept state")
+    (first,) = run.wait(
+        lambda: [place for place in places if run.trap(f"{place}.pid").is_symlink()], "a rank"
+    )
+    assert first == ("orthogonalize" if is_damaged else "vote")
+    for place in places:
+        run.trap(place).unlink(missing_ok=True)
+    run.release(first)
+    run.goes_on(3)
+    run.stop()

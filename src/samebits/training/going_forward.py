@@ -5,7 +5,7 @@ is written and nothing is all-gathered. The caller checks the digest after each 
 """
 
 from collections import deque
-from collections.abc import Iterator, Mapping, Sequence, Set
+from collections.abc import Callable, Iterator, Mapping, Sequence, Set
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from typing import NamedTuple
@@ -34,11 +34,13 @@ class Fetched(NamedTuple):
 class Stale(NamedTuple):
     """The `pieces` of this rank's rows that no host has kept, and so must be loaded.
 
-    Muon takes all of a matrix forward, or none. No rank loads any rows of the `kept` parameters.
+    No matrix of the `kept` parameters is orthogonalized: either no rank lacks rows of it, or
+    `directions` gives those rows' for each step. Of any other matrix, all rows go forward.
     """
 
     pieces: Sequence[Piece]
     kept: Set[str] = frozenset()
+    directions: Callable[[int], Mapping[str, Array]] | None = None  # for every rank to call
 
     @property
     def ids(self) -> set[int]:
@@ -58,7 +60,7 @@ class GoingForward:
     ) -> None:
         self._store, self._spec, self._sharded = store, spec, sharded
         self._blocks = blocks_of(spec.graph) if increments else {}
-        self._kept = stale.kept
+        self._kept, self._directions = stale.kept, stale.directions
         self._pieces: dict[str, tuple[Piece, list[Array]]] = {}  # each with its rows of the state
         for piece in stale.pieces:
             if piece.info.trainable:
@@ -91,10 +93,16 @@ class GoingForward:
                 # No home may get a step's directions while it still works on the last step's.
                 totals.all_reduce(Totals(f"going forward to step {decision.step}", rank))
                 matrices.run(decision.step, partial(write_direction, decision))
+            held = self._directions(decision.step) if self._directions else {}
             for info in (piece.info for piece, _ in self._pieces.values()):
                 is_matrix = decision.applies and optimizer.is_muon(spec, info)
                 for rows, state, gradient in self._stretches(info.name):
-                    direction = matrices.orthogonalized(info.name)[rows] if is_matrix else None
+                    direction = None
+                    if info.name in held:
+                        optimizer.direction(spec, decision, None, state[1], gradient)
+                        direction = held[info.name][rows]
+                    elif is_matrix:
+                        direction = matrices.orthogonalized(info.name)[rows]
                     optimizer.update(spec, info, decision, state, gradient, direction)
 
     def _stretches(self, name: str) -> Iterator[tuple[slice, list[Array], Array]]:

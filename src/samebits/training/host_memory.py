@@ -55,7 +55,7 @@ class HostMemory(ZeroMemory):
             else:
                 self.tree = TreeMemory(spec, layout, host, self.buckets)
             self._place_activations(layout, kept)
-            self.matrices = MatrixMemory(spec, layout, self)
+            self.matrices = MatrixMemory(spec, layout, self, kept.directions)
         self.state = None
         if keeps_state:
             self.state = kept.new_state(spec, self, ranks, may_run=self.has_kept_weights)

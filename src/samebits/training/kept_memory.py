@@ -11,6 +11,7 @@ from samebits.runtime.program import PassBytes
 from samebits.spec import Spec
 from samebits.system import machine, shared
 from samebits.training.kept_state import KeptState, LeftState
+from samebits.zero.held_directions import HeldDirections
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.working_copy import Parameters, WorkingCopy
 
@@ -32,6 +33,7 @@ class KeptMemory:
         self._accumulators: list[Array] = []
         self.state: KeptState | None = None  # that the ranks train, if it is to outlive them
         self.left = LeftState()  # by the ranks before them
+        self.directions = HeldDirections()
         self.untouched = 0  # the bytes of new weights and accumulators, which ranks touch at once
         self.untouched_activations = 0
 

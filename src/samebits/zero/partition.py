@@ -85,6 +85,9 @@ class Partition:
                         self.runs[index].setdefault(piece.owner, {})[piece.info.name] = piece
         pieces = [piece for runs in self.runs for run in runs.values() for piece in run.values()]
         check_owners(blocks, pieces)
+        self.owning_hosts: dict[str, set[int]] = {name: set() for name in blocks}
+        for piece in pieces:
+            self.owning_hosts[piece.info.name].add(layout.host_of(piece.owner))
         self.sums: list[dict[int, list[Piece]]] = [{} for _ in range(frozen)]
         for finishing in map(buckets.finishing, self._stages):
             for piece in pieces:

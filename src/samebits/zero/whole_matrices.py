@@ -10,7 +10,7 @@ import heapq
 import math
 from bisect import bisect_right
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable, Sequence, Set
+from collections.abc import Callable, Iterable, Mapping, Sequence, Set
 from functools import partial
 from itertools import accumulate
 from typing import NamedTuple
@@ -29,11 +29,13 @@ from samebits.spec import Spec
 from samebits.system import shared
 from samebits.system.shared import Barriers, Counters
 from samebits.transport.mesh import Mesh
+from samebits.zero.held_directions import HeldDirections
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.partition import Piece, relay_for
 
 TILE_HEIGHT = 128  # for one thread. See journal/muon.md.
 _TILES_A_RANK = 3  # that are ready at once, so that nobody waits for the end of a phase
+_SWAPS_TRIED = 16  # for each matrix
 
 Matrices = list[Matrix]
 
@@ -89,6 +91,25 @@ def _divide(matrices: Matrices, speeds: Sequence[int]) -> list[Matrices]:
     return found
 
 
+def _swap_away_from_owners(
+    by_host: list[Matrices], hosts: Sequence[int], owners: Mapping[str, Set[int]]
+) -> None:
+    """Homes swap matrices of one shape, so that no loss takes both rows and their directions."""
+    places = defaultdict(list)
+    for host in hosts:
+        for at, matrix in enumerate(by_host[host]):
+            places[matrix.shape].append((at, host))
+    for alike in map(sorted, places.values()):
+        for number, (at, host) in enumerate(alike):
+            for offset in range(1, _SWAPS_TRIED + 1):
+                there, other = alike[(number + offset) % len(alike)]
+                ours, theirs = by_host[host][at], by_host[other][there]
+                if host not in owners[ours.parameter]:
+                    break
+                if other not in owners[ours.parameter] and host not in owners[theirs.parameter]:
+                    by_host[host][at], by_host[other][there] = theirs, ours
+
+
 class _Part(NamedTuple):
     """The rows of a matrix that one rank owns."""
 
@@ -126,11 +147,14 @@ class _Progress(NamedTuple):
 class MatrixMemory:
     """What a host's ranks share for the matrices whose home it is."""
 
-    def __init__(self, spec: Spec, layout: Layout, zero: ZeroMemory) -> None:
-        self.graph = spec.graph
+    def __init__(self, spec: Spec, layout: Layout, zero: ZeroMemory, held: HeldDirections) -> None:
+        self.graph, self.held = spec.graph, held
         self._spec, self._layout, self._host = spec, layout, zero.host
         self._partition, self._stages = zero.partition, zero.buckets.stages
         by_host = homes(spec, layout, self._stages)
+        for stage in self._stages:
+            _swap_away_from_owners(by_host, stage.hosts, zero.partition.owning_hosts)
+        self.nbytes = 2 * sum(math.prod(matrix.shape) for matrix in by_host[zero.host])
         self._region = shared.Region(home_bytes(by_host[zero.host], layout, zero.host))
         self._for_a_load = _Progress.of(sum(map(len, by_host)))
         self._arrange(by_host, self._region.expected, _Progress.of(len(by_host[zero.host])))
@@ -187,7 +211,7 @@ class WholeMatrices:
     ) -> None:
         self._memory, self._mesh, self._spin = memory, mesh, spin
         self._layout, self._zero = layout, zero
-        self._rounds = 0
+        self._rounds = self._step = 0
         self._ranks = layout.ranks_on(zero.host)
         self._turns: list[_Turn] = []
         self._totals: list[int] = []  # each queue's tiles in a step
@@ -244,6 +268,7 @@ class WholeMatrices:
         if not self._rounds:
             shared.will_use(memory.space, self._ranks.index(mesh.rank), len(self._ranks))
         self._rounds += 1
+        self._step = step
         unsent = deque(self._relayed)
         for name in unsent:
             arrive = partial(memory.arrived.arrive, memory.numbers[name])
@@ -261,7 +286,12 @@ class WholeMatrices:
             self._send_back(name, step)
 
     def wait_for_all(self) -> None:
-        """Return once all of this rank's rows are back."""
+        """Return once this rank's rows are back. It also holds some of this home's results."""
+        memory, first = self._memory, self._ranks.index(self._mesh.rank)
+        share = [matrix for queue in memory.queues for matrix in queue][first :: len(self._ranks)]
+        for matrix in share:
+            memory.finished.wait(*self._end_of(matrix.name), self._spin)
+        memory.held.hold(self._step, [(matrix, memory.matrices[matrix.name]) for matrix in share])
         for parameter in self._rows:
             self.orthogonalized(parameter)
 

@@ -160,6 +160,9 @@ class ForkServer:
         )
         self._leaves.begin(plan, job.spec, layout, memory)
         slots = self._held if all(slot.answers(self._disk_wait) for slot in self._held) else None
+        is_useful = plan.saves_sums and len(plan.workers) > 1
+        step_bytes = memory.matrices.nbytes if is_useful else 0
+        self._kept.directions.begin(plan.generation, plan.chain, step_bytes, bool(slots))
         context = RankContext(
             job,
             self._store,

@@ -25,11 +25,16 @@ MOST_SAVES = 3  # the committed one, and the two that may wait for their commits
 
 
 class HeldBlock(NamedTuple):
-    """Where a block, with its tag, lies in some held `files`."""
+    """Where a block, with any tag, lies in some held `files`."""
 
     files: HeldFiles
     start: int
     size: int
+
+    def copy(self) -> list[bytearray]:
+        """Frames are copies, so that the mesh's thread never waits for a disk."""
+        self.files.read_into(self.start, [block := bytearray(self.size)])
+        return [block]
 
 
 def new_slots(disk: bool = True) -> list[HeldFiles]:

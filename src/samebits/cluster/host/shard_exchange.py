@@ -10,7 +10,7 @@ from samebits.cluster.host.block_exchange import BlockExchange, Wanted
 from samebits.cluster.host.holding import Holding
 from samebits.store import Manifest, Store, read_blocks
 from samebits.store.checkpoints import ShardReader
-from samebits.store.files import Buffer, in_threads
+from samebits.store.files import in_threads
 from samebits.store.shards import read_shard
 from samebits.training.worker import Worker
 
@@ -58,18 +58,15 @@ class ShardExchange(BlockExchange):
             read_blocks(store, manifest, {id: wanted[id] for id in ids}, self._read_shard)
             self.store += self._source(wanted, ids)
 
-        def copy_of(id: int) -> list[Buffer]:
-            """Frames are copies, so that the mesh's thread never waits for a disk."""
-            here[id].files.read_into(here[id].start, [block := bytearray(here[id].size)])
-            return [block]
-
         def check(ids: list[int]) -> set[int]:
             intact = {id for id in ids if stored[id].is_intact(buffers[id])}
             wrong.extend(set(ids) - intact)
             return intact
 
         rest = wanted.keys() - own - set(offered)
-        serve: Callable[[], None] = partial(self._serve, step, lambda id: here[id].size, copy_of)
+        serve: Callable[[], None] = partial(
+            self._serve, step, lambda id: here[id].size, lambda id: here[id].copy()
+        )
         jobs = [lambda: from_store(rest), serve, from_own, from_peers]
         in_threads(lambda job: job(), jobs)
         if wrong:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from samebits.arithmetic.floats import Array
 from samebits.cluster.host.block_exchange import BlockExchange, Offers
+from samebits.cluster.host.direction_exchange import DirectionExchange
 from samebits.graph.blocks import Block
 from samebits.graph.nodes import ParameterInfo
 from samebits.optim.optimizer import is_muon
@@ -33,6 +34,7 @@ class StateExchange(BlockExchange):
     def __init__(self, worker: Worker, memory: HostMemory, began: float) -> None:
         super().__init__(worker, memory.relayed[worker.rank], began)
         self._worker, self._left, self._here = worker, memory.left, memory.left.blocks
+        self._memory = memory
         self._is_tight = bool(memory.state and memory.state.is_tight)
         self._is_first = worker.rank == worker.layout.ranks_on(memory.host).start
 
@@ -41,7 +43,7 @@ class StateExchange(BlockExchange):
 
         If any rank lacks some, all call `load`, while the rest moves.
         """
-        worker, here, spec = self._worker, self._here, self._worker.job.spec
+        worker, here = self._worker, self._here
         blocks = worker.optimizer.blocks()
         # A new host reads its part of a full checkpoint from the store, and so shows that it can.
         asked = {block.id for block, _ in blocks} if here or goes_forward else set()
@@ -52,9 +54,7 @@ class StateExchange(BlockExchange):
         total = worker.all_reduce(replace(ours, flags=int(self._is_tight)))
         if not total.count:
             return False
-        names = {info.name for info in spec.graph.parameters}
-        matrices = {x.name for x in spec.graph.parameters if goes_forward and is_muon(spec, x)}
-        stale = Stale(self._stale_pieces(found, matrices & total.stale), names - total.stale)
+        stale = self._agree_on_stale(found, total.stale, goes_forward)
         stale_ids = stale.ids
         kept = [(block, arrays) for block, arrays in blocks if block.id not in stale_ids]
         if not total.flags:
@@ -67,6 +67,21 @@ class StateExchange(BlockExchange):
         else:
             self._move_in_rounds(step, offers, kept)
         return True
+
+    def _agree_on_stale(self, found: Set[int], lacking: Set[str], goes_forward: bool) -> Stale:
+        """Some rank lacks rows of the `lacking` parameters."""
+        worker, spec = self._worker, self._worker.job.spec
+        names = {info.name for info in spec.graph.parameters}
+        matrices = {x.name for x in spec.graph.parameters if is_muon(spec, x)} & lacking
+        lost = self._stale_pieces(found, whole=set())
+        if not (goes_forward and matrices):
+            return Stale(lost, names)
+        exchange = DirectionExchange(worker, self._memory)
+        unheld = exchange.locate([piece for piece in lost if piece.info.name in matrices])
+        whole = worker.all_reduce(Totals("held directions", worker.rank, stale=unheld)).stale
+        held = matrices - whole
+        fetch = partial(exchange.fetch, [piece for piece in lost if piece.info.name in held])
+        return Stale(self._stale_pieces(found, whole), names - whole, fetch if held else None)
 
     def _stale_pieces(self, found: Set[int], whole: Set[str]) -> list[Piece]:
         """From each parameter's first block that wasn't `found` to its last, or else it `whole`."""
