@@ -39,6 +39,13 @@ def routed(m, x, y, counted):
     return m.experts(y, chosen, weights)
 
 
+def recurrent(m, b, x, y, z):
+    documents = m.draw.choice([None, b["documents"]])
+    keys = nn.silu(m.conv(m.first(y), documents))
+    gates = -m.sinks.exp() * nn.softplus(x[..., :2]), y[..., :2].sigmoid()
+    return m.row(nn.gated_delta_rule(m.second(x), keys, z, *gates, documents=documents))
+
+
 def with_a_metric(x, mask):
     nn.metric("seen", x.sum(-1), mask)
     return x
@@ -64,6 +71,7 @@ def flipped(x):
 # Each takes the model, the batch and three earlier tensors of [batch, length, DIM].
 BY_TOKEN = [
     lambda m, b, x, y, z: x + y - z,
+    lambda m, b, x, y, z: nn.logsigmoid(x) * y.tanh().exp(),
     lambda m, b, x, y, z: (x * y).tanh(),
     lambda m, b, x, y, z: nn.where(x > 0, y, z),
     lambda m, b, x, y, z: nn.where(b["real"].unsqueeze(-1), x, x * y),
@@ -89,6 +97,8 @@ BY_TOKEN = [
     lambda m, b, x, y, z: routed(m, x, y, b["real"]),
     attention_with_options,
     attention_with_options,
+    recurrent,
+    recurrent,
 ]
 OVER_THE_ROW = [
     lambda m, b, x, y, z: flipped(x),
@@ -157,6 +167,7 @@ class Drawn(nn.Module):
         self.project, self.plain = nn.Linear(8, DIM), nn.Linear(DIM, DIM)
         self.first, self.second = nn.ColumnLinear(DIM, DIM), nn.ColumnLinear(DIM, DIM)
         self.row, self.norm = nn.RowLinear(DIM, DIM), nn.LayerNorm(DIM)
+        self.conv = nn.CausalConv(DIM, 4)
         self.scalar, self.sinks = nn.Parameter((1,)), nn.Parameter((2,))
         self.by_feature, self.by_position = nn.Parameter((DIM,)), nn.Parameter((length, DIM))
         balancing = draw.choice([{"balancing_loss": 0.1}, {"bias_rate": 0.1, "normalize": False}])
