@@ -165,13 +165,15 @@ static void pack_queries(Int8Head *head, int n, Operand from) {
 }
 
 // Adds one block of a product to `rows` lines of sums. With a `start`, each of them begins as that.
+// Meanwhile it asks for as many lines that are needed `soon`.
 static __attribute__((noinline)) void add_block(Line *sums, const Line *start, const float *a,
                                                 long a_stride, const float *b, long rows,
-                                                int words) {
+                                                int words, const Line *soon) {
     Line starts[INT8_ROWS], tile[INT8_ROWS];
     if (start) CELLS(i, j, INT8_ROWS) starts[i].at[j] = start->at[j];
     for (Line *end = sums + rows; sums < end; sums += INT8_ROWS, a += a_stride) {
         const Line *last = start ? starts : sums;
+        if (soon) ask_for(soon + rows - (end - sums), sizeof tile);
         Panels p = {a, b};
         CELLS(i, j, INT8_HELD_ROWS) tile[i].at[j] = last[i].at[j];
         int8_kernel(tile, last, &p, INT8_ROWS, words);
@@ -205,7 +207,7 @@ static void score_band(const Int8Head *head, Queries *x, long band) {
         for (long k = 0; k < head->features[n]; k += INT8_BLOCK) {
             const long words = int8_words(min(head->features[n] - k, INT8_BLOCK));
             add_block(found[n] + from, k ? NULL : sums->of_centre + n, a,
-                      INT8_ROWS * head->token_words, b, to - from, words);
+                      INT8_ROWS * head->token_words, b, to - from, words, n ? kept + from : NULL);
             a += words * INT8_ROWS;
             b += words * BLOCK;
         }
@@ -278,7 +280,8 @@ static void add_to_queries(const Int8Head *head, Queries *x, long band) {
     if (!count) return;
     QUERIES(j) quantize_lanes((float *)(panel->at + j), ds[j], top[j], count, 1);
     add_block(x->d_queries, NULL, head->keys[0].by_feature + band * head->pitch * BAND_WORDS,
-              BAND_STRIDE, (float *)panel, head->features[0], HEADER + count / PER_WORD);
+              BAND_STRIDE, (float *)panel, head->features[0], HEADER + count / PER_WORD,
+              kept + BAND_TOKENS);
 }
 
 // Quantizes dS and P of the last `count` queries, with a lane for each of the keys from `key` on.
@@ -322,9 +325,11 @@ static void add_to_keys(Int8Head *head, long key) {
     Line panels[2][BAND_WORDS];
     VECTORS(i, BLOCK)
         quantize_by_key(head, (float *)panels[0] + i, (float *)panels[1] + i, key + i, count);
-    for (int n = 0; n < 2; n++)
-        add_block(head->d_keys[n] + key / BLOCK * head->pitch, NULL, head->queries[n].by_feature,
-                  BAND_STRIDE, (float *)panels[n], head->features[n], HEADER + count / PER_WORD);
+    for (int n = 0; n < 2; n++) {
+        Line *sums = head->d_keys[n] + key / BLOCK * head->pitch;
+        add_block(sums, NULL, head->queries[n].by_feature, BAND_STRIDE, (float *)panels[n],
+                  head->features[n], HEADER + count / PER_WORD, sums + head->pitch);
+    }
 }
 
 // Writes sums * scale + 0 for a block of tokens, whose sums have a line for each feature.
@@ -336,7 +341,9 @@ static void put_transposed(Int8Head *head, Operand to, const Line *sums, float s
         transpose(x);
         UNROLLED(i, LANES) {
             if (token + i >= to.width) continue;
-            store((Row){to.at + (token + i) * to.line_step, to.depth, to.half}, feature, x[i]);
+            const Row row = {to.at + (token + i) * to.line_step, to.depth, to.half};
+            prefetch(columns(row, feature, 0).at + LANES * to.line_step);
+            store(row, feature, x[i]);
             zeros += first_lanes(to.depth - feature, x[i] - x[i], splat(0));
         }
     }
