@@ -169,7 +169,7 @@ READS_PADDING = {
     "a shift to earlier tokens": Small(lambda x, _: nn.cat([x[:, 1:], x[:, :1]], 1)),
     "a metric of every token": Small(end=lambda logits, _: nn.metric("all", logits.sum(-1))),
     "a division that may be by zero": Small(lambda x, _: x / x.sum(-1, keepdim=True)),
-    "an exponential that may overflow": Small(lambda x, _: x.exp()),
+    "an exponential that may overflow": Small(lambda x, _: (100 * x).exp()),
     "a root whose slope may be infinite": Small(lambda x, _: (x * x).sqrt()),
     "a constant that overflows": Small(lambda x, _: x * 1e38),
     "a tiny eps": llama(norm_eps=1e-60),
