@@ -69,7 +69,12 @@ def quantize(x):
     return fma(x, 127 / np.maximum(m, 2**-64), 12582912) - 12582912, m * unit
 
 
-def int8_chain(a, b, s=0):
+def unrotated(x):
+    m = abs(x).max(-1, keepdims=True)
+    return fma(x, 127 / np.maximum(m, 2**-64), 12582912) - 12582912, m * 0.007874016
+
+
+def int8_chain(a, b, s=0, quantize=quantize):
     for k in range(0, a.shape[-1], 128):
         (p, a_scale), (q, b_scale) = (quantize(x[..., k : k + 128]) for x in (a, b.mT))
         s = fma(p.astype(int) @ q.astype(int).mT, a_scale * b_scale.mT, s)
@@ -379,6 +384,50 @@ def norm(x, name):
     return unit * gain, backward
 
 
+def int8_attention_backward(q, k, v, dout, scale):
+    """int8-attention.md. Each list has an entry for each band of keys."""
+
+    def exp2(x):
+        m = np.maximum(x, -32) + 12583039
+        r = np.maximum(x, -32) - (m - 12583039)
+        return np.where(x < -32, 0, horner(r, 0.24, 0.703, 1) * (m.view("u4") << 23).view(f32))
+
+    def high(x, n):
+        return ((x.view("u4") + n) & 0xFFFF0000).view(f32)
+
+    def total(x, y=1):
+        return chain(x[..., None, :], np.broadcast_to(f32(y), x.shape)[..., None])[..., 0]
+
+    def bands(x, axis=-1):
+        return np.split(x, range(128, data.seq, 128), axis)
+
+    def joined(parts, axis=-1):
+        return np.concatenate(list(parts), axis)
+
+    def centred(x):
+        centre = total(x.mT).mT * (1 / f32(x.shape[-2]))
+        return bf(x - centre), centre
+
+    def with_each_key(x, keys, unseen):
+        found = (int8_chain(x, rest.mT, chain(x, centre.mT)) for rest, centre in keys)
+        return bands(np.where(np.tri(data.seq, dtype=bool), joined(found), unseen))
+
+    keys, values = (list(map(centred, bands(x, -2))) for x in (k, v))
+    c, s = scale * 1.442695, with_each_key(q, keys, -np.inf)
+    dp = [high(d, 0x8000) for d in with_each_key(dout, values, 0)]
+    e, peak = [high(exp2((x - top(x)) * c), 0) for x in s], joined(map(top, s))
+    with np.errstate(over="ignore"):  # in a band that the query doesn't see
+        w = exp2((peak - top(peak)) * c)
+    inv = 1 / total(w, joined(map(total, e)))
+    mean = total(w, joined(map(total, e, dp))) * inv
+    p = joined(e) * (w * inv)[..., np.arange(data.seq) // 128]
+    ds, size = p * (joined(dp) - mean), abs(dout).max(-1, keepdims=True)
+    rests, centres = (joined(x, -2) for x in zip(*keys, strict=True))
+    dq = chain(joined(map(total, bands(ds))), centres, int8_chain(ds, rests, 0, unrotated))
+    dv = int8_chain((p * size).mT, dout * (1 / np.maximum(size, 2**-64)), 0, unrotated)
+    return dq * scale + 0, int8_chain(ds.mT, q, 0, unrotated) * scale + 0, dv + 0
+
+
 def attention(q, k, v):
     def by_head(x):
         """[row, key head, query head of its group, position, feature]"""
@@ -398,13 +447,17 @@ def attention(q, k, v):
     e = exp((s - top(s)) * scale, -38)
     inv = 1 / np.add.accumulate(e, -1)[..., -1:]
 
-    def backward(dout):
-        dout = op(by_head(dout))
+    def gradients(dout):
+        if full:
+            return int8_attention_backward(q, k, v, dout, scale)
         dp = chain(dout, v.mT)
         mean = chain(e[..., None, :], dp[..., None])[..., 0] * inv
         p = e * inv
         ds = op(p * (dp - mean) * scale)
-        dq, dk, dv = chain(ds, k) + 0, chain(ds.mT, q) + 0, chain(op(p).mT, dout) + 0
+        return chain(ds, k) + 0, chain(ds.mT, q) + 0, chain(op(p).mT, dout) + 0
+
+    def backward(dout):
+        dq, dk, dv = gradients(op(by_head(dout)))
         return map(by_leaf, (rotary(dq, cos, -sin), rotary(group(dk), cos, -sin), group(dv)))
 
     return by_leaf(chain(op(e), v) * inv + 0), backward

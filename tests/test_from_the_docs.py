@@ -36,6 +36,8 @@ rope_theta = 123456.789
 """
 # In int8 its slices are too short to be quantized, or ragged, or of several blocks.
 WIDE = UNTIED.replace("seq = 5", "seq = 17").replace("dim = 24", "dim = 32").replace("1401", "601")
+LONG = UNTIED.replace("seq = 5", "seq = 135").replace("1401", "61")
+LONG = LONG.replace("batch = 6", "batch = 2").replace("heads = 4", "heads = 1")
 INTEGER = UNTIED.replace("seed = 9", 'seed = 9, gradients = "integer"')
 LATE = TIED.replace("[train]", '[train]\ngradients = "integer"\ndelay = 1')
 LATE = LATE.replace("[optimizer]", '[optimizer]\nkind = "muon"')
@@ -56,6 +58,7 @@ NAMES |= {TIED: "tied", UNTIED: "untied", WIDE: "wide", INTEGER: "integer", LATE
     [
         *product([TIED, UNTIED, INTEGER, LATE], ["fp32", "bf16"]),
         *product([TIED, WIDE, EXPERTS], ["int8", "int8-full"]),
+        pytest.param(LONG, "int8-full", id="two bands"),
         (EXPERTS, "fp32"),
         (BIASED, "bf16"),
     ],

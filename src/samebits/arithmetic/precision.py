@@ -26,15 +26,16 @@ class Precision:
     linear: Format  # the products of linear layers, forward and backward
     output: Format  # instead, those of output layers: see `Graph.linear_format`
     matmul: Format  # the products that a model writes with `@`
-    attention: Format  # the products inside attention, and so the key/value cache
+    attention: Format  # the products of attention's forward pass, and so the key/value cache
+    attention_backward: Format
     weights: Format  # the working copies of linear layers' and embeddings' matrices
     # The kinds of norm and of activation that round their inputs to bfloat16
     rounds_inputs_of: frozenset[str] = frozenset()
 
 
-_BF16 = Precision(Format.BF16, Format.BF16, Format.BF16, Format.BF16, Format.BF16)
+_BF16 = Precision(Format.BF16, Format.BF16, Format.BF16, Format.BF16, Format.BF16, Format.BF16)
 PRECISIONS: Mapping[str, Precision] = {
-    "fp32": Precision(Format.FP32, Format.FP32, Format.FP32, Format.FP32, Format.FP32),
+    "fp32": Precision(Format.FP32, Format.FP32, Format.FP32, Format.FP32, Format.FP32, Format.FP32),
     "bf16": _BF16,
     "int8": replace(_BF16, linear=Format.INT8),
     # The other activations are what losses, gates and clamps are written with.
@@ -42,6 +43,7 @@ PRECISIONS: Mapping[str, Precision] = {
         _BF16,
         linear=Format.INT8,
         output=Format.INT8,
+        attention_backward=Format.INT8,
         rounds_inputs_of=frozenset({"rms", "layer", "silu", "gelu", "gelu_tanh"}),
     ),
 }
