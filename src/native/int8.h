@@ -43,7 +43,7 @@ typedef struct {
 
 INLINE void ask_for_rows(NextRows *next) {
     for (long row = 0; row < next->pace; row++, next->at += next->step)
-        for (long at = 0; at < next->bytes; at += 64) prefetch_to_read(next->at + at);
+        for (long at = 0; at < next->bytes; at += 64) prefetch(next->at + at);
 }
 
 // Where a block of LANES lines is read: in a panel that was packed as for a product in bfloat16, or

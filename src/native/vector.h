@@ -27,8 +27,6 @@ enum { LANES = 4, TILE_ROWS = 4, TILE_VECTORS = 2 };
 
 #define INLINE static inline __attribute__((always_inline))
 #define prefetch(at) __builtin_prefetch(at, 0, 2) // to the second level: the first was slower
-// To the first level, which is faster for quantizing.
-#define prefetch_to_read(at) __builtin_prefetch(at, 0, 3)
 #define prefetch_to_write(at) __builtin_prefetch(at, 1, 3)
 #define UNROLLED(i, count) _Pragma("GCC unroll 16") for (int i = 0; i < (count); i++)
 
