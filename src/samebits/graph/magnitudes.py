@@ -38,7 +38,9 @@ def weight_limit(graph: Graph, nodes: Collection[int]) -> float | None:
     return None
 
 
-def _bound(graph: Graph, index: int, bounds: Sequence[float], signs: Sequence[Signs], limit: float) -> float:
+def _bound(
+    graph: Graph, index: int, bounds: Sequence[float], signs: Sequence[Signs], limit: float
+) -> float:
     """At least the magnitude of every element of a node."""
     node, kind = graph.nodes[index], graph.types[index]
     inputs = [bounds[i] for i in node.inputs]
