@@ -153,8 +153,10 @@ def attention(c: Context, q: Array, k: Array, v: Array, *rest: Array) -> Result:
     def backward(dy: Array) -> list[Gradient]:
         dsinks = [np.empty_like(x) for x in sinks]
         written = {"dsinks": dsinks[0]} if sinks else {}
-        operands = by_head(dy), queries, keys, values, c.precision.attention_backward
-        dq, dk, dv = attend_backward(*operands, **settings, **written)
+        operands = c.precision.attention_backward
+        dq, dk, dv = attend_backward(
+            by_head(dy), queries, keys, values, operands, **settings, **written
+        )
         dq = _rotary(dq, frequencies, positions, inverse=True).reshape(q.shape)
         dk = _rotary(add_sharers(dk), frequencies, positions, inverse=True).reshape(k.shape)
         dv = add_sharers(dv).reshape(v.shape)
