@@ -59,3 +59,10 @@ def test_a_lost_host_does_not_idle_its_chain():
     simulation = Simulation(uneven, 48, jitter=0)
     assert simulation.step_seconds() < 1.1 * 48
     assert {replica for replica, _ in simulation.passes} == set(range(11))
+
+
+def test_slow_replicas_come_to_share_one_chain():
+    """At first each chain has one of them. All replicas together could do 56 leaves in 24 s."""
+    seconds = [[3 if lane == stage else 1.5 for lane in range(4)] for stage in range(4)]
+    simulation = Simulation(pipeline(seconds, [4, 3, 2, 1], delay=1), 56, jitter=0)
+    assert simulation.step_seconds() < 1.05 * 24

@@ -116,6 +116,11 @@ def test_a_delay_takes_a_step_to_the_hosts_summed_rate_unless_the_link_is_full(m
     assert "integer" in tree.advice and "delay" in claimed.advice and late.advice is None
 
 
+def test_a_watchdog_that_could_end_the_first_step_is_pointed_out():
+    slow = plan(rates={"core_gflops": 1e-6})
+    assert slow.needed_watchdog > slow.now.step_seconds > 600 and not plan().needed_watchdog
+
+
 def test_rarer_checkpoints_make_a_preemption_cost_half_their_interval():
     often, rarely = (
         plan(overrides={"checkpoint.seconds": each, "checkpoint.keep_every": 0})

@@ -52,6 +52,9 @@ def command(config: Path, as_json: bool, **arguments: Any) -> None:
         return
     for label, value in _lines(found):
         click.echo(f"{label:<14}{value}".rstrip())
+    if found.needed_watchdog:
+        setting = f"cluster.watchdog={found.needed_watchdog}"
+        click.echo(f"\nA first step may outlast the watchdog. Train with --set {setting}")
     if found.advice:
         click.echo(f"\n{found.advice}")
     if rates["link_gbit"] and len(found.now.layout.ranks) > 1:

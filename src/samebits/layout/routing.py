@@ -8,7 +8,7 @@ import heapq
 import math
 from collections import Counter
 from collections.abc import Sequence
-from statistics import median
+from statistics import fmean, median
 from typing import NamedTuple
 
 from samebits.layout.dispatch import FORGETTING, Dispatcher
@@ -19,6 +19,9 @@ SPARE_SLOTS = 2  # times those that a steady pipeline needs; the rest absorb jit
 # With no spare slots, a lane is kept until its replica would be this much later than another.
 # journal/pipeline-stages.md has the simulations.
 MOST_LATENESS = 0.5
+# What another order of the lanes must promise. Paths cross while it changes, and the times are
+# noisy. journal/balancing-stages.md has the simulations.
+LEAST_GAIN = 1.08
 _GOLDEN = 0.618033988749895  # Its multiples spread evenly, however few are taken.
 
 
@@ -44,6 +47,8 @@ class Router:
     replicas lie side by side in equal lanes, and a leaf goes straight ahead. Between equal stages
     that makes fixed chains. A leaf leaves its lane only for a replica that is well ahead, and the
     fewer slots there are to spare, the further ahead that must be.
+
+    A chain is as slow as its slowest replica, so each stage's lanes are put in order of speed.
     """
 
     def __init__(self, replicas: Sequence[Sequence[int]], slots: Sequence[int]) -> None:
@@ -51,7 +56,9 @@ class Router:
         spare = min(slots[at] / needed_slots(counts[at:]) for at in range(len(slots) - 1))
         self._firmness = min(max((SPARE_SLOTS - spare) / (SPARE_SLOTS - 1), 0), 1)
         self._dispatcher = Dispatcher(len(replicas[0]))
-        self._leaf_seconds: dict[int, float] = {}  # of the later stages' replicas, once known
+        self._lanes = replicas
+        self._leaf_seconds: dict[int, float] = {}  # of each replica, once known
+        self._averaged: dict[int, float] = {}  # how many leaves that counts as, halved each step
         self._offsets = dict.fromkeys(replicas[0], 0.0)  # of each one's last leaf, in its lane
         self._claimed = Counter[tuple[int, int]]()  # by step and replica of the first stage
         self._shares: dict[int, list[_Shares]] = {}  # by step, for each later stage
@@ -60,7 +67,9 @@ class Router:
         self, replica: int, step: int, leaves: int, now: float, busy: float, leaf_seconds: float
     ) -> list[tuple[int, Given | Closed]]:
         """What to tell which replicas. The arguments are those of `Dispatcher.claim`."""
-        place = self._replicas[0].index(replica)
+        place, lanes = self._replicas[0].index(replica), len(self._replicas[0])
+        if leaf_seconds:
+            self.report(replica, leaf_seconds)
         leaf = self._dispatcher.claim(place, step, leaves, now, busy, leaf_seconds)
         if not leaves and place == 0:  # All were kept, so no last leaf closes the later stages.
             later = [each for stage in self._replicas[1:] for each in stage]
@@ -70,18 +79,32 @@ class Router:
         self._claimed[step, replica] += 1
         if step not in self._shares:
             self._shares[step] = [_Shares(self._paces(x), leaves) for x in self._replicas[1:]]
+            self._order_lanes()
         self._offsets[replica] = (self._offsets[replica] + _GOLDEN) % 1
-        across, path = (place + self._offsets[replica]) / len(self._replicas[0]), [replica]
-        for replicas, shares in zip(self._replicas[1:], self._shares[step], strict=True):
+        across, path = (self._lanes[0].index(replica) + self._offsets[replica]) / lanes, [replica]
+        for replicas, shares in zip(self._lanes[1:], self._shares[step], strict=True):
             in_lane = replicas[min(int(across * len(replicas)), len(replicas) - 1)]
             path.append(shares.take(in_lane, self._firmness))
         closing = self._close(step) if leaf == leaves - 1 else []
         return [(replica, Given(step, leaf, tuple(path))), *closing]
 
     def report(self, replica: int, leaf_seconds: float) -> None:
-        """A later stage's replica took so long for a leaf, forward and backward, in some step."""
+        """A replica has taken so long for a leaf, forward and backward."""
+        averaged = self._averaged[replica] = self._averaged.get(replica, 0) + 1
         known = self._leaf_seconds.get(replica, leaf_seconds)
-        self._leaf_seconds[replica] = (known + leaf_seconds) / 2
+        self._leaf_seconds[replica] = known + (leaf_seconds - known) / averaged
+
+    def _order_lanes(self) -> None:
+        by_speed = [sorted(each, key=self._paces(each).__getitem__) for each in self._lanes]
+        if self._flow(by_speed) > LEAST_GAIN * self._flow(self._lanes):
+            self._lanes = by_speed
+
+    def _flow(self, lanes: Sequence[Sequence[int]]) -> float:
+        """The leaves a second, if none left its lane."""
+        rates = [[len(each) / pace for pace in self._paces(each).values()] for each in lanes]
+        most = max(map(len, lanes))
+        middles = ((lane + 0.5) / most for lane in range(most))
+        return fmean(min(own[int(across * len(own))] for own in rates) for across in middles)
 
     def _paces(self, replicas: Sequence[int]) -> dict[int, float]:
         known = [self._leaf_seconds[each] for each in replicas if each in self._leaf_seconds]
@@ -90,7 +113,8 @@ class Router:
 
     def _close(self, step: int) -> list[tuple[int, Given | Closed]]:
         taken = {x: count for each in self._shares.pop(step) for x, count in each.taken.items()}
-        for replica in self._leaf_seconds:
+        self._averaged = {replica: leaves / 2 for replica, leaves in self._averaged.items()}
+        for replica in self._leaf_seconds.keys() & taken.keys():
             if not taken[replica]:
                 self._leaf_seconds[replica] *= FORGETTING
         return [(replica, Closed(step, count)) for replica, count in taken.items()]

@@ -47,6 +47,7 @@ _GFLOPS = {"fp32": 60.0, "bf16": 60.0, "int8": 75.0, "int8-full": 80.0}
 _GFLOPS_WITH_BF16_INSTRUCTIONS = {"fp32": 60.0, "bf16": 100.0, "int8": 125.0, "int8-full": 140.0}
 _MOST_RANKS = 16_384
 _MANY_HOSTS = 8
+_FIRST_STEP = 3  # times a calm one, at most: it measures quanta, and fills any stages
 _DAY = 86_400
 _COPY_BYTES_A_SECOND = 5e9  # a host's ranks together, taking a snapshot
 _RESTART_SECONDS = 2.0  # forming a generation and forking its ranks
@@ -138,6 +139,7 @@ class Plan(Struct, frozen=True):
     `stored_bytes` is the most that the store will hold. `epochs` are those of each source of a
     mixture, or of all the "data". `advice` names keys of the spec that may be worth a try.
     `increment_bytes` are saved for each step, between the full checkpoints.
+    `needed_watchdog` is given if a first step may outlast the job's `cluster.watchdog`.
     """
 
     parameters: int
@@ -157,6 +159,7 @@ class Plan(Struct, frozen=True):
     epochs: dict[str, float]
     advice: str | None
     increment_bytes: int = 0
+    needed_watchdog: int | None = None
 
 
 def plan(
@@ -216,6 +219,7 @@ def plan(
     # A chain stays until the next one's base is committed, so the store may hold two.
     in_chains = min(2 * saving[min(saving)].interval / now.step_seconds, spec.train.steps)
     later_saves = _most_checkpoints(spec, settings) - 1
+    first_step = math.ceil(_FIRST_STEP * now.step_seconds)
     return Plan(
         sum(info.real_size for info in spec.graph.parameters),
         spec.train.batch,
@@ -233,6 +237,7 @@ def plan(
         spec.epochs(job.data),
         _advice(spec, hosts),
         sums,
+        first_step if first_step > settings.cluster.watchdog else None,
     )
 
 

@@ -5,7 +5,6 @@ halves its activations wait in a slot, while the replica runs other leaves.
 """
 
 from functools import partial
-from statistics import fmean
 
 from xxhash import xxh3_64_intdigest
 
@@ -27,7 +26,7 @@ class StagedCompute(IntegerCompute):
         self._paths = Paths(self._spec, self._layout, stage, self._mesh, self._kept.missing)
         self._fixed = FixedPaths(self._spec.graph, self._layout, stage, self._mesh)
         self._seconds = {"forward": 0.0, "backward": 0.0}  # of the last such pass, without waits
-        self._unreported: list[float] = []  # leaves' seconds, until rank 0 has been told
+        self._unreported = 0.0  # the last leaf's seconds, until rank 0 has been told
         self._received: dict[int, int] = {}  # by slot, the hash of its forward pass's inputs
 
     def allow(self, step: int) -> None:
@@ -74,20 +73,20 @@ class StagedCompute(IntegerCompute):
                 inputs = xxh3_64_intdigest(received, self._received[each.slot])
                 results.append(self._backward(program, step, each.leaf, is_last, crossing, inputs))
             self._note_time(each, clock.seconds() - began)
-        if self._memory.stage.number and self._unreported:
-            self._paths.report(step, self._take_pace())
+            if self._memory.stage.number and self._unreported:
+                self._paths.report(step, self._take_pace())
         return results
 
     def _note_time(self, each: Pass, seconds: float) -> None:
         # The first leaf also touches memory, and says little of the next.
         if each.kind == "backward" and self._seconds["backward"]:
-            self._unreported.append(self._seconds["forward"] + seconds)
+            self._unreported = self._seconds["forward"] + seconds
         self._seconds[each.kind] = seconds
 
     def _take_pace(self) -> float:
-        """The mean of the leaves' seconds that rank 0 hasn't heard of, or zero."""
-        times, self._unreported = self._unreported, []
-        return fmean(times) if times else 0.0
+        """The last leaf's seconds, or zero if rank 0 has heard of them."""
+        seconds, self._unreported = self._unreported, 0.0
+        return seconds
 
     def _claim(self, step: int, beginning: Pass | None) -> None:
         busy = self._paths.open_leaves * self._seconds["backward"]
