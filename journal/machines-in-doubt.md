@@ -86,3 +86,13 @@ A seed fixes a storm's faults, but not their timing. Seed 10107 was run twice mo
 In the second, a kept leaf differed and left no host out, and two rechecks named the machine. After the next readmit, the layout gave ranks to only it and one other host, and its rechecks were not finite in their first step, before any spot check.
 The failure policy left it out twice, and it had trained for 14 s when time ran out. So no reader passed a wrong step, but naming is still open. Two things would help: a layout that gives ranks to three hosts while one is in doubt,
 and comparing each host's own part of a step between two redos, which would need no spot check.
+
+Two other seeds of `--wrong` followed.
+
+| Storm | Result |
+|---|---|
+| 10106, `spot` | No broken promise. |
+| 10108, `late` | **It failed**, with no wrong step left. The third redo's order of hosts gave ranks to only two, so the job ended with code 4 and named nobody. A host that was cut off just then went on waiting, and the storm waited for it to end. |
+| 10108, once hosts try other orders before they give up | Both rounds ended, with 11 voids. **One finding**: `verify` gave 2 with no new evidence, after a rewind to before an old void. |
+
+That last one is the accident of the first record again. `open_voids` takes a void for open whenever the run's step is not past it. The log would have to record that a void's recheck is done. It is a known issue.

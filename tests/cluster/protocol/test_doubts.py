@@ -3,7 +3,7 @@
 import pytest
 
 from samebits.config import Checkpoints
-from samebits.errors import NonFinite
+from samebits.errors import Diverged, NonFinite
 from samebits.store import Rewound, RunLog
 from samebits.store.unproven import why_unproven
 from tests.cluster.protocol.test_after_a_void import kill_all
@@ -162,3 +162,23 @@ def test_a_barred_machines_cleared_steps_are_unproven_until_another_has_rechecke
     world.launch(2, joining=True)
     world.run(4 * TIMEOUT)
     assert passes(world) and not world.promises.wrong_steps
+
+
+@pytest.mark.parametrize("can_use_three", [True, False])
+def test_hosts_try_other_orders_for_a_third_judge_before_the_job_ends(can_use_three):
+    def place(hosts, resizing):
+        has_three = can_use_three and len(world.promises.generations) == known + 4
+        return {}, (1, 1, int(has_three))[: len(hosts)]
+
+    def err_in_the_first_place(ranks, step):
+        if ranks.index == 0:
+            ranks.blocks = {id: x ^ ranks.plan.generation for id, x in ranks.blocks.items()}
+            ranks.erred[step] = 0
+
+    world, _ = stopped_by_a_bar()
+    world.place, world.sabotage = place, err_in_the_first_place
+    known, hosts = len(world.promises.generations), world.launch(3, joining=True)
+    world.wrong |= {host.address: None for host in hosts}
+    world.excuses.add(Diverged)
+    assert world.run(10 * TIMEOUT, lambda: world.promises.faults[1:] or hosts[0].result)
+    assert world.promises.faults[1:] if can_use_three else "several results" in hosts[0].result.text

@@ -129,10 +129,18 @@ class Referee:
         can_name = self._can_name_a_host(plan)
         return RecheckTracker(plan, history, now, recheck, self._log.state, judge, can_name)
 
-    def _can_name_a_host(self, plan: m.GenerationPlan) -> bool:
+    def _has_spot_checks(self, plan: m.GenerationPlan) -> bool:
         checks = self._context.setup.settings.cluster.spot_checks
-        has_kernels = plan.layout.get("isa") != ORACLE
-        return bool(checks) and has_kernels and len(plan.workers) >= wrong_hosts.JUDGES
+        return bool(checks) and plan.layout.get("isa") != ORACLE
+
+    def _can_name_a_host(self, plan: m.GenerationPlan) -> bool:
+        return self._has_spot_checks(plan) and len(plan.workers) >= wrong_hosts.JUDGES
+
+    def _may_get_a_third_judge(self, plan: m.GenerationPlan, dispute: Dispute) -> bool:
+        """Whether hosts with several results have an order left that may give three some ranks."""
+        has_idle_judges = len(plan.workers) < wrong_hosts.JUDGES <= len(plan.hosts)
+        has_turns = 0 < dispute.flips - search.MOST_FLIPS <= wrong_hosts.JUDGES
+        return has_idle_judges and has_turns and self._has_spot_checks(plan)
 
     def give_up(self, recheck: search.Recheck, reason: str) -> None:
         entry, text = recheck.given_up(reason, self._log.state)
@@ -197,6 +205,9 @@ class Referee:
         redo = _redo_by(plan, step, difference)
         ruling = search.judge(state, agreed, redo, can_call, self._last_redo.get(agreed))
         self._last_redo = {agreed: redo}
+        dispute = ruling.entry.disputed if ruling.entry else None
+        if dispute and self._may_get_a_third_judge(plan, dispute):
+            return search.Ruling(ruling.entry)
         return ruling
 
     def _act_on(self, ruling: search.Ruling) -> None:
