@@ -104,14 +104,14 @@ INLINE int activate_rows(const Job *job, long kind, int backward, int half) {
             }
             UNROLLED(j, TOGETHER) e[j] = exponent(load(IN(x)), kind);
             if (kind != RELU) exp_together(e, EXP_FLOOR);
-            UNROLLED(j, TOGETHER) {
-                Activated y = activate(load(IN(x)), e[j], kind);
-                Floats u = up.at ? load(IN(up)) : splat(1);
-                Floats g = backward ? load(IN(dy)) : u;
-                if (out.at) store(IN(out), y.value * u);
-                if (backward) store(IN(dx), g * u * y.slope);
-                if (backward && dup.at) store(IN(dup), g * y.value);
-            }
+            Activated y[TOGETHER]; // all before any store, so that their divisions overlap
+            Floats u[TOGETHER], g[TOGETHER];
+            UNROLLED(j, TOGETHER) y[j] = activate(load(IN(x)), e[j], kind);
+            UNROLLED(j, TOGETHER) u[j] = up.at ? load(IN(up)) : splat(1);
+            if (backward) UNROLLED(j, TOGETHER) g[j] = load(IN(dy));
+            if (out.at) UNROLLED(j, TOGETHER) store(IN(out), y[j].value * u[j]);
+            if (backward) UNROLLED(j, TOGETHER) store(IN(dx), g[j] * u[j] * y[j].slope);
+            if (backward && dup.at) UNROLLED(j, TOGETHER) store(IN(dup), g[j] * y[j].value);
         }
     }
     return 0;
