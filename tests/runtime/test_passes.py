@@ -143,3 +143,11 @@ def test_a_mixed_precision_is_just_another_value(part, monkeypatch):
     unmixed = outcome(1, ALL)
     monkeypatch.setitem(PRECISIONS, "bf16", replace(PRECISIONS["bf16"], **{part: Format.FP32}))
     assert outcome(4, ALL) == outcome(1, ALL) == outcome(1, NONE) != unmixed
+
+
+@pytest.mark.parametrize("precision", PRECISIONS)
+def test_an_activations_backward_call_also_recomputes_its_result(precision):
+    graph = harness.trace(MODELS["llama"](), TOKENS, precision=precision)
+    lowered = program._for_training(graph, 4, GroupRank.of(Alone()), recompute=0)
+    functions = [each.function for each in scheduling.schedule(lowered.b).calls]
+    assert functions.count(kernels.activation) == functions.count(kernels.activation_backward) == 2

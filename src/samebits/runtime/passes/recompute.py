@@ -34,6 +34,10 @@ def cheap_results(calls: Sequence[Call]) -> list[Call]:
             call = call.mapped(lambda x: x._replace(buffer=recomputed.get(x.buffer, x.buffer)))
         elif call.function is kernels.activation_backward and not call.divisible:
             at = activations.pop(call.args[2:5], None)
+            last = result[-1]
+            rounds = last.rounding and not last.divisible
+            if at is not None and rounds and not _writes(result[at:], last.args[1]):
+                early[at - 1].append(result.pop())  # The gradient can be rounded that early.
             if at is not None and not _writes(result[at:], call.args[1]):
                 # Its gradient is ready by then, and this kernel gives the forward result too.
                 result[at] = replace(call, options={"out": result[at].args[0]})
