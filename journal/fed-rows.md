@@ -53,3 +53,11 @@ It had the same digests and rows, and replayed from its store in 150 s.
 
 One host samples while the others wait. Spot checks don't cover sampling. Every rank reads the whole batch from the store.
 Files of uncommitted or voided steps are never deleted.
+
+## Used by someone else, under faults
+
+Six runs on three hosts had rewards that never repeat, two each with the tree, integer sums and the delay. Each met, in a random order, two hosts that compute wrongly, two rewinds with a new reward,
+two kills during a backup, a restore, and an older log with `recover`. After each, no surviving step had other rows or another digest, none after a rewind had the old reward, and every step's stored
+log-probabilities were the trainer's. All backups verified, and each run and its last backup replayed. The wrong cores were in ranks, not in feeders.
+
+On four busy cores, steps 2 to 8 of examples/grpo.py took 4.98 s on average. Sampling on a loaded model took 2.28, and a step on arrays 2.67, so the ratio is 1.01. That is one run of each.

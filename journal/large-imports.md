@@ -59,3 +59,8 @@ A host that joined the 1B run with its config, after the folder was deleted, beg
 - A parameter that is all zeros is made random for the check, in memory. So are all parameters if a pass changes one of the module's attributes. Neither happened in these folders.
 - A model with a table of positions, or with the user's own code, is checked on whole rows.
 - The run's copy is float32 even where bfloat16 would be exact.
+
+## The copy under faults
+
+An import of 285M parameters had its first copier killed, three of the written pieces damaged, and its second copier paused until a third had nearly finished.
+A backup of that run resumed at another size without the folder, and equalled the reference. The kill left hidden temporary files in `weights/`, which were still there when the job ended.

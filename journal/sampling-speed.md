@@ -58,3 +58,47 @@ A linear way would have to prove from Jinja's syntax tree that the loop over mes
 
 Of 2.3 s, 1.3 go to the process that imports transformers, 0.35 to finding the files, and 0.4 to comparing and applying JSON. Without garbage collection that process took 1.72 s
 (1.36-1.89) against 2.03 (1.68-2.11), in five runs. The rest needs its answer kept on disk. I left that, since the key must cover every file that transformers may read.
+
+## A second round
+
+These ran on four Zen 4 cores, with a load of 40 to 100 on the machine's 32. [The benchmarks](../docs/benchmarks.md#generation) have the new times of
+`experiments/command_times.py`. Old and new code gave the same output in each case. The worst gap was a chat's turns.
+
+### Only the end of each prompt
+
+An answer's start depends only on its prompt from the last mark on. `data/template_ends.py` finds the loops whose iterations can't affect anything later, and makes those
+skip all but their last two. If that end lacks the mark, the whole prompt is rendered as before. Eight chats of 1,000 exchanges went from 57.6 to 6.3 s, of which 2 s are the tokenizer's gain.
+
+- A loop that sets a `namespace` is left whole. Each tool call, and each thought that the template drops, still takes a rendering. Marking all calls at once would be linear,
+  but I couldn't prove that it finds the same places.
+- A slice of the messages and a NumPy pass over the marks remain for each answer. They are quadratic too, with a far smaller constant.
+- One thing can differ. A template that raises in a skipped iteration of a prompt, and not for the whole chat, is no longer refused.
+
+### The tokenizer's answer on disk
+
+The key has every file beside `tokenizer.json`, the sizes and times of all files of transformers and tokenizers, every package's version, and their variables. Computing it takes 0.05 s.
+Preparing one line went from 3.5 to 1.4 s, a first token from `load` from 5.9 to 3.5, and from the command from 7.8 to 6.3.
+
+The command is slower than `load` since the tokenizer's and tqdm's threads forbid a fork. So it starts a second interpreter, which builds the tokenizer again, and gets the weights through a socket. That is the next gap.
+
+### A token
+
+One core reads 24 to 26 GB/s here, and the thin product 15 to 22. Four threads got 25 to 33 of 52 GB/s in row-parallel layers, where each reads a strip of every row, and 19 in the
+smallest matrices. Python's own calls took about 2.5 ms of a token's 13.
+
+| Change | By itself | Kept |
+|---|---|---|
+| Threads keep groups of heads whole unless half would idle. Four threads had each read up to two of the three groups | at 4,096 tokens, 17.2 to 13.8 ms, together with the strips below | yes |
+| A draw sums groups of 512 weights, and one sequence writes its keys through a slice | 9.8 against 10.1 ms, and at 4,096 tokens 16.7 against 15.3: within the noise | yes |
+| Asking for contiguous lines in the order of their addresses | 15.1 to 15.9 GB/s at a depth of 2,048, but 20.5 to 18.4 at 576 | no |
+| Pairing two rows of bfloat16 with one load each | 14.9 to 18.8 GB/s at a width of 2,048, but 22.2 to 19.3 at 576, and attention lost 9 to 16% | no |
+| Strips of at least 512 columns for a thread's step | 9.2 against 9.4 ms | no |
+| Prefetching to the first level | about half the speed | no |
+| Prefetching up to four times as far | nothing | no |
+
+`experiments/thin_prefetch_in_order.patch` has the third to the fifth. The pairing may be worth another try on a large model.
+`experiments/thin_kernel_times.py` gave the GB/s. Use it with one thread, since each build has its own spinning pool.
+
+In the end a short prompt's token took 12.0 ms (9.8-13.1) against 10.7 (8.8-11.5) before, and one after 4,096 took 13.7 (12.4-19.3) against 19.0 (17.9-22.6).
+That is 50% and 59% of the roofline, so **the goal is still missed**. My guess that the transposes are the limit was wrong: the layers without them are the slowest.
+Next, let threads take a row-parallel product's leaves in place of its columns, and join the products that share an input.

@@ -65,3 +65,8 @@ Spot checks were on in the first, but its three steps logged no passed piece, so
 - Sharing `first_quanta` showed that `inspect` measured only a batch's own leaves. So for step 1 of a batch of one leaf it reported a difference that wasn't there.
 - With Muon, each increment costs one machine a whole orthogonalization: by its FLOPs, minutes at 9B, and a chain can have 48. Name a full checkpoint's step where any will do.
 - The footprint is chosen once, from the memory that is free then.
+
+## Used by someone else
+
+Three recipes were killed, resized and amended, and then replayed from disk, with `ulimit -d` at 322 MiB and the free memory patched to 150 MiB. All were equal.
+But `reference` failed at its first save, since it copied up to 16 shards at once. A lone writer now keeps those within an eighth of the free memory.
