@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
-from statistics import median_low
+from statistics import fmean, median_low
 from typing import NamedTuple
 
 from benchmarks.spot.schedule import Life
@@ -64,7 +64,7 @@ class Account:
 
     def kept(self, steps: range) -> float:
         """Host-seconds, and never more than so many steps cost before the first change."""
-        as_at_first = len(steps) * median_low(map(self._cost, self._calm))
+        as_at_first = len(steps) * self._first_cost()
         return min(sum(self._worths(steps).values()), as_at_first)
 
     def restarts(self, steps: range) -> Iterator[str]:
@@ -81,18 +81,21 @@ class Account:
     def _cost(self, step: int) -> float:
         return self.seconds(step) * len(self.commits[step].members)
 
+    def _first_cost(self) -> float:
+        return _usual([self._cost(step) for step in self._calm])
+
     def _worths(self, steps: range) -> dict[int, float]:
-        """A step is worth the median cost of those that as many hosts took without a restart.
+        """A step is worth the usual cost of those that as many hosts took without a restart.
 
         Fewer hosts share a step better, and that must not pass for time kept. Where no such step
         was seen, the cheapest size of the fleet counts.
         """
         costs = defaultdict[int, list[float]](list)
-        for step in [*self._calm, *steps]:
+        for step in steps:
             if self.commits[step].began == self.commits[step - 1].began:
                 costs[len(self.commits[step].members)].append(self._cost(step))
-        usual = {hosts: median_low(each) for hosts, each in costs.items()}
-        cheapest = min(usual.values())
+        usual = {hosts: _usual(each) for hosts, each in costs.items()}
+        cheapest = min([*usual.values(), self._first_cost()])
         return {step: usual.get(len(self.commits[step].members), cheapest) for step in steps}
 
     def _cause(self, step: int) -> str:
@@ -106,3 +109,8 @@ class Account:
         if lost:
             return "notice"
         return "join" if after.members - before.members else "other restart"
+
+
+def _usual(costs: Sequence[float]) -> float:
+    """The median leaves out steps that a recovery slowed, but may be above the mean."""
+    return min(median_low(costs), fmean(costs))

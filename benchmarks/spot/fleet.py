@@ -50,7 +50,6 @@ class SpotFleet(ExitStack):
         names = {"AWS_ENDPOINT_URL": endpoint, "AWS_METADATA_ENDPOINT": endpoint, "NO_PROXY": ip}
         self._environment = os.environ | names
         self.log = RunLog(open_store(self.url))
-        self.callback(self.take_all)
 
     def start(self, machine: int, cpu: int) -> None:
         command = [*self._network.inside(machine), "taskset", "-c", str(cpu), self._python]
@@ -59,6 +58,7 @@ class SpotFleet(ExitStack):
             self._hosts[machine] = subprocess.Popen(
                 command, env=self._environment, stdout=output, stderr=output, process_group=0
             )
+        self.callback(_kill, self._hosts[machine])
 
     def warn(self, machine: int) -> None:
         self._warned.add(machine)
@@ -67,11 +67,7 @@ class SpotFleet(ExitStack):
     def take(self, machine: int) -> None:
         """The machine goes silent first, so that no peer sees a connection close."""
         self._network.silence(machine)
-        host = self._hosts.pop(machine)
-        if host.poll() is None:
-            with suppress(ProcessLookupError):
-                os.killpg(host.pid, signal.SIGKILL)
-        host.wait()
+        _kill(self._hosts.pop(machine))
 
     def take_all(self) -> None:
         for machine in list(self._hosts):
@@ -92,3 +88,10 @@ class SpotFleet(ExitStack):
 
     def _output(self, machine: int) -> Path:
         return self._folder / f"host{machine}.txt"
+
+
+def _kill(host: subprocess.Popen[bytes]) -> None:
+    if host.poll() is None:
+        with suppress(ProcessLookupError):
+            os.killpg(host.pid, signal.SIGKILL)
+    host.wait()

@@ -49,11 +49,11 @@ def test_every_host_second_is_put_down_to_its_cause():
     account = account_of(
         lives,
         *(generation(30, 0), step(45, 2), step(65, 3), step(85, 4)),
-        *(generation(86, 0, 2), step(100, 5), step(112, 6)),
+        *(generation(86, 0, 2), step(100, 5), step(110, 6)),
         *(generation(113, 2), step(135, 7), step(155, 8)),
     )
-    losses = {"silent loss": 30, "waiting to join": 15, "join": 10, "slower steps": 4}
-    losses |= {"notice": 26, "left early": 15}
+    losses = {"silent loss": 30, "waiting to join": 15, "join": 10, "slower steps": 0}
+    losses |= {"notice": 30, "left early": 15}
     assert account.host_seconds(range(3, 9)) == {"kept": 120} | losses
     assert account.kept(range(3, 9)) == 120
 
@@ -63,3 +63,9 @@ def test_steps_that_get_cheaper_or_dearer_add_nothing_to_the_time_kept(alone, wo
     lives = [Life(0, -math.inf), Life(1, -math.inf, 25, 25)]
     account = account_of(lives, generation(30, 0), step(60, 3), step(60 + alone, 4))
     assert account.kept(range(3, 5)) == 2 * worth
+
+
+@pytest.mark.parametrize(("ends", "lost"), [((29, 38, 50), 6), ((29, 38, 41), 0)])
+def test_slow_steps_are_a_loss_and_quick_ones_no_gain(ends, lost):
+    account = account_of([Life(0, -math.inf)] * 2, *map(step, ends, (3, 4, 5)))
+    assert account.host_seconds(range(3, 6))["slower steps"] == lost
