@@ -58,5 +58,5 @@ The leader can't see a machine that is still starting, or one that has left but 
 
 ## Not done
 
-A very slow host still holds up each step by its last leaf, and a small one's arrival costs a restart. The times in clouds' notices aren't read.
+Joiners [wait for the step's end again](spot-fleet.md). The times in clouds' notices aren't read.
 An increment that takes longer to write than the notice lasts still costs its step.

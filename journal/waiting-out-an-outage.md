@@ -20,7 +20,9 @@ When every host has lost the store, none of them helps.
 The try is a write, since a bucket that is full, or whose keys have lost a right, still answers reads. Ranks hear of an outage as a count that grows, not a flag: a request that was swallowed may fail just after the flag has gone.
 For the same reason a host is excused for one more time-out after a long outage. Otherwise a member whose try happened to be answered first would depose the leader.
 
-It applies only to buckets. A directory that is full, read-only or deleted needs a person, and a mount that hangs was already waited for, up to the watchdog.
+At first it applied only to buckets. But a soft NFS mount answers an outage with errors, which ended every host in 45 s, and a hard one hangs, which met the watchdog at just ten minutes.
+So it now applies to directories too, and the watchdog stands still while the lease hangs. Only a full directory still ends the job. Failed shards free their space again, so small writes would work now and then, and the wait would come and go.
+The price is that a job whose directory is deleted or unmounted for good may say that it waits, for 15 minutes. It was tested with errors and hangs planted in the directory's calls, and not on real NFS.
 The 15 minutes are a constant. Nobody has asked for another value, and every setting is one more thing that hosts must agree on.
 
 A read of a shard had the plain time-out, so a store that queued a recovery's reads counted as down. It now gets what uploads had: after each time-out, a small request checks that the store is there.

@@ -46,6 +46,36 @@ With four real hosts of release 0.4.0, the new ones took over at the third repla
 It looked over all hosts at each message, and each host sends several a second. While ranks train, it now does so after news, and otherwise 20 times a second.
 In the simulator, a wake-up with no news went from 2.4 ms to 0.005 with 1,024 hosts, and their start from 23 s of CPU to 5.
 
+## A small joiner's restart
+
+The leader now chooses the layout with the joiners before it stops for them, if all of them are small. If none would get ranks, they wait for a restart that has another cause.
+
+## A very slow host
+
+I expected the last leaf to be the trouble, and first meant to mend the dispatcher. But a slow host also owns a part of the state, and its update holds up every step however few leaves it takes.
+A leaf can't be given to a second host either, since its terms are already in the first one's sums.
+
+So the leader keeps an account for each host under half the median speed: how much longer it computed than the others, plus how much later it reported the step, less what its rows saved. No new message was needed.
+A fixed limit on speed would have thrown out a small machine that still helps a job of three.
+
+Four real hosts trained a model of 5M parameters, and one shared its core with 30 busy loops. Steps took 1.9 to 2.8 s. After 16 steps and 48 s it was left out, and they took 0.9 to 1.6 s.
+A host at just over half speed, one with only a slow link, and any host of a pipeline are not caught.
+
+## A leaver and a held-out pass, without saved sums
+
+A scored step is logged only with its scores, so a save of it can't be committed before the pass ends. The leader now orders a save of the step before, if the last pass took over 15 s.
+A leaver then halts the job as it does with sums, and one step is computed again. With `checkpoint.every` or `checkpoint.seconds` no save is added, and the leaver waits as before.
+
+## Authors
+
+Each generation's entry named every machine that the run had had: by calculation 9,000 ranges and 350 KB after two weeks of a change every four minutes, and again in each step's `run.json`.
+
+| Option | Why not, or why |
+|---|---|
+| Forget old names | A step with no name counts as any suspect's. One bad newcomer would then have the job recheck every old leaver's last steps. |
+| Log only the new ranges, and fold them | The state is written far more often than a generation's entry, and would still grow. |
+| **Old names in a Bloom filter** | Chosen. A false match costs only a longer recheck. A dispute about a step that old no longer puts its absent authors in doubt. |
+
 ## Not done
 
-A leaver still waits for a held-out pass. A silent or flapping host is noticed no sooner. `Begin` and `Stepped` still grow with the square of the hosts.
+`Begin` and `Stepped` still grow with the square of the hosts. The state's `elections` grow by a number for each generation.
