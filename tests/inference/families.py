@@ -11,7 +11,7 @@ from tests.nn import harness, hybrid
 
 LENGTH, VOCAB = 150, hybrid.VOCAB
 CASES = [(kind, x) for kind in ("window", "experts", "hybrid") for x in ("fp32", "bf16", "int8")]
-CASES.append(("import", "bf16"))
+CASES += [("import", "bf16"), ("import", "int8-full"), ("hybrid", "int8-full")]
 
 
 def _model(kind):

@@ -42,7 +42,15 @@ class Comparing(nn.Module):
 
 
 @pytest.mark.parametrize(
-    ("precision", "gathers"), [("fp32", False), ("fp32", True), ("bf16", False), ("int8", False)]
+    ("precision", "gathers"),
+    [
+        ("fp32", False),
+        ("fp32", True),
+        ("bf16", False),
+        ("int8", False),
+        ("int8-full", False),
+        ("int8-full", True),
+    ],
 )
 def test_a_training_step_computes_the_same_bits(tmp_path, precision, gathers):
     def job(tokens, log_probs, steps):

@@ -36,7 +36,7 @@ def logits(network):
     return network(needs.module("torch").tensor([PROMPT])).logits[0].detach().numpy()
 
 
-@pytest.mark.parametrize("precision", ["fp32", "bf16", "int8"])
+@pytest.mark.parametrize("precision", ["fp32", "bf16", "int8", "int8-full"])
 def test_every_layout_equals_the_reference(tmp_path, precision):
     path = config(tmp_path, lora='dropout = 0.1\ntrain = ["norm"]', precision=precision)
     samebits.train_reference(path, tmp_path / "reference")

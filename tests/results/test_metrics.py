@@ -60,7 +60,7 @@ def steps_of(reference):
     return [record.metrics for record in records], reference.evaluate(reference.job.data, 2)
 
 
-@pytest.mark.parametrize("precision", ["fp32", "bf16", "int8"])
+@pytest.mark.parametrize("precision", ["fp32", "bf16", "int8", "int8-full"])
 def test_reporting_changes_no_training_bit(precision):
     loud, silent = (Reference(job(r, precision=precision)) for r in (nn.metric, lambda *_: None))
     for _ in range(3):
