@@ -46,10 +46,10 @@ def used_by(pids):
 
 def main():
     job = load(sys.argv[1], sys.argv[3:])[0]
-    job.seal()
-    job.weights = None  # The ranks would get a copy of all of them.
     hosts = [HostShape(8, 8, int(30.6 * GIB))] * 64
     chosen = choose_layout(job.spec, hosts, LayoutWishes(link_gbit=2.4))
+    job.weights = None  # The ranks would get a copy of all of them.
+    print(chosen.describe(), flush=True)
     for number in map(int, sys.argv[2].split(",")):
         first = chosen.stages[number].hosts[0]
         swap = {0: first, first: 0}
@@ -63,6 +63,9 @@ def main():
             times = pool.submit(time_passes, job, costs.layout, 0)
             while not times.done():
                 peak = tuple(map(max, peak, used_by(family(os.getpid())[1:])))
+                if sum(peak) > 28 * GIB:
+                    print(f"Over 28 GiB: {peak}", flush=True)
+                    os._exit(1)  # and each process dies with its parent
                 time.sleep(0.3)
         parts = planned.weights / 2, planned.gradients, planned.activations, planned.processes
         (seconds,), shares = times.result(), _shares_of_a_leaf(costs, stage)

@@ -7,10 +7,12 @@ from hypothesis import given
 
 from samebits.errors import Refused
 from samebits.graph.blocks import blocks_of
+from samebits.job import load
 from samebits.zero import buckets as bucketing
 from samebits.zero.buckets import Buckets
 from samebits.zero.partition import Partition, check_owners, relay_for
 from samebits.zero.tree.space import RING_BUCKETS, GradientSpace
+from tests.jobs import ROOT
 from tests.layout.test_assignment import layouts
 from tests.training.harness import job_of, layout_of, llama
 
@@ -101,3 +103,9 @@ def test_with_many_hosts_only_the_first_and_last_buckets_are_small():
     sizes = [size for at in range(len(space.buckets)) if (size := space.size_of(at))]
     assert len(sizes) < 25
     assert max(sizes[0], sizes[-1]) < sum(sizes) / 40 and max(sizes) < sum(sizes) / 14
+
+
+def test_a_rank_sends_about_as_many_frames_of_integer_sums_on_256_hosts_as_on_64():
+    graph = load(ROOT / "benchmarks/targets/small_hosts.toml")[0].graph
+    few, many = (x * len(Buckets(graph, layout_of([1] * x, 1, 1)).buckets) for x in (64, 256))
+    assert 2 * 256 < many < 2 * few

@@ -19,6 +19,9 @@ FRAME_ELEMENTS = 1 << 18
 FEWEST_BUCKETS = 16
 # Integer sums have far fewer bytes, so fewer buckets give frames as large, and a tail as short.
 INTEGER_BUCKETS = 12
+# On very many hosts, they grow until a rank sends only so many frames of sums in a step, or until a
+# frame has so many elements. See journal/many-small-hosts.md.
+MOST_FRAMES, LARGE_FRAME_ELEMENTS = 1024, 1 << 17
 # Between hosts those are sized for one of these counts, so that few resizes change them.
 FEW_OWNERS, MANY_OWNERS = 8, 128
 # Between hosts it is cut up to this much finer, while a micro-batch has these FLOP a message.
@@ -75,7 +78,9 @@ class Buckets:
             sizes = [math.prod(self.shapes[use]) for use in uses]
             if not one_host:  # Other buckets would give most blocks other owners.
                 target = elements * (FEW_OWNERS if replicas <= 8 * FEW_OWNERS else MANY_OWNERS)
-            target = max(target, sum(sizes) // INTEGER_BUCKETS)
+            for_few_frames = sum(sizes) * len(stage.hosts) // MOST_FRAMES
+            least = min(for_few_frames, LARGE_FRAME_ELEMENTS * replicas)
+            target = max(target, least, sum(sizes) // INTEGER_BUCKETS)
             return _group(sizes, target, target, uses.start)
         most = min(FRAME_ELEMENTS * replicas, total // FEWEST_BUCKETS)
         return _group(dense, target, target if one_host else max(target, most))
