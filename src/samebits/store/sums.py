@@ -19,7 +19,7 @@ from msgspec import Struct
 from samebits.arithmetic import _native
 from samebits.arithmetic.floats import Array
 from samebits.errors import Damaged
-from samebits.graph.blocks import Block
+from samebits.graph.blocks import BLOCK_ELEMENTS, Block
 from samebits.optim import quanta
 from samebits.optim.optimizer import Decision, Floats
 from samebits.spec import Spec
@@ -29,7 +29,9 @@ from samebits.store.shards import Blocks, read_shard
 from samebits.system import pages
 
 DECISIONS, SPEC = 2**40, 2**40 + 1  # the ids of those two blocks
-RUN_BLOCKS = 64  # A reader in another layout takes whole runs, and a manifest has a line for each.
+# A reader in another layout takes whole runs, and a manifest has a line for each. So a run is about
+# this part of the model, within so many blocks.
+RUN_SHARE, MOST_RUN_BLOCKS = 1 / 512, 64
 CODE_SLACK = bytes(48)  # as in job.h: the decoder reads past the last byte that it needs
 
 
@@ -54,6 +56,8 @@ class SumsRecorder:
 
     def __init__(self, spec: Spec, describes: bool) -> None:
         self._describes = describes
+        values = sum(math.prod(info.shape) for info in spec.graph.parameters if info.trainable)
+        self._run_blocks = min(max(int(RUN_SHARE * values / BLOCK_ELEMENTS), 1), MOST_RUN_BLOCKS)
         self._spec_hash = _hash_of(spec) if describes else ""
         self._spec = zlib.compress(spec.encode()) if describes else b""
         self._room = np.empty(0, np.uint8)
@@ -64,8 +68,8 @@ class SumsRecorder:
     def add_sums(self, blocks: Sequence[Block], sums: Array) -> None:
         """`sums` are the whole batch's, for these consecutive blocks of one parameter."""
         first = blocks[0].start
-        for at in range(0, len(blocks), RUN_BLOCKS):
-            run = blocks[at : at + RUN_BLOCKS]
+        for at in range(0, len(blocks), self._run_blocks):
+            run = blocks[at : at + self._run_blocks]
             values = sums[run[0].start - first : run[-1].stop - first].reshape(-1)
             if len(self._room) < most_code_bytes(len(values)):
                 self._room = np.empty(most_code_bytes(len(values)), np.uint8)
