@@ -116,20 +116,20 @@ def test_a_loss_during_muons_long_part_leaves_the_others_their_state_and_weights
     run.stop()
 
 
-def test_a_fifth_host_owns_nothing_until_an_owner_is_lost(run):
-    run.overrides = (*DELAYED, *LARGER, "layout.tp=1")
+def test_an_eighth_host_owns_nothing_until_an_owner_is_lost(run):
+    run.overrides = (*DELAYED, "layout.tp=1")
     settings = SUMS | {"checkpoint__seconds": 1}
-    launchers = [run.join(1, **settings) for _ in range(4)]
-    seats = run.goes_on(4).current.layout["seats"]
+    launchers = [run.join(1, **settings) for _ in range(7)]
+    seats = run.goes_on(7).current.layout["seats"]
     run.join(1, **settings)
-    state = run.goes_on(5)
+    state = run.goes_on(8)
     assert state.current.layout["seats"] == [*seats, NO_SEAT]
     *_, loading = (entry.loading for entry in run.entries(Steps) if entry.loading)
     assert not loading.peers.nbytes + loading.store.nbytes
     run.wait(lambda: run.state.full_checkpoints[-1].generation == state.generation, "a full save")
     launchers[1].terminate()
     launchers[1].ends_with(75)
-    assert NO_SEAT not in run.goes_on(4).current.layout["seats"]
+    assert NO_SEAT not in run.goes_on(7).current.layout["seats"]
     run.stop()
     verified(run.url)
 

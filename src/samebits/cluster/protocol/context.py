@@ -75,6 +75,7 @@ class Setup(Struct, frozen=True):
     unamended: Settings | None = None  # if amendments have changed `settings`
     remote: bool = False
     fed: bool = False
+    has_delay: bool = False
     has_held_out: bool = False
 
     @property

@@ -19,7 +19,7 @@ from samebits.store.entries import Checkpoint, Generation, Host, Quarantined, Ru
 from samebits.store.retention import in_force, retention_for, streaks_after
 from samebits.store.unproven import with_authors
 
-MOST_UNSEATED = 0.2  # of the working hosts. The others do their part of each update.
+MOST_UNSEATED = 1 / 8  # of the working hosts. The others' links carry that much more.
 
 
 class Placement(NamedTuple):
@@ -47,7 +47,8 @@ def choose(
             has_chain = (
                 bool(setup.full_bytes and state.latest) and setup.settings.checkpoint.saves_sums
             )
-            if resize and has_chain and (unmoved := _with_same_owners(placed, resize)):
+            is_useful = has_chain and setup.has_delay  # which hides the owners' extra work
+            if resize and is_useful and (unmoved := _with_same_owners(placed, resize)):
                 return unmoved
             return _seated(placed, resize)
         except (Refused, Diverged) as error:
