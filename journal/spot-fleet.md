@@ -1,0 +1,61 @@
+# The time kept on a spot fleet
+
+## The problem
+
+The goal is 90%, with a change of hosts every four minutes. `benchmarks.spot` had [run once](computing-during-the-load.md#all-of-it-together-on-the-spot-benchmark), and printed 92.6%.
+But 7.1 points of that came from steps that were cheaper through the changes than in the calm stretch.
+
+## A figure that can't flatter
+
+A step was worth the calm stretch's mean host-seconds. Three things make later steps cheaper: fewer hosts share a step better, a young run saves in full more often, and the machine's speed drifts.
+
+| Rule | Result |
+|---|---|
+| A step is worth the median of undisturbed steps on as many hosts. The sum may not exceed that at the calm stretch's median. | One run still showed -3.5% for "slower steps". Its calm steps were slow, and had as many hosts as its later ones. |
+| **The same, but only steps among the changes give a size's cost, and the mean counts if it is lower** | Chosen. No run of steps can then be a gain. |
+
+This errs the other way. A job with no faults has slow steps too, during full saves, and would keep only 97 to 99% by this rule.
+
+A step's cost is now all host-seconds since the commit before it. The old phases, such as "cut steps", had become meaningless, since finished leaves outlive a generation.
+`--speed` was deleted: it shrank the batch, and so measured another job. A fleet of 12 may now lose six hosts, where four was the most.
+
+## The first quiet runs
+
+These had the source of aa1caa9d and the first rule above. Each had two changes, as a run could take only 15 minutes, and release 0.4.0 ran beside it on the other 16 cores.
+The line was `python -m benchmarks.spot --seed N --changes 2 --calm 8 --batch 176`. A leaf took 5 s there, so a host had only two in a step.
+
+| Seed | Changes, from 12 hosts | Kept | Joins | Notices | Left early | Silent | Slower steps | `status` | 0.4.0 |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | +1; -3 with 30 s | 91.4% | 4.0 | 1.6 | 0.8 | | 2.2 | 91.6% | 72.5% |
+| 2 | +2; -6 with 120 s | 75.0% | 5.5 | 8.2 | 10.2 | | 1.1 | 87.4% | 64.2% |
+| 3 | +4; -4 in silence | 96.6% | 2.1 | | | 4.8 | -3.5 | 87.6% | 72.4% |
+
+Added up by host-seconds, and without the negative rows (0.6 and 1.2 points for 0.4.0), that is **87.0%, and 69.3% for 0.4.0**.
+Calm steps averaged 16.07, 17.38 and 17.79 s, against 15.37, 17.00 and 17.47: 2.8% slower, on links that also carry the increments.
+
+## Halts in mid-step cost more than they save
+
+To see more changes, 16 hosts ran on four busy cores, with a model of 5M parameters whose leaves slept for 1.9 s. Each run had six changes.
+
+| Step | A change every | Kept | Joins | Notices | Left early | Silent | The rest | `status` |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 16 s | 148 s | 88.8% | 4.5 | 2.3 | 0.9 | 1.2 | 2.3 | 85.6% |
+| 60 s | 198 s | 85.7% | 4.2 | 5.6 | 0.9 | 0.9 | 2.6 | 76.1% |
+
+I had expected long steps to hide every load. But the leader halted for joiners in mid-step, and kept leaves then left too few passes to hide a load of 20 to 30 s.
+One such join cost 30 s on 14 hosts, to gain two hosts a few leaves. So joiners wait for the step's end again.
+
+That small model also moved 90% of its state at each change, because its buckets depended on the number of hosts. That has been mended.
+
+`status` counted the passes that ran during a load twice: as loading, and as a slow first step. It no longer does.
+
+## Leavers
+
+A host that leaves at a notice of 120 s idles for most of it. Over the benchmark's mix that is about three points, and no faster restart can win them back. These options were only worked out:
+
+| Option | Gain | Why not |
+|---|--:|---|
+| never halt in mid-step for a notice of unknown length | 0.4 points, with steps of 60 s | A kill between an update and its commit costs the step, and a whole load. |
+| work on until killed | 1.9 points | The same, for every short notice. SIGTERM would also no longer end a host. |
+
+A user who knows the notice states it in `cluster.notice`, and leavers then work on through most of it.
