@@ -1,6 +1,6 @@
 # Balancing stages and their chains
 
-**Shares here are simulated.** They are for `benchmarks/nine_billion.toml` on 64 hosts of 8 cores and 30.5 GiB. No bit changed.
+**Shares here are simulated,** but for the run in the last section. They are for `benchmarks/nine_billion.toml` on 64 hosts of 8 cores and 30.5 GiB. No bit changed.
 
 ## 1. Not every operation costs the same
 
@@ -47,3 +47,24 @@ Half as many slots again as are needed would gain about 8 points, for which thes
 
 They come from three leaves, which went through the model one after another. With stages a leaf takes as long as a whole row on one host: 33 s, or about 170 s at 8,192 tokens. Each stage also touched its memory only when the first leaf came.
 Three chains now take one leaf each, and all hosts touch their memory at once. Without stages, a third of the replicas take each leaf. One row's time remains, since no backward pass can round before it.
+
+## 4. What 64 real hosts showed
+
+One run of 192 rows had the new cuts and first quanta, but not the sorted lanes. Steps 2 to 4 took 147 s, a share of 63%, where `plan` had said 118. The stages computed for 93 to 112 s, and no host used over 28.2 GiB.
+Hosts in a stage differed by 12%. With their measured paces, the simulation gives these seconds:
+
+| A hop between stages takes | 0.11 s, as on an idle link | 0.3 s | 0.6 s |
+|---|--:|--:|--:|
+| as it ran | 135 | 142 | 149 |
+| lanes sorted | 127 | 132 | 144 |
+| and one more slot in each of the first two stages | | 125 | |
+
+So **slots were the limit.** We had counted a slot for each later stage, and none for a leaf that is on a link. No hop was timed; `plan` now takes three times an idle link's time.
+A stage now recomputes until it has a quarter more slots. Shares in eight stages, with hosts that differ by 12% and a network that takes no CPU:
+
+| Slots, over a steady pipeline's | 1 | 1.13 | **1.25** |
+|---|--:|--:|--:|
+| 192 rows of 2,048 | 77.4 | 82.4 | 83.6 |
+| 128 rows of 8,192 | 69.0 | 70.0 | 71.1 |
+
+On 16, 24 and 32 hosts it gained 1 to 4 points. But for 8,192 tokens on 64, the search then took 13 stages, at 65%. Its formula now charges 1% for each stage, and it takes eight again. None of this section's changes has run on real hosts yet.

@@ -77,6 +77,7 @@ so `plan`'s figure here is for those parts alone. That figure includes frames th
 |---|--:|---|---|---|
 | `nine_billion.toml` | 2,048 | 16.5, 17.6 | 18.6, 20.1 | 10.3, 10.9 |
 | the same | 8,192 | 16.5, 18.6 | 19.5, 22.1 | 18.2, 19.1 |
+| `targets/qwen3.5-9b.toml` | 8,192 | 17.1, 18.2 | | |
 
 A whole host with two layers at 8,192 tokens, recomputing at 0.625 with AdamW, peaked at 13.4 GiB through a save and a killed rank, where `plan` said 14.0. We ended that run before its replaced host had finished a step.
 

@@ -39,6 +39,7 @@ _WEIGHT_OF_SLOWEST = 0.8  # the rest is that of stages which are nearly as slow
 _SHARPNESS = 6  # of the change from waiting for the slowest stage to waiting for a free slot
 _IN_CHAINS = 0.9  # what a slot's time is multiplied by, between equal stages
 _CROSSING_LANES = 0.25  # and how much more between unequal ones, where leaves queue
+_COST_OF_A_STAGE = 0.01  # of a step, since a longer chain more often has a slow host
 _BUBBLE_LEFT = 0.25  # with a delay
 
 
@@ -271,6 +272,7 @@ def _step_seconds(
     by_slots = max(leaves * held[at] / (slots[at] * replicas[at]) for at in range(len(busy) - 1))
     by_slots *= _IN_CHAINS + _CROSSING_LANES * fmean(a != b for a, b in pairwise(replicas))
     flowing = math.pow(by_work**_SHARPNESS + by_slots**_SHARPNESS, 1 / _SHARPNESS)
+    flowing *= 1 + _COST_OF_A_STAGE * len(busy)
     # The first leaf's way there and back is a bubble, unless the next step fills it.
     bubble = held[0] * (1 - 1 / len(busy))
     return flowing + bubble * (_BUBBLE_LEFT if spec.train.delay else 1)

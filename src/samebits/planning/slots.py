@@ -16,6 +16,9 @@ from samebits.spec import Spec
 # A host that gets another number of slots must touch their memory anew. So a stage keeps its number
 # while that is at least this part of what would fit.
 KEPT_SLOTS = 0.8
+# Leaves also hold their slots while they cross links and queue. So a stage recomputes to get this
+# many times the slots of a steady pipeline. See journal/balancing-stages.md.
+SLOT_MARGIN = 1.25
 
 
 def slot_limits(spec: Spec, replicas: Sequence[int]) -> tuple[int, int]:
@@ -26,8 +29,8 @@ def slot_limits(spec: Spec, replicas: Sequence[int]) -> tuple[int, int]:
     if len(replicas) == 1:  # The last stage runs a leaf's two halves together.
         return 1, 1
     open_leaves = math.ceil(spec.graph.leaves / replicas[0]) * (1 + spec.train.delay)
-    needed = needed_slots(replicas)
-    return min(needed, open_leaves), min(SPARE_SLOTS * needed, open_leaves)
+    steady = needed_slots(replicas)
+    return min(round(SLOT_MARGIN * steady), open_leaves), min(SPARE_SLOTS * steady, open_leaves)
 
 
 def fitted(

@@ -24,6 +24,7 @@ DRAWS = 8  # of the hosts' speeds, for the mean step
 # Fitted on 16 hosts. Muon's products, with the update, over their arithmetic at training's rate:
 COST_OF_MUON = 2
 BUSY = 0.96  # the part of the time in which hosts with a delay have work
+COST_OF_A_HOP = 3  # between stages, over its time on an idle link. Fitted on 64 hosts.
 MOST_SIMULATED = 12  # leaves for each replica. They fill the stages, so further ones add alike.
 
 
@@ -102,7 +103,7 @@ def _in_stages(
     muon = max(products.values()) + ways
     tails = max(link.last_bucket + link.first_weights for link in costs.links) * speeds.byte
     cuts = (stage.segment.start for stage in costs.stages[1:])
-    hops = [frame_bytes(spec.graph, cut.values) * speeds.byte for cut in cuts]
+    hops = [frame_bytes(spec.graph, cut.values) * speeds.byte * COST_OF_A_HOP for cut in cuts]
     pipeline = Pipeline(paces, [stage.slots for stage in costs.stages], hops, tails + muon, delay)
 
     def simulated(count: int) -> float:
