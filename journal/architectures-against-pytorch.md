@@ -73,3 +73,24 @@ Integer sums add `encode_integers` and several passes in NumPy. Experts have man
 2. In the update, find out who asks for new pages, and hash each piece while it is in the cache. That is the largest gain for experts.
 3. Quantize the experts' weights once a step, and pack straight from the routes' rows. At the dense layers' rate and with no gathers, the pass above would be about 11% shorter.
 4. Only attention and the output layer in int8 could make experts twice as fast as PyTorch on such a core. That changes bits, so it would be a new precision.
+
+## Measured again, in int8-full
+
+These use the benchmarks' commands with `--precision int8-full`, on Zen 4 cores of a very busy machine. Each run's tokens/s in forward and backward is listed. Equal runs differed by up to a third.
+
+| Ours | Against | Cores | Ours, tokens/s | The other's | Ratio | In whole steps |
+|---|---|--:|--:|--:|--:|--:|
+| a block of 64 experts, `--rows 2` | a dense block | 4 | 1,784, 2,110 | 2,602, 2,644 | 0.74 | 0.64 |
+| the same, and all tokens choose the same 8 | a dense block | 4 | 2,017, 2,102 | 2,602, 2,644 | 0.79 | 0.68 |
+| the layer alone, `--bare --rows 2` | a dense layer | 4 | 3,517, 2,568 | 6,146, 4,687 | 0.56 | 0.42 |
+| the hybrid, rows of 32,768 | a Llama | 4 | 450 | 237 | 1.9 | 1.9 |
+| the hybrid, rows of 2,048 | PyTorch in bf16 | 1 | 175, 167 | 109, 109 | 1.6 | 1.4 |
+| 64 experts, rows of 2,048 | PyTorch in bf16 | 1 | 587, 583 | 359, 319 | 1.7 | 1.1 |
+| 256 experts, rows of 8,192 | PyTorch in bf16 | 2 | 856 | 533 | 1.6 | 1.4 |
+
+Other work began on those cores during the runs of 32,768 tokens, so that ratio is the least certain.
+
+[Integer attention](integer-attention.md) helps the Llama more than the hybrid, so I expected that ratio to fall from 1.74, and don't take 1.9 for a gain. The hybrid's run on rows of 8,192 hit my time limit.
+
+**Twice PyTorch is still missed.** In a pass of the hybrid in int8, products took 88% of the time, most of them at 340 to 375 GOP/s. The delta rule took 4% and the convolution under 1%, so neither was changed.
+With 64 experts and one row a step, the work outside the passes took 2.5 and 2.8 s, beside 3.5 for them.

@@ -59,14 +59,25 @@ in the inputs' order, so backward added their gradients in the opposite order. W
 ## A search for a third
 
 Both were found within minutes, so someone who hadn't written the rules drew random models (`tests/runtime/test_padding_in_random_models.py`). They mix dropout,
-every option of attention, experts with both kinds of balancing, flips, cumulative sums, reductions over the row and prefix masks, under ten losses. No shortened model changed a bit.
+every option of attention, experts with both kinds of balancing, flips, cumulative sums, reductions over the row and prefix masks, under ten losses. None of 1,529 shortened models changed a bit. Nor did 309 through whole workers, or 740 with weights at the limit.
 The test's 48 seeds do find the second bug when its fix is undone, and they fail when every operation is taken to read no later token.
 A preference loss, a prefix mask and rotary positions from a cumulative sum of the mask all get whole rows.
+
+## Hybrids
+
+The delta rule's state has no bound from magnitudes alone, so hybrids first got whole rows. It has one from two more facts that the graph shows. Signs show that a log-decay is at most 0 and a beta at least 0,
+and a norm with no gain gives a key's length. A token then can't stretch the state, which grows only by its value and by rounding.
+
+Qwen3.5 takes the `exp` of a weight, so its limit is only 32. The limits are now all powers of two, since powers of four would have given 16. I had no published weights to hold against that limit.
+An integer mask counts as up to 2^31, and LFM2 multiplies by it three times, so it needs a bool one.
+
+A hybrid of four layers with a stream of 1,024, in `int8-full`, on a row of 4,096 that is 90% padding: a pass took 0.71 and 0.74 CPU seconds, against 5.6 and 5.7 for the whole row, with equal gradients.
 
 ## Open
 
 - **Assigning by length.** A step still waits for the host with the longest rows. Claims go in row order, not longest first, and a claim's pace isn't corrected for length.
 - **Stages.** Before any stage shortens a pass, all stages' weights must be known to be within the limit. Owners could check what they write, and all-reduce that before
   the step is allowed. Frames would need a length. Kept leaves hash their frames, so a leaf must get the same length in every generation, even where a host reads its kept copy early.
-- **Hybrids and int8 experts.** The delta rule's state has no bound from magnitudes alone, and int8 experts really change bits. Both want the name in the spec.
+- **Experts in int8.** Leaving out their padding really changes bits, so it wants the name in the spec.
+- **Preference losses** sum over the row, and so get whole rows, though their data is mostly padding.
 - **`plan`** doesn't count the programs' memory, and nothing tells a user that a run computes whole rows.

@@ -56,6 +56,30 @@ pass, and 330 alone. The likely cause is that each expert's weights come from ma
 added. Quantizing the weights once a step, and packing straight from the routes' rows, are the next things to try. Decoding quantizes an expert's
 weights again for every token.
 
+## The cost is quantizing, not memory
+
+That guess was mostly wrong. On one Zen 4 core, with 256 rows an expert:
+
+| GOP/s, forward | 1,024 x 2,048 | 2,048 x 512 |
+|---|--:|--:|
+| weights from main memory | 284 | 297 |
+| one expert again and again | 289 | 333 |
+| weights quantized beforehand, from main memory | 351 | 379 |
+
+A weight's quantizing serves only 256 rows, and takes a quarter of the product's time. Between a third and a half of that was waiting for loads, since a block doesn't stay in the first-level cache that it was prefetched into.
+
+| Tried, on the four shapes of forward and `dx` | GOP/s |
+|---|--:|
+| before | 297, 288, 290, 280 |
+| **kept:** prefetching into the second level | 305, 306, 300, 306 |
+| that, and the next strip's rows in their order in memory | 305, 302, 300, 304 |
+| blocks of B of 192 KiB | 298, 288, 286, 283 |
+
+Widths of 768, 896 and 2,560 gained 4 to 10%. [The first level had been chosen on Zen 5](the-targets-row.md), together with another change, and I had no Zen 5 to try.
+
+Not built: quantizing the experts once a step would gain a fifth of those products, for two more bytes a parameter. A gather in C that asks four rows ahead moved 10 to 13 GB/s, where NumPy's
+moves 3 to 6 in a pass. That would save about 2% of a block, for two more kernels.
+
 ## Learning
 
 Bytes of Tiny Shakespeare, 3 layers of 128 with 2 of 16 experts, Muon, 500 steps of 4,096 tokens. Held-out loss for seeds 0, 1 and 2:
