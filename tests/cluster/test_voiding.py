@@ -3,8 +3,11 @@
 import sys
 
 import samebits
-from samebits.store import Steps
+from samebits.cluster.events import Started
+from samebits.store import Generation, Host, RunLog, Steps
 from samebits.system import machine
+from tests import jobs
+from tests.audit.test_voids import void
 from tests.cluster.real import CONFIG, agent_of, reference_digest
 from tests.processes import descendants
 
@@ -78,3 +81,14 @@ def test_an_auditors_wrong_host_accuses_no_run(run, tmp_path):
     sound = run.adopt([sys.executable, "-m", "samebits", *line])
     run.adopt([*BAD_CORE, "1", *line])
     assert "The replay's own hosts don't agree" in sound.ends_with(4)
+
+
+def test_train_waits_for_all_its_hosts_though_another_machine_is_barred(tmp_path):
+    job, events = jobs.small_job(), []
+    samebits.train_reference(job, tmp_path, until=2)
+    log = RunLog.open(tmp_path)
+    hosts = tuple(Host(f"{name}-1", 1, hostname=name) for name in "abc")
+    assert log.append(Generation(2, "a-1", hosts, log.state.latest))
+    void(log, 3, "b")
+    samebits.train(job, tmp_path, hosts=2, ranks=2, tp=2, until=3, on_event=events.append)
+    assert {len(each.hosts) for each in events if isinstance(each, Started)} == {2}

@@ -21,6 +21,7 @@ from samebits.errors import Diverged
 from samebits.results.record import StepRecord
 from samebits.results.times import Times
 from samebits.store.entries import RunState
+from samebits.store.faults import hostname_of, machine_of
 from samebits.store.spares import Spares, none_whole
 
 
@@ -101,8 +102,7 @@ class Gatherer:
             if not self._setup.joining and self._setup.expected < wrong_hosts.JUDGES:
                 self._ending.fail(m.Failure.of(Diverged(short.strip())))
                 return
-        barred = sum(host.confirmed for host in self._log.state.checks.suspects)
-        if len(pongs) < needed or (not resizing and len(pongs) + barred < self._setup.expected):
+        if len(pongs) < needed or (not resizing and len(pongs) < self._launched_and_not_barred()):
             patience = context.timeout
         elif outnumbered:
             patience = context.timeout / 3
@@ -123,6 +123,15 @@ class Gatherer:
         else:
             membership.losses.clear()
             self._place(pongs, resizing)
+
+    def _launched_and_not_barred(self) -> int:
+        """How many of the hosts that were launched with this one may take part."""
+        own, expected = self._setup.me.hostname, self._setup.expected
+        barred = {host.hostname for host in self._log.state.checks.suspects if host.confirmed}
+        parts = {hostname_of(machine_of(own), part) for part in range(expected)}
+        if own in parts:  # Under `train --hosts`, a bar on another machine keeps none away.
+            barred &= parts
+        return expected - len(barred)
 
     def _place(self, pongs: list[m.Pong], resizing: bool) -> None:
         context, state = self._context, self._log.state
