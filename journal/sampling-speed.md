@@ -73,10 +73,13 @@ skip all but their last two. If that end lacks the mark, the whole prompt is ren
   but I couldn't prove that it finds the same places.
 - A slice of the messages and a NumPy pass over the marks remain for each answer. They are quadratic too, with a far smaller constant.
 - One thing can differ. A template that raises in a skipped iteration of a prompt, and not for the whole chat, is no longer refused.
+  That stays: the prepared text is the whole chat's, which the template accepts. A second model compared 40 random chats on each of 220 published templates
+  and 16 odd ones, before and after. The text, targets and refusals were equal but for the one template written to raise so.
 
 ### The tokenizer's answer on disk
 
 The key has every file beside `tokenizer.json`, the sizes and times of all files of transformers and tokenizers, every package's version, and their variables. Computing it takes 0.05 s.
+A tokenizer among 200 data files of 60 MB took 51 s to load, though, so a folder with over 256 MiB to hash now gets no entry.
 Preparing one line went from 3.5 to 1.4 s, a first token from `load` from 5.9 to 3.5, and from the command from 7.8 to 6.3.
 
 The command is slower than `load` since the tokenizer's and tqdm's threads forbid a fork. So it starts a second interpreter, which builds the tokenizer again, and gets the weights through a socket. That is the next gap.

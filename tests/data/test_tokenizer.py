@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import samebits
-from samebits.data import auto_tokenizer
+from samebits.data import auto_tokenizer, tokenizer_cache
 from samebits.data.prepare import prepare
 from samebits.data.tokenizer import load_tokenizer
 from samebits.trained_model.model import Trained
@@ -183,6 +183,15 @@ def test_another_process_gives_the_same_answer_which_is_cached(tmp_path, monkeyp
     (entry,) = tmp_path.glob("cache/samebits/tokenizers/*")
     entry.write_bytes(entry.read_bytes().replace(b"</s>", b"</t>"))
     require_asked()
+
+
+def test_the_cache_reads_no_dataset_that_lies_beside_a_tokenizer(tmp_path, monkeypatch):
+    for shard in range(5):
+        with open(tmp_path / f"{shard}.parquet", "wb") as file:
+            file.truncate(60 << 20)
+    monkeypatch.delitem(sys.modules, "transformers", raising=False)
+    monkeypatch.setattr("pathlib.Path.read_bytes", lambda path: pytest.fail(f"It read {path}."))
+    assert tokenizer_cache.cached(tmp_path, "question", lambda: b"answer") == b"answer"
 
 
 def test_a_run_keeps_no_copy_of_a_unigram_vocabulary(tmp_path):

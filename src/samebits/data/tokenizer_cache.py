@@ -16,6 +16,7 @@ from samebits.data import hub
 
 _SMALL_BYTES = 64 << 20  # Larger files are weights, which are known by their sizes and times.
 _MOST_FILES = 256
+_MOST_BYTES = 256 << 20  # of small files. Hashing more, as among data, is slower than asking.
 _PACKAGES = ("transformers", "tokenizers", __package__)
 _VARIABLES = ("HF_", "TRANSFORMERS_", "USE_", "PYTHON")
 
@@ -42,10 +43,11 @@ def _hash(path: Path, answer: bytes) -> bytes:
 
 
 def _entry(folder: Path, question: str) -> Path | None:
-    """None for a folder that can't be read, or that holds too many other files to hash."""
+    """None for a folder that can't be read, or that holds too much else to hash."""
     with suppress(OSError):
         files = sorted(filter(Path.is_file, folder.iterdir()))
-        if len(files) <= _MOST_FILES:
+        small = (size for file in files if (size := file.stat().st_size) <= _SMALL_BYTES)
+        if len(files) <= _MOST_FILES and sum(small) <= _MOST_BYTES:
             parts = question, hub.name_of(folder), *map(_described, files), *_installation()
             home = Path(hub.extra("huggingface_hub.constants").HF_ASSETS_CACHE)
             return home / "samebits" / "tokenizers" / blake3(ascii(parts).encode()).hexdigest()
