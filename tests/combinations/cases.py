@@ -74,16 +74,13 @@ def _from_torch(dim, vocab):
 class Case:
     """A config as dotted keys, and its files in `folder`. `fixed` keys aren't left to chance."""
 
+    lengths = 5, 9, 17, 31
+
     def __init__(self, seed, folder, pytorch, fixed=None, in_stages=False):
         self.in_stages = in_stages
         self.rng, self.folder, self.fixed = random.Random(seed), folder, fixed or {}
         self.numbers = np.random.default_rng(seed)
-        kinds = ["llama", "llama", "gpt2", "own"] + [
-            "published",
-            "imported",
-            "module",
-        ] * 2 * pytorch
-        self.kind = self.rng.choice(kinds)
+        self.kind = self.rng.choice(self._kinds(pytorch))
         self.scripted = self.kind in ("own", "module")
         self.vocab = 409 if self.kind in ("published", "imported") else self.pick(61, 96, 259)
         self.keys = self._model() | self._data() | self._recipe() | self._lora()
@@ -95,6 +92,9 @@ class Case:
 
     def some(self, keys, chance=0.4):
         return {key: value for key, value in keys.items() if self.rng.random() < chance}
+
+    def _kinds(self, pytorch):
+        return ["llama", "llama", "gpt2", "own"] + ["published", "imported", "module"] * 2 * pytorch
 
     def _model(self):
         if self.kind == "published":
@@ -139,7 +139,7 @@ class Case:
         return {"files": f"{name}.npy", "mask": f"{name}-mask.npy"}
 
     def _data(self):
-        self.seq, masked = self.pick(5, 9, 17, 31), self.rng.random() < 0.3
+        self.seq, masked = self.pick(*self.lengths), self.rng.random() < 0.3
         keys = {"data.seq": self.seq, "data.held_out": self.pick(1, 3, 7)}
         masked = masked and self.kind != "module"  # whose loss reads no mask, and no documents
         keys |= self.some(
@@ -204,11 +204,10 @@ class Case:
             return path, {}
         job, _ = load(path)
         spec, sections = job.draft, ("eval", "checkpoint", "cluster")
-        sizes = keys["model.dim"], self.vocab
-        model, weights = (Routed(*sizes), None) if self.kind == "own" else _from_torch(*sizes)
+        model, weights, data = self._script(keys["model.dim"], job.data)
         return samebits.Job(
             model,
-            job.data,
+            data,
             spec.train,
             spec.optimizer,
             spec.schedule,
@@ -217,6 +216,12 @@ class Case:
             held_out=job.held_out,
             held_out_sets=job.held_out_sets,
         ), {key: value for key, value in keys.items() if key.startswith(sections)}
+
+    def _script(self, dim, data):
+        """A user's model, its starting weights and its data."""
+        if self.kind == "own":
+            return Routed(dim, self.vocab), None, data
+        return *_from_torch(dim, self.vocab), data
 
     def ranks(self, degrees, most=6):
         tp = self.pick(*(each for each in degrees if each <= most))

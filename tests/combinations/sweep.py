@@ -92,7 +92,8 @@ class Life:
         print("train", until, layout, flush=True)
         samebits.train(job, run, until=until, on_event=events.append, **layout)
         starts = [each for each in events if isinstance(each, Started)]
-        assert len(starts) == 1 + crashes, starts  # A recovery would hide any other.
+        starts = [each for each in starts[1:] if each.cause != "the run was amended"]
+        assert len(starts) == crashes, starts  # A recovery would hide any other.
 
     def ranks(self):
         print("ranks", ranks := self.case.ranks(self.degrees, 4))
@@ -159,9 +160,10 @@ class Life:
     def export(self):
         lora = "lora.rank" in self.case.keys
         choices = [{}, {"average": [4, 8]}, {"dtype": "bfloat16"}] + [{"adapter": True}] * lora
-        options = self.case.pick(*choices)
+        self.compare_exports([self.at / "out", self.at / "plain-out"], self.case.pick(*choices))
+
+    def compare_exports(self, outs, options):
         print("export", options)
-        outs = [self.at / "out", self.at / "plain-out"]
         for run, out in zip((self.run, self.plain), outs, strict=True):
             samebits.export(run, out, **options)
         same(*([path.read_bytes() for path in sorted(out.glob("*.safetensors"))] for out in outs))
@@ -195,8 +197,6 @@ class Life:
 
 
 def check(seed, folder, pytorch, trap, fixed, in_stages):
-    folder.mkdir(parents=True)
-    buckets.OWNER_ELEMENTS = 4096 if seed % 3 else 64  # many buckets, as in a large model
     life, failed = Life(Case(seed, folder, pytorch, fixed, in_stages), trap), []
     life.resume()
     checks = [life.rewind, life.fork, life.audit, life.evaluate, life.generation, life.export]
@@ -210,16 +210,16 @@ def check(seed, folder, pytorch, trap, fixed, in_stages):
         raise ExceptionGroup(f"seed {seed}", failed)
 
 
-def main(folder, *words):
+def check_seeds(folder, words, check, *arguments):
+    """Calls `check` for each seed among the `words`, and returns how many failed."""
     LoadBalancer._search, balancing.REST_SECONDS_A_REPLICA = _search, 0
     warnings.simplefilter("ignore")
-    folder, failed, trap = Path(folder).absolute(), 0, None
-    if "--crash" in words:
-        _crash_once(trap := folder / f"trap-{os.getpid()}")
-    fixed = DELAY if "--delay" in words else INTEGER if "--integer" in words else {}
+    folder, failed = Path(folder).absolute(), 0
     for seed in (int(word) for word in words if word.isdigit()):
+        buckets.OWNER_ELEMENTS = 4096 if seed % 3 else 64  # many buckets, as in a large model
         try:
-            check(seed, folder / str(seed), "--pytorch" in words, trap, fixed, "--stages" in words)
+            (folder / str(seed)).mkdir(parents=True)
+            check(seed, folder / str(seed), *arguments)
         except Exception:
             failed += 1
             print(f"Seed {seed} failed:\n{traceback.format_exc()}", file=sys.stderr, flush=True)
@@ -227,6 +227,14 @@ def main(folder, *words):
             shutil.rmtree(folder / str(seed))
             print(f"Seed {seed} passed.", file=sys.stderr, flush=True)
     return failed
+
+
+def main(folder, *words):
+    trap = None
+    if "--crash" in words:
+        _crash_once(trap := Path(folder).absolute() / f"trap-{os.getpid()}")
+    fixed = DELAY if "--delay" in words else INTEGER if "--integer" in words else {}
+    return check_seeds(folder, words, check, "--pytorch" in words, trap, fixed, "--stages" in words)
 
 
 if __name__ == "__main__":
