@@ -742,6 +742,8 @@ def bound(y):
 
 
 def first_quanta(quanta):
+    if L == 1:
+        sys.exit("This program lacks the first quanta's rule for a lone leaf. Raise train.batch.")
     measured = [
         sizes({name: [leaves[leaf] for leaves in uses[name]] for name in uses})
         for leaf in range(min(L, 3))
