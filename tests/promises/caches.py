@@ -102,6 +102,12 @@ def summary(history):
     halts = {number for number, _ in kept if re.search(" (joined|left)", causes[number])}
     silences = re.findall(r"silent for ([\d.]+) s", " ".join(causes.values()))
     text += f" {len(halts)} joins or notices kept rows. Silences: {', '.join(silences) or 'none'}."
+    trained = {entry["generation"] for entry in history.logged("steps")}
+    layouts = [e["layout"] for e in history.logged("generation") if e["number"] in trained]
+    reached = {name: n for each in history.of["reached"] for name, n in each["calls"].items()}
+    reached["joiners with no state"] = sum(-1 in each.get("seats", ()) for each in layouts)
+    reached["slow hosts left out"] = sum("slowed the job" in each for each in causes.values())
+    text += f"\nReached: {reached}."
     return text + f" {sum(staged)} of {len(staged)} survivors kept their stage." * bool(staged)
 
 

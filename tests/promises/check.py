@@ -13,6 +13,7 @@ from tests.promises import amendments, caches, fed_rows, restores, voids
 parse = cache(json.loads)
 BITS = ("digest", "loss", "grad_norm", "tokens", "skipped", "lr", "tokens_seen")
 MECHANISMS = ("held", "muon", "helping")
+AIMS = {"tight_saves": "spilled shards", "held_directions": "held directions"}
 MANY = 9  # hosts, which a crowd must reach. No code path depends on the number.
 OVERTAKEN = "Nothing is damaged."
 SCREEN = {
@@ -407,7 +408,7 @@ def gentle_changes_lose_no_step(history):
                     yield f"generation {new['generation']} redid steps: {new['cause']}"
 
 
-def a_buckets_outage_is_waited_out(history):
+def a_stores_outage_is_waited_out(history):
     """protocol.md: if it fails every host, none ends."""
     for turn in (turn for turn in history.of["round"] if turn["name"] == "blackout"):
         for end in history.of["exit"]:
@@ -597,6 +598,13 @@ def each_round_did_its_work(history):
                 yield f"the round at {began:.1f} s didn't end with ranks on {MANY} hosts or more"
     if any("Error in sitecustomize" in line["text"] for line in history.of["line"]):
         yield "a fault or a condition could not be planted"
+    for reached in history.of["reached"]:
+        for condition, mechanism in AIMS.items():
+            if condition in reached["conditions"] and mechanism not in reached["calls"]:
+                yield f"no host used {mechanism}"
+    for fault in history.faults("local files"):
+        if fault.get("files") == 0:
+            yield f"no local file was damaged at {fault['at']:.1f} s"
     for call in history.calls("cut rewind"):
         yield f"the rewind at {call['at']:.1f} s wasn't cut short"
     if not any(hosts > 1 and replicas > 1 for hosts, replicas, _ in layouts(history)):
@@ -712,7 +720,7 @@ PROMISES = [
     *restores.PROMISES,
     *caches.PROMISES,
     *fed_rows.PROMISES,
-    a_buckets_outage_is_waited_out,
+    a_stores_outage_is_waited_out,
 ]
 
 

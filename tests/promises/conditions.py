@@ -1,9 +1,16 @@
 """Gives a small job's hosts the conditions of a large one, so that it takes the same code paths."""
 
+import errno
+import os
 import time
+from functools import partialmethod
+from pathlib import Path
+
+from tests.promises.bad import illness
 
 LEAF_SECONDS = 0.25
 TERMS_A_LEAF = 25
+SHARD_SECONDS = 0.2
 
 
 def long_steps(_, leaf_seconds=LEAF_SECONDS):
@@ -32,3 +39,61 @@ def upload_turns(_):
     from samebits.store import snapshot
 
     snapshot.SHARDS_A_JOB = commit_tracker.SHARDS_A_JOB = 1
+
+
+def tight_saves(config):
+    """A full save has several slow shards, and no room in memory. So they wait on the disk."""
+    from samebits.store import Store, shards, snapshot
+    from samebits.system.local_disk import SpillFile
+
+    create = Store.create
+
+    def create_slowly(store, name, *arguments, **named):
+        if name.endswith(".shard") and "-sums/" not in name:
+            time.sleep(SHARD_SECONDS)
+        return create(store, name, *arguments, **named)
+
+    Store.create, shards.SHARD_BYTES, snapshot.SHARDS_A_HOST = create_slowly, 16 << 10, 1
+    snapshot.Snapshot._has_room = lambda each: not each._live_bytes
+    _count_calls(SpillFile, "read", "spilled shards", config)
+
+
+def held_directions(config):
+    """Counts the steps in which lost rows went forward with their homes' directions."""
+    from samebits.cluster.host.direction_exchange import DirectionExchange
+
+    _count_calls(DirectionExchange, "fetch", "held directions", config)
+
+
+def shaky_mount(config):
+    """The store's directory "errs" or "hangs" while the file `mount` says so.
+
+    A call that was under way may have taken effect.
+    """
+    from samebits.store.directory import Directory
+
+    def meet_the_outage():
+        while (how := illness(Path(config).with_name("mount"))) == "hangs":
+            time.sleep(0.05)
+        if how == "errs":
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    def call_shakily(directory, call, *arguments, **named):
+        meet_the_outage()
+        result = call(directory, *arguments, **named)
+        meet_the_outage()
+        return result
+
+    for name in "create", "settle", "replace", "read", "read_into", "size", "list", "delete":
+        setattr(Directory, name, partialmethod(call_shakily, getattr(Directory, name)))
+
+
+def _count_calls(kind, method, mechanism, config):
+    original = getattr(kind, method)
+
+    def counted(*arguments):
+        with Path(config).with_name("reached").open("a") as file:
+            file.write(f"{mechanism}\n")
+        return original(*arguments)
+
+    setattr(kind, method, counted)

@@ -10,6 +10,7 @@ import re
 import subprocess
 import threading
 import time
+from collections import Counter
 from contextlib import ExitStack, suppress
 from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP, SIGTERM
 
@@ -20,7 +21,8 @@ from samebits.store import RunLog, open_store
 from tests.cluster.network import Network
 from tests.cluster.real import agent_of
 from tests.processes import PATIENCE, is_still
-from tests.promises.bad import environment
+from tests.promises import local_files
+from tests.promises.bad import environment, illness
 from tests.promises.check import told
 from tests.promises.jobs import DISKS, HOSTS, JOBS, LINKS, TRACES, write_job
 from tests.promises.recorder import CLIENT, SAMEBITS, Recorder
@@ -32,7 +34,8 @@ PARTS = ["sb-rank", "sb-forks", "sb-agent", "launcher", ""]  # the last is a who
 ROUNDS = ["rough", "gentle", "rough", "damage", "rough", "rewind", "outage", "rough", "twice"]
 ROUNDS += ["slow", "interrupt", "forget", "blackout", "cut_rewind", "churn", "trickle"]
 PLANTED = ("long_steps", "very_long_steps", "upload_turns")
-CONDITIONS = (*PLANTED, "zones", "default_timeout", "short_notice")
+PLANTED += ("tight_saves", "held_directions", "shaky_mount")
+CONDITIONS = (*PLANTED, "zones", "default_timeout", "short_notice", "int8_full")
 MEMBERS = ("host", "twin", "bad", "finisher", "misfit")
 PROBES = {
     "status": ["status", "--json"],
@@ -80,6 +83,10 @@ class Storm(Recorder):
             del self.settings["cluster.timeout"]
         if "short_notice" in self.conditions:
             self.settings["cluster.notice"] = 1
+        if "int8_full" in self.conditions:
+            text = re.sub('precision = ".*"', 'precision = "int8-full"', self.config.read_text())
+            self.config.write_text(text)
+            self.events[0]["config"] = text
         with ExitStack() as stack:
             self._build(stack)
             stack.callback(self.close)
@@ -294,10 +301,17 @@ class Storm(Recorder):
         self._later(seconds, self.network.heal)
 
     def _break_store(self, seconds):
-        how = self._server.way_to_fail(self.random)
+        if "shaky_mount" in self.conditions:
+            how, fail = self.random.choice(["errs", "hangs"]), self._fail_mount
+        else:
+            how, fail = self._server.way_to_fail(self.random), self._server.fail
         self.note("fault", name="store", how=how)
-        mend = self._server.fail(how)
+        mend = fail(how)
         self._later(seconds, lambda: (mend(), self.note("store mended")))
+
+    def _fail_mount(self, how):
+        (file := self.folder / "mount").write_text(how)
+        return lambda: file.unlink(missing_ok=True)
 
     def _misfit(self):
         field = self.random.choice(self.mismatches)
@@ -444,6 +458,53 @@ class Storm(Recorder):
         self.note("fault", name="slow")
         client.throttle(pids, 2 * self.timeout, running=0.2)
 
+    def _straggle(self):
+        """One host is slow until it is left out, or for a minute. Then another is lost."""
+        mark, (client, _) = len(self.events), self._victim("")
+        self.note("fault", name="slow")
+        for _ in range(30):
+            ranks = [pid for pid, name in client.processes().items() if name.startswith("sb-rank")]
+            client.throttle(ranks, 2, running=0.1)
+            if self._said("slowed the job down", mark):
+                break
+        self._idle(self.random.uniform(0, 3))
+        self._ended([self._strike(SIGKILL, "")])
+
+    def _swell(self):
+        """A fifth host joins, and so may own no state. Then it or an owner is struck."""
+        for is_joiner in self.random.sample([True, False, False], 3):
+            self._calm(least=4)
+            joiner = self._host()
+            self._calm()
+            self._idle(self.random.uniform(0, 2))
+            number = self.random.choice([SIGKILL, SIGKILL, SIGTERM])
+            if is_joiner:
+                self._signal(joiner, SIGKILL, "")
+                self._ended([joiner])
+            else:
+                self._ended([self._strike(number, "launcher" if number == SIGTERM else "")])
+
+    def _spoil_disks(self):
+        """What hosts keep on their local disks is damaged, and then a loss makes them need it."""
+        for how in self.random.sample(local_files.WAYS, len(local_files.WAYS)):
+            self._idle(self.random.uniform(0, 3))
+            pids = [pid for client in self.running("host") for pid in client.processes()]
+            files = local_files.spoil(pids, how, random.Random(self.random.random()))
+            self.note("fault", name="local files", how=how, files=files)
+            self._idle(self.random.uniform(0, 1))
+            self._ended([self._strike(SIGKILL, "")])
+            self._calm()
+
+    def _rot(self):
+        """One host's local disk keeps damaging what it is given. The job must outlast that."""
+        client, _ = self._victim("")
+        for how in self.random.sample(local_files.WAYS, len(local_files.WAYS)):
+            self.note("fault", name="local files", how=f"keep being {how}")
+            end, places = self.now() + self.timeout, random.Random(self.random.random())
+            while self.now() < end and not client.ended.is_set():
+                local_files.spoil(client.processes(), how, places)
+                self._idle(0.1)
+
     def _lose_steps(self):
         """Kills hosts until steps are redone, for which no survivor has the state in memory."""
         known = len(self._until(self._status, "a status").generations)
@@ -497,8 +558,8 @@ class Storm(Recorder):
         self._strike(SIGKILL, "sb-rank")
 
     def _blackout(self):
-        """A bucket is out for longer than a host would bear alone, and nothing else goes wrong."""
-        if self.store == "bucket":
+        """A store is out for longer than a host would bear alone, and nothing else goes wrong."""
+        if self.store == "bucket" or "shaky_mount" in self.conditions:
             self._break_store(self.random.uniform(4, 7) * self.timeout)
 
     def _damage(self):
@@ -697,6 +758,8 @@ class Storm(Recorder):
             self._ask("log")
             self._ask("entries")
             self.call("replay", "replay", self.url, "--from", max(status.step - 30, 1), "--ranks=2")
+        calls = Counter((illness(self.folder / "reached") or "").splitlines())
+        self.note("reached", calls=calls, conditions=self.conditions)
         self.note("traces", hosts=traced(self.url))
         self._follow()
         self.call("reference", "log", "--json", "--parents", self._reference())
