@@ -20,6 +20,7 @@ from samebits.store.faults import Passed, Suspect
 from samebits.store.hashed import encode_hashed
 from samebits.store.rechecks import Dispute
 from samebits.store.records import entry_name
+from samebits.store.unproven import open_voids
 from tests import jobs
 from tests.audit.runs import command
 from tests.audit.test_report import HOSTILE
@@ -264,3 +265,17 @@ def test_the_report_clears_a_step_only_once_all_its_hosts_have_passed(job, tmp_p
     page = render(gather(log.store.url))
     assert "30 spot checks passed, and 1 wrong result found" in page and "8 to 9" in page
     assert "<script>" not in page
+
+
+@pytest.mark.parametrize("has_passed_it", [True, False])
+def test_a_rewind_neither_reopens_a_void_nor_ends_one(log, has_passed_it):
+    run, steps = log.store.url, log.steps()
+    void(log, 11, "b")
+    if has_passed_it:
+        go_on(log, "ac", steps[4:8])
+    samebits.rewind(run, 3)
+    assert samebits.verify(run).ok == has_passed_it
+    go_on(RunLog.open(run), "ac", steps[2:3])
+    assert len(open_voids(RunLog.open(run).state)) == (not has_passed_it)
+    go_on(RunLog.open(run), "ac", steps[2:4])  # A new step, though before the void's.
+    assert samebits.verify(run).ok

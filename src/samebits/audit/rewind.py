@@ -31,7 +31,9 @@ def rewind(run: Run, step: int, reason: str = "") -> int:
         if state.origin and all(checkpoint.step > step for checkpoint in state.checkpoints):
             raise Refused(f"This fork has no checkpoint left at or before step {step}.")
         outdated = last_generation(run_log.store)
-        return Rewound(step, printable(reason), settles=True, outdated=outdated)
+        return Rewound(
+            step, printable(reason), settles=True, outdated=outdated, reopens_voids=False
+        )
 
     latest = interject(open_store(run), entry)[0].latest
     return latest.step if latest else 0

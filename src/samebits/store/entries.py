@@ -249,6 +249,7 @@ class Rewound(Struct, frozen=True, tag="rewound"):
     repeats: bool = False
     adopted: "RunState | None" = None
     outdated: Number = 0  # by a user's rewind, which may be unable to mark those folders
+    reopens_voids: bool = True  # that the run had trained past. A user's rewind no longer does.
 
 
 class Amended(Struct, frozen=True, tag="amended"):

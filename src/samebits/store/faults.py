@@ -7,7 +7,7 @@ honours a void, which to it is a rewind.
 import re
 import shlex
 from collections.abc import Collection, Iterable, Iterator, Sequence
-from itertools import islice
+from itertools import islice, takewhile
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -137,6 +137,8 @@ class Checks(Struct, frozen=True, omit_defaults=True):
     `suspects` are left out if confirmed, and otherwise may train only where a third host can judge.
     `earlier` has the marks of machines whose gaps lost their name, as they were thinned or since a
     generation had no spot checks, which ends all the rest.
+    A void is open until the run passes the step that it kept. For the first `faults`, which a
+    user's rewind has followed, `open_through` has the step to pass instead, or -1 if it is closed.
     """
 
     passed: Count = 0
@@ -148,6 +150,18 @@ class Checks(Struct, frozen=True, omit_defaults=True):
     gaps: tuple[Gap, ...] = ()
     turns: Turns = {}
     earlier: dict[str, Count] = {}
+    open_through: tuple[int, ...] = ()
+
+    def open_voids(self, last: int) -> list[Fault]:
+        """The voids that a run at step `last` has not trained past, newest first."""
+        ends = (*self.open_through, *(void.kept for void in self.faults[len(self.open_through) :]))
+        newest_first = zip(reversed(self.faults), reversed(ends), strict=False)
+        return [void for void, _ in takewhile(lambda each: each[1] >= last, newest_first)]
+
+    def with_same_open_voids(self, last: int, step: int) -> "Checks":
+        """For a rewind from `last` to `step`. The next new step closes them."""
+        count = len(self.open_voids(last))
+        return replace(self, open_through=(-1,) * (len(self.faults) - count) + (step,) * count)
 
     def unchecked(self, after: int, last: int) -> tuple[Span, ...]:
         """The steps from `after` + 1 to `last` that are not cleared on all of their hosts."""
@@ -203,7 +217,8 @@ class Checks(Struct, frozen=True, omit_defaults=True):
         One with no `hostnames` has no spot checks.
         """
         if not hostnames:
-            return Checks(self.passed, faults=self.faults, suspects=self.suspects)
+            lasting = Checks(self.passed, faults=self.faults, suspects=self.suspects)
+            return replace(lasting, open_through=self.open_through)
         cleared, gaps = (
             (self.cleared, self._all_gaps()) if self.machines else (step, [Gap(1, step)])
         )

@@ -69,6 +69,8 @@ def _fold(state: RunState, entry: Entry) -> RunState:
             if entry.repeats and entry.fault:
                 state = _before_lost_void(state, entry.fault)
             checks = state.checks.after_rewind(entry.step, entry.fault)
+            if not entry.reopens_voids:
+                checks = checks.with_same_open_voids(state.step, entry.step)
             tests = state.self_tests.after_rewind(entry.step)
             accused = entry.fault.hosts if entry.fault else ()
             rechecks = state.rechecks.after_rewind(entry.step, entry.fault)

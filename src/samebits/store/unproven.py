@@ -13,7 +13,6 @@ pass nor accuse them, nor the suspects' cleared steps, until that recheck has ag
 
 from collections import Counter
 from collections.abc import Collection, Iterable
-from itertools import takewhile
 
 from msgspec.structs import replace
 
@@ -109,7 +108,7 @@ def evidence(state: RunState) -> str:
 
 def open_voids(state: RunState) -> list[Fault]:
     """The voids that the run has not trained past, newest first. A user's rewind ends none."""
-    return list(takewhile(lambda void: void.kept >= state.step, reversed(state.checks.faults)))
+    return state.checks.open_voids(state.step)
 
 
 def disputed_step(state: RunState) -> int:
