@@ -3,6 +3,7 @@
 import json
 import re
 import tomllib
+from collections import Counter
 from itertools import pairwise
 
 FROZEN_SHARD = re.compile(r"frozen/\w+\.shard")
@@ -85,6 +86,17 @@ def names_a_frozen_shard(history, call):
     )
 
 
+def reached(history):
+    """How often the hosts used some mechanisms that show in no step."""
+    trained = {entry["generation"] for entry in history.logged("steps")}
+    counts = sum((Counter(each["calls"]) for each in history.of["reached"]), Counter())
+    for entry in history.logged("generation"):
+        is_unseated = entry["number"] in trained and -1 in entry["layout"].get("seats", ())
+        counts["stateless joiners"] += is_unseated
+        counts["slow hosts left out"] += "slowed the job" in entry["cause"]
+    return +counts
+
+
 def summary(history):
     """How often a storm reached each cache."""
     kept, staged = kept_rows(history), []
@@ -102,12 +114,7 @@ def summary(history):
     halts = {number for number, _ in kept if re.search(" (joined|left)", causes[number])}
     silences = re.findall(r"silent for ([\d.]+) s", " ".join(causes.values()))
     text += f" {len(halts)} joins or notices kept rows. Silences: {', '.join(silences) or 'none'}."
-    trained = {entry["generation"] for entry in history.logged("steps")}
-    layouts = [e["layout"] for e in history.logged("generation") if e["number"] in trained]
-    reached = {name: n for each in history.of["reached"] for name, n in each["calls"].items()}
-    reached["joiners with no state"] = sum(-1 in each.get("seats", ()) for each in layouts)
-    reached["slow hosts left out"] = sum("slowed the job" in each for each in causes.values())
-    text += f"\nReached: {reached}."
+    text += f" Reached: {dict(reached(history))}."
     return text + f" {sum(staged)} of {len(staged)} survivors kept their stage." * bool(staged)
 
 

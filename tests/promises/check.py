@@ -14,6 +14,7 @@ parse = cache(json.loads)
 BITS = ("digest", "loss", "grad_norm", "tokens", "skipped", "lr", "tokens_seen")
 MECHANISMS = ("held", "muon", "helping")
 AIMS = {"tight_saves": "spilled shards", "held_directions": "held directions"}
+AIMS["stateless_joiners"] = "stateless joiners"
 MANY = 9  # hosts, which a crowd must reach. No code path depends on the number.
 OVERTAKEN = "Nothing is damaged."
 SCREEN = {
@@ -600,7 +601,7 @@ def each_round_did_its_work(history):
         yield "a fault or a condition could not be planted"
     for reached in history.of["reached"]:
         for condition, mechanism in AIMS.items():
-            if condition in reached["conditions"] and mechanism not in reached["calls"]:
+            if condition in reached["conditions"] and mechanism not in caches.reached(history):
                 yield f"no host used {mechanism}"
     for fault in history.faults("local files"):
         if fault.get("files") == 0:

@@ -29,7 +29,7 @@ def long_steps(_, leaf_seconds=LEAF_SECONDS):
 
 
 def very_long_steps(file):
-    """A step lasts for several heartbeats, so the leader ends some early for a joiner."""
+    """A step lasts for several heartbeats, so the leader ends some early for a leaver."""
     long_steps(file, 3 * LEAF_SECONDS)
 
 
@@ -39,6 +39,13 @@ def upload_turns(_):
     from samebits.store import snapshot
 
     snapshot.SHARDS_A_JOB = commit_tracker.SHARDS_A_JOB = 1
+
+
+def stateless_joiners(_):
+    """A joiner owns no state, as if it were one of many hosts. The job needs a delay."""
+    from samebits.cluster.protocol import placement
+
+    placement.MOST_UNSEATED = 0.5
 
 
 def tight_saves(config):

@@ -34,7 +34,7 @@ PARTS = ["sb-rank", "sb-forks", "sb-agent", "launcher", ""]  # the last is a who
 ROUNDS = ["rough", "gentle", "rough", "damage", "rough", "rewind", "outage", "rough", "twice"]
 ROUNDS += ["slow", "interrupt", "forget", "blackout", "cut_rewind", "churn", "trickle"]
 PLANTED = ("long_steps", "very_long_steps", "upload_turns")
-PLANTED += ("tight_saves", "held_directions", "shaky_mount")
+PLANTED += ("tight_saves", "held_directions", "shaky_mount", "stateless_joiners")
 CONDITIONS = (*PLANTED, "zones", "default_timeout", "short_notice", "int8_full")
 MEMBERS = ("host", "twin", "bad", "finisher", "misfit")
 PROBES = {
@@ -471,9 +471,9 @@ class Storm(Recorder):
         self._ended([self._strike(SIGKILL, "")])
 
     def _swell(self):
-        """A fifth host joins, and so may own no state. Then it or an owner is struck."""
+        """A host joins, and may own no state. Then it or any other is struck."""
         for is_joiner in self.random.sample([True, False, False], 3):
-            self._calm(least=4)
+            self._calm()
             joiner = self._host()
             self._calm()
             self._idle(self.random.uniform(0, 2))

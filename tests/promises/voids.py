@@ -148,26 +148,51 @@ def a_rewind_that_was_cut_short_is_finished(history):
                 yield f"`verify` at {call['at']:.1f} s passed steps that a rewind had given up"
 
 
-def _spans_of_work_in_doubt(history):
-    """From each entry with steps of a machine in doubt to the next generation's first steps.
+def _new_doubts(entry, dispute):
+    """Each has the steps that its hostnames owe. `dispute` is the last since a committed step."""
+    hosts = (entry.get("fault") or {}).get("hosts", ())
+    yield {host["hostname"]: math.inf for host in hosts if not host["confirmed"]}
+    if entry.get("disputed"):
+        yield dict.fromkeys(dispute.get("doubted", ()), OWED)
+    is_given_up = entry["type"] == "rewound" and entry["step"] < dispute.get("step", 0)
+    if is_given_up or (entry.get("disputed") and dispute.get("confirmed")):
+        yield dict.fromkeys(dispute.get("authors", ()), OWED)
 
-    A doubt ends at a readmit, or once the machine has trained as many new steps as it owed.
+
+def _settles(entry, commit):
+    """Whether a recheck has agreed with the steps of `commit`, or had to before this entry."""
+    agreed, step = entry.get("agreed"), commit["records"][-1]["step"]
+    is_next = entry["type"] == "steps" and entry["generation"] > commit["generation"]
+    return is_next or bool(agreed and agreed["first"] <= step <= agreed["last"])
+
+
+def spans_of_work_in_doubt(entries):
+    """From each entry with steps of a machine in doubt to the one that settles them.
+
+    A doubt ends at a readmit, at a bar of one of its machines, or once they have trained as many
+    new steps as they owed.
     """
-    owed, workers, last, commits = {}, (), 0, history.logged("steps")
-    for entry in history.entries:
-        dispute, hosts = entry.get("disputed") or {}, (entry.get("fault") or {}).get("hosts", ())
-        owed |= dict.fromkeys([*dispute.get("doubted", ()), *dispute.get("authors", ())], OWED)
-        owed |= {host["hostname"]: math.inf for host in hosts if not host["confirmed"]}
-        owed |= dict.fromkeys(entry.get("readmitted", ()), 0)
+    doubts, dispute, workers, last = [], {}, (), 0
+    for index, entry in enumerate(entries):
+        dispute = {} if entry["type"] == "steps" else entry.get("disputed") or dispute
+        doubts += _new_doubts(entry, dispute)
+        hosts = (entry.get("fault") or {}).get("hosts", ())
+        barred = {host["hostname"] for host in hosts if host["confirmed"]}
+        readmitted = dict.fromkeys(entry.get("readmitted", ()), 0)
+        doubts = [{n: x for n, x in (owed | readmitted).items() if x > 0} for owed in doubts]
+        doubts = [owed for owed in doubts if owed and barred.isdisjoint(owed)]
         workers = entry.get("workers", workers)
         last = entry["step"] if entry["type"] == "rewound" else last
-        if entry["type"] == "steps":
-            new = sum(each["step"] > last and not each.get("skipped") for each in entry["records"])
-            last = max(last, entry["records"][-1]["step"])
-            for name in [name for name in workers if owed.get(name, 0) > 0]:
+        if entry["type"] != "steps":
+            continue
+        new = sum(each["step"] > last and not each.get("skipped") for each in entry["records"])
+        last = max(last, entry["records"][-1]["step"])
+        if any(name in owed for owed in doubts for name in workers):
+            later = (n for n in range(index, len(entries)) if _settles(entries[n], entry))
+            yield index, next(later, math.inf)
+        for owed in doubts:
+            for name in owed.keys() & set(workers):
                 owed[name] -= new
-                later = (e["index"] for e in commits if e["generation"] > entry["generation"])
-                yield entry["index"], next(later, math.inf)
                 if owed[name] == math.inf and (entry.get("passed") or {}).get("cleared"):
                     owed[name] = 0  # Sweeps end the doubt that a spot check cast.
 
@@ -180,7 +205,7 @@ def rightly_unproven(history, call):
     if call["code"] != 2 or "unproven" not in call["error"]:
         return False
     if "had a part in a wrong result" in call["error"]:
-        spans = _spans_of_work_in_doubt(history)
+        spans = spans_of_work_in_doubt(history.entries)
         times = [(history.ledger.not_before(a), history.ledger.not_after(b)) for a, b in spans]
         return any(first <= call["at"] and call["began"] <= last for first, last in times)
     ledger, steps = history.ledger, [entry["index"] for entry in history.logged("steps")]

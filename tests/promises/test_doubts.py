@@ -1,0 +1,35 @@
+"""The check accepts a refusal for a machine in doubt only while the guide calls for one."""
+
+import math
+
+from tests.promises.voids import OWED, spans_of_work_in_doubt
+
+DISPUTE = {"type": "retired", "disputed": {"step": 1, "doubted": ["a", "b"], "authors": ["c"]}}
+
+
+def train(workers, first, last, generation=1):
+    records = [{"step": step} for step in range(first, last + 1)]
+    steps = {"type": "steps", "generation": generation, "records": records}
+    return {"type": "generation", "workers": list(workers)}, steps
+
+
+def spans(*entries):
+    return list(spans_of_work_in_doubt([DISPUTE, *entries]))
+
+
+def test_it_lasts_until_a_recheck_has_agreed_with_those_steps():
+    agreed = {"type": "retired", "agreed": {"first": 2, "last": 5}}
+    assert spans(*train("ac", 2, 5), agreed) == [(2, 3)]
+    assert spans(*train("ac", 2, 6), agreed) == [(2, math.inf)]
+
+
+def test_the_authors_of_a_result_that_stands_are_not_in_doubt():
+    assert not spans(*train("cd", 2, 5))
+    assert spans({"type": "rewound", "step": 0}, *train("cd", 1, 5))
+
+
+def test_a_bar_a_readmit_or_enough_steps_end_the_doubt():
+    bar = {"type": "rewound", "step": 1, "fault": {"hosts": [{"hostname": "b", "confirmed": True}]}}
+    assert not spans(bar, *train("ac", 2, 5))
+    assert not spans({"type": "retired", "readmitted": ["a"]}, *train("ac", 2, 5))
+    assert spans(*train("ac", 1, OWED), *train("ac", OWED + 1, 30, generation=2)) == [(2, 4)]
