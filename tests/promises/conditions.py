@@ -8,13 +8,16 @@ from pathlib import Path
 
 from tests.promises.bad import illness
 
-LEAF_SECONDS = 0.25
+LEAF_SECONDS, SLOW_LEAF_SECONDS = 0.25, 6.0
 TERMS_A_LEAF = 25
 SHARD_SECONDS = 0.2
 
 
-def long_steps(_, leaf_seconds=LEAF_SECONDS):
-    """Backward passes take long, but no CPU. So faults land within steps, and each is saved."""
+def long_steps(config, leaf_seconds=LEAF_SECONDS):
+    """Backward passes take long, but no CPU. So faults land within steps, and each is saved.
+
+    They take far longer on the host whose session the file `slow` names.
+    """
     from samebits.cluster.host import increments
     from samebits.zero.integer.progress import Progress
 
@@ -22,7 +25,8 @@ def long_steps(_, leaf_seconds=LEAF_SECONDS):
 
     def begin_slowly(*arguments):
         begin(*arguments)
-        time.sleep(seconds)
+        is_slow = illness(Path(config).with_name("slow")) == str(os.getsid(0))
+        time.sleep(SLOW_LEAF_SECONDS / TERMS_A_LEAF if is_slow else seconds)
 
     Progress.begin = begin_slowly
     increments.SHORTEST_INTERVAL = LEAF_SECONDS / 4

@@ -459,16 +459,16 @@ class Storm(Recorder):
         client.throttle(pids, 2 * self.timeout, running=0.2)
 
     def _straggle(self):
-        """One host is slow until it is left out, or for a minute. Then another is lost."""
+        """With long steps, one host is slow until it is left out. Then any host is lost."""
         mark, (client, _) = len(self.events), self._victim("")
         self.note("fault", name="slow")
-        for _ in range(30):
-            ranks = [pid for pid, name in client.processes().items() if name.startswith("sb-rank")]
-            client.throttle(ranks, 2, running=0.1)
-            if self._said("slowed the job down", mark):
-                break
+        (file := self.folder / "slow").write_text(str(client.pid))
+        deadline = self.now() + PATIENCE / 2
+        while self.now() < deadline and not self._said("slowed the job down", mark):
+            self._idle(0.2)
         self._idle(self.random.uniform(0, 3))
         self._ended([self._strike(SIGKILL, "")])
+        self._later(self.timeout, file.unlink)
 
     def _swell(self):
         """A host joins, and may own no state. Then it or any other is struck."""
