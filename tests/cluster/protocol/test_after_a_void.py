@@ -63,7 +63,7 @@ def test_nor_is_it_after_a_rewind_to_the_step_that_the_void_kept():
     Host(world, joining=True)
     run_to(world, fault.last + 20)
     kill_all(world)
-    assert RunLog(world.store).append(Rewound(fault.kept, settles=True))
+    assert RunLog(world.store).append(Rewound(fault.kept, settles=True, reopens_voids=False))
     amend(world)
     world.launch(3, joining=True)
     world.run(4 * TIMEOUT)
@@ -111,7 +111,7 @@ def test_a_rewind_to_where_a_barred_newcomer_joined_keeps_that_checkpoint():
     fault = caught(world, Host(world, joining=True))
     run_to(world, fault.last + 20)
     kill_all(world)
-    assert RunLog(world.store).append(Rewound(fault.kept, settles=True))
+    assert RunLog(world.store).append(Rewound(fault.kept, settles=True, reopens_voids=False))
     world.launch(3, joining=True)
     world.run(5 * TIMEOUT)
     assert world.promises.faults == [fault] and goes_on_undisturbed(world, TIMEOUT)
@@ -129,7 +129,7 @@ def test_a_step_is_not_compared_with_a_wrong_try_that_the_user_had_rewound():
     run_to(world, 100)
     kill_all(world)
     assert world.promises.wrong_steps[0] == 61
-    assert RunLog(world.store).append(Rewound(60, settles=True))
+    assert RunLog(world.store).append(Rewound(60, settles=True, reopens_voids=False))
     bad, *_ = [Host(world, address=host.address, joining=True) for host in world.hosts[:4]]
     assert world.run(4 * TIMEOUT, lambda: RunLog(world.store).state.step > 61)
     caught(world, bad)
@@ -152,7 +152,7 @@ def test_a_fault_that_began_just_after_a_checkpoint_does_not_strand_the_run(spot
     world = checked(3, steps=90, seconds=0, checkpoint=EVERY_STEP)
     run_to(world, 78)
     kill_all(world)
-    assert RunLog(world.store).append(Rewound(58, settles=True))
+    assert RunLog(world.store).append(Rewound(58, settles=True, reopens_voids=False))
     bad, *sound = (host.address for host in world.hosts)
     world.wrong[bad] = 0
     for address in (bad, *sound):

@@ -145,7 +145,7 @@ def test_a_rewind_of_an_undecided_step_leaves_both_sides_in_doubt():
     kill_all(world)
     err_unseen(world, Host(world, joining=True), 0)
     world.finish(10 * TIMEOUT)
-    assert RunLog(world.store).append(Rewound(150, settles=True))
+    assert RunLog(world.store).append(Rewound(150, settles=True, reopens_voids=False))
     assert state_of(world).rechecks.doubted == {host.address for host in world.hosts}
 
 
@@ -182,3 +182,19 @@ def test_hosts_try_other_orders_for_a_third_judge_before_the_job_ends(can_use_th
     world.excuses.add(Diverged)
     assert world.run(10 * TIMEOUT, lambda: world.promises.faults[1:] or hosts[0].result)
     assert world.promises.faults[1:] if can_use_three else "several results" in hosts[0].result.text
+
+
+def test_a_machine_in_doubt_trains_where_a_third_host_can_name_it():
+    def place(hosts, resize):
+        most = len(hosts) if resize and resize.on_every_host else 2
+        return {}, tuple(int(index < most) for index in reversed(range(len(hosts))))
+
+    world, address = after_others_trained_on(spoil_a_recheck)
+    kill_all(world)
+    world.place, generations = place, world.promises.generations
+    world.launch(3, joining=True)
+    run_to(world, world.promises.step + 5)
+    assert len(generations[-1].workers) == 2
+    Host(world, address=address, joining=True)
+    assert world.run(20 * TIMEOUT, lambda: address in generations[-1].workers)
+    assert len(generations[-1].workers) == 4

@@ -213,7 +213,7 @@ def test_one_machine_builds_nothing_on_them(spot_checks, successor):
         ((kind, text),) = errors(others)
         assert kind is Diverged and "Step 26 was redone" in text
         assert RunLog(world.store).state.step == last
-        assert RunLog(world.store).append(Rewound(step, settles=True))
+        assert RunLog(world.store).append(Rewound(step, settles=True, reopens_voids=False))
     world.launch(1, joining=True)
     assert world.run(10 * TIMEOUT, lambda: world.promises.step > 200)
     assert goes_on_undisturbed(world, TIMEOUT) and not world.promises.wrong_steps

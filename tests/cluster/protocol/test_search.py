@@ -168,7 +168,7 @@ def test_a_machine_in_doubt_cannot_convict_the_steps_before_the_void_by_itself()
     err_unseen(world, alone := Host(world, address=bad.address), 0)
     world.finish(10 * TIMEOUT)
     assert "two machines" in alone.result.text and world.promises.faults == [fault]
-    assert RunLog(world.store).append(Rewound(fault.kept - 1, settles=True))
+    assert RunLog(world.store).append(Rewound(fault.kept - 1, settles=True, reopens_voids=False))
     world.launch(1)
     world.run(2 * TIMEOUT)
     assert goes_on_undisturbed(world, TIMEOUT) and not world.promises.wrong_steps
@@ -348,7 +348,7 @@ def test_the_search_goes_on_after_a_users_rewind(steps):
     fault = caught(world, bad)
     kill_all(world)
     for step in steps:
-        entry = Rewound(fault.kept - 1 if step is None else step, settles=True)
+        entry = Rewound(fault.kept - 1 if step is None else step, settles=True, reopens_voids=False)
         assert RunLog(world.store).append(entry)
     is_sound = not world.promises.wrong_steps
     world.launch(3, joining=True)

@@ -94,7 +94,8 @@ def amend_the_run(world, host):
 
 def rewind(world, host):
     log = RunLog(world.store)
-    log.append(Rewound(max(0, log.state.step - world.rng.choice([1, 1, 2, 5])), settles=True))
+    step = max(0, log.state.step - world.rng.choice([1, 1, 2, 5]))
+    log.append(Rewound(step, settles=True, reopens_voids=False))
 
 
 def join_a_bad_host(world, host):

@@ -234,6 +234,8 @@ class Host:
         spec, wishes = self._launch.job.spec, (self._agent or self._launch).settings.layout
         if self._agent and (amendments := self._agent.amendments):
             spec = RunLog(self._launch.store).spec_after(amendments)
+        if resize and resize.on_every_host:
+            wishes = msgspec.structs.replace(wishes, tp=1)
         earlier = None
         if resize and resize.layout.get("stages"):
             seconds = until_next_change(self._starts, time.monotonic()) if resize.may_move else 0

@@ -39,11 +39,13 @@ class Resize(Struct, frozen=True):
 
     `places` has, for each host, the index there whose work it takes over, or None for a joiner.
     Only if the hosts `may_move` can they get other work for the sake of speed.
+    With `on_every_host`, ranks on each host matter more than speed or the user's wishes.
     """
 
     layout: dict[str, Any]
     places: tuple[int | None, ...]
     may_move: bool
+    on_every_host: bool = False
 
 
 class Setup(Struct, frozen=True):

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Collection, Sequence
+from contextlib import suppress
 from itertools import compress, count
 from typing import Any, NamedTuple
 
@@ -11,7 +12,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Resize, Setup
 from samebits.cluster.protocol.search import Recheck, require_a_judge
 from samebits.cluster.protocol.terms import not_default
-from samebits.cluster.protocol.wrong_hosts import JUDGES, doubt_among, has_worked_before
+from samebits.cluster.protocol.wrong_hosts import JUDGES, doubt_among, has_worked_before, in_doubt
 from samebits.errors import Diverged, Refused
 from samebits.layout.layout import NO_SEAT, StageLayout
 from samebits.store.chains import shortest_chain
@@ -41,6 +42,8 @@ def choose(
         try:
             resize = resize_of(state.current, hosts, bool(recheck)) if resizing else None
             placed = Placement(hosts, *setup.place(hosts, resize))
+            if resize and _lacks_a_third_judge(placed, state):
+                placed = _on_every_host(setup, placed)
             _require_judges(placed, state, recheck)
             if recheck:
                 return placed
@@ -113,6 +116,23 @@ def _seated(placed: Placement, resize: Resize | None) -> Placement:
     free = (seat for seat in count() if seat not in before)
     seats = [next(free) if seat == NO_SEAT else seat for seat in kept]
     return placed._replace(layout=placed.layout | {"seats": seats})
+
+
+def _lacks_a_third_judge(placed: Placement, state: RunState) -> bool:
+    """Whether idle hosts could let the spot checks name a machine in doubt."""
+    workers = list(compress(placed.hosts, placed.ranks))
+    has_doubted = in_doubt(workers, state) or state.rechecks.owed_by([x.hostname for x in workers])
+    return bool(has_doubted) and len(workers) < JUDGES <= len(placed.hosts)
+
+
+def _on_every_host(setup: Setup, placed: Placement) -> Placement:
+    """A placement with enough workers to judge each other, or else `placed`."""
+    with suppress(Refused):
+        anew = Resize({}, (None,) * len(placed.hosts), may_move=False, on_every_host=True)
+        layout, ranks = setup.place(placed.hosts, anew)
+        if sum(map(bool, ranks)) >= JUDGES:
+            return Placement(placed.hosts, layout, ranks)
+    return placed
 
 
 def _require_judges(placed: Placement, state: RunState, recheck: Recheck | None) -> None:
