@@ -6,9 +6,11 @@ import pytest
 import samebits
 from samebits import nn
 from samebits.api import reference
+from samebits.cluster.protocol.messages import Finding
 from samebits.cluster.protocol.self_tests import entry_for
+from samebits.cluster.protocol.wrong_hosts import void_for_finding
 from samebits.reference.trainer import Reference
-from samebits.store import RunLog, unproven
+from samebits.store import RunLog, self_tests, unproven
 from samebits.store.faults import STEPS_REMEMBERED, Suspect
 from samebits.store.unproven import unproven_steps
 
@@ -79,6 +81,18 @@ def test_a_machine_that_the_log_no_longer_names_still_answers_for_its_steps(trai
     assert unproven_after_a_failed_self_test(run, "bad") == {1, 2, 3, 4}
     with pytest.raises(samebits.Diverged, match="Step 3 was redone"):
         train_on("good")
+
+
+def test_evidence_against_no_machine_casts_doubt_on_unnamed_ones_too(train_on, monkeypatch):
+    monkeypatch.setattr(unproven, "MOST_STAYS", 1)
+    for module in unproven, self_tests:
+        monkeypatch.setattr(module, "STEPS_REMEMBERED", 2)
+    for machine, until in ("first", 2), ("second", 4), ("third", 8), ("third", 10):
+        log = RunLog.open(train_on(machine, until))
+    assert log.state.current.old_authors.last == 4
+    finding = Finding(log.state.generation, 10, (), "Step 10 has had two results.")
+    assert log.append(void_for_finding(finding, log.state))
+    assert unproven_steps(log.state) == set(range(1, 10))
 
 
 def test_old_steps_that_release_0_4_0_logged_may_be_any_machines(train_on, monkeypatch):

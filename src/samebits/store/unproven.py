@@ -231,6 +231,8 @@ def _is_suspect(hostname: str, suspects: Collection[str] | None) -> bool:
 
 def _work_of_others(state: RunState, suspects: Collection[str] | None) -> set[int]:
     """The steps that the log knows no suspect to have had a part in."""
+    if suspects is None:
+        return set()
     stays = authors(state)
     theirs = (stay for stay in stays if not stay.machine or _is_suspect(stay.machine, suspects))
     # `self_tests.saved` says whose results the checkpoints hold, but only for recent steps.
