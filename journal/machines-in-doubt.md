@@ -96,3 +96,15 @@ Two other seeds of `--wrong` followed.
 | 10108, once hosts try other orders before they give up | Both rounds ended, with 11 voids. **One finding**: `verify` gave 2 with no new evidence, after a rewind to before an old void. |
 
 That last one is the accident of the first record again. `open_voids` takes a void for open whenever the run's step is not past it. The log would have to record that a void's recheck is done. It is a known issue.
+
+## Three more rules, from a second reader
+
+**A third judge.** In that failed storm, all five generations that had the bad machine after the last restart had two workers of four hosts. Stages need whole TP groups, so at TP 2 the hosts of one rank sat idle.
+A running job now takes TP 1 when a worker is in doubt and that gives three hosts ranks. Seed 10107 then passed, but it had passed before too, so only the simulator's test shows the rule.
+A machine whose redos are not finite before any spot check can still go unnamed. Two ideas were not tried: more spot checks during a doubt, and keeping a doubted joiner out of a recheck.
+
+**A rewind reopens no void.** A void was open whenever the run was at or before the step that it kept. Seed 10108 rewound from past step 54 to 34, and `verify` refused the sound step 34 for a void at step 53 that had been dealt with.
+The rewind now records which voids were open, and the next new step closes those. The entry has a flag for it, since older logs carry states that were folded without the rule.
+
+**Evidence against no machine covers the oldest steps.** Reading `old_authors` showed that steps whose authors had moved to the filter counted as the work of others, even when any machine might be the wrong one.
+So they passed with no recheck. It took over 1,024 stays, and was in no release.

@@ -130,3 +130,31 @@ The planted misreading always spoils a shard's header first, so the storm passes
 - One stayed through a join, and then all sound hosts were killed. It called all four sound checkpoints damaged, and ended with code 3. Nothing was retired as damaged:
   new hosts went on to the reference's bits, and `verify` passed. But **its error advises a restore or `samebits rewind RUN --to 0`**, which would give up a sound run.
   That a lone host believes itself is documented and not new. Such a host can now stay unnamed for longer, and no storm aims at this case. The error should first advise `verify` from another machine. This is open.
+
+## After doubts, directories' outages and spilled saves
+
+Another language model, which wrote none of these changes, read every line that was removed from the tests of the cluster, store, transport, training, audit and storms.
+It ran each mutant once. One check had become looser than the guide, and is mended.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| `rightly_unproven` accepts a refusal for a machine in doubt. | Outdated: the guide now demands that refusal. | **Looser than needed.** It also accepted one after a bar had ended the doubt, for the authors of a result that stood, and after a recheck had agreed, for ever if no generation followed. It now accepts none of these (`tests/promises/test_doubts.py`). The six such refusals in five earlier records still pass. |
+| The halving test expects two rechecks after a non-finite total. | Outdated: the sound hosts had a part in a wrong redo. | As strict. The time to find the host and the calm afterwards are the same, and the rechecks are counted exactly. It fails if hosts on trial are never acquitted, if a doubt never ends, or if the redo isn't logged. |
+| The fork server's descriptors are counted when none points into `/proc`. | Yes, it could count a listing that was open for a moment. | As strict. It takes the first look at rest, and doesn't look again until the counts agree. It fails if each generation leaks one descriptor. |
+| A directory that is down or hangs may take `LONGEST_OUTAGE` longer to end the job. | Outdated by the new rule. | As strict about that rule: the slack is the old one. Both fail if the wait doubles. The case of a full directory keeps its limit, and fails if that is waited for too. |
+| Simulated ranks get their index among the workers. | Yes. With an idle host first, the toy model left blocks unowned. | As strict. Nothing changes where the idle hosts come last. |
+| A simulated digest's complaint includes the state. | Yes. The real one has the digest, and the policy compares those texts. | As strict, and closer to real ranks. |
+| A joiner that is too small causes no restart. | Outdated. | Stricter. The old demands follow a kill. |
+| A joiner waits for the step's end. | The behaviour was [taken back](spot-fleet.md). | A weaker promise of time, on purpose. The wait is bounded on both sides, and still no step may be redone. |
+| Kept rows excuse a pass only up to each stage's total. | It was too loose, as found above. | Stricter. |
+| A barred host's cleared step is refused until a recheck, in forks too. | Outdated by a safer rule. | Stricter. Both tests still demand that a sound fork is made or passes. |
+| The test of a void's unwritten note withholds the intent and the note. | Yes, it withheld nothing. | Stricter. |
+| An update waits for the writer only if there is no local disk either. | Outdated. | As strict. New tests cover the disk. |
+| Patched names moved in five tests of the store and audit, and one of experts. | No. | The same demands. |
+
+### Changed by that reader
+
+Nobody else has checked these.
+
+- `rightly_unproven`, as above.
+- Simulated users' rewinds have `reopens_voids=False`, as `samebits rewind` now writes. Seeds, limits and demands are the same.

@@ -8,7 +8,8 @@ from pathlib import Path
 
 from tests.promises.bad import illness
 
-LEAF_SECONDS, SLOW_LEAF_SECONDS = 0.25, 6.0
+LEAF_SECONDS = 0.25
+SLOW_LEAF_SECONDS, SLOW_UPDATE_SECONDS = 6.0, 4.0
 TERMS_A_LEAF = 25
 SHARD_SECONDS = 0.2
 
@@ -16,19 +17,27 @@ SHARD_SECONDS = 0.2
 def long_steps(config, leaf_seconds=LEAF_SECONDS):
     """Backward passes take long, but no CPU. So faults land within steps, and each is saved.
 
-    They take far longer on the host whose session the file `slow` names.
+    They and updates take far longer on the host whose session the file `slow` names.
     """
     from samebits.cluster.host import increments
     from samebits.zero.integer.progress import Progress
+    from samebits.zero.sharded_optimizer import ShardedOptimizer
 
     begin, seconds = Progress.begin, leaf_seconds / TERMS_A_LEAF
+    update = ShardedOptimizer.update
+
+    def is_slow():
+        return illness(Path(config).with_name("slow")) == str(os.getsid(0))
+
+    def update_slowly(*arguments, **named):
+        time.sleep(SLOW_UPDATE_SECONDS if is_slow() else 0)
+        return update(*arguments, **named)
 
     def begin_slowly(*arguments):
         begin(*arguments)
-        is_slow = illness(Path(config).with_name("slow")) == str(os.getsid(0))
-        time.sleep(SLOW_LEAF_SECONDS / TERMS_A_LEAF if is_slow else seconds)
+        time.sleep(SLOW_LEAF_SECONDS / TERMS_A_LEAF if is_slow() else seconds)
 
-    Progress.begin = begin_slowly
+    Progress.begin, ShardedOptimizer.update = begin_slowly, update_slowly
     increments.SHORTEST_INTERVAL = LEAF_SECONDS / 4
 
 
