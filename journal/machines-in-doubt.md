@@ -108,3 +108,7 @@ The rewind now records which voids were open, and the next new step closes those
 
 **Evidence against no machine covers the oldest steps.** Reading `old_authors` showed that steps whose authors had moved to the filter counted as the work of others, even when any machine might be the wrong one.
 So they passed with no recheck. It took over 1,024 stays, and was in no release.
+
+**Seed 10108 then failed in another way, which is open.** No step was wrong, but none was saved within 120 s. The bad machine had spoiled a redo of step 405 and been barred, and sound hosts had rechecked that step.
+The user rewound to step 400 before any step was committed. A dispute that lies past the last step counts against every machine, so the hosts rechecked steps 1 to 400 twice, and time ran out in the second pass.
+A dispute that was decided for the log before the rewind should keep its own suspects, and a bar of one of them should acquit the rest. That loosens a rule of safety, so it needs the simulator's schedules first.

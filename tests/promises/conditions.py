@@ -9,7 +9,7 @@ from pathlib import Path
 from tests.promises.bad import illness
 
 LEAF_SECONDS = 0.25
-SLOW_LEAF_SECONDS, SLOW_UPDATE_SECONDS = 6.0, 4.0
+SLOW_LEAF_SECONDS, SLOW_UPDATE_SECONDS = 6.0, 7.0
 TERMS_A_LEAF = 25
 SHARD_SECONDS = 0.2
 

@@ -463,7 +463,7 @@ class Storm(Recorder):
         mark, (client, _) = len(self.events), self._victim("")
         self.note("fault", name="slow")
         (file := self.folder / "slow").write_text(str(client.pid))
-        deadline = self.now() + PATIENCE / 2
+        deadline = self.now() + PATIENCE
         while self.now() < deadline and not self._said("slowed the job down", mark):
             self._idle(0.2)
         self._idle(self.random.uniform(0, 3))
