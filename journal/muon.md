@@ -66,7 +66,23 @@ Symmetry could save 29%, and tiles save about 12%: those on the diagonal are com
 smallest is used, which gives 16 ranks 28 tiles of G. In a quieter minute, tiles of 512 to 1,280 ran at 262 to 275 GFLOP/s of useful work, beside 300 for one large product.
 On eight real ranks, as one host and as two, with the machine several times oversubscribed, a layer of the target ran at 156 to 199 GFLOP for each CPU second, and at 65 to 168 for each second of a rank's wall time.
 
-**Not done.** Packing X once for all tiles, a matrix over several hosts (past 78 hosts the time stops falling), and moving homes away from a slow host.
+**Not done.** A matrix over several hosts (past 78 hosts the time stops falling), and moving homes away from a slow host.
+
+## Strips on shared panels
+
+Newton-Schulz turned out to be [most of the work beside the passes](three-times-pytorch.md#beside-the-passes-on-many-hosts), and packing about 8% of it. So the square tiles were replaced.
+A phase of its own now packs a product's right operand. Tiles can then be strips of 128 rows, which start at the diagonal and so waste less there.
+GFLOP/s of useful work on one Zen 4 core, as medians of at least nine iterations in turn:
+
+| Matrix | Squares of 384 | Strips of 128, as kept | Of 64 to 256, with other widths |
+|---|--:|--:|--:|
+| 7,168 by 2,560 | 164 | 176 | 172 to 179 |
+| 2,560 by 7,168 | 168 | 177 | 176 to 184 |
+| 640 by 2,560 | 140 | 155 | 155 to 157 |
+| 512 by 2,048 | 131 | 140 | 141 to 144 |
+
+The peak is 229, and I had expected 195. Whole orthogonalizations in separate processes gained 4 to 5% on three large shapes, and nothing on the smallest.
+The panels take 4 bytes for each value of a queue's largest matrix, which is 70 MiB for the 2B model.
 
 ## Measured on separate machines
 
