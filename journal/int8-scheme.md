@@ -65,7 +65,7 @@ SmolLM2's drop is only 0.1, and one scheme's share differs by 3 points between t
 - **The output layer stays in bf16.** In int8 it costs distilgpt2 5% of its drop. The first guess was the forward product, which makes four
   fifths of the KL divergence, and the second was the weight gradient, whose operand is mostly tiny values. Both were wrong: the
   loss comes from the input gradient, which sums over the vocabulary. Keeping only that product in bf16 would be faster for small models. It has
-  been tried on one model with one seed, so it is the next thing to test and not the rule.
+  been tried on one model with one seed, so it is the next thing to test and not the rule. [`int8-full`](int8-full.md) later quantized all three, with one exact entry for each token.
 - **Blocks of 128.** Blocks of 256 double SmolLM2's KL divergence and its worst gradient error, though training didn't clearly show it. Blocks of
   64 have less error, and are what to try if a longer run misses the bar.
 - **The rotation is needed.** Without it the gradient's error is 2.4 to 6 times as large.

@@ -97,7 +97,7 @@ On the first three, all that isn't activations already takes about as much as Py
 ## Proposal: bfloat16 activations, in a new precision
 
 Rounding gate and up to bfloat16 before the activation reads them would take the 9B layer from 1,312 to 864 MiB with no arithmetic. Recomputing that much costs 23% of a forward pass.
-Rounding the norms' inputs too would give 736, and halve a fully recomputed layer's 128 if the residual itself were rounded. Whether it learns as well is unmeasured.
+Rounding the norms' inputs too would give 736, and halve a fully recomputed layer's 128 if the residual itself were rounded. [`int8-full`](int8-full.md) later did the first two, and keeps 736.
 
 ## What remains
 
