@@ -1,13 +1,13 @@
 # int8-full: the output layer in integers, and activations in bfloat16
 
 The goal was the 2B model's row 1.2 times as fast as in `int8`. **That was missed:** one layer and the output layer project to 1.06 to 1.09 times.
-A layer keeps 101 MiB where it kept 177, and the precision learned as well as bf16 in every comparison below.
+A layer keeps 101 MiB where it kept 177, and every comparison with bf16 met the bar: 0.5% of its loss from scratch, and 99% of its drop in continued training.
 
 ## The problem
 
 In `int8`, the output layer stayed in bf16, since [quantizing it had cost distilgpt2 5% of its drop in loss](int8-scheme.md). It took half of the GPT-2 shape's step.
 Of the 177 MiB that a 2B layer kept for a row, 152 were float32: 112 for gate and up, and 40 for the two norms' inputs.
-Attention's backward pass, the third change, has [its own page](../docs/canonical-order/int8-attention.md).
+Attention's backward pass, the third change, has [its own entry](integer-attention.md).
 
 ## Choosing the roundings
 
@@ -57,7 +57,7 @@ One level of Strassen's scheme before quantizing mixes tokens, so it could serve
 
 ## How it learns
 
-[The benchmarks](../docs/benchmarks.md#int8-full) have the runs of the product.
+[The benchmarks](../docs/benchmarks.md#int8-full) have the runs of the product. SmolLM2 is the nearest to the bar, with 99.3% where `int8` had 99.7% on that seed, and its other seeds didn't finish.
 
 ### Larger models, simulated
 
