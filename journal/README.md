@@ -52,6 +52,9 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Attention sinks](attention-sinks.md)
 - [Leaving out padding](padding.md)
 - [Experts and the hybrid against PyTorch](architectures-against-pytorch.md)
+- [int8-full: the output layer in integers, and activations in bfloat16](int8-full.md)
+- [Attention in integers](integer-attention.md)
+- [Three times PyTorch on one host](three-times-pytorch.md)
 
 ## Models and tracing
 
@@ -71,6 +74,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [The user names a term or an output](named_terms_and_outputs.md)
 - [A `forward` must be pure](pure_forward.md)
 - [Importing a model that no host can hold](large-imports.md)
+- [From an import to its first step](import-time.md)
 
 ## Tensor parallelism and ZeRO
 
@@ -99,6 +103,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Keeping the stages through a change of hosts](resizing-stages.md)
 - [Zones](zones.md)
 - [Recomputing only what is cheap](selective-recomputation.md)
+- [Balancing stages and their chains](balancing-stages.md)
 
 ## Hosts, the network and faults
 
@@ -127,6 +132,12 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Keeping finished leaves](kept-leaves.md)
 - [The 9B model on real hosts](nine-billion-on-real-hosts.md)
 - [Noticing silence, and stopping in mid-step](noticing-silence.md)
+- [What a change of real hosts costs](changes-of-real-hosts.md)
+- [Cheaper changes of hosts](cheaper-changes-of-hosts.md)
+- [Evidence that names no machine](machines-in-doubt.md)
+- [What grows on 256 small hosts](many-small-hosts.md)
+- [The time kept on a spot fleet](spot-fleet.md)
+- [Stages on 64 real hosts](stages-on-64-hosts.md)
 
 ## The store and audits
 

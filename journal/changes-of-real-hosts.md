@@ -26,3 +26,17 @@ Steps 1 to 5 had the digests that release 0.4.0 gave. A calm step took 16 s, and
 | **a full save, twice** | **It held training up for 45 to 50 s.** The save took 60 to 75 s, and only 128 MiB were planned for the snapshot, so the next update waited. |
 
 I had expected the loads to be the largest loss. But a full save every four minutes costs a fifth of the time by itself, and no small stand-in shows it, as those have memory to spare.
+
+## The second run, at fde744e4
+
+It had [the cheaper changes of hosts](cheaper-changes-of-hosts.md). But this time the machines were Zen 4 and uneven: alone they took 10 to 22 s a row, and a calm step took 30 to 34 s.
+So the two runs don't say what the changes gained. All 14 steps had the first run's digests.
+
+| Event | Cost, s | Goal, with steps of 22 s | Seen |
+|---|--:|--:|---|
+| a notice of 15 s | 38 | 15 | The load took 21 s. Only 99% of the weights were kept, so no pass ran meanwhile, and the one missing leaf came after it. |
+| a join | 7 | 5 | No state moved. The joiner's weights still took until 35 s, while the others computed. |
+| a silent loss | 40 | 30 | Noticed after 8.9 s. The load took 49 s, of which 26 went on going forward and checking, beside the passes. |
+| a full save | no stall | | It took 95 s. Steps 1 to 4 were not committed as checkpoints until it had ended. |
+
+The cost is how much later the next step ended. With the delay, steps end unevenly, so one such figure can be off by ten seconds or more. The steps after each change were slower too: 34, 36 and 39 s, against 30.
