@@ -59,3 +59,21 @@ A host that leaves at a notice of 120 s idles for most of it. Over the benchmark
 | work on until killed | 1.9 points | The same, for every short notice. SIGTERM would also no longer end a host. |
 
 A user who knows the notice states it in `cluster.notice`, and leavers then work on through most of it.
+
+## Float gradients
+
+These are single runs with sleeping leaves, on busy cores, with `--changes 6 --batch 288`. They were not compared with the reference.
+
+| Gradients | Calm step | Kept | Silent | Notices | `status` |
+|---|--:|--:|--:|--:|--:|
+| bf16 | 56 s | 52.4% | 12.6 | 29.9 | 51.7% |
+| fp32 | 71 s | 72.7% | 11.4 | 7.2 | 72.9% |
+
+The difference is luck. In the first, a notice of 30 s didn't reach the end of a step and its save, and five steps were redone.
+A young run is taken to have lasted 500 saves without a failure, so it saves too rarely for such a fleet.
+
+An earlier fp32 run gave no figure. A joiner's first probe of MinIO got no answer for 30 s, just after four hosts had gone silent, and it ended with code 75. I didn't find why.
+
+## What was compared
+
+In the first quiet runs, step 20 of all three had the reference's digest. So had the last step of seed 2, and that of 0.4.0's seeds 1 and 2. The reference was ended at step 32, short of the other three runs' last steps.
