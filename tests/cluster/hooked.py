@@ -9,6 +9,7 @@ import errno
 import os
 import signal
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -25,7 +26,9 @@ from samebits.store.directory import Directory
 from samebits.training.going_forward import GoingForward
 from samebits.training.kept_leaves.ledger import Closed, Ledger, Opened, Passed
 from samebits.training.kept_memory import KeptMemory
+from samebits.training.totals import STOP
 from samebits.training.worker import Worker
+from samebits.transport.mesh import Mesh
 from samebits.userfiles import opened
 from samebits.zero.integer.progress import Progress
 from samebits.zero.sharded_optimizer import ShardedOptimizer
@@ -65,6 +68,24 @@ def reach(traps, place):
         fail(action, place)
     while sprung.exists():
         time.sleep(0.01)
+
+
+def slow_down_last_weights(trap):
+    """The weights of the step that ranks stop at take as many seconds as the file `trap` says."""
+    cut_if_due, send, lags = increments.IncrementWriter.cut_if_due, Mesh.send, {}
+
+    def note_a_stop(writer, step, flags, must):
+        if flags & STOP and trap.exists():
+            lags[step] = float(trap.read_text())
+        cut_if_due(writer, step, flags, must)
+
+    def send_late(mesh, peer, step, op, *rest, **keywords):
+        if step in lags and op.startswith("weights "):
+            arguments = mesh, peer, step, op, *rest
+            return threading.Timer(lags[step], send, arguments, keywords).start()
+        return send(mesh, peer, step, op, *rest, **keywords)
+
+    increments.IncrementWriter.cut_if_due, Mesh.send = note_a_stop, send_late
 
 
 def install(traps):
@@ -141,6 +162,7 @@ def install(traps):
 
     if (traps / "save every step").exists():  # as jobs with longer steps do
         increments.MOST_HELD_BYTES = 0
+    slow_down_last_weights(traps / "slow weights")
     hook(Ledger, "note", count_leaves)
     hook(LeafKeeper, "seal", flip_weights_read)
     hook(LeafKeeper, "begin", flip_sealed_sums)

@@ -24,6 +24,19 @@ def test_only_a_joiner_is_sent_any_weights(run, recipe):
     run.stop()
 
 
+def test_a_leaver_stays_until_weights_have_crossed_a_slow_link(run):
+    run.overrides = (*RECIPES["delayed"], "layout.tp=1")
+    *_, leaver = join_one_by_one(run, 1, 1, 1)
+    run.arm("slow weights", "5")
+    leaver.terminate()
+    leaver.ends_with(75)
+    run.trap("slow weights").unlink()
+    run.goes_on(2)
+    left = last_load(run)
+    assert left.computing and left.kept and not left.sent
+    run.stop()
+
+
 @pytest.mark.parametrize("recipe", RECIPES)
 def test_survivors_finish_their_passes_while_the_load_is_held_up(run, recipe):
     run.overrides = (*RECIPES[recipe], "layout.tp=1")

@@ -41,11 +41,17 @@ class WorkingCopy:
         self._label.set(self._STEP, step)
 
     @property
+    def rounds(self) -> int:
+        """How many all-gathers have begun to write it."""
+        return self._label.get(self._ROUNDS)
+
+    def has_all_of(self, rounds: int) -> bool:
+        return all(self.arrived.has_opened(bucket, rounds) for bucket in self._trainable)
+
+    @property
     def whole_for(self) -> int:
         """The step whose weights have all arrived, or 0. It is a hint, and proves nothing."""
-        rounds = self._label.get(self._ROUNDS)
-        has_all = all(self.arrived.has_opened(bucket, rounds) for bucket in self._trainable)
-        return self._label.get(self._STEP) if has_all else 0
+        return self._label.get(self._STEP) if self.has_all_of(self.rounds) else 0
 
     def reject(self, what: str) -> Diverged:
         """Keep later generations from reading it early, and return the error that ends this one."""

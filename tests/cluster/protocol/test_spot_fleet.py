@@ -1,7 +1,9 @@
 """How soon a job that saves each step's sums acts on silent hosts, joiners and leavers."""
 
 import pytest
+from msgspec.structs import replace
 
+from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.requests import CollectGarbage
 from samebits.config import Checkpoints, Cluster
 from samebits.store import RunLog, Steps
@@ -166,6 +168,69 @@ def test_a_leaver_works_on_through_a_stated_notice_and_takes_later_ones_along(ro
     assert 75 < until_next_generation(world) < 100
     assert len(last_hosts(world)) == 4 and not redone(world)
     assert [host.result.reason for host in leavers] == ["stopped"] * 2
+
+
+def slow_link(host, seconds):
+    """Each step's weights reach `host` so long after its update. Returns a list of those times."""
+    deliver, arrivals = host.deliver, []
+
+    def deliver_with_late_weights(event):
+        if isinstance(event, m.Stepped):
+            event = replace(event, awaits_weights=True)
+            arrivals.append(host.world.now + seconds)
+            host.world.at(arrivals[-1], deliver, m.WeightsArrived(event.generation))
+        deliver(event)
+
+    host.deliver = deliver_with_late_weights
+    return arrivals
+
+
+@roles
+@pytest.mark.parametrize("lag", [7, 1000])
+@pytest.mark.parametrize("into_step", [19, 23], ids=["stop", "halt"])
+def test_a_leaver_waits_for_the_last_weights_within_its_notice(role, into_step, lag):
+    world = fleet(22)
+    arrivals = slow_link(members(world)[-1], lag)
+    world.run(into_step)
+    leaver = pick(world, role)
+    leaver.terminate()
+    deadline = world.now + 12
+    world.after(15, leaver.destroy)
+    until_next_generation(world)
+    assert 0 < world.now - min(*arrivals, deadline) < 1
+    assert not redone(world) and leaver.result.saved == 5
+
+
+def test_a_joiner_waits_for_the_last_weights():
+    world = fleet(22)
+    arrivals = slow_link(members(world)[-1], 20)
+    Host(world)
+    until_next_generation(world)
+    assert 0 < world.now - arrivals[0] < 1
+
+
+@roles
+def test_a_silent_host_ends_the_wait_for_the_last_weights(role):
+    world = fleet(22)
+    slow_link(members(world)[-1], 1000)
+    lost = pick(world, role)
+    Host(world)
+    world.run(30)
+    lost.destroy()
+    assert until_next_generation(world) < 6.5
+    assert lost.name not in last_hosts(world) and not redone(world)
+    assert len(last_hosts(world)) == 6
+
+
+def test_no_update_begins_while_a_halt_waits_for_the_weights():
+    world = fleet(22)
+    slow_link(members(world)[-1], 10)
+    world.run(1)
+    world.step_seconds = 6  # The leader expects another 22.
+    reach(world, 5)
+    members(world)[0].terminate()
+    until_next_generation(world)
+    assert world.promises.step == 5
 
 
 def test_a_leaving_leader_hands_over_without_waiting_for_slow_deletions():

@@ -27,6 +27,7 @@ from samebits.cluster.protocol.messages import (
     StartRanks,
     Stepped,
     Trouble,
+    WeightsArrived,
     Written,
 )
 from samebits.config import Cluster
@@ -45,16 +46,16 @@ from samebits.system.cpu_rotation import CpuRotation
 from samebits.system.inherited import Inherited
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, ChildMonitor
-from samebits.system.shared import Counters
 from samebits.system.stacks import SILENT
 from samebits.training.host_memory import HostMemory
 from samebits.training.kept_memory import KeptMemory
 from samebits.training.spawn import Stack
 from samebits.transport.key_pairs import KeyPair
 from samebits.transport.pipes import Pipe
+from samebits.zero.working_copy import WorkingCopy
 
 Report = Ready | Stepped | Stopping | Written
-POLL_SECONDS = 0.005
+POLL_SECONDS = 0.01
 
 
 class Start(Struct, frozen=True):
@@ -116,8 +117,9 @@ class ForkServer:
         self._stacks: dict[int, str] = {}
         self._kept = KeptMemory()
         self._leaves = LeafKeeper()
-        self._done = Counters(1)  # as in `RankContext`
-        self._has_stopped = False  # whether the ranks have taken their last step
+        self._copies: Sequence[WorkingCopy] = ()
+        self._awaited: dict[WorkingCopy, int] = {}  # the all-gathers that the last step left open
+        self._is_stopping = False
         self._rotation = CpuRotation(loop, [])
 
     def check(self) -> None:
@@ -136,6 +138,9 @@ class ForkServer:
                 self._orders.post(message)
                 if message.stalls > self._stalls:
                     self._ask_for_stacks(message.stalls)
+                if message.stop and not self._is_stopping:
+                    self._is_stopping = True
+                    self._watch_weights()
             case KillRanks():
                 self._kill()
             case Wake():
@@ -152,12 +157,12 @@ class ForkServer:
             self._kill()
         self._orders = SharedOrders()
         self._orders.post(start.orders)
-        self._done = Counters(1)
         layout = msgspec.convert(plan.layout, Layout)
         self._kept.take_over_state(plan.step if plan.chain else 0)  # A recheck has no chain.
         memory = HostMemory(
             job.spec, layout, start.host, self._kept, keeps_state=True, saves_sums=plan.saves_sums
         )
+        self._copies = memory.copies
         self._leaves.begin(plan, job.spec, layout, memory)
         slots = self._held if all(slot.answers(self._disk_wait) for slot in self._held) else None
         is_useful = plan.saves_sums and len(plan.workers) > 1
@@ -178,7 +183,6 @@ class ForkServer:
             began,
             upload_slots(len(plan.workers)),
             read_slots(len(plan.workers)),
-            self._done,
         )
         ranks = layout.ranks_on(start.host)
         self._stacks = dict.fromkeys(ranks, "")
@@ -201,16 +205,19 @@ class ForkServer:
         report = Stacks(self._generation, self._stacks)  # The answers fill it in.
         self._loop.later(self._cluster.timeout / 15, partial(self._agent.send, report))
 
-    def _let_weights_arrive(self) -> None:
-        """After a clean stop, give the last all-gather a moment: the next ranks can keep it."""
-        deadline = time.monotonic() + self._cluster.timeout / 5
-        while self._has_stopped and not self._done.get(0) and time.monotonic() < deadline:
-            time.sleep(POLL_SECONDS)
-        self._has_stopped = False
+    def _watch_weights(self) -> None:
+        """During a stop, the leader waits to hear that the last step's weights are here."""
+        if not self._is_stopping:
+            return
+        if self._awaited and all(copy.has_all_of(rounds) for copy, rounds in self._awaited.items()):
+            self._awaited = {}
+            self._agent.send(WeightsArrived(self._generation))
+        self._loop.later(POLL_SECONDS, self._watch_weights)
 
     def _kill(self) -> None:
         self._rotation.stop()
-        self._let_weights_arrive()
+        self._is_stopping = False
+        self._copies, self._awaited = (), {}
         self._leaves.pause(self._cluster.timeout / 5)
         for child in self._children:
             child.signal(signal.SIGKILL)
@@ -234,9 +241,11 @@ class ForkServer:
         self._report(loss_of(generation, self._step, f"rank {rank}", child, how))
 
     def _report(self, report: Report | Trouble) -> None:
+        if isinstance(report, Stepped):
+            self._awaited = {x: x.rounds for x in self._copies if not x.has_all_of(x.rounds)}
+            report = msgspec.structs.replace(report, awaits_weights=bool(self._awaited))
         self._agent.send(report)
         self._leaves.hear(report)
-        self._has_stopped |= isinstance(report, Stopping)
 
     def _collect(self, rank: int, ranks: int, report: Report | Trouble | Stack) -> None:
         if isinstance(report, Stack):

@@ -116,7 +116,6 @@ class RankContext(msgspec.Struct, frozen=True):
     began: float  # when the fork server was told to start them
     sums_slots: Semaphore  # for the uploads of increments
     read_slots: Semaphore
-    done: Counters  # set once the ranks' last weights have reached every host, or never will
 
 
 class Rank:
@@ -211,6 +210,7 @@ class Rank:
             self._increments = self._record_sums(worker)
 
         def flags_now(step: int) -> int:
+            context.orders.wait_for(step)  # or a halt that is coming would tear the update
             flags = context.orders.flags(last_saved)
             if self._increments:
                 flags |= self._increments.flags(step, context.orders.reached())
@@ -253,7 +253,6 @@ class Rank:
             if last:
                 break
         worker.close()
-        context.done.set(0, 1)
 
     def _works_no_further(self, step: int) -> bool:
         """Whether no later step's passes may run during this one."""
@@ -345,7 +344,6 @@ class Rank:
         self._saves += 1
 
     def _trouble(self, error: BaseException, kind: str = "error") -> Trouble:
-        self._context.done.set(0, 1)
         failure = Failure.of(processes.portable(error, f"Rank {self._rank}"))
         kind, peer = ("link", error.rank) if isinstance(error, PeerLost) else (kind, -1)
         if isinstance(error, FeederKilled):

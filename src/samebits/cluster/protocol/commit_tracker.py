@@ -64,6 +64,8 @@ class CommitTracker:
         self.difference: str | None = None  # of the step after `whole_step`
         self.stopping = False
         self.stopped = False
+        self.halting = False  # whether the stop is to come in mid-step
+        self.awaiting_weights: set[str] = set()  # hosts
         self.stalls = self._stalls_timed = 0  # how often a step was overdue
         self.moved_at = self.saved_at = self._ready_at = now
         self.stepped_at = now  # when the step under way began
@@ -141,12 +143,12 @@ class CommitTracker:
 
     @property
     def orders(self) -> m.Orders:
-        limit = self.committed + RUN_AHEAD
+        limit = self.committed + (0 if self.halting else RUN_AHEAD)
         if every := self.plan.saving.every:  # At most two checkpoints wait for their manifests.
             limit = min(limit, (self.saved // every + 3) * every - 1)
         return m.Orders(limit, self._save, self.stopping, self.stalls, uploads=self._uploads)
 
-    def add(self, host: str, report: m.Ready | m.Stepped | m.Written, now: float) -> None:
+    def add(self, host: str, report: m.Progress, now: float) -> None:
         if report.generation != self.plan.generation or self.failure:
             return
         self.moved_at = now
@@ -162,7 +164,12 @@ class CommitTracker:
                     self.time_kept.on_ready(now - self._began)
             case m.Written() if self.is_saving:
                 self._on_written(host, report, now)
+            case m.WeightsArrived():
+                self.awaiting_weights.discard(host)
             case m.Stepped():
+                self.awaiting_weights.discard(host)
+                if report.awaits_weights:
+                    self.awaiting_weights.add(host)
                 parts = self._stepped.setdefault(report.record.step, {})
                 parts[host] = report
                 self._reported_at.setdefault(report.record.step, {})[host] = now

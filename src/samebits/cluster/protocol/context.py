@@ -15,17 +15,7 @@ from samebits.errors import Damaged, Refused, Unavailable
 from samebits.store.entries import Amended, Checkpoint, RunState
 from samebits.store.unproven import unproven_steps
 
-Event = (
-    m.Envelope
-    | m.Gone
-    | m.Terminate
-    | Reply
-    | m.Ready
-    | m.Stepped
-    | m.Written
-    | m.Trouble
-    | m.Stacks
-)
+Event = m.Envelope | m.Gone | m.Terminate | Reply | m.Progress | m.Trouble | m.Stacks
 Action = m.Send | Request | m.StartRanks | m.Orders | m.KillRanks | m.Show | m.Exit
 Then = Callable[[Any], None]
 

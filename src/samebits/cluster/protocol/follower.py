@@ -109,7 +109,7 @@ class Follower:
             case m.Dismiss(result, failure) if (verdict := result or failure) is not None:
                 context.finish(verdict)
 
-    def on_ranks(self, event: m.Ready | m.Stepped | m.Written | m.Trouble | m.Stacks) -> None:
+    def on_ranks(self, event: m.Progress | m.Trouble | m.Stacks) -> None:
         if self._finding and self._finding.generation == event.generation:
             return  # Nothing that follows a wrong result may be committed.
         checks = event.spot_checks if isinstance(event, m.Stepped) else None

@@ -115,7 +115,7 @@ class Leader:
                 self._on_pong(name, pong)
             case m.Bye():
                 self.membership.remove(name, "left")
-            case m.Ready() | m.Stepped() | m.Written() as report if self._monitor:
+            case report if isinstance(report, m.Progress) and self._monitor:
                 self._monitor.on_report(name, report)
             case m.Stacks() as stacks if self._monitor:
                 self._monitor.overdue.on_stacks(name, stacks)

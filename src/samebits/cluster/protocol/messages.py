@@ -121,9 +121,10 @@ class GenerationPlan(Struct, frozen=True):
 class Orders(Struct, frozen=True):
     """What the leader wants of running ranks. Hearing the same orders twice changes nothing.
 
-    No rank starts a step beyond `limit`. A rank asks to save while its last snapshot is of a step
-    before `save`, and asks to save and stop while `stop` is set. Each time that `stalls` grows,
-    the host reports its ranks' `Stacks`. In a `trial` nothing is committed, so no save falls due.
+    No rank starts or applies a step beyond `limit`, which falls only before a halt.
+    A rank asks to save while its last snapshot is of a step before `save`, and asks to save and
+    stop while `stop` is set. Each time that `stalls` grows, the host reports its ranks' `Stacks`.
+    In a `trial` nothing is committed, so no save falls due.
     While `outages` grows, the leader can't reach the store either, so ranks go on waiting for it.
     Ranks that save sums are told which step the committed checkpoints have `reached`.
     A host may write a save once its `upload_ticket` is below `uploads`.
@@ -153,12 +154,22 @@ class Ready(Struct, frozen=True, tag=True):
 
 
 class Stepped(Struct, frozen=True, tag=True):
-    """The ranks have applied a step. `partial_digest` is that of their shards."""
+    """The ranks have applied a step. `partial_digest` is that of their shards.
+
+    If the host still `awaits_weights` of that step, an order to stop brings `WeightsArrived`.
+    """
 
     generation: int
     record: StepRecord
     partial_digest: bytes
     spot_checks: Round | None = None
+    awaits_weights: bool = False
+
+
+class WeightsArrived(Struct, frozen=True, tag=True):
+    """The host has all the weights of the last step that it reported."""
+
+    generation: int
 
 
 class Written(Struct, frozen=True, tag=True):
@@ -380,10 +391,11 @@ class Bye(Struct, frozen=True, tag=True):
     """The sender has left for good. A new host at its address may say so for it."""
 
 
+Progress = Ready | Stepped | WeightsArrived | Written
 Message = (
     Hello | Ping | Pong | Begin | Committed | Notice | Dismiss | Resign | Probe | Bye
     | Challenge | OtherStore | LeftOut | Barred | Voided | Ready | Stepped | Written | Stacks
-    | Summed
+    | Summed | WeightsArrived
 )  # fmt: skip
 
 

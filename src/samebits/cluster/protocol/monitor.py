@@ -55,7 +55,7 @@ class GenerationMonitor:
     def heartbeat(self) -> tuple[int, m.Orders]:
         return (self.tracker.plan.generation, self.tracker.orders) if self.running else m.HALT
 
-    def on_report(self, host: str, report: m.Ready | m.Stepped | m.Written) -> None:
+    def on_report(self, host: str, report: m.Progress) -> None:
         was_ready = self.tracker.ready
         self.tracker.add(host, report, self._context.now)
         if not was_ready and (loading := self.tracker.loading):
@@ -74,8 +74,9 @@ class GenerationMonitor:
         leavers = self._leavers()
         if leavers:
             self._timing.on_leaving(leavers)
+        is_over = tracker.stopped or tracker.halting
         if (
-            tracker.stopped
+            (is_over and not self._timing.waits_for_weights())
             or tracker.failure
             or (tracker.stopping and not tracker.is_saving)
             or self._own_trouble
@@ -85,6 +86,8 @@ class GenerationMonitor:
             or self._flapping()
         ):
             self.running = False
+        elif is_over:
+            return
         elif not tracker.ready and any(
             self._membership.members[n].pong.leaving for n in tracker.workers
         ):
@@ -92,7 +95,8 @@ class GenerationMonitor:
         elif not tracker.stopping and (change := self._change(state, leavers)):
             self._cause, tracker.stopping = change, True
         elif tracker.stopping and self._timing.should_halt(state):
-            self.running = False
+            tracker.halting = True
+            self.running = self._timing.waits_for_weights()
         elif not tracker.ask_for_save(self._context.now):
             return
         self._membership.ping(*self.heartbeat)

@@ -48,6 +48,16 @@ class StopTiming:
         is_scoring = tracker.is_scored(tracker.whole_step + 1)
         return self._is_overdue() and is_scoring and tracker.has_saved_every_step
 
+    def waits_for_weights(self) -> bool:
+        """Whether a generation that is ending as planned stays on for its last all-gather.
+
+        Only hosts that have all the weights can compute during the next load. A fault ends the
+        wait, as it ends any generation.
+        """
+        tracker = self._tracker
+        is_useful = tracker.stopping and self._others_stay and bool(tracker.awaiting_weights)
+        return is_useful and not self._is_overdue()
+
     def _is_overdue(self) -> bool:
         return self._deadline is not None and self._context.now >= self._deadline
 
