@@ -22,6 +22,7 @@ from samebits.reference.trainer import Reference
 from samebits.results import digest
 from samebits.training import spawn
 from samebits.training.host_memory import HostMemory
+from samebits.training.kept_leaves.ledger import NOT_OPENED
 from samebits.training.kept_leaves.offers import Offer, combine, usable
 from samebits.training.kept_leaves.sealing import Sealer
 from samebits.training.worker import Worker
@@ -44,7 +45,8 @@ LAYOUTS = [
 class Cut(NamedTuple):
     """A generation that ends once it has added this `part` of a step's terms.
 
-    The `lost` hosts keep nothing, and the `wrong` host computes with a changed weight.
+    The `lost` hosts keep nothing, the `wrong` host computes with a changed weight, and the `late`
+    one pauses in its first leaf.
     """
 
     layout: Layout
@@ -52,6 +54,7 @@ class Cut(NamedTuple):
     lost: tuple = ()
     wrong: int | None = None
     room: int = 2**30
+    late: int | None = None
 
 
 class Measured(Llama):
@@ -92,13 +95,23 @@ def cut_short(job, cut, generation, sealed):
     ranks = [(x.integers.progress, rank) for x in memories for rank in layout.ranks_on(x.host)]
     enough = (STEP - 1 + cut.part) * graph.leaves * len(graph.uses) * layout.tp
 
-    def is_over():
+    def has_enough():
         return sum(progress.done(rank) for progress, rank in ranks) >= enough
+
+    def is_closed(ledger):
+        return ledger.read().get(STEP, NOT_OPENED).flags is not None
+
+    def is_over():
+        # Others can be far into the next step while a replica still has a leaf of this one.
+        ledgers = (ledger for memory in memories for ledger in memory.ledgers.values())
+        return has_enough() and (cut.part <= 1 or all(map(is_closed, ledgers)))
 
     def work(host, rank, memory, process):
         worker, begin = at_the_step(job, layout, memory, process), memory.integers.progress.begin
 
         def begin_unless_over(rank):
+            while host == cut.late and not has_enough():
+                time.sleep(0.01)
             if is_over():
                 memory.integers.progress.pause()
             begin(rank)
@@ -185,6 +198,12 @@ def test_with_a_delay_sums_that_were_sent_and_written_over_are_kept_too(stages):
     job = small_job(delay=1)
     layout = staged(job, [2, 2, 2], [[0], [1, 2]], tp=2) if stages else LAYOUTS[1]
     this, following = leaves_computed(job, [Cut(layout, 1.6)], layout if stages else LAYOUTS[0])
+    assert this == 0 and following < job.spec.graph.leaves
+
+
+def test_a_late_host_s_sums_are_kept_beside_the_next_step_s():
+    job = small_job(delay=1)
+    this, following = leaves_computed(job, [Cut(LAYOUTS[1], 1.6, late=1)], LAYOUTS[0])
     assert this == 0 and following < job.spec.graph.leaves
 
 
