@@ -36,8 +36,21 @@ Eight hosts on four overloaded cores trained 22M parameters, and one left after 
 | before all these changes, a minute later | 4.1 s | 1.49 s |
 | before, and after, at the same time | 7.4 s, 3.7 s | 2.49 s, 2.89 s |
 
-**So a calm cost is not ruled out.** Holding costs nothing visible, but both comparisons with the old code were slower. The machine's load was over 100, other work had landed in between, and Muon is most of this job's step.
-Ranks that share cores also lose more at a barrier than ranks that don't. It needs a quiet machine.
+**The calm cost** was not ruled out by those runs, so CPU seconds a step were counted later, over all of a job's processes from step 4 to 16.
+Four hosts of one rank trained `benchmarks/spot/job.toml` with Muon, the delay, and 8 leaves of 64 tokens. So small a batch makes a step's fixed costs large.
+The machine's load was 60 to 170. Step 16 had one digest in every run.
+
+| | 0.4.0 | before these changes (aa1caa9d) | after (216d469a) | after, with `TMPDIR=/dev/shm` |
+|---|--:|--:|--:|--:|
+| alternately | 3.20, 3.33 | 3.42, 2.67 | 3.91, 3.16, 2.89 | |
+| at once, on the same cores | 3.02 | 2.83 | 3.18 | |
+| again | 3.41 | 3.48 | 3.76 | 3.32 |
+| again | 2.83 | 2.94 | 3.05 | 2.86 |
+
+Alternating showed nothing, since one version varied by 35%. Runs at the same time share most of that noise.
+**There this job took 5%, 11% and 8% more CPU than with 0.4.0, where a calm job may be 3% slower.** Its steps were 14% shorter, and 5% and 11% longer.
+With no local disk it took 3% less CPU, and 1% more. So held directions are the likely cost, though the wall times above hid it. They were not profiled, and nothing was changed.
+Their work follows the parameters and not the tokens, so a larger batch should dilute it. That was not measured.
 
 **Churn,** with 24 hosts on four cores, sleeping rows, Muon, the delay and a calm stretch of 25 s: 73% kept before, and 70% after, while a test suite ran on the same cores. Both equalled the reference.
 Calm steps took 1.44 and 1.43 s. Loads fell from 29 s to 20, none loaded everything, and no step was redone. Slow steps rose from 26 s to 48. Before, the same probe had kept 61% on two cores.
@@ -55,16 +68,31 @@ The other changes were not timed alone.
 **Kept state in tight memory.** Three to five hosts trained 54M parameters through two joins, a notice, two kills and a kill during a join's load. Each was told that it had 1,330 MiB less what its processes held, where `plan` asks for 1.5 GiB on three.
 All 25 steps equalled the reference. The highest sample was 1,331 MiB, so there is no slack. The kernel enforced no limit.
 
+## The last weights of a planned end
+
+After the real notice, 99% of the weights were kept, and so no pass began during the load. The new ranks started 0.8 s after the commit, and the notice had come 5.5 s before that step's record, probably after its totals.
+That fits a halt in the next step as soon as this one was saved. Hosts gave the all-gather 3 s after a stop, and nothing after a halt.
+
+Now a host's report of a step says whether it still awaits weights, and during a stop it reports their arrival. The leader keeps the generation until all have them, a fault occurs, or 80% of a leaver's notice has passed.
+Before a halt it also lowers the ranks' limit. With the delay, the next update may be waiting for just those weights, and the halt would tear it.
+A longer wait on each host lost on paper: a host knows neither the deadline, nor whether a peer is lost.
+
+| Three local hosts, with delayed frames of weights | Before | After |
+|---|---|---|
+| a stop, with all weights 5 s late | 50% kept, no early pass | all kept, and passes during the load |
+| a halt, with one host's 1.5 s late | 75% kept, no early pass; the leaver ended in 0.3 s | all kept, computing by 0.5 s; it ended in 2.1 s |
+
 ## Wrong guesses
 
+- The real notice was first blamed on the wait of 3 s. That was too short too, but the hosts' times show that it was not used up.
 - At first every job with sums left up to a fifth of its hosts without state. Each such host adds to every owner's traffic in every step, and without the delay that soon outweighs one cheap join.
 - Such a host was to take a lost host's seat, so that nothing else moved. But the whole chain of that part would then cross one link.
 - A rehearsal with 16 hosts, capped links and sleeping arithmetic gave no figure. Its first full save shared the store with ten increments, and had not ended when the notice came.
 
 ## What is left
 
-- **After the real notice, 99% of the weights were kept, and so no pass began early.** Probably the commit now follows the update so soon that the last all-gather outlasts the 3 s which hosts give it.
-  Survivors wait in `ForkServer._let_weights_arrive`, and a leaver in `Host._end_server`. Both would have to wait longer.
+- The calm cost above needs a quiet machine and a profile. If it stands, hosts should hold directions only where steps are long enough to pay for them.
+- The wait for the last weights has not run on real hosts. A step that is committed after 80% of the notice gets no wait.
 - A generation's first step can't end before a joiner has all weights, even if it owns nothing and took no leaf.
 - A loss between the elementwise update and the commit still loads everything. With AdamW that includes most of the upload.
 - A leaver hands over nothing, and a leaver during a load halts it.
