@@ -112,3 +112,7 @@ So they passed with no recheck. It took over 1,024 stays, and was in no release.
 **Seed 10108 then failed in another way, which is open.** No step was wrong, but none was saved within 120 s. The bad machine had spoiled a redo of step 405 and been barred, and sound hosts had rechecked that step.
 The user rewound to step 400 before any step was committed. A dispute that lies past the last step counts against every machine, so the hosts rechecked steps 1 to 400 twice, and time ran out in the second pass.
 A dispute that was decided for the log before the rewind should keep its own suspects, and a bar of one of them should acquit the rest. That loosens a rule of safety, so it needs the simulator's schedules first.
+
+**Seed 10106 found rechecks that never ended.** With a suspect among the hosts, two passes must agree on the same steps. The pass over steps 1 to 6 saved its progress at step 5, which was not in doubt, so the next one ended at 4.
+That one's save replaced it, so the third went to 6 again. Where a recheck ends now depends only on the run's own checkpoints. A unit test shows this, and the storm was not run again.
+Its start can still depend on such a save. No storm has shown that to repeat.

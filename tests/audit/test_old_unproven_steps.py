@@ -2,11 +2,13 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import samebits
 from samebits import nn
 from samebits.api import reference
 from samebits.cluster.protocol.messages import Finding
+from samebits.cluster.protocol.search import next_recheck
 from samebits.cluster.protocol.self_tests import entry_for
 from samebits.cluster.protocol.wrong_hosts import void_for_finding
 from samebits.reference.trainer import Reference
@@ -99,3 +101,13 @@ def test_old_steps_that_release_0_4_0_logged_may_be_any_machines(train_on, monke
     monkeypatch.setattr(reference, "with_authors", lambda entry, state: entry)
     train_on("bad", 4)
     assert unproven_after_a_failed_self_test(train_on("good"), "bad") == {1, 2, 3, 4}
+
+
+def test_a_rechecks_own_save_does_not_shorten_the_pass_that_must_repeat_it(train_on):
+    for machine, until in ("bad", 4), ("good", 5), ("bad", 6):
+        run = train_on(machine, until)
+    assert unproven_after_a_failed_self_test(run, "bad") == {1, 2, 3, 4, 6}
+    log = RunLog.open(run)
+    for saved in None, log.checkpoint(5):
+        recheck = next_recheck(replace(log.state, checkpoints=(), rechecked=saved), ())
+        assert (recheck.start, recheck.last) == (0, 6)

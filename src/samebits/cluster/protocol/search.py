@@ -163,8 +163,10 @@ def next_recheck(state: RunState, damaged: Collection[Checkpoint]) -> Recheck | 
     usable = [s for s in starts if s < first and state.amendments_through(s) == amendments]
     start = max(usable, default=first - 1)
     last = min(state.boundary(start) or state.step, state.step)
-    # It ends where the next unproven step is nearer to another checkpoint.
-    last = min([last, *(s for s in starts if s >= first and s not in steps)])
+    # It ends where the next unproven step is nearer to another of the run's checkpoints.
+    # A recheck's own save doesn't count, since a second pass must cover the same steps.
+    ends = {c.step for c in saved[1:] if c and c not in damaged}
+    last = min([last, *(s for s in ends if s >= first and s not in steps)])
     last = max(step for step in steps if step <= last)
     cause = f"to recheck {step_range(start + 1, last)}, as {cause_of_doubt(state)}"
     obstacle = "" if usable else "No checkpoint before them is whole."
