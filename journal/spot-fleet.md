@@ -77,3 +77,27 @@ An earlier fp32 run gave no figure. A joiner's first probe of MinIO got no answe
 ## What was compared
 
 In the first quiet runs, step 20 of all three had the reference's digest. So had the last step of seed 2, and that of 0.4.0's seeds 1 and 2. The reference was ended at step 32, short of the other three runs' last steps.
+
+## The final runs
+
+These had the source of ae0b2cb6, the same seeds, and the chosen rule. Both batches ran side by side on a Zen 3 machine whose host had other tenants, so steps took longer than the 14 and 60 s that were meant.
+
+| Batch | Seed | Calm step | A change every | Kept | Joins | Waiting to join | Notices | Left early | Silent | Slower steps | `status` |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 176 | 1 | 18.7 s | 236 s | 91.4% | 0.2 | 0.2 | 4.2 | 0.5 | | 3.6 | 93.4% |
+| | 2 | 20.2 | 239 | 76.0% | 0.5 | 0.8 | 6.9 | 10.6 | | 5.3 | 91.6% |
+| | 3 | 18.9 | 232 | 94.0% | 0.9 | 0.3 | | | 4.6 | 0.2 | 93.9% |
+| | all | | | **87.6%** | 0.6 | 0.4 | 3.5 | 3.4 | 1.7 | 2.9 | |
+| 1056 | 1 | 80 | 218 | 93.1% | 2.9 | 0.1 | 1.8 | | | 2.2 | 100% |
+| | 2 | 99 | 237 | 81.6% | | 2.3 | 11.0 | 5.1 | | 0.1 | 100% |
+| | 3 | 90 | 200 | 78.4% | | 4.4 | | | 11.0 | 6.2 | 92.1% |
+| | all | | | **84.2%** | 0.9 | 2.3 | 4.2 | 1.7 | 3.8 | 2.9 | |
+
+**Both miss 90%.** With short steps, joins fell from 3.8 points to 1.0. With long ones a run has only five or six steps, so the machine's drift weighs much, and this rule counts it as lost.
+The 100% of `status` is too high. It values a first step by earlier ones, which were probably just slower there.
+
+Step 31 of batch 176, and step 5 of batch 1056, had the reference's digests in all runs. Later steps were compared only between runs.
+
+A calm job of eight hosts on a directory took 9.6, 9.3 and 8.4 s a step, and 0.4.0 beside it 9.7, 9.9 and 8.8. Two runs of twelve changes with sleeping leaves had to be ended before they gave a figure.
+
+The next gain is in notices: survivors read a leaver's state from the store, for 10 to 23 s, although it is alive and could serve it.
