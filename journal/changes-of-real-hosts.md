@@ -40,3 +40,20 @@ So the two runs don't say what the changes gained. All 14 steps had the first ru
 | a full save | no stall | | It took 95 s. Steps 1 to 4 were not committed as checkpoints until it had ended. |
 
 The cost is how much later the next step ended. With the delay, steps end unevenly, so one such figure can be off by ten seconds or more. The steps after each change were slower too: 34, 36 and 39 s, against 30.
+
+## The third run, at 93403c2b
+
+The leader now lets the last weights arrive before a planned end. The machines were Zen 5 again, and took 7.4 s a row alone. A calm step took 14.2 s on 16 hosts, beside a full save of 74 s.
+Steps 1 to 22 had the first run's digests, and 23 to 39 were compared with nothing. `status` said that 69% of the 16 minutes were kept.
+
+| Generation | Event | Cost, s | Load, s | Seen |
+|--:|---|--:|--:|---|
+| 2 | a notice of 15 s | 13 | 20 | All the weights were kept, and passes ran after 1.4 s. |
+| 3 | a join | 16 | 20 | The joiner had waited 84 s, partly for a full save. |
+| 4 | **the leader goes silent** | **154** | 115 | The next generation began after 20 s. Only 51% of the weights and no leaf were kept. Two hosts' state came from the store, by 49 s, and went forward ten steps by 115 s. |
+| 5 | a notice, just as that load had ended, and a join | 74 | 17 | The step's commit came with a full save, and the next generation began 85 s after the notice. |
+| 6 | a join | 22 | 30 | No state moved, yet the load took 30 s. |
+| 7 | a silent loss | 13 | 19 | Noticed after 5.7 s. |
+
+So a notice and a member's silence met their goals once each, and joins missed theirs. The rare cases now cost the most.
+I didn't find out why generation 4 lost a second host's state, or why going forward took a minute although hosts hold Muon's results.
