@@ -51,9 +51,9 @@ Steps 1 to 22 had the first run's digests, and 23 to 39 were compared with nothi
 | 2 | a notice of 15 s | 13 | 20 | All the weights were kept, and passes ran after 1.4 s. |
 | 3 | a join | 16 | 20 | The joiner had waited 84 s, partly for a full save. |
 | 4 | **the leader goes silent** | **154** | 115 | The next generation began after 20 s. Only 51% of the weights and no leaf were kept. Two hosts' state came from the store, by 49 s, and went forward ten steps by 115 s. |
-| 5 | a notice, just as that load had ended, and a join | 74 | 17 | The step's commit came with a full save, and the next generation began 85 s after the notice. |
+| 5 | a notice and a join | 74 | 17 | Step 27 had already run for 46 s beside a full save when the notice came, so much of this isn't the change's. The next generation began 9 s after the notice. |
 | 6 | a join | 22 | 30 | No state moved, yet the load took 30 s. |
 | 7 | a silent loss | 13 | 19 | Noticed after 5.7 s. |
 
 So a notice and a member's silence met their goals once each, and joins missed theirs. The rare cases now cost the most.
-I didn't find out why generation 4 lost a second host's state, or why going forward took a minute although hosts hold Muon's results.
+I didn't find out why generation 4 lost a second host's state, why going forward took a minute although hosts hold Muon's results, or what step 27 waited for.
