@@ -25,6 +25,7 @@ class ChainTracker(CommitTracker):
         self._summed: dict[int, dict[str, m.Written]] = {}
         self._asked_for_interim = self._is_amended = False
         self._full_step = plan.step  # of the last full save that the ranks may have begun
+        self.saves_overlap = False  # whether that one began before the last was committed
         self.increment_seconds = 0.0  # that the last one took to write
         self.is_hurried = False  # by a leaver, while other hosts are to go on
 
@@ -108,6 +109,7 @@ class ChainTracker(CommitTracker):
         super()._on_whole(record, checks)
         is_ordered = self._save > self.saved and not self.is_writing_in_full
         if is_ordered or self.plan.saves_at(record.step):
+            self.saves_overlap = self.is_writing_in_full
             self._full_step = record.step
 
     def _drop_saves(self) -> None:

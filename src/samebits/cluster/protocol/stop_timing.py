@@ -74,7 +74,7 @@ class ChainStopTiming(StopTiming):
     def can_wait(self) -> bool:
         """Joiners let a full save finish, and leavers work on through a stated notice."""
         if self._deadline is None:
-            return self._tracker.is_writing_in_full
+            return self._tracker.is_writing_in_full and not self._tracker.saves_overlap
         is_stated = self._context.setup.settings.cluster.notice is not None
         return is_stated and self._others_stay and self._commit_time(steps=2) < self._deadline
 
