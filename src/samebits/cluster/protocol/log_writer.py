@@ -89,7 +89,9 @@ class LogWriter:
             if isinstance(result, m.Failure):
                 lost(result)
             else:
-                self.append(Retired((), rechecked=result, agreed=agreed), logged)
+                # A pass with a suspect proves nothing yet, and the next must start where it did.
+                progress = result if agreed.first <= agreed.last else None
+                self.append(Retired((), rechecked=progress, agreed=agreed), logged)
 
         self.ask(requests.WriteManifest(manifest), written)
 
