@@ -7,6 +7,7 @@ from functools import partial
 from typing import NamedTuple
 from unittest.mock import patch
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -20,9 +21,10 @@ from samebits.models import LoRA
 from samebits.models.llama import Llama
 from samebits.reference.trainer import Reference
 from samebits.results import digest
+from samebits.system import shared
 from samebits.training import spawn
 from samebits.training.host_memory import HostMemory
-from samebits.training.kept_leaves.ledger import NOT_OPENED
+from samebits.training.kept_leaves.ledger import Closed
 from samebits.training.kept_leaves.offers import Offer, combine, usable
 from samebits.training.kept_leaves.sealing import Sealer
 from samebits.training.worker import Worker
@@ -94,17 +96,14 @@ def cut_short(job, cut, generation, sealed):
     memories = memories_for(job, layout, sealed)
     ranks = [(x.integers.progress, rank) for x in memories for rank in layout.ranks_on(x.host)]
     enough = (STEP - 1 + cut.part) * graph.leaves * len(graph.uses) * layout.tp
+    closed = shared.array(len(ranks), np.int64)  # whether each rank is done with STEP
 
     def has_enough():
         return sum(progress.done(rank) for progress, rank in ranks) >= enough
 
-    def is_closed(ledger):
-        return ledger.read().get(STEP, NOT_OPENED).flags is not None
-
     def is_over():
         # Others can be far into the next step while a replica still has a leaf of this one.
-        ledgers = (ledger for memory in memories for ledger in memory.ledgers.values())
-        return has_enough() and (cut.part <= 1 or all(map(is_closed, ledgers)))
+        return has_enough() and (cut.part <= 1 or closed.all())
 
     def work(host, rank, memory, process):
         worker, begin = at_the_step(job, layout, memory, process), memory.integers.progress.begin
@@ -116,7 +115,12 @@ def cut_short(job, cut, generation, sealed):
                 memory.integers.progress.pause()
             begin(rank)
 
+        def note_and_tell(note, write=worker.compute._note):
+            write(note)
+            closed[rank] |= isinstance(note, Closed)
+
         memory.integers.progress.begin = begin_unless_over
+        worker.compute._note = note_and_tell
         worker.compute.reduce = lambda *_: threading.Event().wait()
         if host == cut.wrong:
             worker.weights()[memory.stage.held[-1].name].reshape(-1).view("u2")[1] ^= 64
