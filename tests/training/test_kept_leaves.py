@@ -107,9 +107,10 @@ def cut_short(job, cut, generation, sealed):
 
     def work(host, rank, memory, process):
         worker, begin = at_the_step(job, layout, memory, process), memory.integers.progress.begin
+        wakes = time.monotonic() + 20  # a late host, even if the others need it to go on
 
         def begin_unless_over(rank):
-            while host == cut.late and not has_enough():
+            while host == cut.late and not has_enough() and time.monotonic() < wakes:
                 time.sleep(0.01)
             if is_over():
                 memory.integers.progress.pause()
