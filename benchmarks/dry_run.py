@@ -27,7 +27,7 @@ from samebits.store.checkpoints import decode_manifest
 from samebits.store.files import MAX_DOCUMENT_BYTES
 from samebits.store.hashed import CHECKPOINT_FORMAT, encode_hashed
 from samebits.store.shards import SHARD_BYTES, StoredBlock, _ranges_of, batches
-from samebits.store.sums import RUN_BLOCKS
+from samebits.store.sums import MOST_RUN_BLOCKS
 from samebits.training.totals import Totals, TotalsMemory
 from samebits.zero.buckets import Buckets
 from samebits.zero.partition import Partition, Piece
@@ -57,8 +57,8 @@ def manifests(spec: Spec, layout: Layout) -> dict[str, Manifest]:
         return ((block.id, row * (block.stop - block.start)) for block in piece.blocks)
 
     def of_sums(piece: Piece) -> Sizes:
-        for at in range(0, len(piece.blocks) * piece.info.trainable, RUN_BLOCKS):
-            run = piece._replace(blocks=piece.blocks[at : at + RUN_BLOCKS])
+        for at in range(0, len(piece.blocks) * piece.info.trainable, MOST_RUN_BLOCKS):
+            run = piece._replace(blocks=piece.blocks[at : at + MOST_RUN_BLOCKS])
             yield run.blocks[0].id, math.prod(run.shape)  # a byte a value
 
     step = 100_000
