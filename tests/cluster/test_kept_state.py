@@ -163,12 +163,13 @@ def test_a_load_orthogonalizes_only_if_the_held_directions_are_damaged(run, is_d
     for place in places:
         run.arm(place)
     run.release("kept state")
-    (first,) = run.wait(
+    reached = run.wait(
         lambda: [place for place in places if run.trap(f"{place}.pid").is_symlink()], "a rank"
     )
-    assert first == ("orthogonalize" if is_damaged else "vote")
+    # A rank that is held in the load lets none vote. One that is held at the vote stops no other.
+    assert ("vote" not in reached) == is_damaged
     for place in places:
         run.trap(place).unlink(missing_ok=True)
-    run.release(first)
+        run.trap(f"{place}.sprung").unlink(missing_ok=True)
     run.goes_on(3)
     run.stop()
