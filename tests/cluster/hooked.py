@@ -59,10 +59,10 @@ def reach(traps, place):
         if lasting.exists():
             fail(lasting.read_text(), place)
     try:
+        action = trap.read_text()
         trap.rename(sprung)
     except FileNotFoundError:
         return
-    action = sprung.read_text()
     (traps / f"{place}.pid").symlink_to(str(os.getpid()))
     if action != "hold":
         fail(action, place)

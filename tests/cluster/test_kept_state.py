@@ -164,7 +164,7 @@ def test_a_load_orthogonalizes_only_if_the_held_directions_are_damaged(run, is_d
         run.arm(place)
     run.release("kept state")
     reached = run.wait(
-        lambda: [place for place in places if run.trap(f"{place}.pid").is_symlink()], "a rank"
+        lambda: [place for place in places if run.trap(f"{place}.sprung").exists()], "a rank"
     )
     # A rank that is held in the load lets none vote. One that is held at the vote stops no other.
     assert ("vote" not in reached) == is_damaged

@@ -107,10 +107,9 @@ def cut_short(job, cut, generation, sealed):
 
     def work(host, rank, memory, process):
         worker, begin = at_the_step(job, layout, memory, process), memory.integers.progress.begin
-        wakes = time.monotonic() + 20  # a late host, even if the others need it to go on
 
         def begin_unless_over(rank):
-            while host == cut.late and not has_enough() and time.monotonic() < wakes:
+            while host == cut.late and not has_enough():
                 time.sleep(0.01)
             if is_over():
                 memory.integers.progress.pause()
@@ -126,7 +125,11 @@ def cut_short(job, cut, generation, sealed):
         if host == cut.wrong:
             worker.weights()[memory.stage.held[-1].name].reshape(-1).view("u2")[1] ^= 64
         threading.Thread(target=worker.step, args=[STEP], daemon=True).start()
-        while not (is_over() and all(progress.is_between_terms(x) for progress, x in ranks)):
+        while not is_over():
+            time.sleep(0.01)
+        for progress, _ in ranks:  # or a partner could begin a term after this rank has ended
+            progress.pause()
+        while not all(progress.is_between_terms(x) for progress, x in ranks):
             time.sleep(0.01)
 
     spawn.run_ranks(layout.ranks, memories.__getitem__, work)
