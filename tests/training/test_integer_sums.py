@@ -1,7 +1,5 @@
 """Integer sums, with and without a delay, on real processes against the reference."""
 
-import time
-
 import numpy as np
 import pytest
 
@@ -25,6 +23,7 @@ from tests.training.harness import (
     sharded,
     take_steps,
 )
+from tests.training.speeds import set_leaf_seconds
 
 MUON = Optimizer("muon", lr=3e-3)
 LAYOUTS = {
@@ -68,13 +67,7 @@ def test_a_slow_host_claims_fewer_rows(delay):
     job = integer_job(delay, batch=9)
 
     def work(worker):
-        batch = worker.job.batch
-
-        def slowly(step, leaves):
-            time.sleep(0.4 if worker.rank == 1 else 0.01)
-            return batch(step, leaves)
-
-        worker.job.batch = slowly
+        set_leaf_seconds(worker, 0.4 if worker.rank == 1 else 0.01)
         return take_steps(worker, range(1, 6))
 
     results = on_workers(job, layout_of([1, 1, 1], micro_batch=1), work)

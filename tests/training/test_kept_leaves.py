@@ -1,8 +1,9 @@
 """Ranks are killed after so many terms, and other layouts finish the step from their sums."""
 
+import os
 import random
 import threading
-import time
+from contextlib import nullcontext
 from functools import partial
 from typing import NamedTuple
 from unittest.mock import patch
@@ -31,7 +32,9 @@ from samebits.training.worker import Worker
 from samebits.transport.pipes import run_clean
 from samebits.zero import buckets
 from samebits.zero.integer import coding, reduce_scatter
+from tests.processes import wait_for
 from tests.training.harness import job_of, layout_of, llama, staged
+from tests.training.speeds import even_claims
 from tests.training.test_experts import sparse_job
 from tests.training.test_integer_sums import line_job
 
@@ -48,7 +51,8 @@ class Cut(NamedTuple):
     """A generation that ends once it has added this `part` of a step's terms.
 
     The `lost` hosts keep nothing, the `wrong` host computes with a changed weight, and the `late`
-    one pauses in its first leaf.
+    one pauses in its first leaf until the others have added that part. If it `is_even`, every
+    replica gets leaves of `STEP`, however fast each has seemed so far.
     """
 
     layout: Layout
@@ -57,6 +61,7 @@ class Cut(NamedTuple):
     wrong: int | None = None
     room: int = 2**30
     late: int | None = None
+    is_even: bool = False
 
 
 class Measured(Llama):
@@ -109,8 +114,8 @@ def cut_short(job, cut, generation, sealed):
         worker, begin = at_the_step(job, layout, memory, process), memory.integers.progress.begin
 
         def begin_unless_over(rank):
-            while host == cut.late and not has_enough():
-                time.sleep(0.01)
+            if host == cut.late:
+                wait_for(has_enough, "the other hosts' terms")
             if is_over():
                 memory.integers.progress.pause()
             begin(rank)
@@ -125,14 +130,13 @@ def cut_short(job, cut, generation, sealed):
         if host == cut.wrong:
             worker.weights()[memory.stage.held[-1].name].reshape(-1).view("u2")[1] ^= 64
         threading.Thread(target=worker.step, args=[STEP], daemon=True).start()
-        while not is_over():
-            time.sleep(0.01)
+        wait_for(is_over, "the cut")
         for progress, _ in ranks:  # or a partner could begin a term after this rank has ended
             progress.pause()
-        while not all(progress.is_between_terms(x) for progress, x in ranks):
-            time.sleep(0.01)
+        wait_for(lambda: all(each.is_between_terms(x) for each, x in ranks), "the terms in hand")
 
-    spawn.run_ranks(layout.ranks, memories.__getitem__, work)
+    with even_claims() if cut.is_even else nullcontext():
+        spawn.run_ranks(layout.ranks, memories.__getitem__, work)
     found = []
     for memory in (each for each in memories if each.host not in cut.lost):
         notes = {rank: ledger.read() for rank, ledger in memory.ledgers.items()}
@@ -140,7 +144,9 @@ def cut_short(job, cut, generation, sealed):
         found += filter(
             None, (sealer.seal(step, generation, cut.room) for step in (STEP, STEP + 1))
         )
-    return list(filter(None, found))
+    # Only a process with one thread forks, and so hands these sums to the next ranks.
+    wait_for(lambda: len(os.listdir("/proc/self/task")) == 1, "the sealers' threads to end")
+    return found
 
 
 def _through(job, cuts, layout, _):
@@ -210,13 +216,13 @@ def test_with_a_delay_sums_that_were_sent_and_written_over_are_kept_too(stages):
 
 
 def test_a_late_host_s_sums_are_kept_beside_the_next_step_s():
-    job = small_job(delay=1)
-    this, following = leaves_computed(job, [Cut(LAYOUTS[1], 1.6, late=1)], LAYOUTS[0])
+    job, cuts = small_job(delay=1), [Cut(LAYOUTS[1], 1.6, late=1, is_even=True)]
+    this, following = leaves_computed(job, cuts, LAYOUTS[0])
     assert this == 0 and following < job.spec.graph.leaves
 
 
 def test_sums_that_overflowed_their_outboxes_are_computed_again():
-    job, cuts = small_job(delay=1), [Cut(LAYOUTS[1], 1.6)]
+    job, cuts = small_job(delay=1), [Cut(LAYOUTS[1], 1.6, is_even=True)]
     assert leaves_computed(job, cuts, LAYOUTS[0], _through_small_outboxes)[0] > 0
 
 
@@ -251,7 +257,7 @@ def test_stages_finish_a_step_after_two_losses(seed):
 
 def test_leaves_that_passed_only_through_survivors_are_not_computed_again():
     job = small_job()
-    cut = Cut(staged(job, [1, 1, 1], [[0], [1, 2]]), 1.0, lost=(2,))
+    cut = Cut(staged(job, [1, 1, 1], [[0], [1, 2]]), 1.0, lost=(2,), is_even=True)
     assert 0 < leaves_computed(job, [cut], staged(job, [1, 1], [[0], [1]]))[0] < 11
 
 

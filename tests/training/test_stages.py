@@ -1,7 +1,6 @@
 """Pipeline stages on real processes, against the reference."""
 
 import random
-import time
 
 import numpy as np
 import pytest
@@ -29,6 +28,7 @@ from tests.training.harness import (
     take_steps,
     tokens,
 )
+from tests.training.speeds import set_leaf_seconds
 
 MUON, ADAMW = Optimizer("muon", lr=3e-3, clip=0.01), Optimizer(lr=3e-3, clip=0.01)
 RECIPES = {"adamw": (ADAMW, 0), "muon": (MUON, 0), "delay": (MUON, 1)}
@@ -210,13 +210,7 @@ def test_a_slow_replica_gets_fewer_rows_and_the_rest_of_its_chain_does_not(slow)
     job = llama_job("delay", batch=8)
 
     def work(worker):
-        batch = worker.job.batch
-
-        def slowly(step, leaves):
-            time.sleep(0.2 if worker.rank == slow else 0.01)
-            return batch(step, leaves)
-
-        worker.job.batch = slowly
+        set_leaf_seconds(worker, 0.2 if worker.rank == slow else 0.01)
         return take_steps(worker, range(1, 7))
 
     results = on_workers(job, staged(job, [1, 1, 1, 1], [[0, 1], [2, 3]]), work)
