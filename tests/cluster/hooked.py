@@ -11,6 +11,7 @@ import signal
 import sys
 import threading
 import time
+from contextlib import nullcontext
 from pathlib import Path
 
 os.environ["OPENBLAS_NUM_THREADS"] = "1"  # so that the ranks are forks, and inherit the hooks
@@ -19,6 +20,7 @@ from samebits.cli import main
 from samebits.cluster.host import increments, shard_exchange
 from samebits.cluster.host.leaf_keeper import LeafKeeper
 from samebits.cluster.host.state_exchange import StateExchange
+from samebits.cluster.protocol import chain_tracker
 from samebits.errors import Damaged
 from samebits.job import Job
 from samebits.optim import muon, optimizer
@@ -30,8 +32,11 @@ from samebits.training.totals import STOP
 from samebits.training.worker import Worker
 from samebits.transport.mesh import Mesh
 from samebits.userfiles import opened
+from samebits.zero import held_directions
 from samebits.zero.integer.progress import Progress
+from samebits.zero.integer.reduce_scatter import IntegerReduceScatter
 from samebits.zero.sharded_optimizer import ShardedOptimizer
+from tests.training.speeds import even_claims
 
 PAUSE = 0.01  # in each batch: steps then take time, but hardly any CPU
 
@@ -88,6 +93,19 @@ def slow_down_last_weights(trap):
     increments.IncrementWriter.cut_if_due, Mesh.send = note_a_stop, send_late
 
 
+def hold_every_direction():
+    """Otherwise a host gives up those that its disk is too slow for, and all but the latest."""
+    hold = held_directions.HeldDirections.hold
+
+    def hold_and_wait(held, *arguments):
+        hold(held, *arguments)
+        if held._writer:
+            held._writer.join()
+
+    held_directions.HeldDirections.hold = hold_and_wait
+    held_directions.MOST_STEPS_FOR_BYTES = 500
+
+
 def install(traps):
     def hook(owner, method, place_of):
         original = getattr(owner, method)
@@ -130,13 +148,17 @@ def install(traps):
             for weights in copies[-1].weights.values():
                 weights.reshape(-1).view("u1")[-2] ^= 64
 
+    def write_note(kind, step):
+        """It is a line of the file `notes`, if a test has made that."""
+        if (traps / "notes").exists():
+            with (traps / "notes").open("a") as file:
+                file.write(f"{kind} {step} {os.getpid()}\n")
+
     def count_leaves(ledger, note):
-        """Each of a rank's notes is a line of the file `notes`, if a test has made that."""
         if isinstance(note, Opened):
             ledger.step = note.step
-        if isinstance(note, Passed | Closed) and (traps / "notes").exists():
-            with (traps / "notes").open("a") as file:
-                file.write(f"{type(note).__name__} {ledger.step} {os.getpid()}\n")
+        if isinstance(note, Passed | Closed):
+            write_note(type(note).__name__, ledger.step)
 
     def flip_weights_read(keeper):
         if (traps / "flip read").exists() and keeper._memory:
@@ -156,16 +178,27 @@ def install(traps):
         if (traps / "store errs").exists():
             raise OSError(errno.EIO, os.strerror(errno.EIO))
 
+    def wait_for_the_outbox(sums, _):
+        """Sums that are sent while it has the last step's are not kept, with a delay."""
+        while (traps / "use outboxes").exists() and sums._step_in_outbox > sums.agreed:
+            time.sleep(0.001)
+
     def at_a_term(place):
         """In the midst of some backward pass."""
         return lambda progress, rank: progress.done(rank) % 97 == 50 and place
 
     if (traps / "save every step").exists():  # as jobs with longer steps do
         increments.MOST_HELD_BYTES = 0
+    if (traps / "hold every direction").exists():
+        hold_every_direction()
+    # An interim save comes after so many seconds, in effect. So it comes only if a test asks.
+    chain_tracker.LONG_CHAIN = 2 if (traps / "interim saves").exists() else 10**9
     slow_down_last_weights(traps / "slow weights")
+    hook(Worker, "step", lambda _, step, *__: write_note("Step", step))
     hook(Ledger, "note", count_leaves)
     hook(LeafKeeper, "seal", flip_weights_read)
     hook(LeafKeeper, "begin", flip_sealed_sums)
+    hook(IntegerReduceScatter, "_outbox_for", wait_for_the_outbox)
     hook(Progress, "begin", at_a_term("between terms"))
     hook(Progress, "end", at_a_term("within a term"))
     hook(StateExchange, "read", flip_what_was_left)
@@ -187,4 +220,5 @@ def install(traps):
 
 if __name__ == "__main__":
     install(Path(sys.argv[1]))
-    main(sys.argv[2:])
+    with even_claims() if Path(sys.argv[1], "even claims").exists() else nullcontext():
+        main(sys.argv[2:])

@@ -84,6 +84,21 @@ def test_increments_are_committed_while_a_full_save_is_held_up(run):
     verified(run.url)
 
 
+def test_a_recovery_goes_forward_from_an_interim_save(run):
+    run.overrides = DELAYED
+    run.trap("interim saves").touch()
+    launcher = run.train(2, 2, **SUMS)
+    run.wait(lambda: run.state.latest and run.state.latest.base not in (None, (1, 1)), "a new base")
+    kill(*session(launcher.pid))
+    launcher.ends_with(-signal.SIGKILL)
+    run.train(1, 1, **SUMS)
+    run.goes_on(1)
+    run.stop()
+    interim = {each.checkpoint.place for each in run.entries(Saved) if each.checkpoint.interim}
+    checkpoint = loaded(run)[-1]
+    assert (checkpoint.base or checkpoint.place) in interim
+
+
 def test_a_damaged_increment_falls_back_to_the_one_before(run):
     run.overrides = INTEGER
     run.train(2, 2, **SUMS)

@@ -19,7 +19,7 @@ from tests.processes import alive
 
 BATCH = 12  # leaves, in job.toml
 TIED = (*INTEGER, "model.tied=true", "train.precision=bf16")
-STAGED = {"layout__stages": 2, "layout__tp": 1}
+STAGED = {"layout__stages": 2, "layout__tp": 1, "cluster__min_hosts": 2}
 
 
 @cache
@@ -58,10 +58,11 @@ def stop_and_compare(run):
         assert replace(record, **alike) == replace(expected[record.step - 1], **alike)
 
 
-def start(run, overrides, *ranks, **settings):
+def start(run, overrides, *ranks, traps=("even claims", "use outboxes"), **settings):
+    """With the usual `traps`, every replica has leaves in each step, and is able to keep them."""
     run.overrides = overrides
-    run.trap("notes").touch()
-    run.trap("save every step").touch()
+    for trap in "notes", "save every step", *traps:
+        run.trap(trap).touch()
     for count in ranks:
         run.join(count, **SUMS, **settings)
     run.goes_on(len(ranks))
@@ -204,7 +205,7 @@ def test_no_host_keeps_sums_after_a_rank_has_crashed(run):
     ("ranks", "layout"), [((2, 2), {"layout__tp": 2}), ((1, 1, 1, 1), STAGED)], ids=["tp", "stages"]
 )
 def test_ranks_that_are_killed_at_random_moments_cost_no_bit(run, overrides, ranks, layout):
-    start(run, (*overrides, "model.layers=2", "train.batch=40"), *ranks, **layout)
+    start(run, (*overrides, "model.layers=2", "train.batch=40"), *ranks, traps=(), **layout)
     choose, steps = random.Random(0), []
     for _ in range(4):
         state = with_increments(run, 2)

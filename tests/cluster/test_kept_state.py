@@ -2,6 +2,7 @@
 
 import os
 import re
+import signal
 from contextlib import suppress
 from pathlib import Path
 
@@ -11,8 +12,9 @@ from samebits.layout.layout import NO_SEAT
 from samebits.store import Generation, Steps
 from samebits.store.held import HeldFiles
 from samebits.system import local_disk
-from tests.cluster.real import kill, session
+from tests.cluster.real import agent_of, kill, session
 from tests.cluster.test_increments import DELAYED, INTEGER, SUMS, verified, with_increments
+from tests.cluster.test_kept_leaves import kill_host_of, notes
 from tests.processes import descendants
 
 LARGER = ("model.layers=4", "model.dim=64", "model.ffn=512", "model.vocab=2048")
@@ -93,22 +95,19 @@ def test_a_loss_during_muons_long_part_leaves_the_others_their_state_and_weights
     run.overrides = (*DELAYED, *LARGER, "layout.tp=1")
     run.trap("save every step").touch()
     run.trap("notes").touch()
-    launchers = join_one_by_one(run, 1, 1, 1)
+    join_one_by_one(run, 1, 1, 1)
+    step = run.state.saved
     run.arm("orthogonalize")
     caught = run.caught("orthogonalize")
+    while caught in notes(run, "Step", step + 1):
+        step += 1
 
     def has_sums_of_the_open_step():
-        lines = run.trap("notes").read_text().splitlines()
-        step = (
-            max(int(line.split()[1]) for line in lines) - 1
-        )  # With the delay, passes get one step further.
         shards = Path(run.url).glob(f"checkpoints/step-{step:09d}-*-sums/*.shard")
         return len(list(shards)) == 3 and run.state.saved == step - 1
 
     run.wait(has_sums_of_the_open_step, "the sums, before their update")
-    (victim,) = (each for each in launchers if caught in session(each.pid))
-    kill(*session(victim.pid))
-    victim.wait()
+    kill_host_of(run, caught)
     run.goes_on(2, after=3)
     loading = last_load(run)
     assert loading.computing and not loading.sent
@@ -134,8 +133,8 @@ def test_an_eighth_host_owns_nothing_until_an_owner_is_lost(run):
     verified(run.url)
 
 
-def zero_held_directions(launcher):
-    (server,) = (pid for pid, name in descendants(launcher.pid).items() if name == "sb-forks")
+def zero_held_directions(agent):
+    (server,) = (pid for pid, name in descendants(agent).items() if name == "sb-forks")
     for link in list(Path(f"/proc/{server}/fd").iterdir()):
         with suppress(FileNotFoundError):
             if os.readlink(link).endswith("(deleted)"):
@@ -151,14 +150,16 @@ def zero_held_directions(launcher):
 def test_a_load_orthogonalizes_only_if_the_held_directions_are_damaged(run, is_damaged):
     """Each matrix of this model has one owner, so some other host can be its home."""
     run.overrides = (*DELAYED, "model.layers=8", "layout.tp=1", "train.max_tp=1")
-    *survivors, leaver = (run.join(x, **SUMS, cluster__min_hosts=3) for x in (2, 1, 1, 1))
-    run.goes_on(4)
-    with_increments(run, 2)
+    run.trap("hold every direction").touch()
+    run.train(4, 5, **SUMS)
+    hosts = with_increments(run, 2).current.hosts
+    assert sorted(host.ranks for host in hosts) == [1, 1, 1, 2]
+    leaver, *survivors = (agent_of(host.name) for host in sorted(hosts, key=lambda x: x.ranks))
     run.arm("kept state")
-    leaver.terminate()
+    kill(leaver, number=signal.SIGTERM)
     run.caught("kept state")
-    for launcher in survivors if is_damaged else ():
-        zero_held_directions(launcher)
+    for agent in survivors if is_damaged else ():
+        zero_held_directions(agent)
     places = "orthogonalize", "vote"
     for place in places:
         run.arm(place)
