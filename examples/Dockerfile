@@ -1,7 +1,7 @@
 # An image for examples/kubernetes.yaml. UNTRIED: it has never been built by a container engine.
 # From the root of the clone:
 #
-#   docker build --file examples/Dockerfile --tag registry.example.com/samebits:0.4.0 .
+#   docker build --file examples/Dockerfile --tag registry.example.com/samebits:0.5.0 .
 
 FROM python:3.11-bookworm AS build
 WORKDIR /source

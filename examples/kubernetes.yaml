@@ -55,7 +55,7 @@ spec:
       containers:
         - name: host
           # Pin the version: hosts of two releases refuse each other.
-          image: registry.example.com/samebits:0.4.0
+          image: registry.example.com/samebits:0.5.0
           command: [samebits, join, /job/job.toml]
           args:
             - --run=s3://my-bucket/runs/first
