@@ -14,6 +14,7 @@ from samebits.graph.nodes import Init, ParameterInfo
 from samebits.models.arrays import FromArrays
 from samebits.store import open_store
 from samebits.store.starting import keep_weights
+from tests.store.test_once import hurry_the_first_turn
 
 ARRAYS = {f"w{number}": np.full(3, number, np.float32) for number in range(300)}
 INFOS = [ParameterInfo(name, (3,), 3, False, False, True, Init("constant", 0)) for name in ARRAYS]
@@ -25,7 +26,8 @@ class KilledHalfway(FromArrays):
         os.kill(os.getpid(), signal.SIGKILL)
 
 
-def test_one_host_finishes_the_copy_of_one_that_was_killed(tmp_path):
+def test_one_host_finishes_the_copy_of_one_that_was_killed(tmp_path, monkeypatch):
+    hurry_the_first_turn(monkeypatch)
     command, copiers = [sys.executable, "-m", "tests.store.test_copying_weights", tmp_path], []
     killed = subprocess.run(command, cwd=Path(__file__).parents[2], check=False)
     assert killed.returncode == -signal.SIGKILL
@@ -37,9 +39,7 @@ def test_one_host_finishes_the_copy_of_one_that_was_killed(tmp_path):
             return super().pieces()
 
     def host(_):
-        store = open_store(tmp_path)
-        store.timeout = 5.0
-        kept = keep_weights(store, Counted(ARRAYS).fitted(INFOS))
+        kept = keep_weights(open_store(tmp_path), Counted(ARRAYS).fitted(INFOS))
         return [kept.read(name, 0, 3).tobytes() for name in ARRAYS]
 
     with ThreadPoolExecutor(3) as hosts:

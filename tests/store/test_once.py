@@ -6,8 +6,19 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from samebits.errors import Refused
-from samebits.store import open_store
+from samebits.store import once, open_store
 from samebits.store.once import check_once, finish_in_turns
+from tests.processes import PATIENCE
+
+
+def hurry_the_first_turn(monkeypatch):
+    """Only the dead host's turn times out soon, so a slow disk can't end a live one's."""
+    passes = once._passes
+
+    def passes_in_time(store, name, _):
+        return passes(store, name, 0.05 if name.endswith(".0") else PATIENCE)
+
+    monkeypatch.setattr(once, "_passes", passes_in_time)
 
 
 def test_hosts_wait_for_the_first_even_past_the_time_out(tmp_path):
@@ -45,7 +56,8 @@ def test_a_host_that_died_in_its_check_is_not_waited_for(tmp_path):
 
 
 @pytest.mark.parametrize("left", [b"3", b"failed", b"passed"])
-def test_a_single_host_takes_over_work_that_another_left_undone(left, tmp_path):
+def test_a_single_host_takes_over_work_that_another_left_undone(left, tmp_path, monkeypatch):
+    hurry_the_first_turn(monkeypatch)
     done, store = [], open_store(tmp_path)
     store.create("copy.0", [left])
 
