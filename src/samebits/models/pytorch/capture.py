@@ -2,7 +2,6 @@
 
 import contextlib
 import inspect
-import linecache
 import math
 import os
 import time
@@ -10,8 +9,7 @@ import traceback
 import warnings
 from collections.abc import Container, Iterable, Mapping
 from functools import partial
-from itertools import zip_longest
-from pathlib import Path
+from itertools import takewhile, zip_longest
 from types import FrameType
 from typing import Any
 
@@ -26,6 +24,7 @@ from samebits.errors import Refused
 from samebits.graph.nodes import Field
 from samebits.models.arrays import as_array
 from samebits.models.pytorch import gradients
+from samebits.models.pytorch.arguments import arguments_beside_tokens, match_arguments
 from samebits.models.pytorch.calls import ONE_MODE, ROWS, Call
 from samebits.models.pytorch.experts_hook import experts_as_one_operation
 from samebits.models.pytorch.folding import steady
@@ -39,17 +38,15 @@ from samebits.models.pytorch.recurrences_hook import (
 )
 from samebits.models.pytorch.rewriting import as_called
 from samebits.models.pytorch.small_integers import types_in_question
+from samebits.models.pytorch.source_lines import Frames, callers_line, current_line, users_own_line
 from samebits.nn.containers import Snapshot
 from samebits.nn.purity import without_collections
 from samebits.system import machine, processes
 
-_NOT_THE_USERS = (*torch.__path__, str(Path(__file__).parent), contextlib.__file__)
-# Whose functions have the backward that their forward implies.
+# In these packages, an autograd.Function has the backward that its forward implies.
 _TRUE_GRADIENTS = ("torch.", "transformers.models.")
 _IGNORED = -100
 _WORTH_A_PROCESS = 1.0  # seconds of an export
-# Plain rows need neither of the last two, which job/padding.py checks.
-_NOT_PASSED = {"inputs", "targets", "mask", "labels", "attention_mask", "position_ids"}
 _NO_STEPS = ("dropout", "detach", "alias", "clone", "contiguous")
 _ASKS_IF_TRACED = {"is_compiling", "is_exporting", "is_dynamo_compiling"}
 
@@ -62,8 +59,9 @@ class WithLoss(torch.nn.Module):  # type: ignore[misc]
     ) -> None:
         super().__init__()
         self._adapted = adapted
-        self.module, self.arguments = module, _arguments(module, fields, renamed)
-        self.beside = _beside_tokens(module, fields, renamed)
+        self.module = module
+        self.arguments = match_arguments(module, fields, renamed)
+        self.beside = arguments_beside_tokens(module, fields, renamed)
         self.own_lines: set[str] = set()  # the user's that have called PyTorch
         self.small_types: set[Any] = set()  # of integers, on which the user's code may branch
 
@@ -119,103 +117,41 @@ def loss_in(output: Any) -> Any:
     return scalars[0]
 
 
-def _accepted(module: Any) -> Mapping[str, inspect.Parameter]:
-    """The arguments of forward, which `torch.compile` hides."""
-    inner = getattr(module, "_orig_mod", module)
-    return inspect.signature(inner.forward).parameters
+def _frames_in_module(frame: FrameType | None) -> Frames:
+    """The stack from `frame` out to the module's forward."""
+    stack = traceback.walk_stack(frame)
+    return takewhile(lambda each: each[0].f_code is not WithLoss.results.__code__, stack)
 
 
-def _beside_tokens(
-    module: Any, fields: Mapping[str, Field], renamed: Mapping[str, str]
-) -> dict[str, str]:
-    """The field for each other argument of a language model, such as its `token_type_ids`."""
-    by_peft = type(module).__module__ == "peft.peft_model"
-    inner = module.get_base_model() if by_peft else module
-    named = (fields.keys() & {*_accepted(module), *_accepted(inner)}) - _NOT_PASSED
-    return {name: name for name in sorted(named.difference(renamed.values()))} | dict(renamed)
+def _require_one_path(frames: Frames) -> None:
+    """Refuses the user's code if it asks whether it is being traced.
 
-
-def _arguments(
-    module: Any, fields: Mapping[str, Field], renamed: Mapping[str, str]
-) -> dict[str, str] | None:
-    """The field for each argument of forward. None is for a transformers model on `Tokens`."""
-    accepted = _accepted(module)
-    _require_fields(module, fields, renamed, renamed)
-    unfed = "input_ids" in accepted.keys() - fields.keys() - renamed.keys()
-    if unfed and {"inputs", "targets"} <= fields.keys() and hasattr(module, "can_generate"):
-        if not module.can_generate() or module.config.is_encoder_decoder:
-            raise Refused(
-                f"{type(module).__name__} can't learn the next token from this data: that takes a "
-                "causal language model. Give it fields with the names of its arguments, such as "
-                "input_ids, attention_mask and labels."
-            )
-        if "mask" in fields and fields["mask"].dtype != "bool":
-            raise Refused(f"The data's mask must be bool, not {fields['mask'].dtype}.")
-        return None
-    takes_any = any(each.kind is each.VAR_KEYWORD for each in accepted.values())
-    rest = [name for name in fields if name not in renamed.values()]
-    arguments = {name: name for name in rest if takes_any or name in accepted} | dict(renamed)
-    needed = [
-        name
-        for name, each in accepted.items()
-        if each.default is each.empty and each.kind not in (each.VAR_KEYWORD, each.VAR_POSITIONAL)
-    ]
-    _require_fields(module, fields, arguments, needed)
-    return arguments
-
-
-def _require_fields(
-    module: Any, fields: Mapping[str, Field], arguments: Mapping[str, str], needed: Iterable[str]
-) -> None:
-    for name in needed:
-        if arguments.get(name) not in fields:
-            raise Refused(
-                f"{type(module).__name__}.forward takes {name}, but the data has "
-                f"{', '.join(fields)}. Name its field: from_torch(module, "
-                f'arguments={{"{name}": "{next(iter(fields))}"}}).'
-            )
-
-
-def _callers_path(frame: FrameType) -> str | None:
-    """None inside PyTorch. Code without a file was generated, unless the user typed it in."""
-    path = frame.f_code.co_filename
-    is_generated = path.startswith("<") and frame.f_globals.get("__name__") != "__main__"
-    return None if is_generated or path.startswith(_NOT_THE_USERS) else path
-
-
-def _users_line(frames: Iterable[tuple[FrameType, int]]) -> str:
-    """The first of these frames that is outside PyTorch."""
-    for frame, number in frames:
-        if path := _callers_path(frame):
-            return f"{path}:{number} (`{linecache.getline(path, number).strip()}`)"
-    return ""
-
-
-def current_line() -> str:
-    return _users_line(traceback.walk_stack(inspect.currentframe()))
-
-
-def _own_line(frames: Iterable[tuple[FrameType, int]]) -> str:
-    """The text of the line that called PyTorch, unless it is an installed library's."""
-    for frame, number in frames:
-        if frame.f_code is WithLoss.results.__code__:
-            break
-        if path := _callers_path(frame):
-            return "" if is_installed(path) else linecache.getline(path, number).strip()
-    return ""
-
-
-def _require_one_path(frames: Iterable[tuple[FrameType, int]]) -> None:
-    """The libraries' own branches for tracing only skip shortcuts, and the check covers them."""
+    The libraries' own branches for tracing only skip shortcuts, and the check covers them.
+    """
     for frame, _ in frames:
-        if frame.f_code is WithLoss.results.__code__:
-            return
         asks = _ASKS_IF_TRACED.intersection(frame.f_code.co_names)
         if asks and not is_installed(frame.f_code.co_filename):
             raise Refused(
                 f"{frame.f_code.co_qualname} in {frame.f_code.co_filename} asks {min(asks)}(), so "
                 "it may be captured as something else than PyTorch runs. Keep only one branch."
             )
+
+
+def _is_in_trusted_function(here: FrameType | None) -> bool:
+    """Whether an autograd.Function is running. Refuses one whose backward may be its own."""
+    found = False
+    for frame, _ in traceback.walk_stack(here):
+        if frame.f_code is not torch.autograd.Function.apply.__code__:
+            continue
+        function = frame.f_locals["cls"]
+        if not function.__module__.startswith(_TRUE_GRADIENTS):
+            raise Refused(
+                f"Can't import {function.__name__} at {callers_line(traceback.walk_stack(frame))}. "
+                "torch.export leaves out the backward of an autograd.Function. Write it with "
+                "detach, as in `x + (x.sign() - x).detach()`."
+            )
+        found = True
+    return found
 
 
 class _Watch(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
@@ -231,9 +167,9 @@ class _Watch(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     def __torch_function__(
         self, function: Any, types: Any, args: Any = (), kwargs: Any = None
     ) -> Any:
-        here, trusted = inspect.currentframe(), False
-        _require_one_path(traceback.walk_stack(here))
-        if line := _own_line(traceback.walk_stack(here)):
+        here = inspect.currentframe()
+        _require_one_path(_frames_in_module(here))
+        if line := users_own_line(_frames_in_module(here)):
             self._own_lines.add(line)
         self._small_types.update(types_in_question(function, args))
         if function in (
@@ -245,15 +181,7 @@ class _Watch(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
             raise Refused(f"Can't import the change of `.data` at {current_line()}. {HIDDEN}")
         if function == torch.Tensor.data.__get__:
             function = torch.Tensor.detach
-        for frame, _ in () if torch.is_grad_enabled() else traceback.walk_stack(here):
-            own = frame.f_code is torch.autograd.Function.apply.__code__ and frame.f_locals["cls"]
-            trusted |= bool(own)
-            if own and not own.__module__.startswith(_TRUE_GRADIENTS):
-                raise Refused(
-                    f"Can't import {own.__name__} at {_users_line(traceback.walk_stack(frame))}. "
-                    "torch.export leaves out the backward of an autograd.Function. Write it with "
-                    "detach, as in `x + (x.sign() - x).detach()`."
-                )
+        trusted = not torch.is_grad_enabled() and _is_in_trusted_function(here)
         with torch.fx.traceback.annotate({"line": current_line()}):
             function = as_called(function, args, kwargs or {})
             if trusted:
@@ -282,7 +210,7 @@ def _simpler(node: Any) -> Any:
 
 
 def attributes_of(parts: Iterable[Any], others: object = None) -> Snapshot:
-    """They hold the parameters, the buffers and the hooks."""
+    """A snapshot of the modules' attributes, which hold their parameters, buffers and hooks."""
     return Snapshot([others, *map(vars, parts)])
 
 
@@ -311,7 +239,7 @@ def export(wrapped: Any, fields: Mapping[str, Field], rows: int) -> Any:
 
 
 def _not_captured(error: Exception) -> Refused:
-    line = _users_line(reversed(list(traceback.walk_tb(error.__traceback__))))
+    line = callers_line(reversed(list(traceback.walk_tb(error.__traceback__))))
     reason = f"{type(error).__name__}: {str(error).strip().partition(chr(10))[0]}"
     if "DataDependent" in reason:
         reason = "Python can't branch on a tensor's value there. Use torch.where"

@@ -21,7 +21,7 @@ from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
 from samebits.models.lazy_arrays import LazyArray, lazy_values
 from samebits.models.pytorch.calls import Call, sample
-from samebits.models.pytorch.capture import Capture, WithLoss, attributes_of, current_line
+from samebits.models.pytorch.capture import Capture, WithLoss, attributes_of
 from samebits.models.pytorch.gradients import steps_back
 from samebits.models.pytorch.lazy_tensors import LazyTensor
 from samebits.models.pytorch.memory import remembers
@@ -29,6 +29,7 @@ from samebits.models.pytorch.near_ties import SameChoices
 from samebits.models.pytorch.own_loss import may_have_own_loss, require_causal, require_plain_loss
 from samebits.models.pytorch.rewriting import as_called
 from samebits.models.pytorch.small_integers import AsSmallIntegers
+from samebits.models.pytorch.source_lines import current_line
 from samebits.nn.purity import Watch
 from samebits.system import machine
 

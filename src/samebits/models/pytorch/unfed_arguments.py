@@ -1,8 +1,9 @@
 """The arguments of a module's forward that its training data leaves at their defaults."""
 
-import inspect
 from collections.abc import Container
 from typing import Any
+
+from samebits.models.pytorch.arguments import accepted_arguments
 
 UNFED = "unfed_arguments"  # in the sources
 # What tokenizers make, which a forward with **kwargs may pass on.
@@ -10,9 +11,8 @@ OF_TOKENIZERS = frozenset({"attention_mask", "position_ids", "token_type_ids"})
 
 
 def unfed_arguments(module: Any, fed: Container[str]) -> list[str]:
-    forward = getattr(module, "_orig_mod", module).forward  # `torch.compile` hides them.
     names: set[str] = set()
-    for name, argument in inspect.signature(forward).parameters.items():
+    for name, argument in accepted_arguments(module).items():
         if argument.kind is argument.VAR_KEYWORD:
             names |= OF_TOKENIZERS
         elif argument.kind is not argument.VAR_POSITIONAL:
