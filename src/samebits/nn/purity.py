@@ -5,45 +5,26 @@ reach by the names that it uses is then compared before and after later passes. 
 and so does another thread's state.
 """
 
-import array
-import datetime
 import gc
-import logging
 import os
-import queue
 import random
 import re
 import sys
-import threading
 import time
 import traceback
-import zlib
-from collections import ChainMap, OrderedDict, UserDict, UserList, deque
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, suppress
-from contextvars import ContextVar
-from functools import cache, partial
-from itertools import count, islice, repeat
-from numbers import Number
-from operator import length_hint
+from contextlib import contextmanager
+from functools import partial
+from itertools import islice
 from types import (
-    BuiltinMethodType,
     CodeType,
     FrameType,
-    FunctionType,
-    GeneratorType,
-    MemberDescriptorType,
-    MethodType,
-    MethodWrapperType,
     ModuleType,
 )
-from typing import Any, NamedTuple, TypeVar
-
-import numpy as np
+from typing import Any, TypeVar
 
 from samebits.errors import Refused
-from samebits.nn.tape import Tape
-from samebits.nn.traced import Aliased
+from samebits.nn.reachable_state import Observed, StateWalker, has_type, is_clock, is_library
 
 _DRAWN_ONCE = (
     "The model drew random numbers from {} in forward. forward is recorded once, so every step "
@@ -60,30 +41,19 @@ _TIMED_ONCE = (
     "that line. The run's log has each step's time. Put what depends on the step in the dataset. "
     "Report other values with nn.metric, or in a PyTorch module's `metrics`."
 )
-_LIBRARIES = frozenset({"samebits", "torch", "numpy", *sys.stdlib_module_names})
 # What runs inside these, or inside `print`, reaches the model only through what they return.
 _UNWATCHED = re.compile(r"logging|warnings|(_frozen_importlib|importlib\._bootstrap)(_external)?")
-_CLOCK_MODULES = ("time", "resource")
 _TORCH_DRAWS = re.compile(
     r"(rand|randn|randint|randperm|random|normal|uniform|bernoulli|multinomial|poisson|"
     r"exponential|r?sample)(_|_like)?"
 )
 _SEEDING = (random.Random.seed.__code__, random.Random.setstate.__code__)
-_DEEPEST, _MOST_ITEMS, _MOST_VALUES = 10, 1000, 20_000  # of a container, and behind one name
+_DEEPEST = 10  # references that are followed from a name
+_MOST_VALUES = 20_000  # behind one name
 _LEAST_PAUSE = 0.1  # seconds, in which another thread's changes show
-_LARGEST_ARRAY, _LONGEST_CONTAINER = 1 << 26, 1 << 20
-_PLAIN = (bool, int, float, str, bytes, type(None))
-_CONTAINERS = (dict, OrderedDict, list, set, tuple)
-_CACHED = type(cache(len))
 
 _Result = TypeVar("_Result")
 _Code = Mapping[CodeType, dict[str, Any]]  # each function's code, with its globals
-
-
-class _Value(NamedTuple):
-    name: str  # for a message
-    summary: object  # plain data that changes if the value does
-    draws: bool = False
 
 
 class Watch:
@@ -122,7 +92,7 @@ class Watch:
                     self._unwatched = None
                 if event == "return" and self._unwatched_clock and _can_hold_the_time(called):
                     self._clock = self._clock or _place_in_the_model(frame)
-            elif event == "c_call" and _is_clock(called):
+            elif event == "c_call" and is_clock(called):
                 self._unwatched_clock = True
         elif event == "call":
             self._unwatched_clock = False
@@ -132,14 +102,14 @@ class Watch:
                 self._unwatched = frame
             elif called is os.urandom:
                 self._unseeded.add(called)
-            elif _is_clock(called):
+            elif is_clock(called):
                 self._clock = self._clock or _place_in_the_model(frame)
 
     def _notice_call(self, frame: FrameType) -> None:
         module = _module_of(frame)
         if _UNWATCHED.fullmatch(module):
             self._unwatched = frame
-        elif not _is_library(module) and not module.startswith("namedtuple_"):
+        elif not is_library(module) and not module.startswith("namedtuple_"):
             self._code[frame.f_code] = frame.f_globals
         elif frame.f_globals is vars(random) and frame.f_code in _SEEDING:
             self._unseeded.discard(generator := frame.f_locals["self"])
@@ -169,7 +139,7 @@ class Watch:
             if place in again and place not in anyway:
                 raise Refused((_DRAWN_ONCE if value.draws else _COUNTED_ONCE).format(value.name))
 
-    def _changed_by(self, action: Callable[[], object]) -> dict[str, _Value]:
+    def _changed_by(self, action: Callable[[], object]) -> dict[str, Observed]:
         code = dict(self._code)
         before = self._state(code)
         action()
@@ -180,13 +150,13 @@ class Watch:
             if after.get(place, value).summary != value.summary
         }
 
-    def _state(self, code: _Code) -> dict[str, _Value]:
+    def _state(self, code: _Code) -> dict[str, Observed]:
         """Every value that the code can reach, by its place."""
         names = {name for each in code for name in (each.co_name, *each.co_names)}
         names.update(x for each in code for x in each.co_consts if type(x) is str)  # for getattr
-        walker = _Walker(names)
+        walker = StateWalker(names)
         walker.seen.update((id(part), part) for _, part in self._parts)
-        state: dict[str, _Value] = {}
+        state: dict[str, Observed] = {}
         for place, name, value in self._roots(code, names):
             state.update(islice(walker.values(place, name, value, _DEEPEST), _MOST_VALUES))
         self._clock = self._clock or walker.wrapped_clock
@@ -209,18 +179,8 @@ class Watch:
             yield "environ", "os.environ", sorted(os.environ.items())
 
 
-def _is_clock(function: Any) -> bool:
-    if not _is(function, BuiltinMethodType):
-        return False
-    owner, name = function.__self__, function.__name__
-    if _is(owner, type):
-        return issubclass(owner, datetime.date) and name in ("now", "utcnow", "today")
-    is_of_a_clock = _is(owner, ModuleType) and owner.__name__ in _CLOCK_MODULES
-    return function is os.times or (is_of_a_clock and function is not time.sleep)
-
-
 def _can_hold_the_time(result: object) -> bool:
-    return result is not None and not _is(result, ModuleType)
+    return result is not None and not has_type(result, ModuleType)
 
 
 def _place_in_the_model(frame: FrameType) -> str | None:
@@ -228,7 +188,7 @@ def _place_in_the_model(frame: FrameType) -> str | None:
     for caller, line in traceback.walk_stack(frame):
         module = _module_of(caller)
         if module.partition(".")[0] not in sys.stdlib_module_names:
-            return None if _is_library(module) else f"at {caller.f_code.co_filename}:{line}"
+            return None if is_library(module) else f"at {caller.f_code.co_filename}:{line}"
     return None
 
 
@@ -245,180 +205,3 @@ def without_collections() -> Iterator[None]:
     finally:
         if collecting:
             gc.enable()
-
-
-class _Walker:
-    """Follows containers, enclosed variables, and the attributes that have one of the `names`."""
-
-    def __init__(self, names: set[str]) -> None:
-        self._names = names
-        self.wrapped_clock: str | None = None  # A profiler misses the calls of compiled code.
-        self.seen: dict[int, object] = {}  # It keeps them alive, so that no id comes again.
-
-    def values(
-        self, place: str, name: str, value: object, depth: int
-    ) -> Iterator[tuple[str, _Value]]:
-        if id(value) in self.seen:
-            return
-        if type(value) in _CONTAINERS and not value:  # Each module of PyTorch has a dozen.
-            if depth:
-                self.seen[id(value)] = value
-                yield place, _Value(name, (0, _plain_contents(value, ())))
-            return
-        if (state := _generator_state(value)) is not None:
-            yield place, _Value(_generator_name(value, name), state, draws=True)
-            return
-        if (summary := _summary(value)) is not None:
-            yield place, _Value(name, summary)
-            return
-        if not depth or _is_opaque(value):
-            return
-        self.seen[id(value)] = value
-        if any(map(_is_clock, held := _held_by_compiled_code(value))):
-            self.wrapped_clock = f"through {name}"
-        items = _items(value)
-        if items is not None:
-            yield place, _Value(name, (len(items), _plain_contents(value, items)))
-        for number, item in enumerate(list(islice(items or (), _MOST_ITEMS))):
-            yield from self.values(f"{place}[{number}]", name, item, depth - 1)
-        for key, item in (_enclosed(value) or {"": held}).items():
-            yield from self.values(f"{place}({key})", key or name, item, depth - 1)
-        # A library's module is followed only for its generators, as in `np.random.rand`.
-        library = _is(value, ModuleType) and _is_library(vars(value).get("__name__"))
-        for key, item in stored_attributes(value, self._names).items():
-            found = self.values(f"{place}.{key}", f"{name}.{key}", item, depth - 1)
-            if not library or _is(item, ModuleType, MethodType, BuiltinMethodType):
-                yield from found
-
-
-def stored_attributes(value: object, names: set[str]) -> dict[str, object]:
-    """They are read where they are stored, so that no code of the value's own runs."""
-    kind = value if _is(value, type) else type(value)
-    stored: dict[str, Any] = {}
-    for base in reversed(kind.__mro__):  # type: ignore[attr-defined]
-        stored.update(vars(base))
-    if kind is not value:
-        with suppress(AttributeError):
-            owner: Any = threading.local if _is(value, threading.local) else object
-            stored.update(owner.__getattribute__(value, "__dict__"))
-    found = {}
-    # PyTorch's own code names what its objects keep, such as a scheduler's count.
-    theirs = kind is not value and kind.__module__.startswith("torch.optim")
-    keys = vars(value) if theirs else names.intersection(stored) - {"__dict__"}
-    for key in sorted(keys):
-        found[key] = stored[key]
-        if type(stored[key]) is MemberDescriptorType and kind is not value:  # a slot
-            with suppress(AttributeError):
-                found[key] = stored[key].__get__(value)
-    return found
-
-
-def _is(value: object, *kinds: type) -> bool:
-    """Unlike `isinstance`, it doesn't ask a proxy for its class."""
-    return issubclass(type(value), kinds)
-
-
-def _is_library(module: object) -> bool:
-    return str(module).partition(".")[0] in _LIBRARIES
-
-
-def _is_opaque(value: object) -> bool:
-    """Whether what it holds is a library's own business."""
-    if _is(value, type, FunctionType):
-        return _is_library(value.__module__)
-    return _is(value, Aliased, Tape, logging.Logger)
-
-
-def _items(value: Any) -> Any:
-    if _is(value, dict):
-        return dict.values(value)
-    if _is(value, UserDict, UserList, ChainMap):
-        return _items(vars(value).get("maps" if _is(value, ChainMap) else "data"))
-    if _is(value, queue.Queue):
-        return _items(vars(value).get("queue"))
-    if _is(value, ContextVar):
-        return [value.get(None)]
-    return value if _is(value, list, tuple, set, deque) else None
-
-
-def _plain_contents(container: Any, items: Any) -> int:
-    """A hash of a container's keys and plain items, so that a change shows wherever it is."""
-    keys = list(islice(dict.keys(container), _LONGEST_CONTAINER)) if _is(container, dict) else []
-    every = (*keys, *islice(items, _LONGEST_CONTAINER))
-    return hash(tuple(each for each in every if type(each) in _PLAIN))
-
-
-def _held_by_compiled_code(value: Any) -> list[object]:
-    """What a wrapper, an iterator or a stream of the standard library keeps out of sight."""
-    kind = type(value)
-    if kind is _CACHED or kind.__module__ == "itertools":  # Neither can be pickled.
-        return gc.get_referents(value)
-    is_standard = kind.__module__ in sys.stdlib_module_names
-    if _is(value, partial) or (is_standard and hasattr(kind, "__next__")):
-        with suppress(TypeError, ValueError):  # as for a file, or a closed stream
-            _, arguments, *state = value.__reduce_ex__(4)
-            return [*arguments, *state]
-    return []
-
-
-def _enclosed(value: Any) -> Mapping[str, object]:
-    """What a function or an iterator keeps between its calls."""
-    if _is(value, MethodType, BuiltinMethodType, MethodWrapperType):
-        return {"": None if _is(value.__self__, ModuleType) else value.__self__}
-    if _is(value, staticmethod, classmethod):
-        return {"": value.__func__}
-    if _is(value, GeneratorType):
-        return {"": value.gi_yieldfrom, **value.gi_frame.f_locals} if value.gi_frame else {}
-    if not _is(value, FunctionType):
-        return {}
-    variables = {"": [value.__defaults__, value.__kwdefaults__]}
-    for name, cell in zip(value.__code__.co_freevars, value.__closure__ or (), strict=True):
-        with suppress(ValueError):  # The variable has no value yet.
-            variables[name] = cell.cell_contents
-    return variables
-
-
-def _summary(value: Any) -> object:
-    """None for a value that only holds others."""
-    torch = sys.modules.get("torch")
-    if torch and _is(value, torch.nn.Parameter):
-        return 0 if value.is_inference() else value._version
-    if torch and type(value) is torch.Tensor and value.layout is torch.strided and value.is_cpu:
-        dense = value.detach().clone(memory_format=torch.contiguous_format).view(-1)
-        value = dense.view(torch.uint8).numpy()
-    if _is(value, np.ndarray):
-        return zlib.crc32(np.asarray(value).tobytes()) if value.nbytes < _LARGEST_ARRAY else 0
-    if _is(value, bytes, bytearray, array.array):
-        return zlib.crc32(value)
-    if _is(value, Number, str, np.generic, count):
-        return repr(value)
-    if _is(value, queue.SimpleQueue):
-        return value.qsize()
-    if _is(value, np.flatiter):
-        return value.index
-    if _is(value, repeat):
-        return length_hint(value)
-    if type(value).__module__ == "builtins" and hasattr(type(value), "__length_hint__"):
-        return value.__length_hint__()
-    return None
-
-
-def _generator_state(value: Any) -> object:
-    torch = sys.modules.get("torch")
-    if _is(value, random.Random) and not _is(value, random.SystemRandom):
-        return value.getstate()
-    if _is(value, np.random.Generator):
-        return str(value.bit_generator.state)
-    if _is(value, np.random.RandomState):
-        return str(value.get_state(legacy=False))
-    if torch and _is(value, torch.Generator):
-        return value.get_state().numpy().tobytes()
-    return None
-
-
-def _generator_name(generator: object, path: str) -> str:
-    if generator is getattr(random.random, "__self__", None):
-        return "Python's random module"
-    if generator is getattr(np.random.random, "__self__", None):
-        return "np.random"
-    return path.rpartition(".")[2]

@@ -9,7 +9,7 @@ from typing import Any
 import torch
 
 from samebits.models.pytorch.origins import is_installed
-from samebits.nn.purity import stored_attributes
+from samebits.nn.reachable_state import stored_attributes
 
 _SMALL = {name: getattr(torch, name) for name in ("uint8", "int8", "uint16", "int16")}
 _DEEPEST, _MOST_ITEMS, _MOST_VALUES = 6, 100, 2000
