@@ -39,10 +39,10 @@ def test_a_signal_in_the_last_step_of_a_stage_stops_the_script(
 
 BETWEEN = """
 import os, signal, sys
-from samebits.api import reference
+from samebits.api.reference_generation import ReferenceGeneration
 from samebits.cli import main
 
-resume, calls = reference._Generation._resume, []
+resume, calls = ReferenceGeneration._resume, []
 
 def signalled(*arguments):
     calls.append(0)
@@ -50,7 +50,7 @@ def signalled(*arguments):
         os.kill(os.getpid(), signal.SIGINT)
     return resume(*arguments)
 
-reference._Generation._resume = signalled
+ReferenceGeneration._resume = signalled
 main(["reference", sys.argv[1], "--run", sys.argv[2]])
 """
 

@@ -9,7 +9,7 @@ import pytest
 
 import samebits
 from samebits import Job, Refused, Train, nn
-from samebits.api import reference
+from samebits.api import reference_generation
 from samebits.store import Amended, Generation, RunLog
 from samebits.store.description import describe
 from tests import needs
@@ -249,7 +249,7 @@ def test_settings_that_an_earlier_release_left_invalid_can_be_mended():
 
 @pytest.mark.parametrize(("step", "redone"), [(None, []), (7, []), (6, [4, 5])])
 def test_the_reference_follows_an_amendment_while_it_trains(step, redone, monkeypatch):
-    monkeypatch.setattr(reference, "_LOG_SECONDS", 0)
+    monkeypatch.setattr(reference_generation, "_LOG_SECONDS", 0)
     change, seen = {"optimizer.lr": 0.01, "train.steps": 9}, []
 
     def on_step(record):

@@ -163,7 +163,7 @@ def test_so_are_those_that_a_restart_of_an_earlier_release_may_have_brought(monk
     keys = A | {"data.held_out": "old/other.npy"}
     with monkeypatch.context() as patch:
         as_then = lambda _, entry, __: replace(entry, versions={"samebits": "0.3.0"})  # noqa: E731
-        patch.setattr("samebits.api.reference.with_held_out", as_then)
+        patch.setattr("samebits.api.reference_generation.with_held_out", as_then)
         train(keys, 2)
     ok, said = replay(keys)
     assert ok and "no record of" in said

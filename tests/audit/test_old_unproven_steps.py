@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 import samebits
 from samebits import nn
-from samebits.api import reference
+from samebits.api import reference_generation
 from samebits.cluster.protocol.messages import Finding
 from samebits.cluster.protocol.search import next_recheck
 from samebits.cluster.protocol.self_tests import entry_for
@@ -98,7 +98,7 @@ def test_evidence_against_no_machine_casts_doubt_on_unnamed_ones_too(train_on, m
 
 
 def test_old_steps_that_release_0_4_0_logged_may_be_any_machines(train_on, monkeypatch):
-    monkeypatch.setattr(reference, "with_authors", lambda entry, state: entry)
+    monkeypatch.setattr(reference_generation, "with_authors", lambda entry, state: entry)
     train_on("bad", 4)
     assert unproven_after_a_failed_self_test(train_on("good"), "bad") == {1, 2, 3, 4}
 

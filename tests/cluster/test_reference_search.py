@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 import samebits
-from samebits.api import reference
+from samebits.api import reference_generation
 from samebits.reference.trainer import Reference
 from samebits.store import Generation, Host, Rewound, RunLog, Steps
 from samebits.store.faults import Fault, Passed, Suspect
@@ -98,8 +98,8 @@ def test_it_goes_on_unproven_if_the_data_from_before_an_amendment_is_gone(tmp_pa
         return real(job, log, amendments)
 
     job, _ = voided_back_to_a_checkpoint(tmp_path, True, True, 0)
-    real, events = reference.change_for, []
-    monkeypatch.setattr(reference, "change_for", change_for)
+    real, events = reference_generation.change_for, []
+    monkeypatch.setattr(reference_generation, "change_for", change_for)
     assert samebits.train_reference(job, tmp_path, on_event=events.append).reason == "finished"
     assert "It was not possible to recheck steps 1 to 2" in str(events)
     assert "not possible to recheck" in samebits.verify(tmp_path).unproven[0]

@@ -1,0 +1,346 @@
+"""One generation of the reference trainer: it resumes, rechecks, trains, commits and saves."""
+
+import signal
+import socket
+import time
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from samebits import store
+from samebits.api.training import OnEvent
+from samebits.arithmetic import kernels, selftest
+from samebits.cluster import events
+from samebits.cluster.host.launch import (
+    ECHO_SECONDS,
+)
+from samebits.cluster.protocol import search, self_tests
+from samebits.cluster.protocol.terms import (
+    amended_settings,
+    not_default,
+    unamended_scoring,
+    with_given,
+)
+from samebits.config import Checkpoints, Settings
+from samebits.errors import Damaged, Diverged, NonFinite, Refused
+from samebits.graph.blocks import blocks_of
+from samebits.job import Job
+from samebits.job.amended import change_for, held_out_record
+from samebits.job.feeding import with_fed_rows
+from samebits.reference.feeding import rows_provider
+from samebits.reference.trainer import Reference
+from samebits.results.record import StepRecord, redo_difference
+from samebits.spec import Spec, differences
+from samebits.store.commit import write_manifest
+from samebits.store.faults import Suspect, hostname_of
+from samebits.store.fed_rows import LoggedRows
+from samebits.store.folders import last_generation
+from samebits.store.frozen import FrozenWeights
+from samebits.store.heartbeat import Heartbeat
+from samebits.store.held_out import with_held_out
+from samebits.store.rechecks import Agreement, Dispute
+from samebits.store.spares import Spares, best_first, find_spares, has_lost_all, none_whole
+from samebits.store.unproven import unproven_steps, with_authors
+from samebits.system import machine
+from samebits.training.loop import StepPart, take_steps
+
+_LOG_SECONDS = 0.25
+_SAVE_SECONDS = 300.0
+_Trainer = tuple[Reference, FrozenWeights]
+
+
+class Overtaken(Exception):
+    """An amendment has changed a step that was computed already, or about to be."""
+
+
+class StopRequest:
+    """A request to save and stop, and the signal that made it, if one did."""
+
+    def __init__(self) -> None:
+        self.asked = False
+        self.signal: int | None = None
+        self._since = 0.0
+
+    def ask(self, number: int | None = None) -> None:
+        if number == self.signal == signal.SIGINT and time.monotonic() > self._since + ECHO_SECONDS:
+            raise KeyboardInterrupt
+        self.asked = True
+        if number and not self.signal:
+            self.signal, self._since = number, time.monotonic()
+
+
+class ReferenceGeneration:
+    """One process, from the run's last whole checkpoint. It is its own leader."""
+
+    def __init__(self, job: Job, place: store.Store, settings: Settings, plain: bool) -> None:
+        store.probe(place)
+        self._log = log = store.RunLog(place)
+        log.start(job.spec.encode(), job.sources)
+        if lines := differences(Spec.decode(log.spec()), job.spec):
+            raise Refused(
+                f"The run in {place.url} has another spec than this job: "
+                f"{'; '.join(lines)}. Use another --run, or fork the run."
+            )
+        state = log.state
+        self.steps = state.length(job.spec.train.steps)
+        self._unamended = with_given(settings, unamended_scoring(state, not_default(settings)))
+        self._number = max(state.generation, last_generation(place)) + 1
+        self._damaged: dict[store.Checkpoint, str] = {}
+        self.amended = False  # since it read the log
+        self._job, self._plain = job, plain
+        (self.reference, self._frozen), self._checkpoint = self._resume()
+        self._settings = with_given(self._unamended, amended_settings(state, self._checkpoint))
+        self._pending: list[StepRecord] = []
+
+    @property
+    def has_unproven_steps(self) -> bool:
+        return bool(unproven_steps(self._log.state))
+
+    def train(self, until: int, stop: StopRequest, tell: OnEvent, heartbeat: Heartbeat) -> None:
+        """Takes the steps up to `until`, or to the next amendment, and tells what is committed."""
+        reference, evaluation = self.reference, self._settings.eval
+        last = min(until, self._log.state.boundary(reference.steps) or until)
+        logged = self._log.steps_after(reference.steps)
+        heartbeat.begin(self._number)
+        policy = self._begin(last, tell)
+        logged_at = saved_at = time.monotonic()
+
+        provide_rows = rows_provider(reference)
+
+        def take_step(step: int) -> StepPart:
+            provide_rows(step)
+            return StepPart(reference.step(evaluation.has_norms(step)))
+
+        steps = range(reference.steps + 1, last + 1)
+        try:
+            self._search(stop, tell)
+            if self.has_unproven_steps:  # It was stopped.
+                steps = range(0)
+            if steps:
+                self._require_of_this_machine(search.require_a_judge)
+            for part in take_steps(reference.job, steps, take_step, reference.evaluate, evaluation):
+                record, now = part.record, time.monotonic()
+                if record.step in logged and (text := redo_difference(record, logged[record.step])):
+                    self._judge(None, record.step, text)
+                self._pending.append(record)
+                final = stop.asked or record.step == last
+                overdue = now - saved_at >= (policy.seconds or _SAVE_SECONDS)
+                if final or overdue or store.save_due(record.step, policy):
+                    committed = [*self._commit(), self._save(record)]
+                    logged_at = saved_at = time.monotonic()
+                elif now - logged_at >= _LOG_SECONDS:
+                    committed, logged_at = self._commit(), now
+                    if self.amended:
+                        committed.append(self._save(record))
+                else:
+                    continue
+                for event in committed:
+                    tell(event)
+                if final or self.amended:
+                    break
+        except NonFinite as error:  # The steps just before it are the ones that will be looked at.
+            self._commit()
+            if (step := reference.steps + 1) in logged:
+                self._judge(None, step, search.not_finite(step))
+            self._append(store.Ended(self._number, "failed", str(error), error.exit_code))
+            raise
+        finished = reference.steps == self.steps and not (self.amended or self.has_unproven_steps)
+        self._append(store.Ended(self._number, "finished" if finished else "stopped"))
+
+    def _begin(self, last: int, tell: OnEvent) -> Checkpoints:
+        """Logs the generation's start. Returns the policy for its checkpoints."""
+        host = store.Host(socket.gethostname(), 1, machine=kernels.instruction_set())
+        damage = " ".join(self._damaged.values())
+        cause = f"reference, past a damaged checkpoint: {damage}" if damage else "reference"
+        if dispute := search.unlogged_dispute(self._log.state):
+            self._append(dispute)
+        state = self._log.state
+        _require_trusted(state)
+        retention = store.retention_for(state, self._settings.checkpoint, last)
+        isa = self._unamended.layout.isa
+        entry = store.Generation(
+            self._number,
+            host.name,
+            (host,),
+            self._checkpoint,
+            layout={"isa": isa} if isa else {},
+            cause=cause,
+            retention=retention,
+            settings=not_default(self._unamended),
+            skipped=self._number - state.generation - 1,
+            revived=self._checkpoint is not None and self._checkpoint not in state.checkpoints,
+            marks=state.checks.marks_before(state.step),
+            workers=(_hostname(),),
+        )
+        entry = with_authors(entry, state)
+        self._append(with_held_out(self._log.store, entry, held_out_record(self.reference.job)))
+        if damaged := tuple(c for c in self._damaged if c in state.checkpoints):
+            self._append(store.Retired(damaged, damage))
+        store.collect_garbage(self._log.store, self._log.state)
+        layout = self.reference.footprint.describe()
+        tell(events.Started(self._number, self.reference.steps, last, layout, cause))
+        return store.in_force(self._settings.checkpoint, retention)
+
+    def _search(self, stop: StopRequest, tell: OnEvent) -> None:
+        """Rechecks the unproven steps. One machine can't void a step, so a difference ends it."""
+        log, damaged = self._log, set(self._damaged)
+        while not stop.asked and (recheck := search.next_recheck(log.state, damaged)):
+            obstacle = recheck.obstacle
+            try:
+                if not obstacle:
+                    self._require_of_this_machine(recheck.require_another_machine)
+                    tell(events.Notice(f"Going back {recheck.cause}."))
+                    self._recheck(recheck, stop)
+            except Damaged:
+                if not recheck.checkpoint:
+                    raise
+                damaged.add(recheck.checkpoint)
+            except Refused as error:
+                if not recheck.may_lack_its_data(log.state):
+                    raise
+                obstacle = str(error)
+            if obstacle:
+                entry, text = recheck.given_up(obstacle, log.state)
+                if not entry:
+                    raise Diverged(text)
+                self._append(entry)
+                tell(events.Notice(text))
+
+    def _require_of_this_machine(self, rule: Callable[[list[str], store.RunState], None]) -> None:
+        """Logs the run's ending if `rule` refuses this machine."""
+        try:
+            rule([_hostname()], self._log.state)
+        except Diverged as error:
+            self._append(store.Ended(self._number, "failed", str(error), error.exit_code))
+            raise
+
+    def _recheck(self, recheck: search.Recheck, stop: StopRequest) -> None:
+        """Redoes a recheck's steps, up to its last one or to a save of its progress."""
+        log = self._log
+        trial, frozen = self._trainer_for(self._job_for(recheck.amendments), recheck.checkpoint)
+        comparison = search.Comparison(recheck.start, log.steps_after(recheck.start), log.state)
+        save_at = time.monotonic() + (self._settings.checkpoint.seconds or _SAVE_SECONDS)
+        for step in range(recheck.start + 1, recheck.last + 1):
+            try:
+                difference = comparison.add(record := trial.step())
+            except NonFinite:
+                difference = search.not_finite(step)
+            if difference or step == recheck.last:
+                self._judge(comparison.agreement, step, difference)
+            elif stop.asked or time.monotonic() >= save_at:
+                progress = write_manifest(log.store, self._write_shards(trial, frozen, record))
+                self._append(store.Retired((), rechecked=progress, agreed=comparison.agreement))
+                store.collect_garbage(log.store, log.state, ())
+                return
+
+    def _judge(self, agreed: Agreement | None, step: int, difference: str | None) -> None:
+        """Logs how a redo went, and raises `Diverged` if it differed."""
+        places = ((f"reference-{self._number}", _hostname()),)
+        redo = Dispute(step, difference or "", places, agreed=not difference)
+        entry, failure, differed = search.judge(self._log.state, agreed, redo)
+        if entry:
+            self._append(entry)
+        if failure:
+            ending = failure.text, failure.exit_code, differed
+            self._append(store.Ended(self._number, "failed", *ending))
+            raise failure.error()
+
+    def _commit(self) -> list[events.Event]:
+        records, self._pending = self._pending, []
+        if records:
+            self._append(store.Steps(self._number, tuple(records)))
+        return [*records]
+
+    def _save(self, record: StepRecord) -> events.Saved:
+        manifest = self._write_shards(self.reference, self._frozen, record)
+        store.commit_checkpoint(self._log, manifest, self._append)
+        return events.Saved(record.step)
+
+    def _write_shards(
+        self, reference: Reference, frozen: FrozenWeights, record: StepRecord
+    ) -> store.Manifest:
+        blocks = [(block.id, arrays) for block, arrays in reference.state()]
+        name = record.step, self._number
+        shards = store.write_shards(self._log.store, *name, 0, blocks, frozen)
+        reference.check()
+        return store.Manifest(reference.spec.hash, *name, record.digest, shards)
+
+    def _job_for(self, amendments: tuple[store.Amended, ...]) -> Job:
+        change = change_for(self._job, self._log, amendments)
+        log = self._log
+        return with_fed_rows(
+            change.applied(self._job), log.store, lambda: LoggedRows.of(log.steps(), log.state)
+        )
+
+    def _trainer_for(self, job: Job, checkpoint: store.Checkpoint | None) -> _Trainer:
+        log = self._log
+        blocks = (block for own in blocks_of(job.graph).values() for block in own)
+        frozen = FrozenWeights(log.store, job.spec, job.weights, blocks)
+        if checkpoint is None:
+            return Reference(job, self._plain), frozen
+        manifest = store.read_manifest(log.store, checkpoint)
+        base = store.read_manifest(log.store, manifest.chain[0]) if manifest.chain else manifest
+        frozen.follow(base)
+        frozen.mend(base)
+        return Reference(job, self._plain, (log.store, manifest)), frozen
+
+    def _resume(self) -> tuple[_Trainer, store.Checkpoint | None]:
+        log = self._log
+        spares = find_spares(log) if has_lost_all(log.state) else Spares()
+        while untried := [c for c in best_first(log.state, spares) if c not in self._damaged]:
+            checkpoint = untried[0]
+            job = self._job_for(log.state.amendments_through(checkpoint.step))
+            try:
+                return self._trainer_for(job, checkpoint), checkpoint
+            except Damaged as error:
+                self._damaged[checkpoint] = str(error)
+                spares = find_spares(log)
+        if self._damaged:
+            raise none_whole(self._damaged.values(), log.state, spares)
+        return self._trainer_for(self._job_for(log.state.amendments_through(0)), None), None
+
+    def _append(self, entry: store.Entry) -> None:
+        """Logs an entry, even after a prune, or an amendment that leaves the entry true."""
+        log = self._log
+        while True:
+            head, amendments = log.head, log.state.amendments
+            if log.append(entry):
+                return
+            if not log.pass_harmless(head):
+                raise Refused(f"Something else is writing to {log.store.url}. Use another --run.")
+            if isinstance(entry, store.Retired):
+                left = tuple(each for each in entry.checkpoints if each in log.state.checkpoints)
+                entry = replace(entry, checkpoints=left)
+            if log.state.amendments == amendments:
+                continue
+            self.amended = True
+            late = isinstance(entry, store.Steps) and not log.state.may_commit(
+                entry.records[-1].step
+            )
+            if late or isinstance(entry, store.Generation):
+                raise Overtaken
+
+
+def _hostname() -> str:
+    return hostname_of(machine.name(), None)
+
+
+def require_sound_kernels(place: store.Store) -> None:
+    """Runs the self-test, and logs a failure, since this machine may have trained the run."""
+    try:
+        selftest.check()
+    except selftest.WrongAnswer as error:
+        log, host = store.RunLog(place), Suspect(socket.gethostname(), _hostname(), False)
+        while current := log.state.current:
+            entry = self_tests.entry_for(host, current.number, str(error), log.state)
+            if not entry or log.append(entry):
+                break
+            log.refresh()
+        raise
+
+
+def _require_trusted(state: store.RunState) -> None:
+    """Refuses a barred machine, and one in doubt too, since one process has no spot checks."""
+    for confirmed in True, False:
+        if fault := state.checks.against("", machine.name(), confirmed=confirmed):
+            raise Diverged(f"This machine may not train the run. {fault.text} {fault.advice}")
