@@ -17,7 +17,8 @@ from samebits import job as jobs
 from samebits.arithmetic import selftest
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.machine import using_threads
-from samebits.audit import old_skips, replay
+from samebits.audit import old_skips
+from samebits.audit.brought import brought_inputs
 from samebits.audit.computers import Computers
 from samebits.audit.dissection import BadValue, Dissection, Found, StateBefore, Statistics
 from samebits.audit.inputs import Mismatch
@@ -237,7 +238,7 @@ def inspect(
     on_event(Notice(_cost(stretch, ranks, (min_hosts or 1) if meeting else 1)))
     before = StateBefore(spec)
     try:
-        inputs = replay.brought_inputs(log, eras_of(log), job, data, computers.overrides)
+        inputs = brought_inputs(log, eras_of(log), job, data, computers.overrides)
         recomputer = Recomputer(inputs, computers.compute, on_step, on_event)
         stored = recomputer.recompute(stretch, before.put)
         selftest.check()

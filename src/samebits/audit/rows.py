@@ -13,9 +13,9 @@ from msgspec import Struct
 from samebits import config
 from samebits import job as jobs
 from samebits.arithmetic.floats import Array
+from samebits.audit.brought import brought_inputs
 from samebits.audit.history import step_record
 from samebits.audit.inputs import Mismatch
-from samebits.audit.replay import brought_inputs
 from samebits.audit.status import Run
 from samebits.data.tokenizer import Tokenizer, load_tokenizer
 from samebits.data.tokenizer_hashes import unchanged_tokenizer

@@ -88,6 +88,61 @@ class _Unconfirmed(Exception):
 
 
 @dataclass
+class _StepChecker:
+    """Gives a scratch run's steps to `compare` in order, which raises `Mismatch` for a wrong one.
+
+    A try goes on past a difference until sweeps have followed it, as they may void it.
+    """
+
+    store: Store
+    tried: _Tries
+    settings: config.Settings
+    compare: Callable[[StepRecord], None]
+    on_event: Callable[[Started | Notice], None] | None
+    difference: _Unconfirmed | None = None  # that no sweep has followed yet
+    told: list[Event] = field(default_factory=list)  # in this generation
+
+    def hear(self, event: Event) -> None:
+        if isinstance(event, StepRecord):
+            if event.step == self.tried.done + 1:
+                self._check(event)
+            elif event.step > self.tried.done and not self.difference:
+                self.catch_up()
+        elif isinstance(event, Notice) or (isinstance(event, Saved) and self.difference):
+            self.catch_up()  # A host that waits for others may be in a try that they have left.
+        elif isinstance(event, Started):
+            self.told.clear()
+        if isinstance(event, Started | Notice) and self.on_event and event not in self.told:
+            self.told.append(event)
+            self.on_event(event)
+
+    def catch_up(self) -> RunLog:
+        """Checks the steps that other hosts have logged while this one was away."""
+        log = RunLog(self.store)
+        self.difference = None
+        for record in log.steps_after(self.tried.done).values():
+            self._check(record)
+            if self.difference and log.state.checks.cleared >= record.step:
+                raise self.difference
+            if self.difference:
+                break
+        return log
+
+    def _check(self, record: StepRecord) -> None:
+        try:
+            self.compare(record)
+        except Mismatch:
+            if record.digest in self.tried.results:
+                raise
+            self.difference = _Unconfirmed(record.digest)
+            if not self.settings.cluster.spot_checks:
+                raise self.difference from None
+        else:
+            self.tried.done = record.step
+            self.difference = None
+
+
+@dataclass
 class Hosts:
     """This machine's agents. Without a `scratch` they are alone, and use a temporary folder.
 
@@ -177,51 +232,9 @@ class Hosts:
         last: int,
         on_step: Callable[[StepRecord], None],
     ) -> None:
-        # A try goes on past a difference until sweeps have followed it, as they may void it.
-        held: _Unconfirmed | None = None
-        told: list[Event] = []  # in this generation
-
-        def report(record: StepRecord) -> None:
-            nonlocal held
-            try:
-                on_step(record)
-            except Mismatch:
-                if record.digest in tried.results:
-                    raise
-                held = _Unconfirmed(record.digest)
-                if not self.settings.cluster.spot_checks:
-                    raise held from None
-            else:
-                tried.done, held = record.step, None
-
-        def catch_up() -> RunLog:
-            """Other hosts compute steps while this one is away."""
-            nonlocal held
-            log, held = RunLog(store), None
-            for record in log.steps_after(tried.done).values():
-                report(record)
-                if held and log.state.checks.cleared >= record.step:
-                    raise held
-                if held:
-                    break
-            return log
-
-        def hear(event: Event) -> None:
-            if isinstance(event, StepRecord):
-                if event.step == tried.done + 1:
-                    report(event)
-                elif event.step > tried.done and not held:
-                    catch_up()
-            elif isinstance(event, Notice) or (isinstance(event, Saved) and held):
-                catch_up()  # A host that waits for others may be in a try that they have left.
-            elif isinstance(event, Started):
-                told.clear()
-            if isinstance(event, Started | Notice) and self.on_event and event not in told:
-                told.append(event)
-                self.on_event(event)
-
+        checker = _StepChecker(store, tried, self.settings, on_step, self.on_event)
         try:
-            saved = catch_up().state.latest
+            saved = checker.catch_up().state.latest
             if saved is None or saved.step < last:
                 run_hosts(
                     job,
@@ -232,11 +245,11 @@ class Hosts:
                     address=self.address,
                     joining=self.scratch is not None,
                     repeats_notices=True,
-                    on_event=hear,
+                    on_event=checker.hear,
                 )
-                catch_up()
-            if held:
-                raise held
+                checker.catch_up()
+            if checker.difference:
+                raise checker.difference
         except Stopped:
             raise Unavailable(
                 f"The replay was stopped at step {tried.done}. Run it again."
@@ -251,7 +264,7 @@ class Hosts:
 
 
 def _without_sums(settings: config.Settings) -> config.Settings:
-    """A scratch run is deleted afterwards, and each of its steps is to be computed."""
+    """Settings that save no sums, since each step of a scratch run is to be computed."""
     saving = msgspec.structs.replace(settings.checkpoint, sums=False)
     return msgspec.structs.replace(settings, checkpoint=saving)
 

@@ -108,18 +108,7 @@ def check_run(
     problems = [flaw.problem for flaw in found if isinstance(flaw, Flaw)]
     problems += _contradictions(records)
     problems += _broken_pins(records, state, head)
-    spec = None
-    if state.start:
-        with _noted(problems):
-            spec = Spec.decode(read_spec(store, state.start))
-        with _noted(problems):
-            sources = read_sources(store, state.start)
-            if weights and spec and spec.weights and kept_in_the_run(sources):
-                StoredWeights(store, spec.weights).check()
-        for amendment in state.amendments:
-            with _noted(problems):
-                Spec.decode(read_spec(store, amendment))
-                read_sources(store, amendment)
+    spec = _checked_spec(store, state, weights, problems)
     generations = [each.entry for each in records if isinstance(each.entry, Generation)]
     for generation in {each.held_out: each for each in generations}.values():
         with _noted(problems):
@@ -151,6 +140,24 @@ def check_run(
         unproven=tuple(unproven),
         not_cleared=state.checks.unchecked(state.first_step, state.step),
     )
+
+
+def _checked_spec(store: Store, state: RunState, weights: bool, problems: list[str]) -> Spec | None:
+    """The run's first spec, if it can be read. Checks the files of its start and amendments."""
+    if not state.start:
+        return None
+    spec = None
+    with _noted(problems):
+        spec = Spec.decode(read_spec(store, state.start))
+    with _noted(problems):
+        sources = read_sources(store, state.start)
+        if weights and spec and spec.weights and kept_in_the_run(sources):
+            StoredWeights(store, spec.weights).check()
+    for amendment in state.amendments:
+        with _noted(problems):
+            Spec.decode(read_spec(store, amendment))
+            read_sources(store, amendment)
+    return spec
 
 
 @contextmanager
