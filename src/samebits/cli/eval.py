@@ -7,7 +7,7 @@ import msgspec
 
 from samebits.cli import model_options, options
 from samebits.cli.bar import progress
-from samebits.data.table import TokenType
+from samebits.data.table_kinds import TokenType
 from samebits.inference.evaluation import Score, evaluate
 from samebits.text import printable
 

@@ -1,15 +1,15 @@
-"""The `[data]` table of a config."""
+"""Resolves the `[data]` table of a config, and makes its datasets."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any
 
 import numpy as np
 from msgspec.structs import asdict, replace
 
 from samebits.arithmetic.tree import Span
-from samebits.config import Count, Section, Seed, Table, Whole, convert
+from samebits.config import Table
 from samebits.data import bucket, document_starts, hub
 from samebits.data.bucket import File
 from samebits.data.dataset import Dataset, Rows, Targets, split_off
@@ -17,89 +17,33 @@ from samebits.data.encoding import pieces
 from samebits.data.formats import find, find_anywhere, require_apart
 from samebits.data.masks import find_masks
 from samebits.data.mixture import InTurns, Mixture
-from samebits.data.tokenizer import BYTES, RULES, Rules, TokenizerName, load_tokenizer
+from samebits.data.table_kinds import (
+    KINDS,
+    MixtureTable,
+    Patterns,
+    PydocTable,
+    TextTable,
+    TokenizerKeys,
+    TokensTable,
+    ZipfTable,
+    typed_table,
+)
+from samebits.data.tokenizer import BYTES, RULES, TokenizerName, load_tokenizer
 from samebits.data.tokens import InMemoryTokens, Tokens, Zipf, end_token
 from samebits.errors import Refused, SamebitsError
 
 MAX_TEXT = 64 << 20
-TokenType = Literal["uint8", "uint16", "uint32", "int16", "int32", "int64"]
-Patterns = str | tuple[str, ...]
 _MASK_NEEDS_FILES = "data.held_out_mask needs data.held_out to name token files."
 _MASK_KEYS = {"files": "mask", "held_out": "held_out_mask"}
 
 
-class _Tokenized(Section, frozen=True, kw_only=True):
-    """`commits` has the hub's commit for each NAME@REVISION. A run records it at its start."""
-
-    tokenizer_revision: str | None = None
-    tokenizer_rules: Rules = RULES
-    tokenizer_built: str | None = None
-    tokenizer_starts: bool = False
-    commits: dict[str, str] = {}  # noqa: RUF012
-
-    def named(self, tokenizer: str) -> TokenizerName:
-        revision = hub.pinned(tokenizer, self.tokenizer_revision, self.commits)
-        return TokenizerName(tokenizer, revision, self.tokenizer_rules, self.tokenizer_built)
-
-
-class PydocTable(_Tokenized, frozen=True):
-    kind: str
-    seq: Count
-    held_out: Whole = 0
-    tokenizer: str = BYTES
-
-
-class ZipfTable(Section, frozen=True):
-    kind: str
-    seq: Count
-    seed: Seed = 0
-    held_out: Whole = 0
-
-
-class TextTable(_Tokenized, frozen=True):
-    kind: str
-    seq: Count
-    files: Patterns
-    field: str | None = None
-    held_out: Whole | Patterns = 0
-    tokenizer: str = BYTES
-    documents: bool | Whole = False
-
-
-class TokensTable(_Tokenized, frozen=True):
-    kind: str
-    seq: Count
-    files: Patterns
-    dtype: TokenType | None = None
-    mask: Patterns | None = None
-    held_out: Whole | Patterns = 0
-    held_out_mask: Patterns | None = None
-    tokenizer: str | None = None
-    documents: bool | Whole = False
-
-
-class MixtureTable(_Tokenized, frozen=True):
-    """Each source is a table of another kind, with a `weight`. The other keys are for them all."""
-
-    kind: str
-    seq: Count
-    sources: dict[str, Any]
-    dtype: TokenType | None = None
-    documents: bool | Whole = False
-    held_out: Whole | Patterns = 0
-    held_out_mask: Patterns | None = None
-    tokenizer: str | None = None
-
-
-_INHERITED = ("seq", "dtype", "documents", "tokenizer", *_Tokenized.__struct_fields__)
-_FOR_ALL_SOURCES = {"seq", "sources", "held_out_mask", "tokenizer", *_Tokenized.__struct_fields__}
-_Table = PydocTable | ZipfTable | TextTable | TokensTable | MixtureTable
-_KINDS: Mapping[str, type[_Table]] = {
-    "tokens": TokensTable,
-    "text": TextTable,
-    "pydoc": PydocTable,
-    "zipf": ZipfTable,
-    "mixture": MixtureTable,
+_INHERITED = ("seq", "dtype", "documents", "tokenizer", *TokenizerKeys.__struct_fields__)
+_FOR_ALL_SOURCES = {
+    "seq",
+    "sources",
+    "held_out_mask",
+    "tokenizer",
+    *TokenizerKeys.__struct_fields__,
 }
 
 
@@ -121,7 +65,7 @@ def from_record(table: Table, vocab: int, held_out: bool = True) -> tuple[Datase
 
 def held_out_files(table: Table, vocab: int) -> Dataset:
     """The held-out files that a recorded table names. Its training files need not exist."""
-    data = _checked(table)
+    data = typed_table(table)
     if isinstance(data.held_out, int):
         raise Refused("data.held_out names no files.")
     if isinstance(data, MixtureTable):
@@ -136,7 +80,7 @@ def held_out_files(table: Table, vocab: int) -> Dataset:
 def with_held_out_files(table: Table, keys: Table, base: Path) -> Table:
     """A recorded table with other `held_out` or `held_out_mask`. No training file need exist."""
     table = table | keys
-    if isinstance(patterns := _checked(table).held_out, int):
+    if isinstance(patterns := typed_table(table).held_out, int):
         raise Refused(_MASK_NEEDS_FILES)
     files = find_anywhere(patterns, base)
     table["held_out"] = list(map(str, files))
@@ -159,7 +103,7 @@ def held_out_rows(training: Dataset) -> Dataset | None:
 
 
 def _datasets(table: Table, vocab: int, new: bool) -> tuple[Dataset, Dataset | None]:
-    data = _checked(table)
+    data = typed_table(table)
     train: Dataset
     match data:
         case MixtureTable():
@@ -196,7 +140,7 @@ def _mixture(data: MixtureTable, vocab: int, new: bool) -> tuple[Dataset, Datase
     kept: dict[str, Dataset] = {}
     common = {key: value for key, value in asdict(data).items() if key not in ("kind", "sources")}
     for name, own in sorted(data.sources.items()):
-        keys = _KINDS[own["kind"]].__struct_fields__
+        keys = KINDS[own["kind"]].__struct_fields__
         table = {key: value for key, value in common.items() if key in keys and value is not None}
         if not isinstance(data.held_out, int):
             del table["held_out"]
@@ -217,7 +161,7 @@ def _mixture(data: MixtureTable, vocab: int, new: bool) -> tuple[Dataset, Datase
 
 
 def _held_out_files(files: Patterns, data: MixtureTable, vocab: int, new: bool) -> Tokens:
-    """They are read as `[data]` says, and where that is silent, as its token sources all are."""
+    """A mixture's held-out files, read as `[data]` says, or else as its token sources all are."""
     sources = [own for _, own in sorted(data.sources.items()) if own["kind"] == "tokens"]
     if not sources:
         raise Refused("A mixture's held_out can name token files only if a source has some too.")
@@ -236,7 +180,7 @@ def _held_out_files(files: Patterns, data: MixtureTable, vocab: int, new: bool) 
     return _tokens(files, data, seq=data.seq, vocab=vocab, **keys)
 
 
-def _tokens(files: Patterns, data: _Tokenized, **keys: Any) -> Tokens:
+def _tokens(files: Patterns, data: TokenizerKeys, **keys: Any) -> Tokens:
     tokens = Tokens(files, **keys)
     return tokens if data.tokenizer_starts else tokens.as_the_callers()
 
@@ -285,7 +229,7 @@ def named_sets(
         try:
             if "held_out" in own:
                 raise Refused("All of it is held out, so it takes no held_out key.")
-            keys = _checked({"seq": training["seq"]} | own).__struct_fields__
+            keys = typed_table({"seq": training["seq"]} | own).__struct_fields__
             table = {key: training[key] for key in _INHERITED if key in keys and key in training}
             table = resolve(table | own, base)
             if tokenizes(table) and table.get("tokenizer") != training.get("tokenizer"):
@@ -322,7 +266,7 @@ def resolve(table: Table, base: Path, tokenizer: str | None = None) -> Table:
 
     `tokenizer` is the pretrained model's, and is used unless the table names another.
     """
-    data = _checked(table)
+    data = typed_table(table)
     resolved = dict(table) | {"kind": data.kind}
     for key, mask_key in _MASK_KEYS.items():
         files = []
@@ -386,21 +330,6 @@ def tokenizer_of(sources: Table) -> TokenizerName | None:
     revision = hub.pinned(name, data.get("tokenizer_revision", inherited), commits)
     rules = data.get("tokenizer_rules", RULES)
     return TokenizerName(name, revision, rules, data.get("tokenizer_built"))
-
-
-def _checked(table: Table) -> _Table:
-    implied = "mixture" if "sources" in table else "tokens" if "files" in table else None
-    kind = table.get("kind", implied)
-    if kind == "mixture" and "files" in table:
-        raise Refused(
-            "[data] has both files and sources. For a config with sources, set "
-            "data.sources.NAME.files. For one without, set data.files, even if an amendment has "
-            "made its run a mixture since."
-        )
-    if not isinstance(kind, str) or kind not in _KINDS:
-        given = "The config needs data.kind" if kind is None else f"data.kind can't be {kind!r}"
-        raise Refused(f"{given}. The kinds are {', '.join(_KINDS)}.")
-    return convert(table | {"kind": kind}, _KINDS[kind], "data")
 
 
 def _pydoc(data: PydocTable, vocab: int) -> Dataset:

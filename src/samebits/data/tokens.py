@@ -2,8 +2,7 @@
 
 import copy
 import math
-from bisect import bisect_right
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import accumulate
 from typing import Any
 
@@ -14,7 +13,7 @@ from numpy.typing import NDArray
 from samebits.arithmetic import random
 from samebits.data import document_starts
 from samebits.data.bucket import File, opened
-from samebits.data.chunks import CheckedFiles, Memo, fingerprint_of, memo_for
+from samebits.data.chunks import Memo, fingerprint_of, memo_for
 from samebits.data.dataset import Batch, Dataset, Indices, Targets
 from samebits.data.formats import (
     ArrayFile,
@@ -25,11 +24,11 @@ from samebits.data.formats import (
     open_all,
 )
 from samebits.data.masks import find_masks
+from samebits.data.token_stream import TokenStream, require_in_range
 from samebits.errors import Refused
 from samebits.graph.nodes import Field
 
 Place = tuple[File, int]  # of a token in a file
-_TOGETHER = 256  # rows that are fetched from a bucket side by side
 
 
 def token_fields(seq: int, documents: bool = False) -> dict[str, Field]:
@@ -76,17 +75,17 @@ class Tokens(Dataset):
         arrays = open_all(find_anywhere(files), dtype)
         self.paths = [array.extent.path for array in arrays]
         _check_not_masks(arrays, masked=mask is not None)
-        self._tokens = _Stream(arrays, vocab, "token")
+        self._tokens = TokenStream(arrays, vocab, "token")
         self._files = [Targets(array.extent.path, 0, math.prod(array.shape)) for array in arrays]
         self._offsets = _offsets(self._files)
         self._mask = None
         if mask is not None:
             masks = find_masks(mask, self.paths)
-            self._mask = _Stream(_masks(masks, arrays), 2, "mask value")
+            self._mask = TokenStream(_masks(masks, arrays), 2, "mask value")
             self.masks = list(zip(self.paths, masks, strict=True))
         self._firsts = None
         if documents is True:
-            self._firsts = _Stream(_masks(_boundaries(self.paths), arrays), 2, "boundary")
+            self._firsts = TokenStream(_masks(_boundaries(self.paths), arrays), 2, "boundary")
         self._streams = [stream for stream in (self._tokens, self._mask, self._firsts) if stream]
         self.remote = any(stream.files.remote for stream in self._streams)
         self._stride = _stride(arrays, seq)
@@ -174,7 +173,7 @@ class InMemoryTokens(Dataset):
         self.fields = token_fields(seq, firsts is not None)
         self._name, self._seq, self._firsts = name, seq, firsts
         self._rows = _count_rows(len(tokens), seq, seq, name)
-        _check_range(tokens, vocab, "token", name, 0)
+        require_in_range(tokens, vocab, "token", name, 0)
         self.tokens = tokens.astype(np.min_scalar_type(int(tokens.max())))
 
     def __len__(self) -> int:
@@ -226,66 +225,6 @@ class Zipf(Dataset):
         return fingerprint_of("zipf", self._seq, len(self._bounds), self._seed)
 
 
-class _Stream:
-    """The values of several files, end to end. Each is at least 0 and under `limit`."""
-
-    def __init__(self, arrays: Sequence[ArrayFile], limit: int, what: str) -> None:
-        for array in arrays:
-            if array.dtype.kind not in "biu":
-                raise Refused(f"{array.extent.path} holds {array.dtype.name}, not integers.")
-        self._arrays = arrays
-        self._limit = limit
-        self._what = what
-        self.files = CheckedFiles([array.extent for array in arrays])
-        self._starts = [0, *accumulate(math.prod(array.shape) for array in arrays)]
-        self.length = self._starts[-1]
-
-    def seal(self, memo: Memo | None) -> str:
-        def inspect(index: int, offset: int, data: memoryview) -> None:
-            self._decode(index, offset, data)
-
-        content = self.files.seal(memo, inspect)
-        return fingerprint_of(*(array.dtype.str for array in self._arrays), content)
-
-    def rows(self, starts: Indices, width: int) -> NDArray[np.int32]:
-        rows = np.empty((len(starts), width), np.int32)
-        for number, (row, start) in enumerate(zip(rows, starts.tolist(), strict=True)):
-            if number % _TOGETHER == 0:
-                self.prefetch(starts[number : number + _TOGETHER], width)
-            done = 0
-            for index, low, high in self._ranges(start, width):
-                values = self._decode(index, low, self.files.read(index, low, high))
-                row[done : done + len(values)] = values
-                done += len(values)
-        return rows
-
-    def position(self, start: int) -> tuple[str, int]:
-        index = bisect_right(self._starts, start) - 1
-        return str(self._arrays[index].extent.path), start - self._starts[index]
-
-    def prefetch(self, starts: Indices, width: int) -> None:
-        if self.files.remote:
-            for start in starts.tolist():
-                for part in self._ranges(start, width):
-                    self.files.prefetch(*part)
-
-    def _ranges(self, start: int, width: int) -> Iterator[tuple[int, int, int]]:
-        """The files that hold these values, each with its range of bytes."""
-        end = start + width
-        while start < end:
-            index = bisect_right(self._starts, start) - 1
-            first, stop = self._starts[index], min(end, self._starts[index + 1])
-            size = self._arrays[index].dtype.itemsize
-            yield index, (start - first) * size, (stop - first) * size
-            start = stop
-
-    def _decode(self, index: int, offset: int, data: memoryview) -> NDArray[Any]:
-        array = self._arrays[index]
-        values = np.frombuffer(data, np.uint8 if array.dtype.kind == "b" else array.dtype)
-        _check_range(values, self._limit, self._what, array.extent.path, offset // values.itemsize)
-        return values
-
-
 def _head(array: ArrayFile) -> NDArray[Any]:
     path, offset, size = array.extent
     with opened(path) as file:
@@ -313,17 +252,6 @@ def _within(files: Sequence[Targets], start: int, stop: int) -> list[Targets]:
             found.append(part)
         before += file.stop
     return found
-
-
-def _check_range(values: NDArray[Any], limit: int, what: str, where: object, first: int) -> None:
-    if int(values.max()) >= limit or (values.dtype.kind == "i" and values.min() < 0):
-        at = int(np.argmax((values >= limit) | (values < 0)))
-        rule = (
-            f"outside the model's vocabulary of {limit}. Check the tokenizer and model.vocab"
-            if what == "token"
-            else "which is neither 0 nor 1"
-        )
-        raise Refused(f"{where} has the {what} {values[at]} at offset {first + at}, {rule}.")
 
 
 def _check_not_masks(arrays: Sequence[ArrayFile], masked: bool) -> None:
