@@ -100,19 +100,33 @@ def contents_of(
     if adapter:
         if len(checkpoints) > 1:
             raise Refused("A mean of adapters is no adapter. Average the merged model.")
-        places = places or naming.source_places(trained)
-        if edition > 1 and trained.imported and trained.lora:
-            require_called(trained, places)
-        named, config = for_peft(trained, places, lacking(trained, places) if edition > 1 else ())
-        if edition > 1 and trained.imported:
-            named = held_buffers(trained, config["modules_to_save"] or ()) | named
-        merged = None
-        if edition > 2 and trained.imported and "transformers" in trained.sources:
-            merged = contents_of(checkpoints, False, chosen, [])
-        config |= _task(merged, chosen, bool(found))
-        return ExportContents(named, config=config, merged=merged)
+        return _adapter_contents(trained, found, chosen, edition)
     if found:
         return ExportContents(naming.tensors_at(trained, places), model=found.model)
+    return _other_contents(trained, chosen, notes, edition)
+
+
+def _adapter_contents(
+    trained: Trained, built_in: BuiltIn | None, chosen: NamedClass | None, edition: int
+) -> ExportContents:
+    """The export of a LoRA adapter alone, for PEFT."""
+    places = (built_in.places if built_in else {}) or naming.source_places(trained)
+    if edition > 1 and trained.imported and trained.lora:
+        require_called(trained, places)
+    named, config = for_peft(trained, places, lacking(trained, places) if edition > 1 else ())
+    if edition > 1 and trained.imported:
+        named = held_buffers(trained, config["modules_to_save"] or ()) | named
+    merged = None
+    if edition > 2 and trained.imported and "transformers" in trained.sources:
+        merged = contents_of([trained], False, chosen, [])
+    config |= _task(merged, chosen, bool(built_in))
+    return ExportContents(named, config=config, merged=merged)
+
+
+def _other_contents(
+    trained: Trained, chosen: NamedClass | None, notes: list[str], edition: int
+) -> ExportContents:
+    """The export of a model that is not built in: an import, or the user's own."""
     if trained.lost and edition == 1:
         raise Damaged(trained.lost)
     if trained.starting and edition == 1:

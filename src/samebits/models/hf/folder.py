@@ -87,6 +87,16 @@ def tokenizer_files(named: TokenizerName, model_type: str, vocab: int) -> Tokeni
         theirs = _as_loaded(files, candidate)
         if (vocabulary.behaviour(theirs.backend), theirs.start) != wanted:
             raise Refused(f"transformers splits text in another way for every {candidate}.")
+    ids, generation = _special_tokens(ours, settings, vocab)
+    if generation is not None:
+        files[_GENERATION] = encoded(generation)
+    return TokenizerFiles(files, ids, candidate)
+
+
+def _special_tokens(
+    ours: PublishedTokenizer, settings: Table, vocab: int
+) -> tuple[Table, Table | None]:
+    """The special tokens' ids for `config.json`, and any `generation_config.json` that agrees."""
     ids = {key: settings.get(CONFIG, {}).get(key) for key in SPECIAL_TOKENS}
     generation = settings.get(_GENERATION)
     for role in ("bos_token", "pad_token"):
@@ -102,9 +112,7 @@ def tokenizer_files(named: TokenizerName, model_type: str, vocab: int) -> Tokeni
             generation = {key: id for key, id in ids.items() if id is not None}
         if set(as_list(generation.get("eos_token_id"))) != ours.stops:
             generation = generation | {"eos_token_id": ends if ends[1:] else ours.end}
-    if generation is not None:
-        files[_GENERATION] = encoded(generation)
-    return TokenizerFiles(files, ids, candidate)
+    return ids, generation
 
 
 def with_decoder_tokens(files: dict[str, bytes], config: Table) -> dict[str, bytes]:

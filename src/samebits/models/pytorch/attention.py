@@ -154,8 +154,8 @@ def _beside_sinks(weights: Call) -> tuple[Any, Call]:
 
 
 def _written_out(call: Call, mask: _Mask) -> tuple[Call, Call, Call, float, float]:
-    """softmax(q @ k.mT, scaled and masked) @ v"""
-    weights, rate, scale = call[0], 0.0, 1.0
+    """The q, k, v, scale and dropout rate of `softmax(q @ k.mT, scaled and masked) @ v`."""
+    weights, rate = call[0], 0.0
     if weights.op == "dropout":
         weights, rate = weights[0], weights["p"]
     if not mask.takes_sinks:
@@ -164,6 +164,21 @@ def _written_out(call: Call, mask: _Mask) -> tuple[Call, Call, Call, float, floa
         scores, mask.sinks = _beside_sinks(weights)
     else:
         scores = _unshifted(_before_softmax(weights))
+    scores, scale = _product_and_scale(scores, mask)
+    turned = scores[1]
+    if len(turned.shape) != 4 or scores.unrounded:
+        raise _Unfit
+    if turned.op == "permute" and turned["dims"] == [0, 1, 3, 2]:
+        keys = turned[0]
+    else:
+        shape = (*turned.shape[:2], turned.shape[3], turned.shape[2])
+        keys = replace(turned, shape=shape).like("permute", x=turned, dims=[0, 1, 3, 2])
+    return scores[0], keys, call[1], scale, rate
+
+
+def _product_and_scale(scores: Call, mask: _Mask) -> tuple[Call, float]:
+    """The product of queries and keys behind `scores`, and its factor. `mask` gets their masks."""
+    scale = 1.0
     while scores.op != "matmul":
         if not isinstance(scores[0], Call):
             raise _Unfit
@@ -185,15 +200,7 @@ def _written_out(call: Call, mask: _Mask) -> tuple[Call, Call, Call, float, floa
         else:
             raise _Unfit
         scores = scores[0]
-    turned = scores[1]
-    if len(turned.shape) != 4 or scores.unrounded:
-        raise _Unfit
-    if turned.op == "permute" and turned["dims"] == [0, 1, 3, 2]:
-        keys = turned[0]
-    else:
-        shape = (*turned.shape[:2], turned.shape[3], turned.shape[2])
-        keys = replace(turned, shape=shape).like("permute", x=turned, dims=[0, 1, 3, 2])
-    return scores[0], keys, call[1], scale, rate
+    return scores, scale
 
 
 def _shared(x: Call) -> Call:

@@ -28,10 +28,11 @@ from samebits.models.pytorch.arguments import arguments_beside_tokens, match_arg
 from samebits.models.pytorch.calls import ONE_MODE, ROWS, Call
 from samebits.models.pytorch.experts_hook import experts_as_one_operation
 from samebits.models.pytorch.folding import steady
+from samebits.models.pytorch.fx_nodes import by_name
 from samebits.models.pytorch.guards import HOOK, require_capturable, require_own_memory
 from samebits.models.pytorch.origins import is_installed, is_users
 from samebits.models.pytorch.other_threads import compiling_only_here
-from samebits.models.pytorch.reading import HIDDEN, Reader, by_name
+from samebits.models.pytorch.reading import HIDDEN, Reader
 from samebits.models.pytorch.recurrences_hook import (
     delta_rule_in_pieces,
     recurrences_as_one_operation,

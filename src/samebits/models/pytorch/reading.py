@@ -13,6 +13,14 @@ from samebits.errors import Refused
 from samebits.graph.nodes import DType
 from samebits.models.pytorch.calls import ROWS, UNFORESEEN, Call, in_order, resized, unforeseen
 from samebits.models.pytorch.folding import DTYPES, FOLDED
+from samebits.models.pytorch.fx_nodes import (
+    by_name,
+    given_arguments,
+    is_assertion,
+    is_narrow_integer,
+    operation_name,
+    shares_memory,
+)
 
 _NAMES = {
     "reshape": "view reshape _unsafe_view view_as reshape_as unsqueeze squeeze flatten unflatten",
@@ -39,12 +47,6 @@ _READ = ("split", "narrow", "select", "copy", "fill", "broadcast_tensors")
 _VIEWS = ("reshape", "permute", "slice", "narrow", "select")
 _SIZED = ("arange", "slice", "narrow", "split")  # Their numbers follow from their shapes.
 _ARITHMETIC = ("cast", "add", "sub", "rsub", "mul", "neg", "pow", "square", "sum", "cumsum")
-# Arguments that only choose the result's shape, or where and how it is computed.
-_IMPLIED = (
-    "keepdim size repeats output_size num_classes end layout device pin_memory memory_format "
-    "cudnn_enable cudnn_enabled half_to_float momentum count_include_pad sparse sparse_grad "
-    "stable sorted"
-)
 _LASTING = "Only the optimizer carries anything from one step to the next."
 HIDDEN = "PyTorch hides it from the gradient. Write `x = x + (y - x).detach()` to change x to y."
 _ALIASED = "It shares its memory with another tensor, in a way that isn't followed. Clone it first."
@@ -100,11 +102,11 @@ class Reader:
             return held[value] if hasattr(value, "meta") else value
 
         nodes, twins = (
-            [node for node in each.graph.nodes if not _is_noise(node)] for each in (small, large)
+            [node for node in each.graph.nodes if not is_assertion(node)] for each in (small, large)
         )
         for node, twin in zip(nodes, twins, strict=False):
             self._visit(node)
-            if node.op == "call_function" and _name(node) != _name(twin):
+            if node.op == "call_function" and operation_name(node) != operation_name(twin):
                 raise self._varying()
             if node.op == "output":
                 return given(node.args[0], twin.args[0])
@@ -114,7 +116,9 @@ class Reader:
                 try:
                     held[node] = self._function(node, twin, given)
                 except UNFORESEEN as error:
-                    raise self._here.like(_name(node)).refusal(unforeseen(error)) from error
+                    raise self._here.like(operation_name(node)).refusal(
+                        unforeseen(error)
+                    ) from error
         raise self._varying()
 
     def _varying(self) -> Refused:
@@ -132,7 +136,7 @@ class Reader:
         self._here.unrounded = self._unrounded
 
     def _function(self, node: Any, twin: Any, given: Callable[[Any, Any], Any]) -> Any:
-        name = _name(node)
+        name = operation_name(node)
         if "vmap" in name:
             raise self._here.like("vmap").refusal("Write it with operations on whole tensors.")
         if not hasattr(node.target, "_schema"):
@@ -143,14 +147,8 @@ class Reader:
             raise self._here.like(name).refusal("A tensor's bits can't be read as another type.")
         op = name if name.startswith("__") else name.removesuffix("_")
         op = _CANONICAL.get(op, op)
-        native = (
-            op in self._known
-            or op in FOLDED
-            or op in _READ
-            or op.removeprefix("new_").removesuffix("_like") in _FILLED
-        )
         is_complex = "complex" in str(getattr(node.meta.get("val"), "dtype", ""))
-        stays_whole = native or in_place or is_complex
+        stays_whole = self._is_native(op) or in_place or is_complex
         if not stays_whole and (results := self._decomposed(node, twin, given)):
             return self._linked(results, node, given(node.all_input_nodes, twin.all_input_nodes))
         for key, value in args.items():
@@ -162,27 +160,17 @@ class Reader:
         target = args.pop("out", first)
         if op == "dropout" and not (args.pop("train") and args["p"]):
             return first
-        self._here = replace(self._here, given=_given(node, args), read=set())
+        self._here = replace(self._here, given=given_arguments(node, args), read=set())
         if isinstance(result, list | tuple):
-            if len(result) != len(larger):
-                raise self._varying()
-            parts = [self._typed(*pair) for pair in zip(result, larger, strict=True)]
-            if in_place:
-                raise self._here.like(op).refusal("It writes to several tensors.")
-            if op == "split" and not any(part.op == "?" for part in parts):
-                return self._parts(name, first, args["dim"], parts)
-            if op == "broadcast_tensors":
-                pairs = zip(first, parts, strict=True)
-                return [self._view(name, "expand", x, {}, part, False) for x, part in pairs]
-            return [self._plain(op, args | {"result": i}, part) for i, part in enumerate(parts)]
+            return self._several_results(name, op, first, args, (result, larger), in_place)
         out = self._typed(result, larger)
         source = getattr(node.args[0], "meta", {}).get("val") if node.args else None
-        shared = name != "lift_fresh_copy" and _shares_memory(result, source)
+        shared = name != "lift_fresh_copy" and shares_memory(result, source)
         exact = op == "cast" and str(getattr(source, "dtype", "")) in (
             "torch.bool",
             str(result.dtype),
         )
-        if op in _ARITHMETIC and _is_narrow(result) and not exact:
+        if op in _ARITHMETIC and is_narrow_integer(result) and not exact:
             raise out.like(op).refusal(f"{result.dtype} wraps around. Use int64 or bool.")
         if in_place and op not in ("reshape", "permute"):
             self._write(target, self._plain(op, args, out).call)
@@ -192,6 +180,28 @@ class Reader:
         inputs = given(node.all_input_nodes, twin.all_input_nodes)
         return self._linked(self._plain(op, args, out), node, inputs)
 
+    def _is_native(self, op: str) -> bool:
+        """Whether an operation is read as it is, without PyTorch's definition by others."""
+        is_filled = op.removeprefix("new_").removesuffix("_like") in _FILLED
+        return op in self._known or op in FOLDED or op in _READ or is_filled
+
+    def _several_results(
+        self, name: str, op: str, first: Any, args: dict[str, Any], types: Any, in_place: bool
+    ) -> Any:
+        """The slots of an operation that returns a list. `types` has that list from both graphs."""
+        result, larger = types
+        if len(result) != len(larger):
+            raise self._varying()
+        parts = [self._typed(*pair) for pair in zip(result, larger, strict=True)]
+        if in_place:
+            raise self._here.like(op).refusal("It writes to several tensors.")
+        if op == "split" and not any(part.op == "?" for part in parts):
+            return self._parts(name, first, args["dim"], parts)
+        if op == "broadcast_tensors":
+            pairs = zip(first, parts, strict=True)
+            return [self._view(name, "expand", x, {}, part, False) for x, part in pairs]
+        return [self._plain(op, args | {"result": i}, part) for i, part in enumerate(parts)]
+
     def _linked(self, results: Any, node: Any, inputs: list[Any]) -> Any:
         """Ties each result to any input whose memory it shares, unless it is a view of it."""
         types = node.meta.get("val")
@@ -199,7 +209,7 @@ class Reader:
         slots = list(results) if isinstance(results, list) else [results]
         for at, result in enumerate(types if several else [types]):
             for source, parent in zip(node.all_input_nodes, inputs, strict=True):
-                shared = _shares_memory(result, source.meta.get("val"))
+                shared = shares_memory(result, source.meta.get("val"))
                 if shared and _root(slots[at]) is not _root(parent):
                     call = self._current(slots[at])
                     slots[at] = _Slot(call, parent, self._current(parent), _ALIASED)
@@ -368,45 +378,13 @@ class Reader:
         self._write(slot.parent, whole)
 
 
-def _name(node: Any) -> str:
-    schema = getattr(node.target, "_schema", None)
-    return str(schema.name.rpartition("::")[2] if schema else getattr(node.target, "__name__", ""))
-
-
-def _is_noise(node: Any) -> bool:
-    return node.op == "call_function" and _name(node).startswith(("_assert", "sym_constrain"))
-
-
-def by_name(node: Any) -> dict[str, Any]:
-    declared = node.target._schema.arguments
-    given = {each.name: value for each, value in zip(declared, node.args, strict=False)}
-    given |= node.kwargs
-    return {each.name: given.get(each.name, each.default_value) for each in declared}
-
-
-def _given(node: Any, args: dict[str, Any]) -> frozenset[str]:
-    """The arguments that can change the result: all that don't have their default."""
-    defaults = {each.name: each.default_value for each in node.target._schema.arguments}
-    changed = frozenset(name for name, value in args.items() if value != defaults[name])
-    return changed.difference(_IMPLIED.split())
-
-
 def _converted(x: Call, out: Call) -> Call:
     """`x`, with the dtype of `out`."""
     return replace(out.like("cast", x=x), shape=x.shape, batch=x.batch)
 
 
-def _is_narrow(result: Any) -> bool:
-    return str(getattr(result, "dtype", "")) in ("torch.uint8", "torch.int8", "torch.int16")
-
-
 def _root(slot: _Slot) -> _Slot:
     return slot if slot.parent is None else _root(slot.parent)
-
-
-def _shares_memory(a: Any, b: Any) -> bool:
-    tensors = all(str(getattr(x, "layout", "")) == "torch.strided" for x in (a, b))
-    return tensors and a.untyped_storage()._cdata == b.untyped_storage()._cdata
 
 
 def _permutation(name: str, args: dict[str, Any], rank: int) -> list[int]:
