@@ -131,19 +131,21 @@ def scatter_add(d):
 
 def activation(d):
     shape = d.size(), d.size()
-    x, up = d.f32(*shape, scale=d.choice(1, 30)), d.maybe(*shape, dtype=F32)
+    x = d.array(*shape, scale=d.choice(1, 30))
+    up = d.maybe(*shape, dtype=x.dtype.type)
     return d.choice(x, d.array(*shape)), x, d.choice(*kernels.ACTIVATIONS), up
 
 
 def activation_backward(d):
     dx, x, kind, up = activation(d)
     dup = None if up is None else d.choice(up, d.array(*x.shape))
-    return dx, d.f32(*x.shape), x, kind, up, dup, d.maybe(*x.shape)
+    dy = d.array(*x.shape, dtype=x.dtype.type)
+    return dx, dy, x, kind, up, dup, d.maybe(*x.shape)
 
 
 def norm(d):
     rows, width = d.size(), d.size()
-    x, bias = d.f32(rows, width), d.maybe(width, dtype=F32)
+    x, bias = d.array(rows, width), d.maybe(width, dtype=F32)
     return d.choice(x, d.array(rows, width)), x, d.f32(width), 1e-5, bias, d.flag()
 
 
@@ -152,7 +154,7 @@ def norm_backward(d):
     dy, addend = d.f32(*shape), d.maybe(*shape, dtype=F32)
     dx = d.array(*shape) if addend is None else d.choice(addend, d.array(*shape))
     products = d.choice(dy, d.f32(*shape))
-    return dx, products, dy, d.f32(*shape), d.f32(shape[1]), 1e-6, d.flag(), addend
+    return dx, products, dy, d.array(*shape), d.f32(shape[1]), 1e-6, d.flag(), addend
 
 
 def rotary(d):

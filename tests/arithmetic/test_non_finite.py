@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from samebits import nn
-from samebits.arithmetic import kernels
+from samebits.arithmetic import kernels, oracle
 from samebits.arithmetic.precision import Format
 from samebits.calls.group import Alone
 from tests.arithmetic import cases
@@ -50,7 +50,7 @@ def test_a_norm_reads_nothing_past_the_end_of_a_row(width):
     def case(d):
         d.size = lambda: width
         *results, x, gain, eps, _, addend = cases.norm_backward(d)
-        x[...] = 2.0**121  # so that `(0 - mean) * scale` overflows
+        oracle.convert(x, np.full(x.shape, 2.0**121, F32))  # so that `(0 - mean) * scale` overflows
         return *results, x, gain, eps, True, addend
 
     check("norm_backward", 0, case=case)
