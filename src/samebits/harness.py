@@ -179,7 +179,7 @@ class SamebitsLM(TemplateLM):  # type: ignore[misc]
         return [postprocess_generated_text(self._text(x.sampled), stops, None) for x in completions]
 
     def _text(self, tokens: Sequence[int]) -> str:
-        """As the harness has transformers decode an answer: by itself, with no special tokens."""
+        """Decodes an answer as the harness has transformers do: alone, with no special tokens."""
         if isinstance(self._tokenizer, PublishedTokenizer):
             return str(self._tokenizer.backend.decode(tokens, skip_special_tokens=True))
         return self._tokenizer.decode(tokens)

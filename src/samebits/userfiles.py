@@ -189,7 +189,10 @@ def _locks(file: BinaryIO, path: Path) -> bool:
 
 @contextmanager
 def _stops_deferred() -> Iterator[None]:
-    """A signal mask won't do, since any other thread would take the signal."""
+    """Holds back stop signals until the block ends.
+
+    A signal mask won't do, since any other thread would take the signal.
+    """
     came: list[int] = []
     try:
         with ExitStack() as stack:
@@ -220,7 +223,7 @@ def _remove_abandoned(path: Path) -> None:
 
 
 def _require_plain(path: Path) -> None:
-    """A rename would put a file in the place of a device or a pipe, for every other program too."""
+    """Refuses to write to a device or a pipe, which the rename would replace with a file."""
     stream = path.is_symlink() and os.readlink(path).startswith("/proc/")  # as /dev/stdout is
     is_regular = True
     with suppress(OSError):

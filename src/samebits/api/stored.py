@@ -79,7 +79,9 @@ def stored_job(
 def from_the_run(
     run: str | PathLike[str], overrides: Overrides, joining: bool
 ) -> tuple[Job, Settings]:
-    """Only settings can be set, and where the inputs are now. The others are the last generation's.
+    """The job that a run has stored, with its last generation's settings.
+
+    `overrides` may change only settings, and say where the inputs are now.
 
     Its layout and its least number of hosts hold only for a host that is `joining` it.
     """
@@ -134,7 +136,7 @@ def _keys(tables: Table, section: str) -> Table:
 
 
 def _next_era(eras: list[Era]) -> Era:
-    """That of the step that training goes on with."""
+    """The era of the step that training goes on with."""
     state = eras[0].log.state
     return eras[len(state.amendments_through(state.saved))]
 

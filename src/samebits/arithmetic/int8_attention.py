@@ -50,7 +50,10 @@ def _over_features(x: Array, rest: Array, centre: Array) -> Array:
 
 
 def _over_tokens(a: Array, b: Array) -> Array:
-    """A rotation would give a key some of the gradient of queries that don't see it."""
+    """An int8 product that sums over tokens, with no rotation.
+
+    A rotation would give a key some of the gradient of queries that don't see it.
+    """
     return int8.chain(a, b, np.asarray(_ZERO), rotates=False)
 
 

@@ -54,7 +54,7 @@ def _ranked(isa: str, operands: Format, others: list[str]) -> list[str]:
 
 @cache
 def instruction_sets() -> tuple[str, ...]:
-    """Those that work on this processor, fastest first."""
+    """The instruction sets that work on this processor, fastest first."""
     usable: list[str] = []
     for isa in reversed(_native.instruction_sets()):
         usable = _ranked(isa, _PROBED[isa], usable) if isa in _PROBED else [isa, *usable]
@@ -62,7 +62,7 @@ def instruction_sets() -> tuple[str, ...]:
 
 
 def dropped() -> list[str]:
-    """Those that this processor has, but that gave other bits in the probe."""
+    """The instruction sets that this processor has, but that gave other bits in the probe."""
     return [isa for isa in _native.instruction_sets() if isa not in instruction_sets()]
 
 

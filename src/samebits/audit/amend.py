@@ -131,7 +131,14 @@ def _draft(era: Era, after: int, tables: Table, reshuffle: bool) -> Amended:
         warnings.warn(jump, stacklevel=5)
     files = describe(log.store, new, sources)
     changes = tuple(map(printable, lines))
-    return Amended(after, *files, new.train.steps, settings, changes, by=_by(old, new, after))
+    return Amended(
+        after,
+        *files,
+        new.train.steps,
+        settings,
+        changes,
+        by=_last_step_before_skips(old, new, after),
+    )
 
 
 def _in_short(value: str, most: int = 80) -> str:
@@ -152,8 +159,8 @@ def _is_news(key: str, settings: Table, was: Table) -> bool:
     return (key, settings[key]) not in was.items()
 
 
-def _by(old: Spec, new: Spec, after: int) -> int | None:
-    """The last step that a live job may commit without the change, if that names a later one."""
+def _last_step_before_skips(old: Spec, new: Spec, after: int) -> int | None:
+    """The last step that a live job may commit before a change of `train.skip` must hold."""
     named = [step for step in set(new.train.skip) ^ set(old.train.skip) if step > after]
     return min(named) - 1 if named else None
 
@@ -196,7 +203,7 @@ def _with_settings(era: Era, was: Table, tables: Table) -> Table:
 
 
 def _require_kernels(isa: str | None, threads: int | None) -> None:
-    """A host that can't run them would end the job, and so would every restart."""
+    """Refuses kernels that this machine can't run, since they would end every restart."""
     try:
         machine.require_usable(isa, threads or 1)
     except Refused as problem:
@@ -225,7 +232,9 @@ def _with_recipe(era: Era, recipe: Table, after: int) -> Spec:
     if late := [step for step in train.skip if step <= after and step not in old.train.skip]:
         raise _too_late(min(late), "skipped", after, era.log.state)
     # A list of later steps needn't repeat those that are past.
-    if (taken_off := set(old.train.skip) - set(train.skip)) and _by(old, new, after) is None:
+    if (taken_off := set(old.train.skip) - set(train.skip)) and _last_step_before_skips(
+        old, new, after
+    ) is None:
         raise _too_late(min(taken_off), "taken off train.skip", after, era.log.state)
     check_recipe(new)
     graph = graph_for(train, old, era.sources)
@@ -235,7 +244,10 @@ def _with_recipe(era: Era, recipe: Table, after: int) -> Spec:
 
 
 def _require_steps(old: Spec, new: Spec, after: int, state: RunState) -> None:
-    """A live job may have passed a length that it saw too late, and can go on from there."""
+    """Refuses an amendment that would begin after the run's end.
+
+    A live job may have passed a length that it saw too late, and can go on from there.
+    """
     if after > max(old.train.steps, state.step) or after >= new.train.steps:
         raise Refused(
             f"The amendment would begin at step {after + 1}, but the run ends at step "

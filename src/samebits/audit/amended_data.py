@@ -97,7 +97,7 @@ def with_data(
 
 
 def _with_weights(new: Spec, sources: Table, keys: Table) -> tuple[Spec, Table]:
-    """They are in the spec, so the data keeps its fingerprint."""
+    """The spec and sources with a mixture's new weights. The data keeps its fingerprint."""
     weights = {addressed(key)[0]: value for key, value in keys.items()}
     mixture = tuple(
         replace(share, weights=checked_weights(share.name, weights[share.name]))
@@ -156,7 +156,7 @@ def _held_out_as_recorded(sources: Table, measured: HeldOut, table: Table) -> Ta
 
 
 def _require_read(spec: Spec, data: datasets.Dataset) -> None:
-    """The stored graph must read the rows as a new trace would."""
+    """Refuses new data unless the stored graph reads its rows as a new trace would."""
     read = spec.graph.fields
     if any(data.fields.get(name) != field for name, field in read.items()):
         raise Refused("An amendment can't change the length or fields of the rows. Fork the run.")

@@ -85,8 +85,11 @@ class Computers:
             self._confirmed(partial(here, job, steps, start, on_block=on_block), on_step)
 
     def _confirmed(self, compute: Callable[[OnStep], None], on_step: OnStep) -> None:
-        """A bad core may repeat its error. So a step differs only if neither half of the cores gets
-        past it. Each step is reported once."""
+        """Computes steps, and repeats one that differs on each half of the cores.
+
+        A bad core may repeat its error, so a step differs only if neither half gets past it. Each
+        step is reported once.
+        """
         done = 0
 
         def report(record: StepRecord) -> None:
@@ -153,7 +156,7 @@ def _read_state(job: Job, on_block: OnBlock | None, log: RunLog) -> None:
 
 
 def _pop_settings(tables: config.Table, min_hosts: int | None) -> config.Settings:
-    """Those of the scratch runs."""
+    """Takes the scratch runs' settings out of `tables`."""
     given = config.dotted(
         {name: tables.pop(name) for name in ("cluster", "checkpoint") if name in tables}
     )

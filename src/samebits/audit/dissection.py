@@ -176,7 +176,7 @@ class Dissection:
         }
 
     def decide(self, sums: Sums, squares: Mapping[str, int | None]) -> optimizer.Decision:
-        """As the run did, but a step that is not finite raises nothing."""
+        """The optimizer's decision as the run took it, but with no error if it isn't finite."""
         spec = replace(self.job.spec, train=replace(self.job.spec.train, non_finite="skip"))
         in_norm = (x for name, x in squares.items() if name not in self.graph.router_biases)
         total = clipping.add_squares(in_norm)

@@ -269,7 +269,10 @@ def _require_memory(graph: Graph, step: int) -> None:
 
 
 def _was_skipped_only_then(record: StepRecord, seen: Inspection, job: jobs.Job) -> bool:
-    """Then the log has no numbers to compare with. A replay checks the cause."""
+    """Whether an earlier release may have skipped a step that is finite now.
+
+    The log then has no numbers to compare with. A replay checks the cause.
+    """
     is_finite = seen.loss is not None and seen.grad_norm is not None
     return is_finite and old_skips.may_be_one(record, job.graph)
 

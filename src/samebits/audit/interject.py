@@ -51,7 +51,7 @@ def interject(store: Store, entry_for: Callable[[RunLog], Written]) -> tuple[Run
 
 
 def take_jobs_timeout(store: Store) -> None:
-    """It holds only if `store` is unused so far."""
+    """Gives `store` the time-out of the job's hosts. The store must be unused so far."""
     current = RunLog.open(store.url).state.current
     recorded = (current.settings if current else {}).get(TIMEOUT, Cluster().timeout)
     store.timeout = min(recorded, LONGEST_TIMEOUT)
@@ -75,7 +75,10 @@ def _borrow_lease(store: Store, holder: str) -> Lease | None:
 
 
 def _borrowed(lease: Lease, holder: str) -> Lease:
-    """It tells onlookers what the job's own did, and lapses as soon, in case both are killed."""
+    """The lease that a command takes from the job's leader.
+
+    It tells onlookers what the job's own did, and lapses as soon, in case both are killed.
+    """
     now = time.time()
     if lease.released or not said_by(lease, now):
         return Lease(lease.number + 1, holder, protocol=PROTOCOL)

@@ -11,7 +11,7 @@ from samebits.store.survey import last_good_state
 
 
 def ancestors_of(log: RunLog, parents: Sequence[Run]) -> Iterator[tuple[RunLog, RunState]]:
-    """Those that can be read, nearest first, each with its state when it was forked."""
+    """A fork's readable ancestors, nearest first, each with its state when it was forked."""
     while (start := log.state.start) and start.parent and start.origin:
         if not (parents or is_in_the_same_store(start.parent.url, log.store.url)):
             return

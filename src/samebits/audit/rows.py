@@ -87,7 +87,7 @@ def rows_of(
 
 
 def last_step(log: RunLog) -> int:
-    """A run that was shortened or superseded may have committed steps past its end."""
+    """The run's planned end, or its last step if it was shortened to end before that."""
     return max(log.state.step, log.state.length(log.spec_after(()).train.steps))
 
 
@@ -108,7 +108,7 @@ def own_step(log: RunLog, step: int, last: int) -> int:
 
 
 def tokenizer_for(log: RunLog, step: int, chosen: str | PathLike[str] | None) -> Tokenizer | None:
-    """The run's own may have changed or be out of reach, and the rows are then shown as tokens."""
+    """The tokenizer to show rows with, or None if the run's has changed or is out of reach."""
     if chosen:
         return load_tokenizer(chosen)
     with suppress(SamebitsError):

@@ -41,7 +41,7 @@ class Stretch(NamedTuple):
         return max(amended or 0, self.log.state.first_step)
 
     def digest_of(self, step: int) -> str | None:
-        """That of a step's record, or if that was lost, of its checkpoint."""
+        """The digest in a step's record, or if that was lost, in its checkpoint."""
         if step in self.steps:
             return self.steps[step].digest
         state = self.then or self.log.state
@@ -54,7 +54,7 @@ class Stretch(NamedTuple):
         return digest
 
     def checkpoints(self) -> list[Checkpoint]:
-        """Those of the run's checkpoints that hold a state of this history, the voided first."""
+        """The run's checkpoints that hold a state of this history, the voided ones first."""
         state, size = self.log.state, self.log.store.size
         # The user may have deleted a voided checkpoint, which is no damage.
         voided = [c for c in state.voided if c in state.stored]
@@ -62,7 +62,7 @@ class Stretch(NamedTuple):
         return [c for c in (*voided, *state.checkpoints) if c.digest == self.digest_of(c.step)]
 
     def starts(self) -> list[Checkpoint]:
-        """Those from which its spec leads to its first step, the best first."""
+        """The checkpoints from which this stretch's spec leads to its first step, best first."""
         usable = [c for c in self.checkpoints() if self.floor <= c.step < self.first]
         return sorted(usable, key=lambda checkpoint: checkpoint.step)[::-1]
 
@@ -82,7 +82,7 @@ class Stretch(NamedTuple):
 
 
 def sample_of(stretches: Sequence[Stretch], count: int, seed: str) -> list[Stretch]:
-    """Those whose `SEED:LAST_STEP` has the lowest hash, so anyone can check the choice.
+    """The stretches whose `SEED:LAST_STEP` has the lowest hash, so anyone can check the choice.
 
     One whose last digest was lost goes on through the next.
     """

@@ -82,16 +82,16 @@ class View(NamedTuple):
 
     @property
     def written(self) -> "View":
-        """As an argument that the call writes."""
+        """This view as an argument that the call writes."""
         return View(self.buffer, self.shape, self.strides, self.offset, True)
 
     @property
     def result(self) -> "View":
-        """As an argument that the call writes, and can write as bfloat16."""
+        """This view as an argument that the call writes, and can write as bfloat16."""
         return View(self.buffer, self.shape, self.strides, self.offset, True, Format.BF16)
 
     def operand(self, format: Format) -> "View":
-        """As an argument that the call converts to `format` before using."""
+        """This view as an argument that the call converts to `format` before using."""
         return View(self.buffer, self.shape, self.strides, self.offset, False, format)
 
     @property

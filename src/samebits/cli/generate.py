@@ -129,5 +129,5 @@ def _numbers(prompt: str) -> list[int]:
 
 
 def _echo(text: str, nl: bool = True) -> None:
-    """A model may write anything, and a terminal would obey its control characters."""
+    """Prints a model's text, without the control characters that a terminal would obey."""
     click.echo(_CONTROLS.sub("\ufffd", text) if sys.stdout.isatty() else text, nl=nl, color=True)

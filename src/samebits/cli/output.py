@@ -84,7 +84,10 @@ class Output(io.TextIOBase):
 
 
 def replace_closed_streams() -> None:
-    """Otherwise the next file or socket would take a closed stream's number, and get its text."""
+    """Opens /dev/null in place of any standard stream that is closed.
+
+    Otherwise the next file or socket would take a closed stream's number, and get its text.
+    """
     while (fd := os.open(os.devnull, os.O_RDWR)) <= 2:
         os.set_inheritable(fd, True)
         name = ("stdin", "stdout", "stderr")[fd]

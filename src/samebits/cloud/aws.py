@@ -91,7 +91,7 @@ def _session(wait: float) -> Any:
 
 
 def without_token(text: str) -> str:
-    """A web identity's token is a key, and a proxy's page may quote the request, escaped or not."""
+    """`text` without a web identity's token, which a proxy's page may quote, escaped or not."""
     return re.sub(r"WebIdentityToken(=|%)[^&\s)]+", "WebIdentityToken=...", text)
 
 
@@ -128,7 +128,7 @@ def _explained(name: str) -> Iterator[None]:
 
 
 def _may_pass(error: Exception) -> bool:
-    """Only a fault in the profile, or a service's clear no, is final.
+    """Whether a retry may help. Only a fault in the profile, or a service's clear no, is final.
 
     A `credential_process` that fails doesn't say which it is.
     """

@@ -163,7 +163,7 @@ class Bucket:
                     obstore.delete(self._client, name)
 
     def _keeps_versions(self, name: str) -> bool:
-        """Only an object's head shows it. It is asked once, of the first that is to be deleted."""
+        """Whether the bucket keeps versions, by the head of the first object to be deleted."""
         if self._versioned is None:
             with self._translated():
                 first = next(iter(obstore.list(self._client, name, chunk_size=1)), None)

@@ -58,7 +58,7 @@ def connect(url: str, wait: float, retries: "RetryConfig") -> S3Store:
 
 
 def _settings(wait: float) -> dict[str, Any]:
-    """They name the endpoint and the region, so that `ExtraRequests` can take both."""
+    """The client's settings. They name the endpoint and region, which `ExtraRequests` takes too."""
     for name in (*ENDPOINTS, *REGIONS, *_KEYS):
         if re.search(r"[^!-~]", os.environ.get(name, "")):
             raise Refused(f"{name} has a space, a line feed or another stray character in it.")

@@ -184,7 +184,7 @@ class _Mapped:
 
     @cached_property
     def other_seal(self) -> str:
-        """That of the same array in memory."""
+        """The fingerprint that the same array would have in memory."""
         hashed, rows = blake3(), self.shape[0]
         at_once = _VALUES_AT_ONCE // (math.prod(self.shape[1:]) + 1) + 1
         for start in range(0, rows, at_once):

@@ -14,7 +14,11 @@ from typing import Any
 
 
 def ask(source: str, revision: str | None) -> dict[str, Any]:
-    """Its whole `tokenizer.json` as `backend`, and its special tokens as `keys`, or an `error`."""
+    """What `AutoTokenizer` makes of `source`.
+
+    The answer has the whole `tokenizer.json` as `backend` and the special tokens as `keys`, or else
+    an `error`.
+    """
     # transformers would take a folder of the same name in place of the hub's commit.
     elsewhere = os.path.dirname(__file__) if revision and os.path.exists(source) else None
     if "transformers" in sys.modules and not elsewhere:

@@ -198,7 +198,7 @@ def matching(pattern: str, buckets: dict[str, _Bucket]) -> list[Remote]:
 
 
 def _fitting(keys: Iterable[str], pattern: str) -> Iterator[str]:
-    """As `glob` has it on a disk: a name that begins with a dot fits only a pattern that does."""
+    """The keys whose names fit `pattern`. As in `glob`, a leading dot must be in the pattern."""
     for key in keys:
         name = key.rpartition("/")[2]
         if fnmatchcase(name, pattern) and (pattern.startswith(".") or not name.startswith(".")):

@@ -49,7 +49,7 @@ class Built(msgspec.Struct, frozen=True):
 
 
 def hash_of(content: bytes, settings: Mapping[str, Table]) -> str:
-    """That of a `tokenizer.json` and its settings."""
+    """The hash of a `tokenizer.json` and its settings."""
     return blake3(content + msgspec.json.encode(settings, order="sorted")).hexdigest()
 
 

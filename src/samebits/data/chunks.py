@@ -144,7 +144,7 @@ class CheckedFiles:
         return self._hashes
 
     def _place_key(self, key: str, hashes: bytes) -> str:
-        """It has a value once the files at these paths have been found to have these hashes."""
+        """The memo's key for having found that the files at these paths have these hashes."""
         paths = (extent.path for extent in self.extents)
         return f"{key}.at-{fingerprint_of(*paths, blake3(hashes).hexdigest())[:32]}"
 

@@ -59,8 +59,10 @@ class Dataset(ABC):
         """Starts to fetch rows that will soon be read."""
 
     def as_the_callers(self) -> "Dataset":
-        """As release 0.3.0 read it: with its caller's threads and mode, under any mask, and with
-        documents that end at start tokens too.
+        """This dataset as release 0.3.0 read it, for the runs that it stored.
+
+        That was with its caller's threads and mode, under any mask, and with documents that end at
+        start tokens too.
 
         It is this very dataset if that can make no difference.
         """

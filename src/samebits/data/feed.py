@@ -48,7 +48,7 @@ class Feed(Dataset):
         return self._example.read(indices % len(self))
 
     def seal(self, memo: Memo | None = None) -> str:
-        """Only the fields are fixed, so a run may go on with another function."""
+        """A fingerprint of the fields alone, so that a run may go on with another function."""
         return fingerprint_of("feed", describe_fields(self.fields))
 
     def checked(self, returned: object, step: int, count: int) -> Batch:

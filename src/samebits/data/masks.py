@@ -68,7 +68,7 @@ def _stems(files: Sequence[File]) -> list[str]:
 
 
 def _places(files: Sequence[File]) -> list[str]:
-    """Their stems, after the folders that tell them apart."""
+    """The stem of each file, after the folders that tell the files apart."""
     folders = [os.path.dirname(f"/{file}") for file in files]
     shared = os.path.commonpath(folders) if files else ""
     below = (os.path.relpath(folder, shared) for folder in folders)

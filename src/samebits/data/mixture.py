@@ -68,7 +68,7 @@ class Joined(Dataset):
         return self.sources[name].position(own)
 
     def targets(self, start: int, stop: int) -> list[Targets]:
-        """Those of all of its rows, since its sources may be interleaved."""
+        """The targets of all of the mixture's rows, since its sources may be interleaved."""
         return [each for own in self.sources.values() for each in own.targets(0, len(own))]
 
     def _located(self, indices: Indices) -> tuple[Indices, Indices]:

@@ -105,7 +105,7 @@ def _renewed(items: Indexable) -> Indexable:
 
 
 def _pickled(items: Indexable, to_send: bool = False) -> _Pickled | None:
-    """None if no part has its own way to pickle, or if it can't be pickled.
+    """A pickle of `items`, or None if that fails or no part has its own way to pickle.
 
     What is shared gets unpickled by the process that it is sent to, so it must not lead to `items`.
     """
@@ -130,7 +130,7 @@ def _pickled(items: Indexable, to_send: bool = False) -> _Pickled | None:
 
 
 def _leads_to(container: object, items: Indexable) -> bool:
-    """As a list of records does that each point back at their dataset."""
+    """Whether `container` refers to `items`, as records do that point back at their dataset."""
     found = False
 
     class Finder(pickle.Pickler):

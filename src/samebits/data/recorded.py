@@ -34,7 +34,7 @@ class RecordedSource(NamedTuple):
         return self.table if self.name is None else self.table["sources"][self.name]
 
     def open(self, vocab: int) -> Dataset:
-        """Its training rows. No other source's files need exist, nor held-out ones."""
+        """This source's training rows. No other source's files need exist, nor held-out ones."""
         if self.name is None:
             return from_record(self.table, vocab, held_out=False)[0]
         alone = self.table | {"sources": {self.name: self.own | {"weight": 1}}}
@@ -166,7 +166,7 @@ def names_files(key: str) -> bool:
 
 
 def names_held_out_files(key: str, value: Any) -> bool:
-    """Unlike a count of held-out rows, they are no part of the training data."""
+    """Whether a key names held-out files, which unlike a count of rows leave training alone."""
     return key in ("held_out", "held_out_mask") and not isinstance(value, int)
 
 

@@ -243,7 +243,7 @@ def named_sets(
 
 
 def files_of(table: Table) -> list[File]:
-    """Those of a resolved table, and of its sources. No bucket is asked whether it has them."""
+    """The files of a resolved table and its sources. No bucket is asked whether it has them."""
     tables = [table, *table.get("sources", {}).values()]
     files: list[File] = []
     buckets: dict[str, Any] = {}

@@ -37,7 +37,7 @@ def with_short_loops(environment: Any, source: str) -> Any:
 
 
 class _LastItems:
-    """As long as all `items`, but it yields only the `KEPT` last, and the `previtem` of those."""
+    """A sequence as long as `items`, which yields only the `KEPT` last and the one before them."""
 
     def __init__(self, items: Any) -> None:
         self._items = items if type(items) is list else list(items)

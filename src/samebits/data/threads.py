@@ -12,7 +12,7 @@ from threadpoolctl import LibController, ThreadpoolController
 
 
 class _Reads:
-    """Those that are under way. Some counts are the whole process's, so the last restores them."""
+    """The reads under way. Some thread counts are process-wide, so the last restores them."""
 
     def __init__(self) -> None:
         self.turn = threading.RLock()
@@ -38,7 +38,7 @@ def one_thread() -> Iterator[None]:
 
 @contextmanager
 def callers_threads() -> Iterator[None]:
-    """As release 0.3.0 read a class, and any other that this one reads."""
+    """Lets a read keep its caller's thread counts, as every read did in release 0.3.0."""
     with _turn():
         with _READS.lock:
             _READS.unlimited += 1

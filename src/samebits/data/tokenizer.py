@@ -222,7 +222,7 @@ class PublishedTokenizer:
 
     @cached_property
     def _template(self) -> ChatTemplate | Refused:
-        """It is read once, so that a tokenizer that stays loaded doesn't follow its folder."""
+        """The chat template, read once so that later changes to its folder don't count."""
         texts = (token.content for token in self.backend.get_added_tokens_decoder().values())
         added = filter(str.strip, texts)
         try:

@@ -43,7 +43,7 @@ def _hash(path: Path, answer: bytes) -> bytes:
 
 
 def _entry(folder: Path, question: str) -> Path | None:
-    """None for a folder that can't be read, or that holds too much else to hash."""
+    """The cache's file for a question, or None if `folder` is unreadable or too large to hash."""
     with suppress(OSError):
         files = sorted(filter(Path.is_file, folder.iterdir()))
         small = (size for file in files if (size := file.stat().st_size) <= _SMALL_BYTES)

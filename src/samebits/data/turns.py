@@ -244,7 +244,10 @@ class _Layout:
 
 
 def _prompt(messages: Messages, render: Render, layout: _Layout, has_calls: bool) -> _Layout | None:
-    """None for an answer that opens the chat, if the template can't ask for one."""
+    """The layout of the prompt that asks for an answer after `messages`.
+
+    It is None for an answer that opens the chat, if the template can't ask for one.
+    """
     try:
         if messages:
             rendered = render(messages, True)
@@ -269,7 +272,7 @@ def _prompts_end(messages: Messages, render_end: Render, layout: _Layout) -> _La
 
 
 def _from_last_mark(rendered: str, whole: _Layout) -> _Layout | None:
-    """As much of a prompt as `whole.start` reads: all from the last mark that both have.
+    """The end of a prompt that `whole.start` reads: all from the last mark that both have.
 
     None unless that is the prompt's very last mark, and no other is at the same place.
     """

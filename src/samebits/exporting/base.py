@@ -79,7 +79,7 @@ def _origin(trained: Trained) -> Table:
 
 
 def _changed_settings(trained: Trained, origin: Table, commit: str | None) -> Table:
-    """Those of the run that differ from the base's. If the base is gone, all that were set."""
+    """The run's settings that differ from its base model's, or all if the base is gone."""
     ours, theirs = origin, {}
     config = trained.sources.get("transformers", {})
     # A decoder that classifies finds each row's last token by the padding.
@@ -105,7 +105,7 @@ def _changed_settings(trained: Trained, origin: Table, commit: str | None) -> Ta
 
 
 def _plain_settings(config: Table, published: Table) -> Table:
-    """Those in both that transformers doesn't fill in or rewrite as it loads a model."""
+    """The settings in both configs that transformers doesn't fill in or rewrite on loading."""
     return {
         key: config[key]
         for key in sorted((config.keys() & published.keys()) - _REWRITTEN)

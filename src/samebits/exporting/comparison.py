@@ -143,7 +143,7 @@ def _stock_arguments(graph: Graph, prediction: int, row: Batch) -> Batch:
 
 
 def _stock_outputs(folder: Path, number: int, labels: set[str]) -> list[Array]:
-    """Those that could be a prediction of these `labels`.
+    """The stock class's outputs that could be a prediction of these `labels`.
 
     Only names tell apart heads of one size: `start_logits` goes with `start_positions`.
     """

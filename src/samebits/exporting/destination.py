@@ -111,7 +111,7 @@ def _inputs(sources: Table) -> Iterator[tuple[str, Path]]:
 
 
 def _folders(source: Path) -> list[Path]:
-    """Those in which an export would change the folder or file `source`, through links too."""
+    """The folders in which an export would change `source`, through links too."""
     if source.is_dir():
         files = [*source.glob("*.safetensors"), *folder.model_files(source)]
         return [source, *(path.resolve().parent for path in files)]

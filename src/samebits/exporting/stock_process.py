@@ -84,7 +84,7 @@ def _same_choices(path: Path) -> Any:
 
 
 def _arguments(model: Any, path: Path) -> dict[str, Any]:
-    """Those that the model takes. If it lacks its main input, one other array stands for that."""
+    """The saved arrays that the model takes. A lone other one stands for a missing main input."""
     given, accepted = dict(np.load(path)), inspect.signature(model.forward).parameters
     others = [name for name in given if name not in accepted]
     if model.main_input_name not in given and len(others) == 1:

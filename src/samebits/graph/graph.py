@@ -81,7 +81,7 @@ class Graph(Data, frozen=True, dict=True):
         return self.gradients == "integer"
 
     def linear_format(self, source: int) -> Format:
-        """That of the linear layers that read node `source`, which share a product in backward."""
+        """The format of the linear layers that read node `source`. They share a backward call."""
         if source in self._unrounded_layers_read:
             return Format.FP32
         precision = PRECISIONS[self.precision]
@@ -90,7 +90,7 @@ class Graph(Data, frozen=True, dict=True):
         return precision.output if source in self._output_layers_read else precision.linear
 
     def layer_format(self, index: int) -> Format:
-        """That of node `index`'s products, if it is a linear layer or one of experts."""
+        """The format of node `index`'s products, if it is a linear layer or one of experts."""
         node, precision = self.nodes[index], PRECISIONS[self.precision]
         if node.op == "expert_linear":
             return precision.linear

@@ -37,7 +37,7 @@ class Skippable(NamedTuple):
 
 
 def skippable(graph: Graph) -> Skippable | None:
-    """None unless the graph shows that padding reaches no loss, metric or gradient."""
+    """What a pass may leave out, or None if padding may reach a loss, metric or gradient."""
     loss, rows = graph.nodes[graph.loss], graph.types[graph.mask].shape
     if len(rows) != 2 or loss.op != "where" or loss.inputs[0] != graph.mask:
         return None

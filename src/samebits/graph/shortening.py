@@ -57,7 +57,7 @@ class _Shortener:
         return len(self._nodes) - 1
 
     def _tokens(self, index: int) -> range:
-        """Those that a node has in the new graph."""
+        """The tokens that a node has in the new graph."""
         if index not in self._skippable.nodes:
             return range(self._skippable.length)
         start = self._extent.first_logit if index in self._skippable.head else 0

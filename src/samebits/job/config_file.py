@@ -48,7 +48,7 @@ def _with_own_paths(
 
 
 def _is_same(recorded: str, resolved: str, written: str) -> bool:
-    """A config may be reached by another path, or have moved with all that it names."""
+    """Whether two paths name one input, even if the config has moved with all that it names."""
     if not os.path.isabs(recorded):  # It is in a bucket, or on the hub.
         return False
     if not os.path.exists(recorded):

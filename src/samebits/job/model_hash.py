@@ -55,7 +55,10 @@ class _Unknown(Exception):
 
 
 def hash_of(roots: Iterable[object], weights: Iterable[object] = ()) -> str | None:
-    """None if the `roots` may depend on more than it shows. The values of `weights` don't count."""
+    """The hash of all that `roots` reach, or None if they may depend on more than it shows.
+
+    The values of `weights` don't count.
+    """
     digest, known = blake3(), set(map(id, weights))
     seen: dict[int, tuple[int, object]] = {}  # It keeps each value alive, and so its id.
     waiting = list(roots)

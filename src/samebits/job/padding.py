@@ -45,9 +45,9 @@ def _needs_no_mask(batch: Batch) -> bool:
 
 
 def is_numbered_from_zero(batch: Batch, causal: bool = True) -> bool:
-    """Or each of its `documents` is. Padding may have any number.
+    """Whether `position_ids` count from 0 in each row, or in each of its documents.
 
-    So may what follows the last target that counts, in a `causal` model.
+    Padding may have any number. In a `causal` model, so may what follows the last counted target.
     """
     ids = batch["position_ids"]
     if ids.ndim != 2:

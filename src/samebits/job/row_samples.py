@@ -21,7 +21,7 @@ OTHER_ROWS_ADVICE = (
 
 
 def checked_row_samples(data: Dataset, logs: Sequence[RunLog]) -> dict[str, str]:
-    """Those of `data`. Refused if one of these runs has recorded others."""
+    """The samples of rows in `data`, by fingerprint. Refused if one of these runs has others."""
     samples = {}
     for name, source in sources_of(data).items():
         if (sample := source.sample_of_stated()) is None:

@@ -105,7 +105,7 @@ class Layout(msgspec.Struct, frozen=True, dict=True):
         return bisect_right(self._first_ranks, rank) - 1
 
     def owners_among(self, ranks: Sequence[int]) -> Sequence[int]:
-        """Those whose hosts own state."""
+        """The `ranks` whose hosts own state."""
         if NO_SEAT not in self.seats:
             return ranks
         return [rank for rank in ranks if self.seats[self.host_of(rank)] != NO_SEAT]

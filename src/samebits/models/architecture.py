@@ -22,7 +22,7 @@ def built_in_parts(model: nn.Module) -> Iterator[tuple[str, Llama | GPT2]]:
 
 
 def built_in_part(model: nn.Module) -> tuple[str, Llama | GPT2] | None:
-    """The first of them, whose tensors may have transformers' names."""
+    """The model's first Llama or GPT-2, whose tensors may have transformers' names."""
     return next(built_in_parts(model), None)
 
 

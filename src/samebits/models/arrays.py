@@ -171,7 +171,7 @@ class FromArrays:
         return meant
 
     def _take_ties_of(self, model: Placed) -> None:
-        """A file may hold tied weights under any one of their names, or under several."""
+        """Gives tied weights the model's name for them. A file may have any of their names."""
         self._places, self._aliases, self._buffers = model.places, model.aliases, model.buffers
         names: dict[str, str] = {}
         for name in self._arrays:

@@ -79,7 +79,7 @@ def _teachers(graph: Graph) -> set[str]:
 
 
 def unclear_teacher(plain: Graph, adapted_graph: Graph) -> str | None:
-    """A frozen network that a gradient reaches may be a teacher, or a tower that is to adapt."""
+    """A message if LoRA would adapt a frozen network that may be meant as a teacher."""
     trained = {info.name for info in adapted_graph.parameters if info.trainable}
     weights = {name for name in adapted(adapted_graph) if factors(name)[0] in trained}
     frozen = weights & _teachers(plain)

@@ -26,7 +26,10 @@ class Loads:
         metric("idle_experts", self._counts == 0, self._has_routes)
 
     def with_loss(self, x: Tensor, probabilities: Tensor, coefficient: float) -> Tensor:
-        """As if each counted token's loss had its probabilities times its row's loads added."""
+        """Returns `x`, and adds the balancing loss's gradient to the `probabilities`.
+
+        It is as if each counted token's loss had its probabilities times its row's loads added.
+        """
         rows, experts = self._counts.shape
         probabilities = gather(probabilities).reshape(rows, -1, experts)
         loads = self._loads.unsqueeze(1)

@@ -18,7 +18,10 @@ def contents(root: object) -> Iterator[Any]:
 
 
 class Snapshot:
-    """It restores each container in place, since a hook or another layer may hold it too."""
+    """The contents of the dicts and lists under `root`, which can be put back.
+
+    It restores each container in place, since a hook or another layer may hold it too.
+    """
 
     def __init__(self, root: object) -> None:
         found = {id(x): x for x in contents(root) if isinstance(x, dict | list)}
@@ -38,7 +41,7 @@ class Snapshot:
 
 
 def _base(container: object) -> Any:
-    """A subclass's own methods may refuse a change."""
+    """A container's built-in type, since a subclass's own methods may refuse a change."""
     return next(kind for kind in (OrderedDict, dict, list) if isinstance(container, kind))
 
 

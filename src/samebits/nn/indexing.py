@@ -60,7 +60,7 @@ def conv2d(
     padding: int | Sequence[int] = 0,
     dilation: int | Sequence[int] = 1,
 ) -> Tensor:
-    """As in PyTorch, by one product of the patches. With the kernel as stride, it copies least."""
+    """PyTorch's `conv2d`, as one product of patches. It copies least with the kernel as stride."""
     require(
         x.ndim == weight.ndim == 4 and x.shape[1] == weight.shape[1],
         "conv2d takes [batch, channels, height, width] and a weight of [outputs, channels, height, "

@@ -144,7 +144,7 @@ class Tensor(Shaped):
     __iand__, __ior__ = _in_place(__and__), _in_place(__or__)
 
     def gather(self, dim: int, index: "Tensor") -> "Tensor":
-        """As in PyTorch, at the cost of a pass over the axis for each index."""
+        """PyTorch's `gather`, at the cost of a pass over the axis for each index."""
         x, index = self.transpose(dim, -1), index.transpose(dim, -1)
         require(
             index.dtype == "int32" and index.shape[:-1] == x.shape[:-1],

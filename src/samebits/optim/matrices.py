@@ -28,7 +28,7 @@ def count(graph: Graph, info: ParameterInfo) -> int:
 
 
 def longer_side(graph: Graph, info: ParameterInfo) -> int:
-    """That of each of a parameter's matrices, without padding."""
+    """The longer side of each of a parameter's matrices, without padding."""
     return max(info.rows // count(graph, info), info.shape[1])
 
 

@@ -93,7 +93,7 @@ def peak(gradient: Array) -> float:
 
 
 def first_leaves(spec: Spec) -> range:
-    """Those of step 1 that may be measured. A lone one is compared with the rows that follow it.
+    """The leaves of step 1 that may be measured. A lone one is compared with the rows after it.
 
     A feed has yet to make those rows, so there it is measured alone.
     """

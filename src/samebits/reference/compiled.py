@@ -19,7 +19,7 @@ from samebits.runtime.scoring import Scorer
 
 
 class Compiled:
-    """It has the methods of `plain.interpreter.Interpreter`, and takes many leaves at once."""
+    """The runtime's passes, with the methods of the plain `Interpreter`, on many leaves at once."""
 
     def __init__(
         self, graph: Graph, masters: Mapping[str, Array], seed: int, footprint: Footprint

@@ -49,7 +49,7 @@ def differ_only_in_length(long: Graph, short: Graph) -> bool:
 
 
 def cut_to(length: int, batch: Mapping[str, Array]) -> dict[str, Array]:
-    """So many tokens of each row: its first ones, or those around its first target."""
+    """`length` tokens of each row: its first ones, or those around its first target."""
     counted = (batch["targets"] >= 0) & batch.get("mask", True)
     starts = np.clip(counted.argmax(1) - length // 2, 0, counted.shape[1] - length)
     places = starts[:, None] + np.arange(length)

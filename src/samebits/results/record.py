@@ -104,7 +104,7 @@ def redo_difference(redone: StepRecord, logged: StepRecord) -> str | None:
 
 
 def _tracked(name: str) -> str:
-    """A layer may have any name, but a tracker takes few signs. Others are written as codes."""
+    """A metric's name for trackers, with a code for each character that they refuse."""
     kind, _, rest = name.partition("/")
     # MLflow also refuses a name that, as a path, has a shorter form.
     odd = re.compile(r"[^\w .:/-]|^/|/(?=/|$)|(?<![^/])\.(?=\.?(/|$))")

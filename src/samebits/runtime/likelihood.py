@@ -13,7 +13,7 @@ from samebits.graph.ops.elementwise import Elementwise
 
 
 class Mask(NamedTuple):
-    """It keeps the targets at which a node's value is not 0, or those at which it is."""
+    """A mask that keeps the targets at which a node is not 0, or with `keeps_zeros`, is 0."""
 
     node: int
     keeps_zeros: bool = False
@@ -96,7 +96,7 @@ def keeps_all(graph: Graph, mask: Mask) -> bool:
 
 
 def _later_masks(graph: Graph, entropy: int, floats: Set[str]) -> set[Mask] | None:
-    """Those on every way from a cross-entropy to the loss. None if others may leave out targets."""
+    """The masks on every path from a cross-entropy to the loss. None if others may apply too."""
     nodes, types = graph.nodes, graph.types
     passed: dict[int, set[Mask]] = {entropy: set()}  # for nodes that have a value for each target
     at_the_ends = []
@@ -133,7 +133,7 @@ def _factors(graph: Graph, index: int, like: int, floats: Set[str]) -> set[Mask]
 
 
 def _condition(graph: Graph, index: int, floats: Set[str], only_zeros: bool = False) -> set[Mask]:
-    """That of a `where` which puts a constant in place of some values."""
+    """The mask of a `where` that puts a constant in place of some values."""
     node = graph.nodes[index]
     if node.op != "where" or not (mask := _as_mask(graph, node.inputs[0], index, floats)):
         return set()
@@ -145,7 +145,7 @@ def _condition(graph: Graph, index: int, floats: Set[str], only_zeros: bool = Fa
 
 
 def _constants(graph: Graph, index: int) -> list[Array]:
-    """Those that a node only lays out or chooses among, as `zeros_like` does. Else none."""
+    """The constants that a node only lays out or chooses among, as `zeros_like` does, if any."""
     node = graph.nodes[index]
     if node.op == "constant":
         return [graph.constants[node.ints[0]].array()]

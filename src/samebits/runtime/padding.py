@@ -36,7 +36,10 @@ class Extents:
         return shortened(self._graph, self._skippable, extent)
 
     def of(self, batch: Mapping[str, Array], rows: int) -> Extent | None:
-        """None if these rows need the whole pass. So do any that it would refuse."""
+        """The extent that these rows need, or None for the whole pass.
+
+        Rows that the whole pass would refuse get None too.
+        """
         skippable = self._skippable
         values = self._masks_and_ids(rows).run(batch)
         masks, ids = values[: len(skippable.masks)], values[len(skippable.masks) :]

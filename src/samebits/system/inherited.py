@@ -21,7 +21,7 @@ class _Descriptor(NamedTuple):
     is_file: bool  # or else a connection: a socket, a pipe or an event queue
 
     def is_open(self) -> bool:
-        """The collector may close it at any time, and something else then take its number."""
+        """Whether the descriptor is still this file's. The collector may close it at any time."""
         try:
             return _inode(os.fstat(self.number)) == self.inode
         except OSError:

@@ -30,7 +30,7 @@ def folder() -> str | None:
 
 
 def unnamed_file() -> int | None:
-    """Its descriptor, or None if there is no such disk. It goes with its last process."""
+    """A descriptor of a file that goes with its last process, or None without a local disk."""
     if name := folder():
         with suppress(OSError), tempfile.TemporaryFile(dir=name) as file:
             return os.dup(file.fileno())

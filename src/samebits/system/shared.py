@@ -54,7 +54,7 @@ class Region:
         self.expected = _map(expected, self._file) if expected else np.empty(0, np.uint8)
 
     def array(self, nbytes: int, index: int = 0, count: int = 1) -> NDArray[np.uint8]:
-        """Its first `nbytes`, all of which will be used. For the rest, see `will_use`."""
+        """The first `nbytes` of this memory, all to be used. For the rest, see `will_use`."""
         fits = nbytes <= len(self.expected)
         memory = self.expected[:nbytes] if fits else _map(nbytes, self._file)
         will_use(memory, index, count)

@@ -11,7 +11,7 @@ SILENT = "  no answer: it is stopped, or stuck in a call that holds Python's loc
 
 
 def busy_stacks() -> str:
-    """Those of the other threads, innermost call first, but for threads that wait for a peer."""
+    """The stacks of the other threads that don't wait for a peer, innermost call first."""
     stacks = []
     for thread, frame in sys._current_frames().items():
         calls = traceback.StackSummary.extract(traceback.walk_stack(frame), lookup_lines=False)

@@ -50,7 +50,7 @@ class Timeline:
         self._recording, self._followed = _empty(), threading.main_thread()
 
     def follow_this_thread(self) -> None:
-        """It runs the passes, so its time is the one to account for."""
+        """Accounts for the calling thread's time, since that thread runs the passes."""
         self._followed = threading.current_thread()
 
     def span(self, name: str, **details: float) -> AbstractContextManager[None]:

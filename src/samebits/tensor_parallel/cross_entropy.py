@@ -59,7 +59,7 @@ class SoftmaxRows:
         return self.b.own(factors, 0) if self.split else factors
 
     def differentiate(self, dlogits: View, losses: View, weights: View) -> View:
-        """As `finish`, and writes the logits' gradient too."""
+        """Calls `finish`, and writes the logits' gradient too."""
         factors = self.finish(losses, weights)
         inputs = self.exps, factors, self.targets, weights, self.first
         self.b.call(kernels.cross_entropy_backward, dlogits.result, *inputs)

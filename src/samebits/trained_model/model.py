@@ -213,7 +213,7 @@ class Trained:
 
     @cached_property
     def named_by_inputs(self) -> set[str]:
-        """Those of them that don't have their name from another kind of layer that shares them."""
+        """The weights in `by_inputs`, except those named after a tied layer of another kind."""
         nodes = self.graph.nodes
         layers = [node for node in nodes if node.op in (*LINEAR, "embedding")]
         others = {

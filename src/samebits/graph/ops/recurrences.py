@@ -7,7 +7,10 @@ from samebits.graph.ops.base import Op, require, require_dtype
 
 
 class Recurrence(Op):
-    """Its float32 inputs may be followed by the documents, as attention takes them."""
+    """An operation that carries a state from token to token.
+
+    Its float32 inputs may be followed by the documents, as attention takes them.
+    """
 
     operands: int  # how many inputs come before the documents
 

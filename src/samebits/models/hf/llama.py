@@ -107,7 +107,7 @@ def _count(settings: ConfigJson, key: str, default: object = ...) -> int:
 
 
 def _read_pad_token(settings: ConfigJson, model_type: str, vocab: object) -> int | None:
-    """It may count from the end. One outside the vocabulary is never looked up."""
+    """The padding token, or None if it is outside the vocabulary. It may count from the end."""
     usual = _SMOLLM3_PAD if model_type == "smollm3" and "pad_token_id" not in settings else None
     token = settings.take("pad_token_id", usual)
     known = type(token) is int and type(vocab) is int and -vocab <= token < vocab

@@ -25,7 +25,7 @@ _NEVER = -1e4  # A score that is lowered by this much gets no weight in float32.
 
 
 class _Unfit(Exception):
-    """The kernel can't do it, so it stays as separate operations."""
+    """The attention kernel can't compute a pattern, so that stays as separate operations."""
 
 
 @dataclass

@@ -261,7 +261,11 @@ class Eager:
                 self._require_one_mode(capture.again())
 
     def _require_one_mode(self, capture: Capture) -> None:
-        """Other weights may make up for other operations, which only real rows can then show."""
+        """Refuses a module whose own code runs other operations after `eval()`.
+
+        If `eval()` changes weights, those may make up for other operations, which only real rows
+        can then show.
+        """
         training = {part for part in self._parts if part.training}
         with self._after_eval() as computed:
             if not computed:

@@ -47,7 +47,7 @@ def _elu(c: Call) -> Any:
 
 
 def _hardtanh(x: nn.Tensor, low: float, high: float) -> nn.Tensor:
-    """Unlike `clamp`, it has no gradient at its bounds."""
+    """`clamp`, but with no gradient at the bounds."""
     return nn.where(x <= low, float(low), nn.where(x >= high, float(high), x))
 
 

@@ -179,16 +179,16 @@ def _known(value: Any, call: Call) -> Any:
     if isinstance(value, list):
         return [_known(each, call) for each in value]
     if call.op == "index" and numbers_rows(value) and call[0].batch is not None:
-        return np.broadcast_to(np.arange(value.shape[value.batch]), _last(value)).swapaxes(
-            value.batch, -1
-        )
+        return np.broadcast_to(
+            np.arange(value.shape[value.batch]), _shape_with_batch_last(value)
+        ).swapaxes(value.batch, -1)
     if isinstance(value, Call) and not is_op(value, "constant"):
         raise LookupError
     return value["value"] if isinstance(value, Call) else value
 
 
-def _last(call: Call) -> list[int]:
-    """Its shape, with the batch's axis swapped to the end."""
+def _shape_with_batch_last(call: Call) -> list[int]:
+    """A call's shape, with the batch's axis swapped to the end."""
     shape, axis = list(call.shape), call.batch or 0
     shape[axis], shape[-1] = shape[-1], shape[axis]
     return shape

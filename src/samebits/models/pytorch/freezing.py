@@ -15,7 +15,7 @@ class ModuleParameter(nn.Parameter):
 
     @property
     def requires_grad(self) -> bool:
-        """It is looked up by name, since the module's tensors may be replaced."""
+        """Whether the module's parameter trains. It may be replaced, so it is found by name."""
         return bool(self._module.get_parameter(self._source).requires_grad)
 
     @requires_grad.setter

@@ -70,7 +70,7 @@ class LazyTensor(torch.Tensor):  # type: ignore[misc]
         return cls(_Storage(lambda: torch.from_numpy(array.read())), like)
 
     def lazy_array(self) -> LazyArray | None:
-        """Its present values, which later writes leave alone. None if it has been written to."""
+        """The tensor's values, which later writes leave alone. None if it has been written to."""
         if self.lazy_storage.held is not None or self.dtype != torch.float32:
             return None
         return LazyArray(tuple(self.shape), np.dtype(np.float32), _Unwritten.of(self))

@@ -26,7 +26,7 @@ def is_installed(path: str) -> bool:
 
 
 def is_users(function: Any, is_librarys: Callable[[str], bool] = is_known) -> bool:
-    """Or whether the user's decorator wraps it."""
+    """Whether a function is the user's code, or is wrapped by the user's decorator."""
 
     def has_users_code(each: Any) -> bool:
         code = getattr(each, "__code__", None)

@@ -35,9 +35,10 @@ def recognized(module: Any, loss: Call, metrics: Collection[Call], rounds: bool)
 
 
 def _choose_unrounded(roots: list[Call], rounds: bool) -> None:
-    """Also the products of data and constants alone, such as rotary angles.
+    """Marks the calls that stay in float32: those outside autocast, and those with no parameter.
 
-    transformers turns autocast off for those only if it is on, so an export doesn't show it.
+    Rotary angles are among the latter. transformers turns autocast off for them only if it is on,
+    so an export doesn't show it.
     """
     for calls in map(in_order, roots):
         learned = depending_on_parameters(calls)

@@ -36,7 +36,10 @@ def _is_depthwise(call: Call, padding: int) -> bool:
 
 
 def _find_convolution(call: Call) -> None:
-    """It is padded at both ends and its end is cut off, or its input is padded at the start."""
+    """Turns a depthwise convolution into `causal_conv`, if it is causal.
+
+    It is then padded at both ends and its end is cut off, or its input is padded at the start.
+    """
     if call.op == "slice" and _is_depthwise(conv := call[0], padding=1):
         x = conv[0]
         fits = (call["dim"], call["start"], call["step"]) == (2, 0, 1)
@@ -117,7 +120,7 @@ def _shaped_like(rule: Call, call: Call) -> Call:
 
 
 def _by_token(s: Scope, call: Call, *order: int) -> nn.Tensor:
-    """As [rows, length, columns]. The first of the axes in this `order` runs over the tokens."""
+    """A call's value as [rows, length, columns]. The first axis in `order` has the tokens."""
     x = s[call]
     require(x.batch in (0, None) and x.shape[0] == 1, MIXES_ROWS)
     return s.with_rows(x.laid(order, x.shape[order[0]], -1))

@@ -71,7 +71,7 @@ def _refuse(what: str, *args: Any, **kwargs: Any) -> None:
 
 
 def _only_in_this_thread(ours: Callable[..., Any], theirs: Callable[..., Any]) -> Any:
-    """Other threads may run a model of the same family meanwhile."""
+    """A function that is `ours` in this thread, and `theirs` in any other that runs a model."""
     thread = threading.get_ident()
 
     def either(*args: Any, **kwargs: Any) -> Any:

@@ -117,7 +117,7 @@ class Translation:
             nn.metric(name, self._metric(scope, name, root))
 
     def _metric(self, scope: Scope, name: str, root: Call) -> Any:
-        """It is translated after the whole loss, which is thus recorded as it is without it."""
+        """Translates a metric. That follows the whole loss, so it can't change the loss's nodes."""
         for call in in_order(root):
             if call in scope.made or call.op == "constant" or numbers_rows(call):
                 continue

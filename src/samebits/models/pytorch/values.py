@@ -50,11 +50,11 @@ class Value:
         return dim % len(self.shape)
 
     def ending(self, *last: int) -> list[int]:
-        """Its own order, but with these axes at the end."""
+        """The order of this value's axes, but with the `last` ones at the end."""
         return [*(axis for axis in self.order if axis not in last), *last]
 
     def having(self, *axes: int) -> list[int]:
-        """Its own order, and any of these axes that it lacks."""
+        """The order of this value's axes, followed by any of these `axes` that it lacks."""
         return [*self.order, *(axis for axis in axes if axis not in self.order)]
 
     def laid(self, order: Sequence[int], *merged: int) -> nn.Tensor:

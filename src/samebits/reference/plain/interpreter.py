@@ -110,7 +110,7 @@ class Interpreter:
     def run(
         self, batch: Mapping[str, Array], before_use: Callable[[str], None] | None = None
     ) -> list[tuple[Array, Array]]:
-        """As a scorer of held-out rows. It has no weights to wait for."""
+        """Scores held-out rows, as a `RowScorer` does. There are no weights to wait for."""
         leaf = self.leaf(batch)
         return [leaf.by_row(), *((rows[:, 0], rows[:, 1]) for _, rows in leaf.metrics)]
 

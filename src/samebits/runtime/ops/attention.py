@@ -157,7 +157,7 @@ class _Heads:
         return out
 
     def _own_columns(self, x: View, own: View) -> View:
-        """This rank's columns always lie within the heads that its queries use."""
+        """This rank's columns of `x`. They always lie within the heads that its queries use."""
         if not self.spans_ranks:
             return x
         width = own.shape[-1]

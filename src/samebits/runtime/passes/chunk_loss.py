@@ -32,7 +32,9 @@ def lower(
     backwards: dict[int, Backward | None],
     recompute: float,
 ) -> Lowered | None:
-    """None unless `site` is the loss of a linear layer's logits. That layer's call is left dead.
+    """Lowers a linear layer and its cross-entropy together, a chunk of rows at a time.
+
+    Returns None if `site` is anything else. The layer's own call is left dead.
 
     A layer that `lean_logits` takes over gets a new entry in `backwards`.
     """
