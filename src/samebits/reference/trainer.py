@@ -27,7 +27,9 @@ from samebits.store.contents import read_state
 
 
 class Reference:
-    """`arrays` holds each parameter's master weights and moments after `steps` steps.
+    """A job's whole state, and the steps that change it.
+
+    `arrays` holds each parameter's master weights and moments after `steps` steps.
 
     With `plain`, the plain interpreter takes the forward and backward passes, and not the runtime.
     It begins from the initial weights, or from the checkpoint `start`.
@@ -72,21 +74,11 @@ class Reference:
         self.steps, self._last = manifest.step, None
 
     def step(self, norms: bool = False) -> StepRecord:
-        """With `norms`, the record has each layer's."""
-        started, step = time.perf_counter(), self.steps + 1
+        """Takes the next step. With `norms`, its record has each layer's norms."""
+        started = time.perf_counter()
+        step = self.steps + 1
         loss, count, gradients = self.gradients(step)
-        biases = self.graph.router_biases  # which have counts in place of gradients
-        in_norm = {name: gradient for name, gradient in gradients.items() if name not in biases}
-        self._sums += [metrics.of_loads(name, gradients[name]) for name in biases]
-        squares = clipping.add_squares(
-            clipping.squares(gradient[block.start : block.stop])
-            for name, gradient in in_norm.items()
-            for block in self.blocks[name]
-        )
-        for name, gradient in in_norm.items() if norms else ():
-            for block in self.blocks[name]:
-                rows = slice(block.start, block.stop)
-                self._sums += metrics.of_block(name, gradient[rows], self.arrays[name][0][rows])
+        squares = self._measure(gradients, norms)
         self.check()
         integer = gradients.items() if self.graph.integer_sums else ()
         peaks = {name: quanta.peak(gradient) for name, gradient in integer}
@@ -97,7 +89,9 @@ class Reference:
         for info in self.graph.parameters:
             if info.trainable:
                 self._update(info, decision, gradients[info.name])
-        self.steps, digest, seconds = step, self.digest(), time.perf_counter() - started
+        self.steps = step
+        digest = self.digest()
+        seconds = time.perf_counter() - started
         self._last = StepRecord(
             step,
             decision.loss,
@@ -178,6 +172,20 @@ class Reference:
             state = self.arrays[info.name]
             state[0][:] = self.job.initial_rows(info, 0, info.shape[0])
             optimizer.begin(self.spec, info, state)
+
+    def _measure(self, gradients: dict[str, Floats], norms: bool) -> int | None:
+        """The gradient's sum of squares. Notes experts' loads, and with `norms` layers' norms."""
+        biases = self.graph.router_biases  # which have counts in place of gradients
+        in_norm = {name: gradient for name, gradient in gradients.items() if name not in biases}
+        self._sums += [metrics.of_loads(name, gradients[name]) for name in biases]
+        squares = []
+        for name, gradient in in_norm.items():
+            for block in self.blocks[name]:
+                rows = slice(block.start, block.stop)
+                squares.append(clipping.squares(gradient[rows]))
+                if norms:
+                    self._sums += metrics.of_block(name, gradient[rows], self.arrays[name][0][rows])
+        return clipping.add_squares(squares)
 
     def _update(self, info: ParameterInfo, decision: optimizer.Decision, gradient: Floats) -> None:
         optimizer.update_alone(self.spec, info, decision, self.arrays[info.name], gradient)
