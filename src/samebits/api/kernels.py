@@ -22,7 +22,9 @@ class KernelCheck(NamedTuple):
 
 
 def check_kernels() -> list[KernelCheck]:
-    """For each instruction set that this processor has. Jobs use the first, unless told otherwise.
+    """Checks the kernels on each instruction set that this processor has.
+
+    Jobs use the first, unless told otherwise.
 
     Those that the probe at import dropped come last, with no rates.
     """

@@ -123,7 +123,10 @@ def from_the_run(
 
 
 def records_settings(log: RunLog) -> bool:
-    """Release 0.3.0 was the first to, as it was to record samples, but not for a new fork."""
+    """Whether the run's settings are on record.
+
+    Release 0.3.0 was the first to record settings, and samples, but not for a new fork.
+    """
     if (current := log.state.current) is None:
         return log.state.origin is None or "settings" in log.sources()
     return bool(current.settings) or "samples" in log.sources()
@@ -142,7 +145,7 @@ def _next_era(eras: list[Era]) -> Era:
 
 
 def _first_at_hand(eras: list[Era], finder: DataFinder) -> Era:
-    """Data that an amendment has replaced may be gone."""
+    """The first era, or the one that training goes on with if the first's data is gone."""
     with suppress(Refused):
         finder.dataset(eras[0])
         return eras[0]

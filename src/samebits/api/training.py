@@ -254,20 +254,20 @@ def job_for(
         return job
     require_proven_origin(log)
     eras = eras_of(log)
-    had = next((era for era in (eras[0], *eras[:0:-1]) if has_spec(job, era)), None)
-    resumed = resuming(job, (had or eras[0]).spec, log)
-    if had is None:
+    jobs_era = next((era for era in (eras[0], *eras[:0:-1]) if has_spec(job, era)), None)
+    resumed = resuming(job, (jobs_era or eras[0]).spec, log)
+    if jobs_era is None:
         require_same_model(eras[0].spec, resumed.spec)
         return resumed
     if resumed.graph != job.graph and on_event:
         on_event(Notice(_RETRACED))
     elif resumed.graph != job.graph:
         warnings.warn(_RETRACED, stacklevel=2)
-    if (since := log.state.amendments[len(had.amendments) :]) and on_event:
+    if (since := log.state.amendments[len(jobs_era.amendments) :]) and on_event:
         changes = " ".join(each.describe() for each in since)
         on_event(Notice(f"This host follows the amendments since its config. {changes}"))
-    elif had.amendments and had.amendments[-1].steps < had.first_step and on_event:
-        on_event(Notice(had.amendments[-1].describe()))  # It names a superseding fork.
+    elif jobs_era.amendments and jobs_era.amendments[-1].steps < jobs_era.first_step and on_event:
+        on_event(Notice(jobs_era.amendments[-1].describe()))  # It names a superseding fork.
     if isinstance(job, HostJob) and on_event and not records_settings(log):
         on_event(Notice(_NO_SETTINGS))
     require_untrained(resumed, eras)
@@ -277,7 +277,7 @@ def job_for(
 
 
 def _seal(job: Job, log: RunLog) -> None:
-    """Large files are read whole, unless the run's memo takes them for the run's own."""
+    """Fingerprints the job's inputs, and reads any file that the run's memo doesn't know."""
     memo = memo_of(log)
     if log.state.start is None:
         job.seal(afresh(memo))

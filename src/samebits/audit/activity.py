@@ -44,7 +44,7 @@ def condition_of(
 def _of_the_job(
     log: RunLog, lease: Lease, step_seconds: float, now: float
 ) -> tuple[Condition, str]:
-    """Of the lease and the job's last entry, the later one counts."""
+    """The job's condition and its detail, by the lease or the last entry, whichever is later."""
     state, said = log.state, said_by(lease, now)
     ending = state.ending
     if not state.under_way:

@@ -141,9 +141,9 @@ def _draft(era: Era, after: int, tables: Table, reshuffle: bool) -> Amended:
     )
 
 
-def _in_short(value: str, most: int = 80) -> str:
-    """Every later state repeats it. The report has the whole."""
-    return value if len(value) <= most else f"{value[:most]}..."
+def _in_short(value: str) -> str:
+    """A value, cut short for the log, where every later state repeats it."""
+    return value if len(value) <= 80 else f"{value[:80]}..."
 
 
 def _data_of(spec: Spec, sources: Table) -> tuple[object, ...]:

@@ -148,7 +148,7 @@ def _table(sources: Table, measured: HeldOut, keys: Table) -> Table:
 
 
 def _held_out_as_recorded(sources: Table, measured: HeldOut, table: Table) -> Table:
-    """Hosts' own held-out files hold whatever the run recorded, so that record stays as it is."""
+    """The held-out files on record, which stay there while hosts bring their own."""
     if not measured.own or not isinstance(sources["data"].get("held_out"), list):
         return {}
     kept = {key: sources["data"][key] for key in _HELD_OUT if key in sources["data"]}
@@ -167,7 +167,7 @@ def _require_read(spec: Spec, data: datasets.Dataset) -> None:
 
 
 def _require_sets_cut_alike(measured: HeldOut, old: object, new: object) -> None:
-    """Named sets are the hosts' own, so they would keep the token that ended a document."""
+    """Refuses a new end token for documents while a named held-out set keeps the old one."""
     if old == new or not type(old) is type(new) is int:
         return
     for name, table in measured.tables.items():
@@ -199,7 +199,7 @@ def _require_sets_tokenized_alike(measured: HeldOut, old: Table, new: Table, voc
 
 
 def _require_apart_from(measured: HeldOut, data: datasets.Dataset) -> None:
-    """From the held-out files that the hosts bring."""
+    """Refuses training data that has any of the held-out files that the hosts bring."""
     if measured.own and measured.table:
         _require_apart(data, files_of({"files": measured.table["held_out"]}))
     for name, table in measured.tables.items():

@@ -136,7 +136,7 @@ def _copy_checkpoints(source: Store, target: Store) -> tuple[RunLog, list[Checkp
 
 
 def _copy_frozen_shard(source: Store, target: Store, shard: Shard) -> None:
-    """Earlier backups rely on it too, so a whole copy is never replaced."""
+    """Copies a shard of frozen weights. Earlier backups rely on it, so a whole copy stays."""
     try:
         check_shard(target, shard)
     except Damaged:

@@ -129,7 +129,7 @@ class Computers:
     def _in_this_process(
         self, job: Job, steps: range, start: Start, on_step: OnStep, on_block: OnBlock | None
     ) -> None:
-        """By the reference trainer, which can keep its state on disk."""
+        """Computes steps with the reference trainer, which can keep its state on disk."""
         threads = self.wishes.threads or (1 if self._plain else machine.core_count())
         with using_threads(threads, self.wishes.isa):
             selftest.check()
@@ -146,7 +146,7 @@ class Computers:
 
 
 def _read_state(job: Job, on_block: OnBlock | None, log: RunLog) -> None:
-    """From a scratch run's last checkpoint, a parameter at a time."""
+    """Reads the state in a scratch run's last checkpoint, a parameter at a time."""
     if on_block is None:
         return
     reader = CheckpointReader(log.store, job.spec, log.checkpoint())

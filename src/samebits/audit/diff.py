@@ -86,7 +86,7 @@ def _spec_lines(specs: list[Spec], step: int) -> tuple[str, ...]:
 
 
 def _spec_lines_after(logs: tuple[RunLog, RunLog], compared: int) -> tuple[str, ...]:
-    """Both runs may have reached later steps, whose records one of them has lost."""
+    """The first differences of spec in the steps that both runs reached after `compared`."""
     reached = min(log.state.step for log in logs)
     amended = {(each.after or 0) + 1 for log in logs for each in log.state.all_amendments}
     for step in sorted(step for step in amended if compared < step <= reached):
@@ -96,7 +96,7 @@ def _spec_lines_after(logs: tuple[RunLog, RunLog], compared: int) -> tuple[str, 
 
 
 def _spec_of(log: RunLog, step: int) -> Spec:
-    """No step has the spec of an amendment that only ends the run, as when a fork supersedes it."""
+    """The spec of a step. An amendment that only ends the run, as superseding does, is ignored."""
     amendments = log.state.amendments_before(step)
     while amendments and amendments[-1].steps <= (amendments[-1].after or 0):
         amendments = amendments[:-1]
@@ -104,7 +104,10 @@ def _spec_of(log: RunLog, step: int) -> Spec:
 
 
 def _records(log: RunLog) -> dict[int, StepRecord]:
-    """By step. A fork's origin, and a checkpoint whose step's entry is lost, give only a digest."""
+    """A run's records by step.
+
+    A fork's origin, and a checkpoint whose step's entry is lost, give only a digest.
+    """
     saved = filter(None, (log.state.origin, *log.state.checkpoints))
     records = {each.step: _of_a_digest(each.step, each.digest) for each in saved}
     records |= {record.step: record for record in log.steps()}

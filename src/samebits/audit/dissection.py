@@ -25,7 +25,7 @@ from samebits.spec import Spec
 
 
 class Statistics(Struct, frozen=True):
-    """Of the finite values of an array. `largest` is a magnitude."""
+    """A summary of an array's finite values. `largest` is a magnitude."""
 
     count: int = 0
     non_finite: int = 0

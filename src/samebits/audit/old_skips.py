@@ -25,7 +25,7 @@ def may_be_one(logged: StepRecord, graph: Graph) -> bool:
 
 
 def was_followed(record: StepRecord) -> bool:
-    """For what `OldSkips.as_then` has returned."""
+    """Whether `OldSkips.as_then` made this record by following an earlier release's skip."""
     return _REPORTED in record.metrics
 
 

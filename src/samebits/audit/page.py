@@ -244,7 +244,7 @@ def _metrics(facts: Report) -> _Html:
 
 
 def _legend(names: Sequence[str]) -> _Html:
-    """Of many lines it names a few. Pointing at a line shows its name."""
+    """A chart's legend, which names only a few of many lines. Pointing at one shows its name."""
     last = len(names) - 1
     places = sorted({*range(0, last, last // _MOST_IN_A_LEGEND + 1), last})
     badges = (

@@ -149,7 +149,7 @@ def check(
 def _was_replaced(
     step: int, records: Sequence[Record], slot: int, now: Mapping[int, StepRecord]
 ) -> bool:
-    """For a step whose record was lost by `slot`, so that only a checkpoint had its digest."""
+    """Whether a rewind after entry `slot` replaced a step of which only a checkpoint was left."""
     later = (record.entry for record in records[slot + 1 :])
     if not any(isinstance(entry, Rewound) and entry.step < step for entry in later):
         return False

@@ -72,7 +72,7 @@ class Recomputer:
             return self._from(self._carried(before, job, folder), job, stretch, on_block)
 
     def _job(self, stretch: Stretch, after: int) -> Job:
-        """For the steps `after` one. Damage to fed rows shows here, not as a checkpoint's."""
+        """The job for the steps `after` one. Damaged fed rows show here, not as a checkpoint."""
         fed = LoggedRows.of(stretch.steps.values(), stretch.then or stretch.log.state)
         job = self.inputs.job(era_after(stretch.log, stretch.amendments), after == 0, fed)
         if isinstance(job.data, FedRows):
@@ -135,7 +135,10 @@ def _is_whole(stretch: Stretch, checkpoint: Checkpoint) -> bool:
 
 
 def compare_steps(logged: StepRecord, found: StepRecord) -> None:
-    """Data and model are known to be the run's by now, so only the computed state can differ."""
+    """Raises `Mismatch` if a recomputed step differs from the logged one.
+
+    Data and model are known to be the run's by now, so only the computed state can differ.
+    """
     for field, part in (
         ("tokens", "the batch"),
         ("loss", "the forward pass"),

@@ -178,5 +178,5 @@ def _name(kind: str, pid: int, tid: int, name: str) -> Json:
 
 
 def _micro(seconds: float) -> int:
-    """Perfetto drops what lies before zero, so time begins at one second."""
+    """A time in microseconds. It begins at one second, as Perfetto drops what is before zero."""
     return round(1e6 * (seconds + 1))

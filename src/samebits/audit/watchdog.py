@@ -25,7 +25,7 @@ def require_room(watchdog: float, log: RunLog) -> None:
 
 
 def _step_seconds(log: RunLog) -> float:
-    """Of the latest with a held-out pass, or of those without. One that stalled doesn't count."""
+    """The median time of the latest steps, with or without a held-out pass, whichever is longer."""
     entries = (record.entry for record in islice(log.newest_first(), _ENTRIES_READ))
     steps = [step for entry in entries if isinstance(entry, Steps) for step in entry.records[::-1]]
     scored = [step.seconds for step in steps if step.eval_loss is not None][:_STEPS_TIMED]

@@ -96,7 +96,7 @@ def without_token(text: str) -> str:
 
 
 def text_of(error: Exception) -> str:
-    """For an error of botocore's. It quotes a reply that it can't parse, with any keys in it."""
+    """The text of a botocore error, without a reply that it quotes, which may hold keys."""
     from botocore.parsers import ResponseParserError
 
     if isinstance(error, ResponseParserError):

@@ -80,7 +80,7 @@ class Bucket:
             raise OSError("It changed while it was being made durable")
 
     def is_settled(self, name: str) -> bool:
-        """For a log entry. A copy, or a run of an earlier release, has no marks to go by."""
+        """Whether a log entry is marked as on disk. All are if there are no marks, as in a copy."""
         if self.read(_mark_of(name), _SMALL_UPLOAD) == _word_for(name, self._head(name)):
             return True
         return not any(mark.startswith("log-") for mark in self.list(_MARKS, False))

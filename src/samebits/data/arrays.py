@@ -113,7 +113,7 @@ class Arrays(Dataset):
     def known_as(self, known: Container[str], memo: Memo | None) -> Dataset:
         # An audit hashes the files anew, so only a copy may take the memo's hashes.
         other = copy.copy(self)
-        other._columns = {name: each.apart() for name, each in self._columns.items()}
+        other._columns = {name: each.unsealed_copy() for name, each in self._columns.items()}
         if confirmed(other.seal, known, memo) in known:
             return self
         seals = {name: each.seal(None) for name, each in other._columns.items()}
@@ -157,7 +157,7 @@ class _InMemory:
             raise Refused(f"{self._where} {_MASKED}")
         return fingerprint_of(self.dtype, blake3(_bytes_of(self._array)).hexdigest())
 
-    def apart(self) -> "_InMemory":
+    def unsealed_copy(self) -> "_InMemory":
         return self
 
 
@@ -176,7 +176,7 @@ class _Mapped:
     def seal(self, memo: Memo | None) -> str:
         return fingerprint_of(self._file.dtype.str, self._bytes.seal(memo))
 
-    def apart(self) -> "_Mapped":
+    def unsealed_copy(self) -> "_Mapped":
         """A copy that is sealed by itself."""
         other = copy.copy(self)
         other._bytes = CheckedFiles([self._file.extent])

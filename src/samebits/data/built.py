@@ -61,7 +61,7 @@ def build(
     kept: str | None,
     exact: bool,
 ) -> Built:
-    """For the `backend` read from `path`. What a run has `kept` stands, if it is of these files.
+    """What transformers builds from `backend`, or what a run has `kept` for the same files.
 
     Unless it is `exact`, a Unigram model's scores may be a bit off.
     """

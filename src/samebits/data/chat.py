@@ -85,7 +85,7 @@ class ChatTemplate:
 
     @cached_property
     def _calls_need_null(self) -> bool:
-        """Some templates write a tool call only if the message's content is null."""
+        """Whether the template writes a tool call only if the message's content is null."""
         call = normalised(Chat([{"role": "assistant", "tool_calls": [_CALL]}])).messages[0]
         return not self._tail([_ASKED, call]) and bool(
             self._tail([_ASKED, {**call, "content": None}])
@@ -103,7 +103,7 @@ class ChatTemplate:
         return between if between.isspace() else None
 
     def _with_system_kept(self, messages: Messages) -> Messages:
-        """Such a template gets the last question as it would write it in a prompt."""
+        """The messages, with the system text in the last question if a prompt has it there."""
         questions = [at for at, message in enumerate(messages) if message["role"] == "user"]
         if not questions or messages[0]["role"] != "system" or self._after_system is None:
             return messages
@@ -113,7 +113,10 @@ class ChatTemplate:
         return [*before, {**question, "content": content}, *after]
 
     def _require_known_roles(self, messages: Messages) -> None:
-        """Most templates write any role, and one that was meant to answer would stay untrained."""
+        """Refuses a role that the template doesn't name.
+
+        Most templates write any role, and one that was meant to answer would stay untrained.
+        """
         for number, message in enumerate(messages, 1):
             if (role := message["role"]) in ROLES or is_context(message):
                 continue

@@ -159,6 +159,6 @@ def sample_order(rows: int, seed: int, positions: Span) -> Indices:
 
 @lru_cache(maxsize=256)
 def _permuted(rows: int, seed: int, epoch: int, window: int) -> Indices:
-    """Permuting a thousand places costs little more than permuting one."""
+    """One window of an epoch's order. A whole window costs little more than one place."""
     places = np.arange(window * _WINDOW, min((window + 1) * _WINDOW, rows))
     return random.permute(seed, "data", epoch, rows, places)

@@ -96,7 +96,7 @@ def fetch(
 
 
 def fetch_tokenizer(source: str | os.PathLike[str], revision: str | None = None) -> Path:
-    """With no answer from the hub, `fetch` gives whatever the cache has, which may be a part."""
+    """A tokenizer's folder. Raises `Unavailable` if the hub is down and the cache has only part."""
     folder = fetch(source, [*TOKENIZER_FILES, "config.json"], revision)
     if is_local(source, revision):
         return folder

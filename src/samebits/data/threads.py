@@ -103,7 +103,10 @@ def _is_per_thread(pool: LibController) -> bool:
 
 
 def _set_threads(pool: LibController, count: int) -> None:
-    """Newer releases of threadpoolctl ignore all threads but the first that set OpenBLAS's."""
+    """Sets a pool's number of threads, from any thread.
+
+    Newer releases of threadpoolctl ignore all threads but the first that set OpenBLAS's.
+    """
     clear = getattr(pool, "clear_controlling_thread", lambda force: None)
     clear(force=True)
     pool.set_num_threads(count)

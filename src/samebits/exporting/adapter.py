@@ -108,7 +108,7 @@ def _diagonal(
 
 
 def require_called(trained: Trained, places: dict[str, SourceRows]) -> None:
-    """PEFT adapts a module's forward, so it misses a weight that any other code multiplies by."""
+    """Refuses an adapted weight unless only its own plain layer uses it, as PEFT assumes."""
     adapted, nodes = set(lora.adapted(trained.graph)), trained.graph.nodes
     for node in (node for node in nodes if node.op in LINEAR):
         weight = nodes[node.inputs[1]].name
@@ -126,7 +126,7 @@ def require_called(trained: Trained, places: dict[str, SourceRows]) -> None:
 
 
 def _require_untied(trained: Trained, names: Sequence[str]) -> None:
-    """PEFT replaces whole layers, and a tied layer would keep its old weights."""
+    """Refuses a fully trained weight that isn't one layer's alone, as PEFT replaces layers."""
     uses = Counter(use.parameter for use in trained.graph.uses)
     for name in names:
         if uses[name] > 1 or lora.layer_of(name) == name:

@@ -27,7 +27,7 @@ def predictions(graph: Graph) -> list[int]:
 
 
 def softmax_operand(graph: Graph, index: int) -> int | None:
-    """Of a `softmax`, or of a sum of exponentials, without the shifts that change no softmax."""
+    """The node that a `softmax` or a sum of exponentials takes, from before any harmless shift."""
     nodes, types = graph.nodes, graph.types
     node, sums = nodes[index], types[index].size
     if node.op == "softmax":

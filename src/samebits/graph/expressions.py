@@ -18,7 +18,10 @@ def before_layout(nodes: Sequence[Node], index: int) -> int:
 
 
 def expression(graph: Graph, index: int, depth: int = 4) -> str:
-    """Such as `(head(...inputs)[:, :5] / 4)`. A layer is shown with the fields that lead to it."""
+    """A node as a formula for messages, such as `(head(...inputs)[:, :5] / 4)`.
+
+    A layer is shown with the fields that lead to it.
+    """
     node = graph.nodes[index]
     if node.op in ("input", "parameter"):
         return node.name

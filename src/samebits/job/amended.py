@@ -75,7 +75,7 @@ def needs_change(job: Job, amendments: Sequence[Amended]) -> bool:
 
 @in_mid_run()
 def change_for(job: Job, log: RunLog, amendments: tuple[Amended, ...]) -> Change:
-    """From `job`, which has the run's first spec, to the job after these `amendments`."""
+    """The change from `job`, which has the run's first spec, to the job after `amendments`."""
     host = job if isinstance(job, HostJob) else HostJob(job)
     era, training, held_out = era_after(log, amendments), job.data, job.held_out
     if era.spec.data != host.brought.training:

@@ -89,7 +89,10 @@ def results_of(
     batch: Mapping[str, Array],
     with_output: bool,
 ) -> Results:
-    """Of a float32 graph whose leaves have one row. `rows_of` gives each parameter's values."""
+    """The loss, metrics and gradient sketches of a float32 graph whose leaves have one row.
+
+    `rows_of` gives each parameter's values.
+    """
     count = len(next(iter(batch.values())))
     rows = [{name: batch[name][at : at + 1] for name in batch} for at in range(count)]
     names = {at: f"{CHOICES}{at}" for at in _tops(graph, [graph.loss])}

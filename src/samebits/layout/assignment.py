@@ -123,7 +123,10 @@ class BatchAssignment:
 
 
 def _passes(node: Span, most: int) -> list[Span]:
-    """From left to right, but of two unequal siblings the larger goes last, to hide more."""
+    """Cuts a subtree into passes of at most `most` leaves, from left to right.
+
+    Of two unequal siblings the larger goes last, to hide more of the traffic.
+    """
     if node.size <= most:
         return [node]
     left, right = node.halves()
@@ -133,7 +136,7 @@ def _passes(node: Span, most: int) -> list[Span]:
 
 
 def _micro_batches(node: Span, spans: list[Span], depth: int, streams: bool) -> list[MicroBatch]:
-    """Above `depth` levels that are taken. Two siblings add alike in either order."""
+    """A subtree's passes, above `depth` levels of the stack. Siblings add in either order."""
     passes = []
     for span, merges in zip(spans, tree.merges(node, sorted(spans)), strict=True):
         last = span == spans[-1]

@@ -38,7 +38,7 @@ def fastest(current: BatchAssignment, traffic: Traffic, speeds: Speeds) -> Batch
 
 
 class LoadBalancer:
-    """For batches of one size. It begins with the even assignment."""
+    """Moves rows to faster hosts, for batches of one size. It begins with the even assignment."""
 
     def __init__(self, layout: Layout, leaves: int, traffic: Traffic) -> None:
         self.assignment = BatchAssignment.even(layout, leaves)

@@ -143,7 +143,7 @@ class _Shares:
 
 
 def needed_slots(replicas: Sequence[int]) -> int:
-    """For a replica of the first of these stages, if each replica of them all is to have a leaf."""
+    """The slots that a first stage's replica needs for every replica to have a leaf."""
     return math.ceil(sum(replicas) / replicas[0])
 
 

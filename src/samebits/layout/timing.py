@@ -24,15 +24,17 @@ class Traffic(NamedTuple):
     forward: float  # the fraction of a pass's time
 
     def waits(self, first: float, last: float, gradients: int, byte: float) -> float:
-        """For the link, of a replica whose first and last passes take these seconds. Weights hide
-        behind the first forward pass, and each gradient behind its last backward pass."""
+        """The seconds that a replica waits for the link, given its `first` and `last` passes'.
+
+        Weights hide behind the first forward pass, and each gradient behind its last backward pass.
+        """
         start = max(self.first_weights * byte, self.weights * byte - first * self.forward)
         sending = gradients * self.gradient * byte
         return start + max(self.last_bucket * byte, sending - last * (1 - self.forward))
 
 
 def step_seconds(assignment: BatchAssignment, traffic: Traffic, speeds: Speeds) -> float:
-    """From the update's end until every gradient is with its owner.
+    """The time from the update's end until every gradient is with its owner.
 
     The paces include the cores' work on one gradient, but not on more.
     """

@@ -74,8 +74,8 @@ def _teachers(graph: Graph) -> set[str]:
             students |= network
         else:
             frozen.append(network)
-    apart = [network for network in frozen if students and students.isdisjoint(network)]
-    return set[str]().union(*apart)
+    teachers = [network for network in frozen if students and students.isdisjoint(network)]
+    return set[str]().union(*teachers)
 
 
 def unclear_teacher(plain: Graph, adapted_graph: Graph) -> str | None:

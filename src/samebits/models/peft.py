@@ -175,5 +175,5 @@ def _block(down: Floats, up: Floats, rank: int) -> tuple[Floats, Floats]:
     """An export joins the adapters of a fused layer's parts. This takes one of them out again."""
     first = int(up.any(0).argmax()) // rank * rank
     own = slice(first, first + rank)
-    apart = len(down) > rank and np.count_nonzero(up[:, own]) == np.count_nonzero(up)
-    return (down[own], up[:, own]) if apart else (down, up)
+    is_separable = len(down) > rank and np.count_nonzero(up[:, own]) == np.count_nonzero(up)
+    return (down[own], up[:, own]) if is_separable else (down, up)

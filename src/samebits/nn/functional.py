@@ -67,7 +67,7 @@ def stack(tensors: Sequence[Operand], dim: int = 0) -> Tensor:
 
 
 def _chosen(x: Tensor, y: Operand, takes_y: Tensor) -> Tensor:
-    """Equal numbers share the gradient, and a NaN on either side is the result."""
+    """`y` where `takes_y`, and else `x`. Ties share the gradient, and any NaN is the result."""
     other = as_tensor(y)
     if "float32" not in (x.dtype, other.dtype):
         return where(takes_y, y, x)
@@ -163,14 +163,14 @@ def _norm(kind: str, x: Tensor, weight: Tensor | None, bias: Tensor | None, eps:
 
 
 def rms_norm(x: Tensor, weight: Tensor | None = None, eps: float = 1e-5) -> Tensor:
-    """Over the last axis."""
+    """RMSNorm over the last axis."""
     return _norm("rms", x, weight, None, eps)
 
 
 def layer_norm(
     x: Tensor, weight: Tensor | None = None, bias: Tensor | None = None, eps: float = 1e-5
 ) -> Tensor:
-    """Over the last axis."""
+    """LayerNorm over the last axis."""
     return _norm("layer", x, weight, bias, eps)
 
 

@@ -46,7 +46,7 @@ def metric_of_terms(name: str, terms: Sequence[Loss | Operand]) -> None:
 
 
 def _own_name(on: tape.Tape) -> str:
-    """For a total that only another metric reads."""
+    """A new name for a total that only another metric reads."""
     return f"{_PART}{len(on.metrics)}"
 
 

@@ -34,7 +34,7 @@ def std(
     *,
     correction: int | None = None,
 ) -> "Tensor":
-    """Where all elements are equal it is 0, and so is its gradient."""
+    """The standard deviation. Where all elements are equal it is 0, and so is its gradient."""
     variance = var(x, dim, unbiased, keepdim, correction=correction)
     fixed = x.float().detach()  # A rounded mean leaves equal elements a tiny variance.
     spread = fixed.amax(dim, keepdim) + (-fixed).amax(dim, keepdim)

@@ -54,7 +54,7 @@ class _Product:
 
 
 def flops(shape: Sequence[int]) -> int:
-    """With only half of each symmetric product."""
+    """The operations that orthogonalize a matrix, with only half of each symmetric product."""
     short, long = sorted(shape)
     return muon.ITERATIONS * short * short * (3 * long + short)
 
@@ -65,7 +65,7 @@ def scratch_elements(shape: Sequence[int]) -> int:
 
 
 def _scratch_sizes(shape: Sequence[int]) -> list[int]:
-    """Of the panels, each row's float32 squares, a second X, its Gram matrix and the polynomial."""
+    """Sizes of the panels, the rows' squares, a second X, its Gram matrix and the polynomial."""
     short, long = sorted(shape)
     packed = max(panels.most_floats(short, long), panels.most_floats(long, short))
     return [2 * packed, 2 * shape[0], short * long, short * short, short * short]

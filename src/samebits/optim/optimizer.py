@@ -67,7 +67,7 @@ def has_quanta(spec: Spec, info: ParameterInfo) -> bool:
 
 
 def state_shapes(spec: Spec, info: ParameterInfo, rows: int) -> list[Shape]:
-    """Of the state of some rows: the `slots`, and then each row's quanta for the coming steps."""
+    """The shapes of some rows' state: the `slots`, and then each row's quanta for coming steps."""
     shapes = [(rows, *info.shape[1:])] * slots(spec, info)
     return [*shapes, (rows, 1 + spec.train.delay)] if has_quanta(spec, info) else shapes
 

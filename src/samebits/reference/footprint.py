@@ -82,7 +82,10 @@ def use_shapes(graph: Graph) -> dict[int, Shape]:
 
 
 def gradient_bytes(graph: Graph, leaves: int) -> int:
-    """For a step's gradient in passes of so many `leaves`. The tree keeps a half at each level."""
+    """The memory of a step's gradient, in passes of so many `leaves`.
+
+    The tree keeps one half's sum at each level.
+    """
     levels = 0 if graph.integer_sums else ((graph.leaves - 1) // leaves).bit_length()
     total = _bytes(info.shape for info in graph.parameters if info.trainable)
     return total + levels * _bytes(use_shapes(graph).values())

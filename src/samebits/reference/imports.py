@@ -198,7 +198,7 @@ def _as_stored(model: Imported, info: ParameterInfo, source: Array) -> Array:
 def _in_samebits(
     graph: Graph, model: Imported, weights: Mapping[str, ArrayLike], batch: Mapping[str, Array]
 ) -> Results:
-    """Without dropout, one pass gives the results of both modes."""
+    """The import's results. It has no dropout here, so one pass stands for both modes."""
 
     def rows_of(info: ParameterInfo) -> Array:
         return _as_stored(model, info, np.asarray(weights[model.places[info.name].tensor]))

@@ -29,7 +29,7 @@ def first_quanta(spec: Spec, run_leaf: Callable[[int, Take], object]) -> dict[st
 
 
 class IntegerSums:
-    """Of a batch of so many `leaves`. `sizes` has the quantum of each row of each parameter."""
+    """The integer sums of a batch of so many `leaves`. `sizes` has each parameter row's quantum."""
 
     def __init__(
         self, spec: Spec, sizes: Mapping[str, Floats], leaves: int, zeros: Zeros = in_memory

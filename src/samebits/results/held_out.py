@@ -50,12 +50,12 @@ def whole_leaves(dataset: Dataset, rows: Span, leaf_rows: int) -> tuple[Mapping[
 
 
 def totals(scored: Iterable[tuple[Array, Array]], rows: Span) -> list[Total]:
-    """Of a scorer's results for `whole_leaves`, in which the copies are not counted."""
+    """The totals of a scorer's results for `whole_leaves`, without the copied rows."""
     return [metrics.of_rows(sums[: rows.size], counts[: rows.size]) for sums, counts in scored]
 
 
 def names(graph: Graph) -> list[str]:
-    """Of the totals from a scorer with metrics."""
+    """The names of the totals from a scorer with metrics."""
     return ["loss", *(each.name for each in graph.metrics)]
 
 

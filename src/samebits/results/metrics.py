@@ -55,7 +55,7 @@ def add_by_name(parts: Iterable[tuple[str, Total]]) -> Sums:
 
 
 def of_pass(reported: Iterable[tuple[str, Array]]) -> list[tuple[str, Total]]:
-    """From the values of a graph's metric nodes, which have each row's sum and count."""
+    """A pass's totals, from its metric nodes' values, which have each row's sum and count."""
     return [(f"train/{name}", of_rows(*rows.reshape(-1, 2).T)) for name, rows in reported]
 
 

@@ -12,7 +12,7 @@ Worst = tuple[tuple[int, float | None], ...]
 
 
 def of_pass(first_row: int, sums: Array, counts: Array) -> Worst:
-    """From each row's summed loss and its number of targets."""
+    """A pass's worst rows, from each row's summed loss and its number of targets."""
     rows = enumerate(zip(sums.tolist(), counts.tolist(), strict=True), first_row)
     return merge(((place, _mean(total, count)),) for place, (total, count) in rows if count)
 

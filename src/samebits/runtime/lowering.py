@@ -74,7 +74,7 @@ class Lowering:
         self._seeds: dict[int, View] = {}  # each penalty's gradient
 
     def forward_through(self, segment: Segment) -> None:
-        """From the values that the stage before sent, to those that the next one needs."""
+        """Lowers a stage's forward pass, from the values that it gets to those that it sends."""
         self._values.update(self._receive(segment.start.values))
         self.forward(segment.nodes)
         if segment.end.values:
@@ -161,7 +161,7 @@ class Lowering:
         return widened
 
     def backward_through(self, segment: Segment) -> None:
-        """From the gradients that the next stage sent, to those that the stage before needs.
+        """Lowers a stage's backward pass, from the gradients that it gets to those it sends.
 
         A block is recomputed just before its first backward call.
         """

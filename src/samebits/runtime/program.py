@@ -255,7 +255,7 @@ def activation_bytes(
     segment: Segment | None = None,
     slots: int = 1,
 ) -> PassBytes:
-    """For so many open passes. The scratch and a slot are remembered apart."""
+    """The activations' memory for `slots` open passes. The graph remembers the sizes."""
     start, end = (segment.start.node, segment.end.node) if segment else (0, len(graph.nodes))
     key = rows, tp, int(shares), round(recompute * 1e6), start, end, int(slots > 1)
     of_scratch, of_slot = SizeKey(*key, is_slot=0), SizeKey(*key, is_slot=1)

@@ -57,7 +57,7 @@ class Timeline:
         return self._measure(name, details) if self.on else _NOTHING
 
     def tally(self, name: str) -> AbstractContextManager[None]:
-        """For what happens too often to draw: only its total is kept."""
+        """Times something that happens too often to draw, and keeps only its total."""
         return self._measure(name, None) if self.on else _NOTHING
 
     def since(self, name: str, began: float) -> None:
@@ -98,7 +98,7 @@ class Timeline:
             self._nested = outer + ended - began
 
     def _count_help(self) -> None:
-        """Work for other ranks is done inside waits, but isn't waiting."""
+        """Counts work for other ranks as "helping". It is done inside waits, but isn't waiting."""
         seconds, self._helped = wait.helped() - self._helped, wait.helped()
         if seconds and self._depth:
             self._nested += seconds

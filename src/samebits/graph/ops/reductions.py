@@ -50,7 +50,7 @@ class Max(WithoutProducts):
 
 
 class Softmax(WithoutProducts):
-    """Over the last axis."""
+    """Softmax over the last axis."""
 
     def place(self, node: Node, types: Sequence[Type]) -> Sequence[int | None]:
         return [_split_unless(kind, len(kind.shape) - 1) for kind in types]

@@ -134,7 +134,7 @@ def _as_loaded(files: dict[str, bytes], model_type: str) -> PublishedTokenizer:
 
 
 def _end_key(tokenizer: PublishedTokenizer) -> Table:
-    """Naming a token makes it a special one, so only one that is special already can be named."""
+    """The `eos_token` key, if that token is special already. Naming it would make it so."""
     token = tokenizer.backend.get_added_tokens_decoder().get(tokenizer.end)
     return {} if token is None else {"eos_token": token.content}
 

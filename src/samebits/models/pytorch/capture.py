@@ -343,7 +343,7 @@ class Capture:
         return loss, dict(zip(names, metrics, strict=True))
 
     def in_linear_time(self) -> contextlib.AbstractContextManager[None]:
-        """While the module runs on real rows."""
+        """A context in which the module's delta rule takes time linear in the row's length."""
         return delta_rule_in_pieces(self._wrapped.module)
 
     def has_steps_of(self, program: Any) -> bool:

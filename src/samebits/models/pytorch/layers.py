@@ -226,13 +226,13 @@ def _pool(s: Scope, c: Call) -> Value:
     x, (height, width) = _image(s, c), (1, *c.shape[2:])[-2:]
     if c.op.startswith("adaptive"):
         tall, wide = x.shape[2] // height, x.shape[3] // width
-        apart = x.shape[2:] == (tall * height, wide * width)
+        side_by_side = x.shape[2:] == (tall * height, wide * width)
     else:
         tall, wide = _pairs(c, "kernel_size", 1)
-        apart = not c["stride"] or _pairs(c, "stride", 1) == (tall, wide)
-        apart &= _pairs(c, "padding", 0) == (0, 0) and _pairs(c, "dilation", 1) == (1, 1)
-        apart &= not c["ceil_mode"] and not c["divisor_override"]
-    require(apart, "Only windows that lie side by side, without padding, are supported.")
+        side_by_side = not c["stride"] or _pairs(c, "stride", 1) == (tall, wide)
+        side_by_side &= _pairs(c, "padding", 0) == (0, 0) and _pairs(c, "dilation", 1) == (1, 1)
+        side_by_side &= not c["ceil_mode"] and not c["divisor_override"]
+    require(side_by_side, "Only windows that lie side by side, without padding, are supported.")
     x = x[:, :, : height * tall, : width * wide].reshape(*x.shape[:2], height, tall, width, wide)
     x = x.transpose(3, 4).flatten(4)
     y = nn.topk(x, 1)[0] if "max" in c.op else x.mean(-1)

@@ -102,7 +102,7 @@ def recurrences_as_one_operation(module: Any) -> AbstractContextManager[None]:
 
 
 def delta_rule_in_pieces(module: Any) -> AbstractContextManager[None]:
-    """For real rows. In one call, the time of transformers' backward grows as the row's square."""
+    """Runs transformers' delta rule in pieces, since one call's backward takes quadratic time."""
     return _replacing(module, {_DELTA_RULES[0]: _piece_by_piece})
 
 

@@ -15,7 +15,7 @@ _OF_THE_DATA = ("depends on the data", "a tensor's value")  # in refusals
 
 @contextmanager
 def naming_the_layer(module: Any) -> Iterator[None]:
-    """For experts, and for a layer of transformers. A user's own line is named already."""
+    """Adds to a refusal the experts, or the layer of transformers, that caused it."""
     try:
         yield
     except Refused as error:
@@ -28,7 +28,7 @@ def naming_the_layer(module: Any) -> Iterator[None]:
 
 
 def _other_experts(parts: dict[str, Any], layer: str, error: Refused) -> str | None:
-    """If the `layer` that failed holds such experts, or is beside them, as their router is."""
+    """A message if the `layer` that failed holds experts with their own code, or is beside them."""
     parent = layer.rpartition(".")[0]
     near = [parts[x] for x in parts if x.startswith(layer) or x.rpartition(".")[0] == parent]
     kinds = (type(part).__name__ for part in near if not has_shared_interface(part))

@@ -100,7 +100,7 @@ def _product_of(b: Builder, logits: View) -> Call | None:
 def _known_gradient(
     b: Builder, graph: Graph, site: Site, values: Mapping[int, View]
 ) -> View | None:
-    """If a node is the loss, but for the mask, its gradient needn't wait for backward."""
+    """A node's gradient, if it is known before backward since the node is the unmasked loss."""
     index, kind = site.number, site.type
     if index == graph.loss:
         return b.packed(b.filled(b.shape(kind), 1.0))

@@ -7,7 +7,7 @@ from samebits.calls.builder import Call
 
 
 def weight_gradients(calls: Sequence[Call]) -> list[Call]:
-    """With each one deferred until just before the next call that must wait for other ranks.
+    """Defers each weight gradient until just before the next call that waits for other ranks.
 
     What packs an operand for one waits with it, so that the panels take no memory meanwhile.
     """

@@ -11,7 +11,7 @@ from samebits.tensor_parallel.collectives import exchange_sums
 
 
 def additions_and_copies(calls: Sequence[Call]) -> list[Call]:
-    """Without the additions that an earlier call can do, and copies of what is not read again."""
+    """Drops the additions that an earlier call can do, and copies of what is not read again."""
     uses, kept = accesses(calls), []
     for index, call in enumerate(calls):
         source = None

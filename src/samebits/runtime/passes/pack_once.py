@@ -36,7 +36,7 @@ class _Operand:
 
 
 def operands(b: Builder, calls: Sequence[Call], boundary: Function | None = None) -> list[Call]:
-    """With a call of `kernels.pack` before the first reader of each operand for which that pays.
+    """Adds a call of `kernels.pack` before the first reader of each operand for which that pays.
 
     No panels are kept past a call of `boundary`.
     """
