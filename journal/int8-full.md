@@ -81,5 +81,6 @@ The large model saw only 5M and 12M tokens, with one seed. A first try at the la
 
 - **The first level of recomputation keeps more than none does** in a Llama: 864 MiB against 736 for a 9B layer and 8,192 tokens, since it keeps the residual in float32 to repeat its sum.
   The higher levels keep what they do in `int8`. A repeated norm could read the rounded copy instead.
+  The planner's search took memory to fall with the level, so from a high guess it stopped above the first level although no recomputation fitted. It now tries none as well.
 - A dropped prompt's logits come in blocks of 128, and such a pass keeps a second copy of the logits' gradient. So does an output layer with a bias, or with an adapter.
 - Values cross between stages in float32.

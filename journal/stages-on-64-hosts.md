@@ -38,3 +38,12 @@ We started 64 hosts for it, and they were Zen 4. The 14 that first finished thei
 
 The cheapest way to answer question 3 is two calm steps, a `rewind` to step 1, and step 2 again while one host joins and another is lost. That needs `cluster.watchdog` raised.
 In `int8-full` the planner picks 11 stages, for which `plan` says 417 s, although it says 393 s for `layout.stages = 8`.
+
+## Why the planner picked 11 stages
+
+I expected its rough estimate to be at fault. But a simulated step, which is also `plan`'s prediction, already had the last word. It got only the four divisions with the best
+rough times, and eight stages were fifth and sixth, 2 to 3% behind. It also assumed a link of 24 Gbit/s, whatever `layout.link_gbit` said, which flatters long chains.
+
+It now gets every fitted division within 6%, and the job's link. With 30.5 GiB a host, the first change alone gives 8 stages and 393 s, and the second alone 7 stages and 394 s.
+In 11 other cases (both row lengths, `int8` and `int8-full`, 48 and 64 hosts), `plan`'s step stayed the same in ten, and went from 166 to 167 s in one.
+All twelve choices took 57 s of a busy core, against 53. The choice still assumes a usual core, since a layout may not depend on a measured rate.

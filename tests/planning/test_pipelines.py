@@ -11,6 +11,8 @@ from samebits.planning.choose import choose_layout
 from samebits.planning.costs import CostModel
 from samebits.planning.overhead import HEADROOM
 from samebits.planning.plan import plan
+from samebits.planning.ranking import simulated_seconds
+from samebits.planning.slots import fitted, slot_limits
 from tests.planning.test_choose import ANYTHING, GIB, hosts_of
 from tests.training.harness import job_of, llama
 
@@ -21,11 +23,11 @@ def small():
 
 
 @cache
-def nine_billion(gradients="integer"):
+def nine_billion(gradients="integer", seq=2048, batch=192, precision="int8"):
     shape = {"dim": 4096, "layers": 36, "heads": 32, "kv_heads": 8, "head_dim": 128, "ffn": 14336}
-    model = llama(seq=2048, rows=2, vocab=128256, tied=False, dropout=0.0, **shape)
+    model = llama(seq=seq, rows=2, vocab=128256, tied=False, dropout=0.0, **shape)
     delay = int(gradients == "integer")
-    train = {"batch": 192, "precision": "int8", "gradients": gradients, "delay": delay}
+    train = {"batch": batch, "precision": precision, "gradients": gradients, "delay": delay}
     return job_of(*model, Optimizer("muon"), **train)
 
 
@@ -98,3 +100,30 @@ def test_hosts_that_cannot_hold_a_replica_for_each_tp_group_get_threads_instead(
     hosts = [HostShape(64, 64, 31 * GIB)] * 24
     layout = choose_layout(nine_billion().spec, hosts, LayoutWishes(tp=8, stages=12))
     assert (set(layout.ranks), set(layout.threads)) == ({8}, {8})
+
+
+def test_the_chosen_stages_are_as_fast_by_plan_as_those_that_a_user_would_ask_for():
+    spec = nine_billion(seq=8192, batch=128, precision="int8-full").spec
+    hosts = [HostShape(8, 8, int(30.5 * GIB))] * 64
+
+    def seconds(stages):
+        layout = choose_layout(spec, hosts, LayoutWishes(stages=stages, link_gbit=2.4))
+        return simulated_seconds(CostModel(spec, layout), 2.4)
+
+    assert seconds(None) <= seconds(8)
+
+
+def test_a_stage_does_not_recompute_at_a_level_that_keeps_more_than_none():
+    model = llama(seq=256, layers=8, dim=256, heads=2, kv_heads=2, head_dim=128, ffn=896, dropout=0)
+    spec = job_of(*model, gradients="integer", precision="int8-full").spec
+    costs = CostModel(spec, choose_layout(spec, hosts_of(1, 1), LayoutWishes(stages=2)))
+    first, last = costs.stages
+    needed, _ = slot_limits(spec, [1, 1])
+    none, cheap_values, products = (
+        costs.with_slots([first._replace(slots=needed, recompute=level), last])
+        for level in (0.0, 0.25, 0.5)
+    )
+    usable = none.memory(0).total + 100
+    assert products.memory(0).total < usable < cheap_values.memory(0).total
+    chosen = fitted(spec, products.layout, [usable, 99 * GIB], None, products.layout.stages)
+    assert chosen.layout.stages[0].recompute == 0

@@ -230,6 +230,13 @@ def test_the_command_takes_the_rate_of_the_precision():
     assert "Projected from 75 GFLOP/s a core" in shown
 
 
+@pytest.mark.parametrize(("rates", "assumes"), [("60", True), ("60,30", False)])
+def test_the_command_says_when_it_assumes_equal_hosts(rates, assumes):
+    options = "--hosts", 2, "--cores", 1, "--memory", 9, "--core-gflops", rates
+    shown = jobs.samebits("plan", TARGET.with_name("small.toml"), *options).stdout
+    assert ("taken to be equally fast" in shown) == assumes
+
+
 def test_saved_sums_cost_bytes_and_make_a_preemption_cheaper():
     def planned(sums):
         overrides = ["train.gradients=integer", "train.precision=int8", f"checkpoint.sums={sums}"]

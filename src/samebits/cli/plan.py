@@ -88,6 +88,8 @@ def _lines(found: Plan) -> Iterator[tuple[str, str]]:
     core = f"{min(each):g} to {max(each):g}" if isinstance(each, tuple) else f"{each:g}"
     given = f"{core} GFLOP/s a core{link}, {rates.store_gbytes:g} GB/s of storage"
     yield f"\nProjected from {given}", ""
+    if hosts > 1 and not isinstance(each, tuple):
+        yield "hosts", "taken to be equally fast; if they aren't, list each one's --core-gflops"
     yield "step", _speed(found.now)
     if muon := found.now.muon_seconds:
         yield "of which Muon", f"{muon:.3g} s, {muon / found.now.step_seconds:.1%}"

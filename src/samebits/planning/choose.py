@@ -130,7 +130,7 @@ def _is_as_fast(
 
     def seconds(each: Layout) -> float:
         if each.stages:
-            return simulated_seconds(CostModel(spec, each))
+            return simulated_seconds(CostModel(spec, each), link_gbit)
         busiest = max(evenly(each, spec.graph.leaves), key=leaves_in)
         return rough_seconds(spec, each, hosts, busiest, link_gbit)
 

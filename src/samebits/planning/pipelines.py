@@ -103,9 +103,9 @@ class PipelineSearch:
         if self._least_seconds() == math.inf:  # The most stages take the least memory.
             self._try(self._divisions(self._offered, self._counts[-1:]))
         limit = self._least_seconds() * ESTIMATES_ERROR
-        close = [x for x in self._ranked()[:MOST_FITTED] if not x.lacking and x.seconds <= limit]
+        close = [x.costs for x in self._ranked() if not x.lacking and x.seconds <= limit]
         if len(close) > 1 and len({host.zone for host in self._hosts}) == 1:
-            return min((each.costs for each in close), key=simulated_seconds)
+            return min(close, key=lambda costs: simulated_seconds(costs, self._wishes.link_gbit))
         return self._ranked()[0].costs
 
     def _ranked(self) -> list[_Fitted]:

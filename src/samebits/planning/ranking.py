@@ -67,15 +67,19 @@ def rough_seconds(
     seconds *= slowdown(layout, min(cores))
     # Transfers hide behind one pass only: the last backward, and the next step's first forward.
     # They are capped, or on a link that is the limit every layout would tie.
-    link = LINK_BYTES if link_gbit is None else link_gbit * 1e9 / 8
-    transfer = least_traffic(spec, len(cores)) / link
+    transfer = least_traffic(spec, len(cores)) / _link_bytes(link_gbit)
     return seconds + max(0, min(transfer, seconds) - seconds / passes)
 
 
-def simulated_seconds(costs: CostModel) -> float:
-    """What `plan` expects at usual rates. `rough_seconds` doesn't cover layouts with stages."""
+def simulated_seconds(costs: CostModel, link_gbit: float | None) -> float:
+    """The step that `plan` expects of usual cores. `rough_seconds` doesn't cover stages."""
     graph, layout = costs.spec.graph, costs.layout
     leaf = leaf_seconds(graph, layout, usual_core_flops(graph))
     paces = tuple(leaf * slowdown(layout, threads) for threads in layout.threads)
-    speeds, cores = Speeds(paces, 1 / LINK_BYTES), max(layout.ranks) * max(layout.threads)
+    speeds = Speeds(paces, 1 / _link_bytes(link_gbit))
+    cores = max(layout.ranks) * max(layout.threads)
     return expected_step(costs, speeds, JITTER, cores, graph.leaves).total
+
+
+def _link_bytes(link_gbit: float | None) -> float:
+    return LINK_BYTES if link_gbit is None else link_gbit * 1e9 / 8

@@ -72,13 +72,19 @@ class _Fitting:
         rung = self._rungs * bool(recompute)
         if recompute is None:
             guess = round((was or stage).recompute * self._rungs)
-            rung = _lowest(lambda x: self._fits(x, needed), guess, self._rungs)
+            rung = self._lowest_rung(needed, guess)
             if (possible := self._most_slots(rung, needed)) < needed:
-                rung = _lowest(lambda x: self._fits(x, possible), guess, self._rungs)
+                rung = self._lowest_rung(possible, guess)
         slots = self._most_slots(rung, most)
         if was and max(needed, KEPT_SLOTS * slots) <= was.slots < slots:
             slots = was.slots
         return self._with(rung, slots)
+
+    def _lowest_rung(self, slots: int, guess: int) -> int:
+        rung = _lowest(lambda x: self._fits(x, slots), guess, self._rungs)
+        # In int8-full the first level keeps more than none does, which stops a search from above.
+        may_have_stopped = rung / self._rungs <= Level.PRODUCTS / Level.ATTENTION
+        return 0 if may_have_stopped and self._fits(0, slots) else rung
 
     def _most_slots(self, rung: int, limit: int) -> int:
         return next((count for count in range(limit, 1, -1) if self._fits(rung, count)), 1)
