@@ -19,7 +19,7 @@ WRITES_APART = 10  # the least time between interim saves, in times that one tak
 
 
 def chain_of(state: RunState, checkpoint: Checkpoint) -> tuple[Checkpoint, ...]:
-    """Its base, and each increment up to itself. It is empty if the log doesn't keep them all."""
+    """A checkpoint's base, and each increment up to it. Empty unless the log keeps them all."""
     chain = [checkpoint, *_parts(_index(state.with_files), checkpoint)][::-1]
     return () if chain[0].is_increment else tuple(chain)
 

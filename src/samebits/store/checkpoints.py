@@ -64,7 +64,7 @@ class Manifest(Struct, frozen=True, omit_defaults=True):
         return sum(each.count for shard in self.shards for each in shard.block_ranges)
 
     def shards_with(self, ids: Iterable[int]) -> list[Shard]:
-        """Those that hold any of these blocks. It costs a look at each range, not at each block."""
+        """The shards that hold any of these blocks, found by their ranges of blocks."""
         wanted = sorted(ids)
 
         def has_one(each: BlockRange) -> bool:
@@ -95,7 +95,7 @@ def decode_manifest(store: Store, checkpoint: Checkpoint, data: bytes | None) ->
 
 
 def manifests_of(store: Store, manifest: Manifest) -> list[Manifest]:
-    """Those of all the parts that a checkpoint consists of: its base's first, and its own last."""
+    """The manifests of all of a checkpoint's parts: its base's first, and its own last."""
     return [*store.each(lambda part: read_manifest(store, part), manifest.chain), manifest]
 
 

@@ -115,7 +115,10 @@ def write_manifest(
 
 
 def _missing(store: Store, manifest: Manifest) -> list[str]:
-    """A store may have lost power since it took a shard, or its writer may see another store."""
+    """The manifest's files that the store lacks.
+
+    A store may have lost power since it took a shard, or its writer may see another store.
+    """
     names = file_names(manifest)
     folders = {manifest.folder, *map(os.path.dirname, names)}
     listed = {f"{folder}/{name}" for folder in sorted(folders) for name in store.files(folder)}
@@ -186,7 +189,10 @@ def _delete(store: Store, folder: Folder) -> None:
 
 
 def _is_in_the_log(store: Store, state: RunState) -> bool:
-    """A folder that was restored since has another log, which may keep what `state` has retired."""
+    """Whether the store's log has the entry that led to `state`.
+
+    A folder that was restored since has another log, which may keep what `state` has retired.
+    """
     index = state.entries - 1
     if (data := store.read(entry_name(index))) is None:
         return False

@@ -100,7 +100,10 @@ def _mend_dotted_names(tables: Table) -> None:
 
 @read_twice
 def read_by_hash(store: Store, folder: str, hash: str, later: bool = False) -> bytes:
-    """A file that came `later` than the run's start may be missing from a backup."""
+    """Reads the file in `folder` that has this hash, and checks it.
+
+    A file that came `later` than the run's start may be missing from a backup.
+    """
     name = f"{folder}/{hash}.json"
     try:
         data = store.read(name)

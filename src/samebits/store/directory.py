@@ -117,7 +117,7 @@ class Directory:
             yield pinned
 
     def _require_target(self, name: str) -> None:
-        """A folder such as `checkpoints` may be a link to another disk, which may be away."""
+        """Raises OSError if `name` lies on a linked or mounted disk that is away."""
         top = self._root / name.partition("/")[0]
         if top.is_symlink() and not top.exists():
             raise OSError(f"{top} is a link to {os.readlink(top)}, which is not there")
@@ -224,7 +224,7 @@ def _is_mounted(path: str) -> bool:
 
 
 def expected_mount(run: Path) -> str | None:
-    """That of its `checkpoints/`. If only an empty folder is there, the one that it last had."""
+    """The mount point of a run's `checkpoints/`, or its last one if that folder is empty."""
     folder = run / "checkpoints"
     if mount := mount_at(folder):
         return mount

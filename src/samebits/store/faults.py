@@ -183,11 +183,11 @@ class Checks(Struct, frozen=True, omit_defaults=True):
         return marks | self.earlier
 
     def marks_before(self, last: int) -> dict[str, int]:
-        """Those of the machines that answer for any of the steps up to `last`."""
+        """The marks of the machines that answer for any of the steps up to `last`."""
         return {name: mark for name, mark in self.marks().items() if mark < last}
 
     def awaiting_sweep(self, after: int, last: int) -> tuple[Span, ...]:
-        """Those of the `unchecked` steps that a known machine still answers for."""
+        """The `unchecked` steps that a known machine still answers for."""
         known = tuple(gap for gap in self.gaps if gap.machine)
         return replace(self, gaps=known).unchecked(after, last)
 
@@ -203,7 +203,7 @@ class Checks(Struct, frozen=True, omit_defaults=True):
         return replace(self, gaps=joined((*self.gaps, Gap(1, self.cleared))))
 
     def after_thinning(self, hostnames: Collection[str], last: int) -> "Checks":
-        """These machines have lost cores that did their work, which no later sweep checks."""
+        """The checks after these machines lose cores, whose work no later sweep can check."""
         if not hostnames:
             return self
         away = self.machines.keys() - self.since if self.since else set()  # They have their gaps.
@@ -249,7 +249,7 @@ class Checks(Struct, frozen=True, omit_defaults=True):
         return {kind: steps for kind, steps in self.turns_at(step).items() if kind not in behind}
 
     def swept(self, hostnames: Collection[str], mark: int) -> set[str]:
-        """Those of a generation's machines that took part in all the sweeps since step `mark`."""
+        """The machines of a generation that took part in all the sweeps since step `mark`."""
         return {name for name in hostnames if self.since.get(name, 0) <= mark}
 
     def after_step(self, step: int) -> "Checks":
@@ -342,7 +342,7 @@ def spans_in_words(spans: Sequence[Span]) -> str:
 
 
 def joined(gaps: Iterable[Gap]) -> tuple[Gap, ...]:
-    """Without the empty ones, and with those of one machine joined where they touch."""
+    """The gaps that aren't empty, with those of one machine joined where they touch."""
     by_machine: dict[str, list[Gap]] = {}
     for gap in sorted(gap for gap in gaps if gap.first <= gap.last):
         row = by_machine.setdefault(gap.machine, [])

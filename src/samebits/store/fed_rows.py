@@ -86,14 +86,17 @@ class LoggedRows(NamedTuple):
 
     @staticmethod
     def for_generation(store: Store, generation: int, step: int) -> "LoggedRows":
-        """Those that a generation needs, which goes on from the state after `step`."""
+        """The logged rows that a generation needs to go on from the state after `step`."""
         log = RunLog(store)
         if log.state.generation < generation:  # It may lack steps that are committed.
             raise Unavailable(f"This host doesn't see the newest log entries in {store.url} yet.")
         return LoggedRows.of(log.steps_after(max(step - 1, 0)).values(), log.state)
 
     def hash_of(self, store: Store, step: int) -> str | None:
-        """None if the step has no rows yet. A lost record's is in the file of the next step."""
+        """The hash of a step's rows, or None if it has none yet.
+
+        If the step's record is lost, the next step's file has that hash.
+        """
         if step > self.last:  # The state may have the hash of a step that was voided.
             return None
         if step in self.hashes:

@@ -110,7 +110,7 @@ def holds_its_blocks(store: Store, manifest: Manifest) -> bool:
 
 
 def committed_checkpoints(store: Store, folders: Iterable[Folder]) -> list[Stored]:
-    """Those that some log committed in these folders, the last to be saved first."""
+    """The checkpoints that some log committed in these folders, the last to be saved first."""
     found = []
     for folder in sorted(folders, key=_order_of_commits, reverse=True):
         with suppress(Damaged):

@@ -49,7 +49,7 @@ def evidence_in(entry: Entry) -> Retired | None:
 
 
 def intent_name(head: str) -> str:
-    """Only one intent can follow the entry whose hash is `head`."""
+    """The name of the one intent that can follow the entry whose hash is `head`."""
     return f"{INTENT_PREFIX}{head}.json"
 
 

@@ -101,7 +101,10 @@ def _name(number: int) -> str:
 
 
 def require_no_other_release(store: Store, protocol: str) -> None:
-    """Its hosts may not be able to read the entry, and would then end without a save."""
+    """Refuses a command's entry while another release trains the run.
+
+    Its hosts may not be able to read the entry, and would then end without a save.
+    """
     if read_lease(store).protocol == protocol:
         return
     lease = renewed_lease(store, store.timeout)  # It may have a new holder by now.

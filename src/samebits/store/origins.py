@@ -150,10 +150,13 @@ def _was_redone(log: RunLog, origin: Checkpoint, fault: Fault) -> bool:
 
 
 def is_in_the_same_store(parent: str, url: str) -> bool:
-    """A run may come from anyone, so it can't make its reader call a store other than its own."""
+    """Whether a fork's parent is in the fork's own bucket, or both are on disk.
+
+    A run may come from anyone, so it can't make its reader call a store other than its own.
+    """
     return "\0" not in parent and _bucket_of(parent) == _bucket_of(url)
 
 
 def _bucket_of(url: str) -> list[str]:
-    """Empty for a directory."""
+    """The bucket of a URL, which is empty for a directory."""
     return url.split("/")[:3] if "://" in url else []

@@ -88,7 +88,7 @@ class Rechecks(Struct, frozen=True, omit_defaults=True):
         return any(each.first <= step <= each.last for each in self.agreements)
 
     def after_agreement(self, new: Agreement) -> "Rechecks":
-        """It replaces the progress that the same recheck has logged before."""
+        """The rechecks with `new` in place of the same recheck's earlier progress."""
         others = (a for a in self.agreements if a != new.through(a.last))
         given_up = min(filter(None, (self.given_up, new.given_up)), default=0)
         rechecks = self._with_doubts(
@@ -116,7 +116,7 @@ class Rechecks(Struct, frozen=True, omit_defaults=True):
         return self.after_right_steps(lambda _: dict.fromkeys(hostnames, STEPS_TO_LIFT_DOUBT))
 
     def after_accusing(self, hosts: Iterable[Suspect]) -> "Rechecks":
-        """A bad machine may have agreed with its own wrong steps."""
+        """Drops these hosts' agreements: a bad machine may have agreed with its own steps."""
         accused = [host.hostname for host in hosts]
         trusted = (
             each

@@ -37,7 +37,10 @@ def retention_for(state: RunState, wishes: Checkpoints, until: int) -> Retention
 
 
 def _pinned(state: RunState) -> set[int]:
-    """A checkpoint that the last generation revived counts, as lost entries may have pinned it."""
+    """The steps whose checkpoints are pinned.
+
+    A checkpoint that the last generation revived counts, as lost entries may have pinned it.
+    """
     steps = set(retention_of(state).pinned)
     if (current := state.current) and current.revived and current.checkpoint:
         steps.add(current.checkpoint.step)

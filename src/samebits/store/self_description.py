@@ -45,7 +45,10 @@ def file_names(manifest: Manifest) -> list[str]:
 
 @read_twice
 def read_description(store: Store, manifest: Manifest) -> SelfDescription | None:
-    """None for a fork's first checkpoint, and for one that a release before 0.5.0 saved."""
+    """The description of the run that was saved beside a checkpoint.
+
+    It is None for a fork's first checkpoint, and for one that a release before 0.5.0 saved.
+    """
     if manifest.run is None:
         return None
     name = description_name(manifest)

@@ -52,7 +52,7 @@ def went_back(before: RunState, after: RunState) -> bool:
 
 
 def open_settled(store: Store) -> RunLog:
-    """That of a run that must exist."""
+    """The settled log of a run that must exist."""
     log = settled_log(store)
     if not log.state.entries:
         raise no_run(store)
@@ -133,7 +133,7 @@ def _lasts(store: Store, index: int, hash: str) -> bool:
 
 
 def _is_marked(store: Store, index: int) -> bool | None:
-    """None for keys that don't reach the marks."""
+    """Whether a log entry is settled, or None if the credentials can't read the marks."""
     if index < 0 or not store.backend.remote:
         return True
     name = entry_name(index)

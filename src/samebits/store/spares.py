@@ -22,7 +22,10 @@ class Spares(Struct, frozen=True):
 
 
 def find_spares(log: RunLog, before: int = 2**48) -> Spares:
-    """Only one `before` a job's last step leaves it a step to take and to save."""
+    """The spare checkpoints, which the log doesn't keep, but which a job could resume from.
+
+    Only one `before` a job's last step leaves it a step to take and to save.
+    """
     store, state = log.store, log.state
     found = list(state.damaged) if state.lost else []  # Skipping entries set them aside unread.
     for folder in unkept_folders(store, state):

@@ -47,7 +47,7 @@ class _Decisions(Struct, frozen=True):
 
 
 def _hash_of(spec: Spec) -> str:
-    """Unlike `Spec.hash`, it changes with an amendment."""
+    """A hash of the spec that, unlike `Spec.hash`, changes with an amendment."""
     return blake3(spec.encode()).hexdigest()
 
 
@@ -170,7 +170,10 @@ class LoggedSteps:
         ]
 
     def _runs_over(self, piece: Sequence[Block]) -> dict[int, range]:
-        """Their rows, by id. A run ends where the next begins, or else with its parameter."""
+        """The rows of each run of blocks that overlaps `piece`, by the id of its first block.
+
+        A run ends where the next begins, or else with its parameter.
+        """
         whole, starts = self._blocks[piece[0].parameter], self._starts
         first = whole[0].id
         runs = {}

@@ -35,7 +35,7 @@ def write_trace(store: Store, trace: RankTrace) -> None:
 
 
 class Traces:
-    """Those of steps `first` to `last` that are stored now, by generation, step and rank.
+    """The stored traces of steps `first` to `last`, by generation, step and rank.
 
     Each pass reads them again, a few at a time: one step of a large job is gigabytes of objects.
     """

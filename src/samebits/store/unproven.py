@@ -212,7 +212,7 @@ def suspected_for(state: RunState, first: int, last: int) -> set[str]:
 
 
 def _suspects(state: RunState) -> set[str] | None:
-    """Their hostnames, or None if any machine may be the wrong one."""
+    """The hostnames of the suspected machines, or None if any machine may be the wrong one."""
     hostnames = {host.hostname for void in open_voids(state) for host in void.hosts}
     dispute = state.rechecks.dispute
     is_elsewhere = dispute and (dispute.repeated or dispute.step > state.step)
@@ -250,7 +250,7 @@ def _unchecked(state: RunState, suspects: Collection[str] | None) -> set[int]:
 
 
 def _last_saved_by_failed_machines(state: RunState) -> list[int]:
-    """Those of machines that no void has named. Others may have trained on since."""
+    """The last saved step of each machine that failed a self-test, unless a void names it."""
     named = [host.hostname for void in open_voids(state) for host in void.hosts]
     return [t.step for t in state.self_tests.failed if not _is_suspect(t.host.hostname, named)]
 

@@ -40,7 +40,10 @@ def fails_alone(backend: Backend, name: str, attempt: Callable[[], object], hast
 
 
 def _witnesses(backend: Backend, name: str, hasty: bool) -> list[str]:
-    """A checkpoint's file is compared with other checkpoints': they may have their own disk."""
+    """The other files to compare `name` with.
+
+    A checkpoint's file is compared with other checkpoints': they may have their own disk.
+    """
     top = name.partition("/")[0]
     if top == "checkpoints" and (alike := _in_other_checkpoints(backend, name)):
         return alike

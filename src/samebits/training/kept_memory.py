@@ -91,7 +91,7 @@ class KeptMemory:
         return self._accumulators
 
     def prepare(self, ranks: int, groups: int, room: PassBytes, needed: PassBytes) -> None:
-        """Only the activations' pages that are `needed` again are kept."""
+        """Readies the activations' memory, and keeps only the pages that are `needed` again."""
         if self._shape != (ranks, groups, room):
             self._shape = ranks, groups, room
             self.arenas = [shared.array(room.own, "u1") for _ in range(ranks)]

@@ -239,7 +239,7 @@ class Worker:
         return held_out.means(self._spec.graph, total.sums)
 
     def all_flags(self, flags: int) -> int:
-        """Those of all ranks, OR-ed, after a held-out pass: orders may have come during it."""
+        """All ranks' flags, OR-ed, after a held-out pass: orders may have come during it."""
         ours = Totals(f"the orders after step {self._step}", self.rank, flags=flags)
         return self._totals.all_reduce(ours).flags
 
@@ -345,11 +345,11 @@ class Worker:
             all_gather.send(bucket, self._step)
 
     def _all_gather_for(self, step: int) -> WeightAllGather:
-        """That of the working copy which `step` reads, and which its update then writes."""
+        """The all-gather of the working copy that `step` reads, and its update then writes."""
         return self._all_gathers[self._memory.turn_of(step)]
 
     def _check_weights(self, step: int) -> None:
-        """Those that this step read, and that no update here will check."""
+        """Checks the weights that this step read, and that no update here will check."""
         for each in self._all_gathers:  # The next weights come as differences from the latest.
             each.wait_for_all()
         self._all_gather_for(step).check_received()

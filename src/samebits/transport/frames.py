@@ -57,7 +57,7 @@ class Header(NamedTuple):
 
 
 class Keys(NamedTuple):
-    """Those of one end of a connection. A private socket needs no secret ones."""
+    """The keys of one end of a connection. A private socket needs no secret ones."""
 
     sending: bytes = bytes(_MAC)
     receiving: bytes = bytes(_MAC)

@@ -372,7 +372,7 @@ class Listener:
             self._sweep()
 
     def _make_room(self) -> None:
-        """Those that we have answered are halfway through the proof, and go last."""
+        """Drops a stranger's link. Those that are halfway through the proof go last."""
         unanswered = (link for link in self._strangers if not link.has_spoken)
         self._evict(next(unanswered, next(iter(self._strangers))))
 

@@ -87,8 +87,11 @@ class Buckets:
 
 
 def _between_hosts(graph: Graph, layout: Layout, dense_size: int) -> int:
-    """Nothing hides the first bucket of weights on a link, or the last of gradients, so small ones
-    shorten a step. But messages take a core's time, and a short step hides little anyway."""
+    """The elements that a bucket has for each owner, when buckets travel between hosts.
+
+    Nothing hides the first bucket of weights on a link, or the last of gradients, so small ones
+    shorten a step. But messages take a core's time, and a short step hides little anyway.
+    """
     flops = graph.flops * graph.leaf_rows * layout.micro_batch // layout.tp
     elements = dense_size * FLOPS_A_MESSAGE // max(1, flops)
     return min(max(elements, OWNER_ELEMENTS // MOST_FINER), OWNER_ELEMENTS)

@@ -80,7 +80,7 @@ def _height(layout: Layout, host: int) -> int:
 
 
 def _divide(matrices: Matrices, speeds: Sequence[int]) -> list[Matrices]:
-    """The costliest first, each to whoever would be done first with what it has so far."""
+    """Deals out the matrices, costliest first, each to whoever would be free first."""
     found: list[Matrices] = [[] for _ in speeds]
     busy = sorted((0.0, -speed, taker) for taker, speed in enumerate(speeds) if speed)
     for matrix in sorted(matrices, key=lambda matrix: -newton_schulz.flops(matrix.shape)):

@@ -93,7 +93,10 @@ class Holding:
         weakref.finalize(self, os.close, self._manifest)
 
     def manifest(self, store: Store, checkpoint: Checkpoint, first: bool) -> Manifest:
-        """It has megabytes for a large model, so only the host's `first` rank asks the store."""
+        """A checkpoint's manifest, which only the host's `first` rank reads from the store.
+
+        It has megabytes for a large model.
+        """
         if first:
             os.pwrite(self._manifest, store.read(manifest_name(checkpoint)) or b"", 0)
             self._manifest_read.arrive()
@@ -102,7 +105,7 @@ class Holding:
         return decode_manifest(store, checkpoint, data or store.read(manifest_name(checkpoint)))
 
     def blocks(self, manifest: Manifest) -> dict[int, HeldBlock]:
-        """Those that are held, by id. Of two copies, the later was read for a reason."""
+        """The held blocks, by id. Of two copies the later counts, as it was read for a reason."""
         extents: dict[str, list[Extent]] = defaultdict(list)
         for extent in self._extents:
             extents[extent.name].append(extent)

@@ -277,7 +277,7 @@ class Rank:
         return IncrementWriter(recorder, *where, self._report, self._fail, context.began)
 
     def _save_sums(self, step: int, flags: int) -> None:
-        """They leave for the store during the update, so that the commit can follow it at once."""
+        """Starts saving the sums during the update, so that the commit can follow it at once."""
         if self._increments:
             with self._span("save wait"):
                 self._increments.cut_if_due(step, flags, must=bool(flags & (SAVE | STOP)))
@@ -313,7 +313,7 @@ class Rank:
         )
 
     def _save(self, worker: Worker, step: int, last: bool) -> None:
-        """There is one snapshot at a time, so slow saves slow the training and never pile up."""
+        """Starts a full save, after the last one has ended. Slow saves thus never pile up."""
         if self._writer:
             with self._span("save wait"):
                 self._writer.join()
@@ -324,7 +324,10 @@ class Rank:
     def _write(
         self, snapshot: Snapshot, step: int, last: bool, twin: threading.Thread | None
     ) -> None:
-        """The leader must hear first of the step's increment, which the `twin` thread writes."""
+        """Writes a snapshot, and reports it to the leader.
+
+        The leader must hear first of the step's increment, which the `twin` thread writes.
+        """
         generation, began = self._context.plan.generation, time.perf_counter()
         store = self._context.holding.for_next_save(self._context.store)
         with self._span("save", step=step):

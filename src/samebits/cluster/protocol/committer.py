@@ -20,7 +20,10 @@ from samebits.store.entries import Retired, Steps
 
 
 class Committer:
-    """It calls `lost_save` if a shard that a host had written is not in the store."""
+    """Commits a running generation's steps and saves.
+
+    It calls `lost_save` if a shard that a host had written is not in the store.
+    """
 
     def __init__(
         self,

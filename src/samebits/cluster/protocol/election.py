@@ -144,7 +144,10 @@ class Election:
             self._write(self._lease)
 
     def _renewal_interval(self, leader: Leader) -> float:
-        """A member that hears no heartbeat must soon see in the store that the leader is alive."""
+        """The seconds between renewals of the lease, which are fewer while a member is quiet.
+
+        A member that hears no heartbeat must soon see in the store that the leader is alive.
+        """
         context = self._context
         is_doubted = leader.membership.has_quiet_member
         return (context.silence_limit if is_doubted else context.timeout) / 4

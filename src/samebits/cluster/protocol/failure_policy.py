@@ -163,7 +163,7 @@ class FailurePolicy:
                 self.quarantine.acquit([name])
 
     def keep_out_in_doubt(self, name: str, state: RunState) -> None:
-        """Its term is over, but a new generation would only leave it out again."""
+        """Renews the quarantine of a host in doubt, if a new generation would leave it out."""
         hosts = {each: member.pong.host for each, member in self._membership.members.items()}
         if in_doubt([hosts[name]], state) and doubt_among(list(hosts.values()), state):
             self._membership.tell(name, m.LeftOut(IN_DOUBT, self.quarantine.add(name, IN_DOUBT)))
@@ -187,7 +187,7 @@ class FailurePolicy:
         return self.leave_out(again, reason)
 
     def on_failed_join(self, name: str, reason: str) -> None:
-        """It ends with its error. If it is started again and fails again, the next try waits."""
+        """Notes that a host could not join. If it fails again, its next try has to wait."""
         self._membership.note_faults([name])
         if self.quarantine.strike(name, "could not join", allowed=1):
             self.leave_out([name], reason)

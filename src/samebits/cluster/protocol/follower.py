@@ -9,7 +9,10 @@ from samebits.cluster.protocol.wrong_hosts import finding_of
 
 
 class Follower:
-    """It decides nothing. The leader's own host has one too, and is treated like any other."""
+    """Carries out the leader's orders on one host.
+
+    It decides nothing. The leader's own host has one too, and is treated like any other.
+    """
 
     def __init__(self, context: Context) -> None:
         self._context = context
@@ -171,7 +174,7 @@ class Follower:
             context.ask(TouchStore(), reached, otherwise=lambda _: None)
 
     def _greet(self, ping: m.Ping) -> None:
-        """A newcomer would be silent until the next generation, which can take minutes.
+        """Tells the user that this host is admitted, since joining can take minutes.
 
         Only members get a second heartbeat: the answer to the first gets a misfit dismissed.
         """

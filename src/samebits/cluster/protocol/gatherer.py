@@ -26,7 +26,9 @@ from samebits.store.spares import Spares, none_whole
 
 
 class Gatherer:
-    """It calls `begin` once a generation is in the log, or `resign` to give way to a larger side.
+    """Gathers the hosts for the next generation, and logs it.
+
+    It calls `begin` once a generation is in the log, or `resign` to give way to a larger side.
 
     `cause` says why there is to be a generation, and none starts before `start_at`. A host that has
     `yielded` has already given a larger side the chance to lead.

@@ -251,7 +251,7 @@ def _failed_to_start(state: RunState) -> bool:
 
 
 def _cores(hosts: Sequence[m.Peer]) -> dict[str, tuple[str, ...]]:
-    """A scheduler may put a machine's next host on other cores."""
+    """Each machine's cores in use. A scheduler may put its next host on other cores."""
     cores: dict[str, tuple[str, ...]] = {}
     for host in hosts:
         cores[host.hostname] = (*cores.get(host.hostname, ()), host.computer)

@@ -65,7 +65,7 @@ class Quarantine:
             self._records.pop(self._first_name(name), None)
 
     def entries(self, names: Iterable[str]) -> tuple[Quarantined, ...]:
-        """Those of these hosts that are in quarantine, the soonest to return first."""
+        """The named hosts that are in quarantine, the soonest to return first."""
         now = self._context.now
         held = [(name, self._records[self._first_name(name)]) for name in names if name in self]
         found = [Quarantined(n, r.reason, round(r.until - now, 3), r.terms) for n, r in held]

@@ -17,7 +17,9 @@ Judge = Callable[[Agreement, int, str | None], Ruling]
 
 
 class RecheckTracker(CommitTracker):
-    """It has a `ruling` at the first difference, or at the recheck's last step.
+    """Compares a recheck's steps with the log.
+
+    It has a `ruling` at the first difference, or at the recheck's last step.
 
     If that would end the job, ranks that `can_name_a_host` first go on until the spot checks have
     cleared that step. If they find a bad host meanwhile, the job goes on without it.

@@ -22,7 +22,10 @@ from samebits.store.spares import Spares
 
 
 class Referee:
-    """It calls `halt` to drop the running generation, and `voided` once a void is in the log."""
+    """Acts on findings of wrong hosts, and on redone steps that differ.
+
+    It calls `halt` to drop the running generation, and `voided` once a void is in the log.
+    """
 
     def __init__(
         self,

@@ -25,7 +25,10 @@ def miscomputed(pongs: Iterable[m.Pong]) -> dict[m.Peer, m.Trouble]:
 
 
 def entry_for(host: Suspect, generation: int, text: str, state: RunState) -> Retired | None:
-    """None if the log knows, or if the machine isn't in doubt and no saved step may be its work."""
+    """The log entry for a host's failed self-test.
+
+    It is None if the log knows, or if the machine isn't in doubt and no saved step may be its work.
+    """
     earlier = [test for test in state.self_tests.failed if test.host.hostname == host.hostname]
     if _was_barred(host, generation, state) or any(t.generation >= generation for t in earlier):
         return None

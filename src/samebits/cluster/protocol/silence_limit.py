@@ -9,7 +9,10 @@ MEMORY = 40  # time-outs, after which a silence is forgotten
 
 
 class SilenceLimit:
-    """It learns from silences that ended, so false alarms make a job more patient."""
+    """How long a host may be silent.
+
+    It learns from silences that ended, so false alarms make a job more patient.
+    """
 
     def __init__(self, context: Context) -> None:
         self._context = context

@@ -13,7 +13,7 @@ from samebits.store.entries import RunState
 
 
 class SmallJoiners:
-    """Those that would get none wait for a restart that has another cause."""
+    """Finds whether joiners would get any work. If not, they wait for another restart."""
 
     def __init__(self, context: Context, plan: m.GenerationPlan) -> None:
         self._context, self._plan = context, plan

@@ -54,7 +54,7 @@ def with_given(settings: Settings, given: Mapping[str, Any]) -> Settings:
 
 
 def amended_settings(state: RunState, checkpoint: Checkpoint | None) -> dict[str, Any]:
-    """Those in force, for a generation from `checkpoint`. It scores what it redoes as before."""
+    """The amended settings for a generation from `checkpoint`, which scores a redo as before."""
     due = state.amendments_through(checkpoint.step if checkpoint else 0)
     then = due[-1].settings if due else {}
     scoring = {key: value for key, value in then.items() if key.startswith("eval.")}

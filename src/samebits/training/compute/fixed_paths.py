@@ -40,7 +40,7 @@ class FixedPaths:
         return Crossing(received, partial(self._send, leaf, number - 1))
 
     def forward_only(self, leaves: int) -> Iterator[tuple[int, Crossing]]:
-        """Those of so many leaves that are this replica's. Run each before taking the next."""
+        """This replica's share of so many leaves. Run each before taking the next."""
         mesh, number = self._mesh, self._stage.number
         unread: deque[Transfer] = deque()
         for leaf in filter(self.has, range(leaves)):

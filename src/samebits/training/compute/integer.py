@@ -85,7 +85,7 @@ class IntegerCompute(ABC):
     def halt(self) -> None: ...
 
     def peaks_by_leaf(self) -> Iterator[quanta.Peaks]:
-        """Those of step 1's first leaves, which different replicas measure at the same time."""
+        """The peaks of step 1's first leaves, which replicas measure side by side."""
         self.warm_up(1)
         leaves = quanta.first_leaves(self._spec)
         for start in leaves[::MEASURED_AT_ONCE]:

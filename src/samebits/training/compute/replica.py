@@ -152,7 +152,7 @@ class Replica:
         return PassResult(leaves, *program.loss(), metrics.of_pass(program.metrics()), worst)
 
     def finish(self, step: int, results: Sequence[PassResult]) -> Totals:
-        """This rank has run its passes of `step`, since `clock` was restarted."""
+        """This rank's totals, once it has run its passes of `step` since `clock` restarted."""
         memory, spec = self._memory, self._job.spec
         memory.copies[memory.turn_of(step)].used.arrive()
         compute = {memory.host: self.clock.seconds()} if results else {}

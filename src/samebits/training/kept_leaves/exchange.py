@@ -239,7 +239,7 @@ def _work(
 
 
 def _flat(piece: Piece) -> range:
-    """Its places in the flattened parameter."""
+    """A piece's places in the flattened parameter."""
     width = math.prod(piece.info.shape[1:])
     return range(piece.rows.start * width, piece.rows.stop * width)
 

@@ -59,7 +59,7 @@ NOT_OPENED = StepNotes((), [], {}, {})
 
 
 class Ledger:
-    """It has the notes of the last two steps."""
+    """A rank's notes on its last two steps."""
 
     def __init__(self, graph: Graph) -> None:
         named = sum(ROOM_A_NAME + len(name.encode()) for name in metrics.names(graph))

@@ -85,7 +85,7 @@ def weights_hash(copy: WorkingCopy, blocks: Iterable[Block]) -> int:
 
 
 def usable(offers: Iterable[Offer], weights: Mapping[int, int]) -> list[Offer]:
-    """Those of one step that read the right `weights`, and fit together with the newest."""
+    """The offers of one step that read the right `weights`, and fit with the newest one."""
     right = [x for x in offers if sum(weights.get(at, 0) for at in x.read) % HASHES == x.weights]
     right.sort(key=lambda offer: offer.source, reverse=True)
     chosen: list[Offer] = []

@@ -61,7 +61,7 @@ class Sealer:
             self._uses[spec.graph.uses[use].parameter] |= 1 << use
 
     def seal(self, step: int, generation: int, most_bytes: int) -> SealedSums | None:
-        """None if the host has nothing of that step which is safe to keep, or no room for it."""
+        """The host's sums of `step`, or None if none are safe to keep or there is no room."""
         memory, layout, stage = self._memory, self._layout, self._memory.stage
         opened = [steps[step] for steps in self._notes.values() if step in steps]
         is_forgotten = any(step not in x and max(x, default=0) > step for x in self._notes.values())
@@ -158,7 +158,7 @@ class Sealer:
         return flags
 
     def _outboxes(self, step: int) -> dict[Tape, list[memoryview]]:
-        """Those that have intact parcels of the step."""
+        """The outboxes that have intact parcels of `step`, each with those parcels."""
         found = {}
         for outbox in self._memory.integers.outboxes.values():
             held = outbox.records()

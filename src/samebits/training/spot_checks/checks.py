@@ -60,7 +60,7 @@ class SpotChecks:
         self._held: dict[Kind, Piece | None] = {}  # drawn, and to be given in the next round
 
     def answer_for(self, step: int) -> None:
-        """This host computed leaves of the steps up to this one in an earlier generation."""
+        """Notes that this host computed leaves up to `step` in an earlier generation."""
         self._earlier_work = max(self._earlier_work, step)
 
     def begin(self, step: int) -> None:
@@ -115,7 +115,10 @@ class SpotChecks:
         return replace(tally, cost=cost, agreed=agreed, turns=turns, difference=difference)
 
     def with_first_kinds(self, step: int, tally: Tally) -> Tally:
-        """The log must know what a layout computes, even if that ends before its first round."""
+        """The tally, with the kinds of piece so far if no step has ended yet.
+
+        The log must know what a layout computes, even if that ends before its first round.
+        """
         if self._steps:
             return tally
         return replace(tally, first_kinds=frozenset(self._sampler.kinds_so_far(step)))

@@ -91,11 +91,11 @@ class Sampler:
 
     @property
     def kinds(self) -> list[Kind]:
-        """Those of the last step that was watched."""
+        """The kinds of piece in the last step that was watched."""
         return [Kind(*key) for key in self._counts[-1]] if self._counts else []
 
     def kinds_so_far(self, step: int) -> list[Kind]:
-        """Those of a step that is still open, if it is watched."""
+        """The kinds of piece in a step that is still open, if it is watched."""
         sample = self._samples.get(step)
         return [Kind(*key) for key in sample.as_it_is().counts] if sample else []
 

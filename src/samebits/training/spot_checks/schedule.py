@@ -18,7 +18,10 @@ _MEMORY = 32  # pieces: the price is a mean over about so many, and so many can 
 
 
 class Schedule:
-    """It goes on where the `earlier` turns, of other generations, left off."""
+    """Chooses which kinds of piece to check in each step, within a budget of time.
+
+    It goes on where the `earlier` turns, of other generations, left off.
+    """
 
     def __init__(self, budget: float, earlier: Turns | None = None) -> None:
         self._budget, self._earlier = budget, earlier or {}
@@ -28,7 +31,10 @@ class Schedule:
         self._advances: dict[int, tuple[list[Kind], float]] = {}
 
     def choose(self, step: int) -> list[Kind]:
-        """Their price is paid in advance, since the cost is known only a step later."""
+        """The kinds of piece to check in `step`.
+
+        Their price is paid in advance, since the cost is known only a step later.
+        """
         if not self.taken or not self.income:
             return []
         if self._cost:

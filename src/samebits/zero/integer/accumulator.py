@@ -152,7 +152,7 @@ class IntegerAccumulator:
         self._unfinished += 1
 
     def _wait_until_read(self, bucket: int) -> None:
-        """The last step's sums must have been coded."""
+        """Waits until the last step's sums of this bucket have been coded."""
         with self._clock.paused("buffer wait"):
             self._read.wait(bucket, self._steps - 1)
 

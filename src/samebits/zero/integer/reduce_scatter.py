@@ -149,8 +149,11 @@ class IntegerReduceScatter:
         return self._spec.leaves(step) - self.kept_leaves.get(step, 0)
 
     def _outbox_for(self, step: int) -> Tape | None:
-        """None while it has the step before, whose sums may yet be needed. The step after can't
-        begin until then, so this one's are safe in the accumulators."""
+        """The emptied outbox, or None while it holds earlier sums that may yet be needed.
+
+        The next step can't begin until those are done with, so this one's are safe in the
+        accumulators.
+        """
         if not self._outbox or self._step_in_outbox > self.agreed:
             return None
         self._outbox.clear()

@@ -75,7 +75,7 @@ class GradientBuffers:
 
 
 class TreeMemory:
-    """There are `gradients` for each of the host's ranks, and a queue for each `tp_rank`."""
+    """A host's memory for tree sums: `gradients` for each rank, and a queue for each `tp_rank`."""
 
     def __init__(self, spec: Spec, layout: Layout, host: int, buckets: Buckets) -> None:
         self._graph, self._tp = spec.graph, layout.tp
