@@ -56,6 +56,9 @@ class Train(Section, frozen=True):
     # journal/int8-full.md.
     precision: PrecisionName = "fp32"
     max_tp: Annotated[int, Meta(ge=1, le=256)] = 16
+    # Larger leaves make larger products, which short rows need for speed. It is 1 because a leaf
+    # stays on one replica, so fewer leaves keep fewer replicas busy. Raise it for data with no
+    # sequence axis. See "Claims" in journal/integer-sums.md.
     leaf_rows: Count = 1
     non_finite: Literal["stop", "skip"] = "stop"
     # "bf16" halves the gradients' memory and traffic. It is off because it rounds every sum of the
@@ -64,7 +67,10 @@ class Train(Section, frozen=True):
     # because it rounds each leaf. Use it on many hosts. See journal/integer-sums.md.
     gradients: GradientsName = "fp32"
     skip: tuple[Count, ...] = ()  # steps that are computed and logged, but change no state
-    ramp: tuple[tuple[Count, Count], ...] = ()  # through a step, fewer rows than `batch`
+    # Pairs of a last step and fewer rows than `batch`, so that the batch grows without a fork. It
+    # is off because it changes what is learnt, and may leave replicas idle. Use it if your recipe
+    # begins with small batches. See journal/batch-ramp.md.
+    ramp: tuple[tuple[Count, Count], ...] = ()
     # With 1, no host waits for a step's end. It is off because gradients then come from weights a
     # step old. Use it for long runs with Muon on many hosts. See journal/one-step-late.md.
     delay: Literal[0, 1] = 0
@@ -110,6 +116,9 @@ DecayGroup = ParameterGroup
 
 
 class Optimizer(Section, frozen=True):
+    # "muon" reached AdamW's loss with 40% of the tokens in one short run, and allows `train.delay`.
+    # It is off because its update took a sixth or more of a step on 16 hosts. Use it for long runs
+    # with large batches. See journal/muon.md.
     kind: Literal["adamw", "sgd", "muon"] = "adamw"
     lr: NonNegative = 1e-3
     beta1: Decay = 0.9
@@ -174,7 +183,10 @@ class LayoutWishes(Section, frozen=True):
     # the limit. See journal/activation-memory.md.
     recompute: bool | None = None
     isa: str | None = None
-    link_gbit: Positive | None = None  # a host's link, each way, which the choice then weighs
+    # A host's link, each way, so that the chosen layout suits it. It is unset because the speed
+    # isn't known before the choice, which then assumes a fast link. Set it if the network is slow.
+    # "Not between hosts" in journal/choosing-a-layout.md shows what a slow link changes.
+    link_gbit: Positive | None = None
     # Each host then holds only a part of the model. Leaves wait between the stages, so there is one
     # unless the model doesn't fit without more. See journal/pipeline-stages.md.
     stages: Count | None = None
@@ -189,7 +201,10 @@ class Cluster(Section, frozen=True):
     timeout: Positive = 15.0
     watchdog: Positive = 600.0
     min_hosts: Count = 1
-    notice: Positive | None = None  # seconds from a host's notice to its end
+    # The seconds from a host's notice to its end, most of which it then works through. It is off
+    # because a host that is killed sooner can cost a step and a whole load. Set it if every host is
+    # sure to get that long. See "Leavers" in journal/spot-fleet.md.
+    notice: Positive | None = None
     spot_checks: Annotated[float, Meta(ge=0, le=1)] = 0.01  # the part of the time that they take
 
     def __post_init__(self) -> None:
