@@ -221,7 +221,7 @@ def test_a_librarys_own_counter_is_not_the_models():
         with warnings.catch_warnings():
             return len(warnings.__dict__) * 0 + len(sys.modules) * 0
 
-    harness.trace(Model(number), BATCH)
+    assert harness.trace(Model(number), BATCH) == harness.trace(Model(lambda model: 0), BATCH)
 
 
 def test_a_change_that_only_the_graphs_show_is_refused(tmp_path):

@@ -97,21 +97,25 @@ def test_a_run_that_outpaces_its_backup_costs_it_only_checkpoints_that_the_run_g
     assert not samebits.backup(tmp_path / "run", target.url).lacking
 
 
+def down_after_writes(allowed):
+    writes = itertools.count()
+
+    def around(method, name, call):
+        if method in ("create", "delete") and next(writes) >= allowed:
+            raise OSError("It is down")
+        return call()
+
+    return around
+
+
 def test_a_backup_that_is_cut_off_leaves_the_earlier_one_and_can_be_repeated(tmp_path, monkeypatch):
     writer = Writer(source := open_store(tmp_path / "run")).save(1, 2)
     samebits.backup(source.url, tmp_path / "first")
     writer.save(3, 4)
     for allowed in itertools.count():
         target = open_store(shutil.copytree(tmp_path / "first", tmp_path / f"copy{allowed}"))
-        writes = itertools.count()
-
-        def around(method, name, call, writes=writes, allowed=allowed):
-            if method in ("create", "delete") and next(writes) >= allowed:
-                raise OSError("It is down")
-            return call()
-
         try:
-            backup_with(monkeypatch, source, target, around)
+            backup_with(monkeypatch, source, target, down_after_writes(allowed))
             break
         except Unavailable:
             require_resumable(target)
@@ -125,15 +129,8 @@ def test_so_does_one_whose_log_passes_checkpoints_that_were_never_copied(tmp_pat
     writer.save(3, 4, 5, 6)
     for allowed in itertools.count():
         target = open_store(shutil.copytree(tmp_path / "first", tmp_path / f"copy{allowed}"))
-        writes = itertools.count()
-
-        def around(method, name, call, writes=writes, allowed=allowed):
-            if method in ("create", "delete") and next(writes) >= allowed:
-                raise OSError("It is down")
-            return call()
-
         try:
-            backup_with(monkeypatch, source, target, around)
+            backup_with(monkeypatch, source, target, down_after_writes(allowed))
             break
         except Unavailable:
             again = shutil.copytree(tmp_path / f"copy{allowed}", tmp_path / f"again{allowed}")

@@ -282,7 +282,7 @@ def test_a_rotten_block_in_an_older_logs_checkpoint_lets_it_go_forward(prepare, 
     assert state_of(run).current.checkpoint.step == 10
 
 
-def test_a_recovery_holds_though_it_marks_no_linked_checkpoint(prepare, run, tmp_path):
+def restore_step_1_beside_linked_checkpoints(prepare, run, tmp_path):
     (tmp_path / "disk").mkdir()
     run.mkdir()
     (run / "checkpoints").symlink_to(tmp_path / "disk")
@@ -291,6 +291,10 @@ def test_a_recovery_holds_though_it_marks_no_linked_checkpoint(prepare, run, tmp
     prepare(run, 10)
     shutil.rmtree(run)
     backup.rename(run)
+
+
+def test_a_recovery_holds_though_it_marks_no_linked_checkpoint(prepare, run, tmp_path):
+    restore_step_1_beside_linked_checkpoints(prepare, run, tmp_path)
     samebits.recover(run, 0)
     prepare(run, 2)
     assert state_of(run).step == 2

@@ -79,10 +79,7 @@ def test_a_whole_log_from_before_the_wrong_steps_can_keep_every_record(prepare, 
     assert len(samebits.committed_steps(run)) == 12
 
 
-@pytest.mark.parametrize("parted_by", ["a rewind", "an older log"])
-def test_a_newcomers_void_takes_nothing_from_a_log_that_went_another_way(
-    prepare, job, run, tmp_path, parted_by
-):
+def lose_a_void_of_another_history(prepare, job, run, tmp_path, parted_by):
     older = backup_at(job, run, 6, tmp_path / "older", until=8)
     newest = shutil.copytree(run, tmp_path / "newest")
     if parted_by == "a rewind":
@@ -92,6 +89,13 @@ def test_a_newcomers_void_takes_nothing_from_a_log_that_went_another_way(
     prepare(run, 7)
     void_after_step_4(run, BAD_HOSTS)
     replace_folder(newest, run, "log")
+
+
+@pytest.mark.parametrize("parted_by", ["a rewind", "an older log"])
+def test_a_newcomers_void_takes_nothing_from_a_log_that_went_another_way(
+    prepare, job, run, tmp_path, parted_by
+):
+    lose_a_void_of_another_history(prepare, job, run, tmp_path, parted_by)
     samebits.recover(run, 8)
     prepare(run)
     assert state_of(run).current.checkpoint.step == 8

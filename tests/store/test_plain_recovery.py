@@ -1,13 +1,13 @@
 """`recover` with no options, as a refusal advises it, gives up nothing without saying so."""
 
-import shutil
 from contextlib import suppress
 
 import pytest
 
 import samebits
 from samebits.errors import Damaged, Refused
-from tests.store.test_catching_up import BAD_HOSTS, void_after_step_4
+from tests.store.test_catching_up import restore_step_1_beside_linked_checkpoints
+from tests.store.test_lost_voids import lose_a_void_of_another_history
 from tests.store.test_restores import (  # noqa: F401
     backup_at,
     files_of,
@@ -37,28 +37,13 @@ def test_it_tells_of_an_amendment_that_only_partial_checkpoints_have(prepare, jo
 def test_a_void_in_another_history_does_not_make_it_start_over(
     prepare, job, run, tmp_path, parted_by
 ):
-    older = backup_at(job, run, 6, tmp_path / "older", until=8)
-    newest = shutil.copytree(run, tmp_path / "newest")
-    if parted_by == "a rewind":
-        samebits.rewind(run, 6)
-    else:
-        replace_folder(older, run, "log")
-    prepare(run, 7)
-    void_after_step_4(run, BAD_HOSTS)
-    replace_folder(newest, run, "log")
+    lose_a_void_of_another_history(prepare, job, run, tmp_path, parted_by)
     with suppress(Damaged, Refused):  # It may ask for a step.
         samebits.recover(run)
     assert state_of(run).saved > 0
 
 
 def test_it_undoes_no_rewind_that_could_mark_no_linked_checkpoint(prepare, run, tmp_path):
-    (tmp_path / "disk").mkdir()
-    run.mkdir()
-    (run / "checkpoints").symlink_to(tmp_path / "disk")
-    prepare(run, 1)
-    backup = shutil.copytree(run, tmp_path / "backup", symlinks=True)
-    prepare(run, 10)
-    shutil.rmtree(run)
-    backup.rename(run)
+    restore_step_1_beside_linked_checkpoints(prepare, run, tmp_path)
     samebits.rewind(run, 0)
     assert samebits.recover(run).step == 0
