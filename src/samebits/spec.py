@@ -131,7 +131,9 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
             return np.arange(*positions)
         if not self.mixture:
             return sample_order(len(data), self.train.seed, positions)
-        sizes, parts, at = [share.rows for share in self.mixture], [], positions.hi
+        sizes = [share.rows for share in self.mixture]
+        parts = []
+        at = positions.hi
         while at > positions.lo:
             phase = self._phase_at(at - 1)
             span = Span(max(phase.first, positions.lo), at)
@@ -154,7 +156,7 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         return replace(spec, start=replace(spec.start, tokens=tokens))
 
     def forked_from(self, parent: "Spec", step: int) -> "Spec":
-        """`after`, for the first spec of a run that may have to do without its parent."""
+        """`after`, for a fork's first spec, which keeps the parent's last phase of a mixture."""
         spec, last = self.after(parent, step), parent._last_phase(step)
         if self.mixture and spec.start.step and last and spec._last_phase(step) != last:
             return replace(spec, start=replace(spec.start, left=last))
@@ -165,9 +167,11 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         return self._taken_before(self.rows(step + 1).lo)
 
     def _placed_after(self, parent: "Spec", step: int) -> "Spec":
+        """This spec with the `start` that follows the parent's rows, unless the default does."""
         used = parent.rows_used(step)
         if self.mixture:
-            rows, last = parent.rows(step + 1).lo, parent._last_phase(step)
+            rows = parent.rows(step + 1).lo
+            last = parent._last_phase(step)
             if last and last.weights == _in_use(
                 self.mixture, whole_weights(self.mixture, step + 1)
             ):
@@ -177,7 +181,8 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         else:
             others = sorted((data, count) for data, count in used.items() if data != self.data)
             place = Place(step, used.get(self.data, 0), taken=tuple(others))
-        placed, plain = replace(self, start=place), replace(self, start=Place())
+        placed = replace(self, start=place)
+        plain = replace(self, start=Place())
         if plain.rows(step + 1).lo != place.rows or plain.rows_used(step) != used:
             return placed
         if self.mixture and plain._phase_at(place.rows) != placed._phase_at(place.rows):
@@ -206,7 +211,8 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
 
     @cached_property
     def _phases(self) -> list[MixturePhase]:
-        start, taken = self.start, dict(self.start.taken)
+        start = self.start
+        taken = dict(self.start.taken)
         counts = tuple(taken.get(share.data, 0) for share in self.mixture)
         phases = [MixturePhase(start.since, whole_weights(self.mixture, start.step + 1), counts)]
         for step in sorted({step for share in self.mixture for step, _ in share.weights}):

@@ -37,14 +37,7 @@ def for_peft(
         )
     whole = naming.tensors_at(combined([trained]), places)
     infos = {info.name: info for info in trained.graph.parameters}
-    layers: dict[str, list[str]] = {}
-    for weight in sorted(places.keys() & set(lora.adapted(trained.graph))):
-        if places[weight].tensor not in new:
-            layers.setdefault(places[weight].tensor, []).append(weight)
-    if not layers:
-        raise Refused(
-            "Only layers that the base model lacks have adapters. Export the merged model."
-        )
+    layers = _adapted_weights(trained, places, new)
     tensors, ranks, by_inputs = {}, {}, False
     for tensor, weights in layers.items():
         transposed = places[weights[0]].transposed != (weights[0] in trained.by_inputs)
@@ -105,6 +98,21 @@ def _diagonal(
         rows, rank = (up := read_factors(trained, weight)[1]).shape
         joined[start : start + rows, number * rank : (number + 1) * rank] = up
     return joined
+
+
+def _adapted_weights(
+    trained: Trained, places: dict[str, SourceRows], new: Collection[str]
+) -> dict[str, list[str]]:
+    """For each of the base model's tensors, those of its weights that have adapters."""
+    layers: dict[str, list[str]] = {}
+    for weight in sorted(places.keys() & set(lora.adapted(trained.graph))):
+        if places[weight].tensor not in new:
+            layers.setdefault(places[weight].tensor, []).append(weight)
+    if not layers:
+        raise Refused(
+            "Only layers that the base model lacks have adapters. Export the merged model."
+        )
+    return layers
 
 
 def require_called(trained: Trained, places: dict[str, SourceRows]) -> None:

@@ -142,6 +142,16 @@ class Job:
             median_quanta=self.graph.integer_sums,
         )
         self.hold_out(held_out_sets or {})
+        self._require_sound_inputs()
+        if self.weights and (unused := self.weights.unused):
+            kind = "given" if isinstance(self.weights, FromArrays) else "published"
+            warnings.warn(
+                f"{len(unused)} {kind} tensors are not used, because their layers were replaced "
+                f"or the loss doesn't depend on them: {first_few(unused, 5)}",
+                stacklevel=2,
+            )
+
+    def _require_sound_inputs(self) -> None:
         held = list(self._held_out().values())
         if problem := (
             flaw_of(self.weights)
@@ -151,13 +161,6 @@ class Job:
             or too_many_terms(self.graph)
         ):
             raise Refused(problem)
-        if self.weights and (unused := self.weights.unused):
-            kind = "given" if isinstance(self.weights, FromArrays) else "published"
-            warnings.warn(
-                f"{len(unused)} {kind} tensors are not used, because their layers were replaced "
-                f"or the loss doesn't depend on them: {first_few(unused, 5)}",
-                stacklevel=2,
-            )
 
     def _adapt(self, model: nn.Module, lora: models.LoRA) -> None:
         plain = self.graph

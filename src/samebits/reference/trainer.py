@@ -38,7 +38,9 @@ class Reference:
     def __init__(
         self, job: Job, plain: bool = False, start: tuple[store.Store, store.Manifest] | None = None
     ) -> None:
-        self.job, self.spec, self.graph = job, job.spec, job.spec.graph
+        self.job = job
+        self.spec = job.spec
+        self.graph = job.spec.graph
         self.blocks = blocks_of(self.graph)
         self.footprint = footprint_for(job.spec, plain)
         self._zeros = self.footprint.zeros  # for all that has the size of the whole model
@@ -214,7 +216,9 @@ class Reference:
             for name, quantum in first.items():
                 self.arrays[name][-1].fill(quantum)
         sizes = {use.parameter: self.arrays[use.parameter][-1][:, 0] for use in self.graph.uses}
-        sums, losses, targets = IntegerSums(self.spec, sizes, leaves, self._zeros), {}, 0
+        sums = IntegerSums(self.spec, sizes, leaves, self._zeros)
+        losses = {}
+        targets = 0
         for leaf in range(leaves):
             span = Span(leaf, leaf + 1)
             losses[span], count = self._pass(step, span, partial(sums.add, leaf))

@@ -29,8 +29,10 @@ def all_reduce(
     `part(span)` is a call, less its first argument, that writes the value of one subtree. The
     span counts from this rank's first leaf.
     """
-    out, more = b.new(shape), {"addends": list(addends)} if addends else {}
-    subtrees, first = subtrees_by_rank(b.grain, b.tp_size), b.tp_rank * b.share
+    out = b.new(shape)
+    more = {"addends": list(addends)} if addends else {}
+    subtrees = subtrees_by_rank(b.grain, b.tp_size)
+    first = b.tp_rank * b.share
     spans = subtrees[b.tp_rank]
     parts = [part(Span(span.lo - first, span.hi - first)) for span in spans]
     if b.tp_size == 1:

@@ -26,7 +26,9 @@ def checked_targets(b: Builder, site: Site) -> View:
 
 
 def cross_entropy(b: Builder, site: Site) -> Lowered:
-    shape, logits, targets = site.inputs[0].shape, b.rows(site.inputs[0]), checked_targets(b, site)
+    shape = site.inputs[0].shape
+    logits = b.rows(site.inputs[0])
+    targets = checked_targets(b, site)
     losses = b.new(targets.shape)
     rows = SoftmaxRows(b, site, b.copy(logits), targets)  # the copy stays only if others read them
     rows.finish(losses, b.fixed(np.ones(targets.size, np.float32)))
@@ -45,7 +47,8 @@ class SoftmaxRows:
 
     def __init__(self, b: Builder, site: Site, logits: View, targets: View) -> None:
         self.b, self.exps, self.targets = b, logits, targets
-        self.split, classes = site.types[0].split is not None, site.types[0].shape[-1]
+        self.split = site.types[0].split is not None
+        classes = site.types[0].shape[-1]
         self.first = b.tp_rank * logits.shape[1] if self.split else 0
         stats = b.new((b.share if self.split else 1, targets.size, 3))
         outputs = stats.written, logits.written

@@ -21,13 +21,17 @@ from samebits.tensor_parallel.collectives import all_reduce
 
 
 def embedding(b: Builder, site: Site) -> Lowered:
-    kind, shape = site.types[1], b.shape(site.type)
-    ids, table = b.packed(site.inputs[0]).reshape(-1), b.weights[kind.parameter]
-    split, what = kind.split is not None, f"The ids for {kind.parameter}"
+    kind = site.types[1]
+    shape = b.shape(site.type)
+    ids = b.packed(site.inputs[0]).reshape(-1)
+    table = b.weights[kind.parameter]
+    split = kind.split is not None
+    what = f"The ids for {kind.parameter}"
     out = table_rows(b, site.label, ids, table, split, kind.shape[0], what)
 
     def backward(dy: View) -> list[Gradient]:
-        by_leaf, held = ids.reshape(b.leaves, -1), table.shape[0]
+        by_leaf = ids.reshape(b.leaves, -1)
+        held = table.shape[0]
         first = b.tp_rank * held if split else 0
         return [None, SparseGradient(call(_scatter, by_leaf, b.rows(dy), first, held))]
 
@@ -48,7 +52,8 @@ def table_rows(
     if split and not b.shares:
         return all_reduce(b, label, (ids.size, dim), part)
     # With one axis, the table isn't divided along with the rows.
-    out, whole = b.new((ids.size, dim)), View.of(table.buffer, (table.buffer.size,))
+    out = b.new((ids.size, dim))
+    whole = View.of(table.buffer, (table.buffer.size,))
     with b.in_common():
         b.rowwise(look_up, out.written, ids.insert(1), whole, 0)
     return out
@@ -71,7 +76,8 @@ def check_ids(ids: Array, count: int, what: str) -> None:
 def _look_up(out: Array, ids: Array, table: Array, first: int, count: int, what: str) -> None:
     """Rows of `table`, which starts at id `first`, plus 0. Zeros stand for the rows it lacks."""
     check_ids(ids, count, what)
-    rows, table = ids.reshape(-1) - first, table.reshape(-1, out.shape[1])
+    rows = ids.reshape(-1) - first
+    table = table.reshape(-1, out.shape[1])
     kernels.add(out, [table.take(rows, axis=0, mode="clip")])
     if first or len(table) < count:
         out[(rows < 0) | (rows >= len(table))] = 0
@@ -82,7 +88,8 @@ def _paths(leaves: int) -> tuple[int, ...]:
     """Each leaf's way down the tree, one bit a level, with 0 for the levels that it lacks."""
     if leaves == 1:
         return (0,)
-    depth, paths = (leaves - 1).bit_length(), []
+    depth = (leaves - 1).bit_length()
+    paths = []
     for side, half in enumerate(Span(0, leaves).halves()):
         lacking = depth - 1 - (half.size - 1).bit_length()
         paths += [side << (depth - 1) | path << lacking for path in _paths(half.size)]
@@ -94,7 +101,8 @@ def _scatter(ids: Array, dy: Array, first: int, count: int, sums: Format) -> Spa
 
     A key is a row and a path. Dropping the last bit of every path takes one level of the tree.
     """
-    depth, rows = (len(ids) - 1).bit_length(), ids.astype(np.int64) - first
+    depth = (len(ids) - 1).bit_length()
+    rows = ids.astype(np.int64) - first
     keys = np.where(rows < count, rows << depth | np.array(_paths(len(ids)))[:, None], -1).ravel()
     for _ in range(depth + 1):
         distinct = np.unique(keys[keys >= 0])
@@ -104,5 +112,6 @@ def _scatter(ids: Array, dy: Array, first: int, count: int, sums: Format) -> Spa
             break
         kernels.scatter_add(nodes, index, dy)
         nodes = kernels.rounded(nodes, sums)
-        keys, dy = distinct >> 1, nodes
+        keys = distinct >> 1
+        dy = nodes
     return distinct, nodes

@@ -31,7 +31,8 @@ class _Product(NamedTuple):
 
 def expert_linear(b: Builder, site: Site) -> Lowered:
     experts, summed, _ = Settings(*site.node.ints)
-    chosen, name = b.rows(site.inputs[2]), site.types[1].parameter
+    chosen = b.rows(site.inputs[2])
+    name = site.types[1].parameter
     x = _operand(b, site.inputs[0], site.format, by_token=not by_choice(site.types))
     weight = whole_matrix(b.weights[name])
     matrices = weight.reshape(experts, -1, weight.shape[1])
@@ -72,7 +73,8 @@ def _product(b: Builder, product: _Product, x: View, matrices: View, chosen: Vie
     else:
 
         def part(span: Span) -> Call:
-            first, each = _own(b, experts).start, experts // b.grain
+            first = _own(b, experts).start
+            each = experts // b.grain
             own = range(first + span.lo * each, first + span.hi * each)
             return call(_multiply_by_own_experts, *arguments, own)
 
@@ -88,7 +90,8 @@ def _product(b: Builder, product: _Product, x: View, matrices: View, chosen: Vie
 def _weight_gradient(
     b: Builder, format: Format, dy: View, x: View, chosen: View, experts: int
 ) -> Call:
-    tokens, levels = chosen.shape[0] // b.leaves, (b.leaves - 1).bit_length()
+    tokens = chosen.shape[0] // b.leaves
+    levels = (b.leaves - 1).bit_length()
     outputs, inputs = dy.shape[1], x.shape[1]
     scratch = [b.new((size,)) for size in (tokens * outputs, tokens * inputs)]
     scratch.append(b.new((levels * outputs * inputs,)))

@@ -25,14 +25,16 @@ _PARTIAL_SUM_BYTES = 16
 
 def column_parallel(b: Builder, site: Site) -> Lowered:
     """Each rank makes its own outputs. With a weight that isn't split, this is a plain layer."""
-    x, weight = b.rows(site.inputs[0]), b.weights[site.types[1].parameter]
+    x = b.rows(site.inputs[0])
+    weight = b.weights[site.types[1].parameter]
     out = _product(b, x, weight.T, site.format, [bias.at(0, 0) for bias in site.inputs[2:]])
 
     def backward(dy: View) -> list[Gradient]:
         dy = b.rows(dy)
         dx: Gradient = ColumnTerm(dy, weight)  # one `joint_product` for all that read x
         if site.type.split is None:
-            left, addends = dy, list[View]()
+            left = dy
+            addends = list[View]()
             if site.exact_peaks:
                 left, *addends = take_peaks(b, site.label, dy, weight, split=False)
             dx = _product(b, left, weight, site.format, addends).reshape(*site.inputs[0].shape)
@@ -43,7 +45,8 @@ def column_parallel(b: Builder, site: Site) -> Lowered:
 
 def row_parallel(b: Builder, site: Site) -> Lowered:
     """Each rank multiplies its own inputs, and an all-reduce adds the partial results."""
-    x, weight = b.rows(site.inputs[0]), b.weights[site.types[1].parameter]
+    x = b.rows(site.inputs[0])
+    weight = b.weights[site.types[1].parameter]
     shape = x.shape[0], weight.shape[1]
     biases = [bias.at(0, 0).insert(0).stretch(shape) for bias in site.inputs[2:]]
     out = split_product(b, site.label, [(x, weight)], site.format, biases)
@@ -82,7 +85,8 @@ def split_product(
     This is the all-reduce of a row-parallel layer's output, and of a column-parallel layer's input
     gradient. Leaf g of the tree accumulates slice g of the inner axis, for each pair in turn.
     """
-    shape, depth = (pairs[0][0].shape[0], pairs[0][1].shape[1]), sum(x.shape[1] for x, _ in pairs)
+    shape = (pairs[0][0].shape[0], pairs[0][1].shape[1])
+    depth = sum(x.shape[1] for x, _ in pairs)
     if b.shares and b.passes.pool_operands and _pooling_pays(b, *shape, depth):
         return _pooled_product(b, shape, pairs, format, addends)
 
@@ -111,7 +115,8 @@ def _pooled_product(
     lefts = [b.shared((shape[0], x.shape[1] * b.tp_size)) for x, _ in pairs]
     for left, (x, _) in zip(lefts, pairs, strict=True):
         b.call(kernels.convert, b.own(left, 1).result, x.operand(format))
-    out, rights = b.new(shape), [whole_matrix(weight) for _, weight in pairs]
+    out = b.new(shape)
+    rights = [whole_matrix(weight) for _, weight in pairs]
     operands = ([x.operand(format) for x in side] for side in (lefts, rights))
     with b.in_common():
         options = {"leaves": b.grain, "addends": list(addends), "operands": format}

@@ -45,7 +45,8 @@ def _find_peaks(out: Array, dy: Array, first: int) -> None:
 
 def _take_largest(columns: Array, peaks: Array, dy: Array, found: Array, first: int) -> None:
     """Chooses among the peaks that all ranks have `found`, and clears those that this one holds."""
-    tokens, ranks = np.arange(len(dy)), (found[:, 1] & _MAGNITUDE).argmax(0)
+    tokens = np.arange(len(dy))
+    ranks = (found[:, 1] & _MAGNITUDE).argmax(0)
     columns[...] = found[ranks, 0, tokens]
     peaks[:, 0] = widened(found[ranks, 1, tokens].astype(BF16))
     is_own = (first <= columns) & (columns < first + dy.shape[1])

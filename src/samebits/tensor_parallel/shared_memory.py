@@ -25,7 +25,8 @@ class SharedGroup:
     def __init__(
         self, memory: GroupMemory, index: int, spin: bool = False, timeline: Timeline | None = None
     ) -> None:
-        self.size, self.index = memory.size, index
+        self.size = memory.size
+        self.index = index
         self._memory, self._spin = memory, spin
         self._timeline = timeline or Timeline()
         self._labels = [labels.data for labels in memory.labels]

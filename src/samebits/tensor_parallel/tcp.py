@@ -30,7 +30,8 @@ class MeshGroup:
         self, op: str, leaves: int, out: Array, fill: Fill, addends: Sequence[Array] = ()
     ) -> None:
         """A reduce-scatter of everyone's subtrees by rows, and then an all-gather of the rows."""
-        label, result = padded_label(f"all_reduce {list(out.shape)} for {op}"), _rows(out)
+        label = padded_label(f"all_reduce {list(out.shape)} for {op}")
+        result = _rows(out)
         subtrees = subtrees_by_rank(leaves, self.size)
         values = np.empty((len(subtrees[self.index]), *out.shape), np.float32)
         for span, value in zip(subtrees[self.index], values, strict=True):
@@ -60,7 +61,8 @@ class MeshGroup:
     def _exchange(self, label: bytes, outgoing: Sequence[Sequence[Array]]) -> list[Array]:
         """Send `outgoing[i]` to TP rank i, and give the bytes that each rank sent to this one."""
         self._exchanges += 1
-        mesh, tag = self._mesh, (self._exchanges, "group")
+        mesh = self._mesh
+        tag = (self._exchanges, "group")
         others = [(i, peer) for i, peer in enumerate(self._ranks) if i != self.index]
         receives = [mesh.receive(peer, *tag) for _, peer in others]
         sends = [mesh.send(peer, *tag, [label, *outgoing[i]]) for i, peer in others]
