@@ -36,6 +36,7 @@ train = {steps = 1000000, batch = 180}
 """
 TOKENS = 1 << 30
 SERVERS = 4
+MISSING = b"<Error><Code>NoSuchKey</Code></Error>"
 COMMANDS = "status", "log --last 20", "rows", "log"
 MODIFIED = "Wed, 01 Jan 2025 00:00:00 GMT"
 DATE = "<LastModified>2025-01-01T00:00:00.000Z</LastModified>"
@@ -76,7 +77,7 @@ def answer(root: Path, target: str) -> tuple[int, bytes]:
     url = urlsplit(target)
     if "list-type" not in url.query:
         path = root / unquote(url.path).removeprefix("/bucket/")
-        return (200, path.read_bytes()) if path.is_file() else (404, b"")
+        return (200, path.read_bytes()) if path.is_file() else (404, MISSING)
     prefix = parse_qs(url.query)["prefix"][0]
     items = [
         f"<CommonPrefixes><Prefix>{prefix}{item.name}/</Prefix></CommonPrefixes>"

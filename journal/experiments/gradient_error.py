@@ -10,7 +10,7 @@ from transformers import AutoModelForCausalLM
 import samebits
 from samebits import nn
 from samebits.models.hf.llama import place
-from samebits.reference import Reference
+from samebits.reference.trainer import Reference
 
 NAME = "HuggingFaceTB/SmolLM2-135M-Instruct"
 TOKENS = np.random.default_rng(1).integers(0, 49152, (2, 25))
