@@ -1,0 +1,179 @@
+# Figures that left the page of benchmarks
+
+The manual had gathered figures of five releases, and a reader couldn't tell which still held. For 0.5.0, those that were cheap were measured again: generation, small jobs' recovery, kernels, storage,
+spot checks, a long log, drift and the gradients' error. The last two came out the same to the digit. The rest need many hosts or an idle machine, so they are here, in the words that they had.
+[Today's page](../docs/benchmarks.md) has the jobs and the methods, and [0.2.0's](benchmarks-of-0.2.0.md) has that release's generation and more.
+
+## One host against PyTorch, in 0.3.0
+
+On 16 cores of an otherwise idle Zen 5 machine, three runs each. Rates are tokens/s, as the median and range. PyTorch runs in bf16.
+
+| Job | PyTorch | Ours, bf16 | Ours, int8 | Times PyTorch: bf16, int8 | GiB: PyTorch, bf16, int8 |
+|---|--:|--:|--:|--:|--:|
+| S | 48,096 (42,802-49,756) | 80,087 (79,794-82,924) | 109,731 (101,240-115,968) | 1.67, 2.28 | 5.4, 1.3, 1.7 |
+| M | 2,647 (2,591-2,720) | 5,395 (5,243-5,604) | 6,572 (5,073-7,166) | 2.04, 2.48 | 4.7, 10.7, 10.7 |
+| gpt2 | 3,246 (3,245-3,478) | 5,818 (5,620-6,011) | 6,900 (6,709-7,322) | 1.79, 2.13 | 3.7, 5.8, 5.7 |
+| layers | 613 (592-616) | 929 (900-969) | 1,229 (1,199-1,235) | 1.52, 2.00 | 10.6, 12.5, 12.5 |
+| billion | 348 (341-365) | 527 (525-543) | 747 (731-755) | 1.51, 2.14 | 21.8, 23.2, 23.3 |
+
+## 0.5.0 against 0.4.0
+
+```sh
+PYTHONPATH=. python journal/experiments/six_shapes.py 16 int8,int8-full
+```
+
+These are tokens/s of code just before 0.5.0, on 16 cores of an idle Zen 3 machine, as the median and range of three runs in turn. In int8, both releases gave the same digests.
+That processor has no instructions for bf16 or int8 dot products, so PyTorch was left out. The job `billion` wasn't run.
+
+| Job | 0.4.0, int8 | int8 | `int8-full` | Times 0.4.0: int8, `int8-full` |
+|---|--:|--:|--:|--:|
+| S | 47,387 (41,006-48,589) | 48,214 (48,141-48,551) | 50,419 (50,260-50,867) | 1.02, 1.06 |
+| M | 2,651 (2,406-2,663) | 2,633 (2,624-2,662) | 2,876 (2,781-2,888) | 0.99, 1.08 |
+| gpt2 | 3,002 (2,835-3,042) | 3,041 (2,996-3,067) | 3,572 (3,552-3,617) | 1.01, 1.19 |
+| layers | 423 (417-470) | 488 (446-492) | 519 (453-547) | 1.15, 1.23, but the ranges overlap |
+| vocabulary | 482 (474-492) | 476 (457-497) | 698 (589-744) | 0.99, 1.45 |
+
+`int8-full` has been timed against PyTorch only in [single runs on a busy machine](three-times-pytorch.md#the-table-against-pytorch-is-still-owed), which give no reliable ratio.
+Those runs, on 16 Zen 4 cores, took this many GiB:
+
+| | M | gpt2 | layers | billion | vocabulary |
+|---|--:|--:|--:|--:|--:|
+| PyTorch, bf16 | 4.7 | 3.8 | 10.6 | 21.9 | 9.2 |
+| int8 | 10.8 | 5.9 | 12.5 | 23.2 | 11.2 |
+| `int8-full` | 8.5 | 5.3 | 12.1 | 21.9 | 10.4, on Zen 3 |
+
+With `layout.tp = 4` and `layout.micro_batch = 2`, M took 5.7 GiB in `int8-full` on Zen 3, and was 5% slower.
+
+## Many hosts, in 0.3.0
+
+The hosts had 8 Zen 5 vCPUs each.
+
+**The other kinds of sums** were last timed with release 0.3.0, on the 2B job and 64 such Zen 5 hosts, without saves. Alone, the median host took 8.9 s a row. The bytes are what a host sends in a step.
+
+| `train.gradients`, optimizer | Rows | Step, s | Steps timed | Share | Bytes a parameter | GiB, largest host |
+|---|--:|--:|--:|--:|--:|--:|
+| `integer` with `train.delay = 1`, Muon | 180 | 28.4 (25.9-32.6) | 5 | 85% | 0.7 | 22.8 |
+| the same | 63 | 14.4 (7.8-19.1) | 8 | 59% | 0.7 | 23.2 |
+| `integer`, AdamW | 63 | 17.1 (16.1-18.8) | 4 | 47% | 0.7 | 18.5 |
+| `bf16`, AdamW | 63 | 20.7 (19.2-23.6) | 3 | 39% | 1.6 | 14.8 |
+| `bf16`, AdamW, on 62 hosts | 180 | 41.2 | 1 | 58% | 1.6 | 25.1 |
+
+With that release, the job with 63 rows and the delay also ran for 22 steps on 1,024 ranks, through a destroyed host and a paused one. Its digests were those of 512 ranks.
+
+**On 16 such hosts,** with release 0.3.0 and one run each:
+
+| Rows | Job | Mean step, s |
+|--:|---|--:|
+| 45 | integer sums | 34.8 |
+| 45 | and the delay, with Muon, whose update uses up the gain on so few hosts | 34.4 |
+| 32 | the same | 25.9 |
+| 32 | PyTorch's FSDP2 in bf16 with AdamW, [tuned](the-2b-model-on-real-hosts.md#the-peer) | 79.0 |
+
+**Uneven hosts.** `python -m benchmarks.uneven` runs 12 hosts of one core on one machine, three of them at half speed, with 31 rows. The share was 56% with `bf16` gradients, 70% with integer sums, and 77% with the delay too.
+
+## Recovery and soaks
+
+`python -m benchmarks.recovery --repeats 3 --minutes 1` trains `examples/tiny.toml` on 8 hosts of 2 ranks over loopback, with the default time-out
+of 15 s. These are of release 0.2.0, on 8 Zen 5 vCPUs: seconds from the fault until the run is past where it had been, as the median and range of three.
+
+| The fault hits | Killed | Silent |
+|---|--:|--:|
+| a rank | 1.3 (1.1 to 1.5) | 16.1 (15.9 to 16.3) |
+| a host | 1.5 (0.6 to 1.5) | 16.8 (16.5 to 18.0) |
+| the leader | 0.9 (0.3 to 1.3) | 16.7 (16.3 to 17.1) |
+
+| Test | Release | Result |
+|---|---|---|
+| 30 minutes of random kills, pauses, signals and joins (`benchmarks.soak --seed 7`) | 0.2.0 | 376 generations. All 48,959 steps, and 4,405 redone ones, equalled the reference |
+| 16 small hosts through 140 preemptions and ten amendments, with integer sums and a delay (`benchmarks.long_soak`) | 0.3.0, before its last fixes | All 100,000 steps, and 3,382 redone ones, equalled the reference, and all replayed. 93% of the time was kept |
+
+## A spot fleet, in 0.4.0
+
+With `--batch 176` on a less loaded machine, a calm step took 17 s, and three runs kept 73, 64 and 71% of the time, or 69% together.
+
+## Padding, in 0.5.0 against 0.4.0
+
+The two releases ran in turn, and gave the same digests.
+
+| Rows | bf16, 0.4.0 | bf16, 0.5.0 | int8, 0.4.0 | int8, 0.5.0 |
+|---|--:|--:|--:|--:|
+| packed | 5,682 and 4,303 | 5,723 and 4,755 | 2,677 | 2,529 |
+| 90% padding | 576 and 474 | 4,021 and 4,128 | 231 | 1,728 |
+| full, and 80% prompt | 5,936 | 6,825 | 2,152 | 3,285 |
+| log-normal lengths, counted by their mean | 1,295 | 4,556 | 449 | 1,687 |
+
+## Spot checks
+
+With release 0.2.0 and the default budget of 1%, [spot checks](../docs/guides/silent-faults.md) made steps of S 0.5 to 1.2% slower, ± 0.6 (`python -m benchmarks.spot_checks`).
+Over that and two larger models, hosts sent 2 to 40% more bytes, and a sweep took 6 to 38 steps. A rank that flipped a bit in every call of one phase was caught in 17 to 51 steps.
+
+## Other commands
+
+With release 0.1.0 and a checkpoint of 1.5 GB in the page cache, `verify` took 1 s, `fork` 1.7 s and `diff` 2.6 s.
+
+In 0.3.0, `python -m benchmarks.long_log FOLDER` serves a log of 100,000 steps from a stand-in for S3 that takes 20 ms a request. On a busy machine, `status`, `rows` and
+`log --last 20` took 0.9 to 1.6 s, all of `log` 6 to 8 s, and `report` 40 s.
+
+## Other costs
+
+The commands are modules of `benchmarks`, as in `python -m benchmarks.kernels`.
+
+| What | Figure | Command | Release |
+|---|---|---|---|
+| Matrix products on one Zen 4 core, packing included | 82 to 94% of its peak, in fp32 and bf16 | `kernels` | 0.1.0 |
+| Digests, checksums and checkpoints | 0.9 to 1.4% of a step of S. Checking master weights and moments adds [about 15%](state-at-rest.md) to the update | `overhead` | 0.1.0; 0.2.0 |
+| Saving and loading 2 GiB on a virtual disk | 2.2 and 4.8 GB/s, no slower than plain direct I/O | `storage` | 0.1.0 |
+| Drift, if replicas' gradients are added in rank order | after 300 steps, 95.7% of the weights differ from one process's | `drift` | 0.2.0 |
+
+## The accuracy of `plan`, in 0.3.0
+
+`plan` was fitted to the 2B model on 16 hosts, and then checked on 64 with no constant changed. It was given the hosts' solo rate and link: `--core-gflops 379 --link-gbit 2.4 --memory 30`.
+Over the six runs of this release there, its step was from 14% too short to 3% too long, and its memory 0.3 to 1.3 GiB over the median host's. It overstates the traffic of integer sums, at 1.1 bytes a parameter.
+
+**A projection for 256 such hosts.** Nothing has run on more than 64. These are `plan`'s seconds a step, and its share of the solo rates.
+It leaves out latency and the cost of each frame, and a rank has four times as many peers there, so real steps may be longer.
+
+| Rows | `bf16` gradients | Integer sums | With Muon and the delay |
+|--:|--:|--:|--:|
+| 252 | 18.8 (44%) | 16.8 (49%) | 12.5 (66%) |
+| 720 | 41.5 (57%) | 39.3 (60%) | 28.5 (83%) |
+
+In release 0.1.0, a preemption of a small job cost 17.1 s where `plan` said 19.7 (`python -m benchmarks.network.preemptions`). That formula has not been checked on a large job.
+
+## Projected: a 2B model on 64 or 256 hosts
+
+These are projections: `plan` on `benchmarks/target.toml` in int8 with Muon, with one rank a core and 30 GiB a host. A core is taken to
+sustain 360 GFLOP/s, as the Zen 5 vCPUs below did. A row is 25.5 TFLOP. Each figure is a step's seconds, and in brackets the GiB that a host needs.
+
+| Hosts | Cores a host | Link, Gbit/s | Batch | `gradients = "bf16"` | Integer sums | With a delay too |
+|--:|--:|--:|--:|--:|--:|--:|
+| 64 | 8 | 2.4 | 63 | 20.1 (13) | 18.2 (20) | 13.6 (24) |
+| 64 | 8 | 2.4 | 180 | 43.1 (23) | 41.0 (20) | 30.6 (24) |
+| 64 | 16 | 25 | 63 | 9.7 (14) | 8.6 (20) | 6.8 (24) |
+| 64 | 16 | 25 | 180 | 21.2 (25) | 20.0 (20) | 15.3 (24) |
+| 256 | 8 | 2.4 | 252 | 20.2 (13) | 18.2 (19) | 13.0 (23) |
+| 256 | 8 | 2.4 | 720 | 44.2 (23) | 42.0 (19) | 29.9 (23) |
+| 256 | 16 | 25 | 252 | 9.9 (14) | 8.7 (20) | 6.5 (24) |
+
+A host's traffic doesn't grow with the number of hosts. For the 2B job in bf16 on 64 hosts of 32 cores, the store's speed decides the time kept:
+
+| Store, GB/s | Written in two weeks at 1 preemption a day | Time kept | Written at 10 a day | Time kept |
+|--:|--:|--:|--:|--:|
+| 2 | 0.06 PB | 99.7% | 0.20 PB | 98.6% |
+| 1 | 0.04 PB | 99.5% | 0.14 PB | 97.8% |
+| 0.5 | 0.03 PB | 99.3% | 0.10 PB | 96.6% |
+
+Keeping 98% at ten preemptions a day takes a store of about 1.2 GB/s, or more saves by `checkpoint.seconds`.
+
+## How far to trust it
+
+The network's use of the cores, the jitter, Muon's factor and the idle time were fitted on 16 virtual machines of 8 Zen 5 vCPUs, whose
+network was a tunnel that ran on those vCPUs. With a network card that does that work, steps will be shorter than `plan` says.
+On 64 such hosts, which it wasn't fitted to, it was within 15% of the measured steps. Nothing has run on more.
+
+With integer sums, the fullest host took about the first memory figure, or up to 1 GiB less, with saves and recoveries too. With the tree, the median host took less, and
+the fullest took 1.7 GiB more, which is within the second figure. On four small hosts [with no memory to spare](leads_that_held/memory.md), none passed the first.
+
+Pipeline stages: their times are simulated, and have been compared with two clusters':
+on 16 hosts of 8 Zen 5 vCPUs, with AdamW and 48 rows, this model's third step took 183 s, where `plan` said 180.
+On 64, whose paces differed by a factor of two, steps took 147 s, where it said 118 for equal hosts. The cuts' slots, the paths and `plan` have changed since, and that comparison hasn't been repeated.
