@@ -147,6 +147,24 @@ def test_a_joiner_lets_a_full_save_finish():
     assert RunLog(world.store).state.full_checkpoints[-1].step == 5
 
 
+@pytest.mark.parametrize("step", range(6, 11))
+def test_no_host_idles_for_a_full_save_that_falls_due_at_a_stop(step):
+    """The second full save falls due within these steps."""
+    world = fleet(14)
+    world.write_seconds = 40
+    reach(world, step)
+    Host(world)
+    last_step, stepped_at = step, world.now
+    while len(world.promises.generations) == 1 and world.now < stepped_at + 20:
+        world.run(1)
+        if world.promises.step > last_step:
+            last_step, stepped_at = world.promises.step, world.now
+        assert last_step < 20
+    assert len(world.promises.generations) == 2 and not redone(world)
+    world.run(120)
+    assert RunLog(world.store).state.full_checkpoints[-1].step > 1
+
+
 @roles
 @pytest.mark.parametrize("into_step", range(22))
 def test_a_notice_of_15_seconds_redoes_no_finished_step(role, into_step):

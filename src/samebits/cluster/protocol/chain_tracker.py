@@ -39,10 +39,14 @@ class ChainTracker(CommitTracker):
 
     @property
     def orders(self) -> m.Orders:
+        """A stop takes back the order for a full save, since no host could train beside it.
+
+        The next generation orders it again, and trains meanwhile.
+        """
         orders = replace(super().orders, reached=self.reached)
-        if self.stopping and self.stops_in_full:
-            return replace(orders, save=self.committed + RUN_AHEAD)
-        return orders
+        if not self.stopping:
+            return orders
+        return replace(orders, save=self.committed + RUN_AHEAD if self.stops_in_full else 0)
 
     @property
     def stops_in_full(self) -> bool:
