@@ -48,7 +48,10 @@ class Stale(NamedTuple):
 
 
 class GoingForward:
-    """It begins to read at once, so make it before the base is loaded."""
+    """It begins to read the first increment at once, so make it before the base is loaded.
+
+    The others are read while steps are applied. Any earlier, they would slow the base's reads.
+    """
 
     def __init__(
         self,
@@ -70,12 +73,12 @@ class GoingForward:
         self._readers = ThreadPoolExecutor(READ_AHEAD, "sums")
         self._unread = deque(increments)
         self._arriving: deque[Future[Fetched]] = deque()
-        self._read_ahead()
+        self._read_ahead(1)
 
     def apply_next(self, matrices: WholeMatrices, totals: TotalsAllReduce) -> None:
         """Applies the next increment's steps."""
         fetched = self._arriving.popleft().result()
-        self._read_ahead()
+        self._read_ahead(READ_AHEAD)
         spec, rank = fetched.logged.spec, self._sharded.rank
         stale = (info for info in spec.graph.parameters if info.name not in self._kept)
         has_matrices = any(optimizer.is_muon(spec, info) for info in stale)
@@ -115,8 +118,8 @@ class GoingForward:
             rows = piece.within(each.rows.start, each.rows.stop)
             yield rows, [x[rows] for x in state], self._sharded.gradients.reader(name, rows)()
 
-    def _read_ahead(self) -> None:
-        while self._unread and len(self._arriving) < READ_AHEAD:
+    def _read_ahead(self, increments: int) -> None:
+        while self._unread and len(self._arriving) < increments:
             self._arriving.append(self._readers.submit(self._fetch, self._unread.popleft()))
 
     def _fetch(self, increment: Checkpoint | Manifest) -> Fetched:

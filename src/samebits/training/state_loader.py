@@ -70,7 +70,11 @@ class StateLoader:
         blocks = {x.id: arrays for x, arrays in optimizer.blocks() if x.id in ids}
         read_base: Callable[[], None] = partial(read, store, base, blocks)
         in_threads(lambda job: job(), [read_base, meanwhile] if meanwhile else [read_base])
-        matrices = self._matrices.without(stale.kept) if stale and increments else self._matrices
+        matrices = self._matrices
+        if stale and increments:
+            matrices = matrices.without(stale.kept)
+            # No rank reads ahead while another still needs the store for the base.
+            self._totals.all_reduce(Totals(f"the base at step {base.step}", optimizer.rank))
         reached: Checkpoint | Manifest = base
         for increment in increments:
             if stale is None:

@@ -39,9 +39,10 @@ class StateExchange(BlockExchange):
         self._is_first = worker.rank == worker.layout.ranks_on(memory.host).start
 
     def read(self, step: int, goes_forward: bool, load: Load) -> bool:
-        """Fills the optimizer's blocks, unless no host has kept any. Returns whether it did.
+        """Fills the optimizer's blocks, and returns True, if hosts have kept anything that helps.
 
-        If any rank lacks some, all call `load`, while the rest moves.
+        If any rank lacks some, all call `load`, while the rest moves. After an update that was
+        never committed, no host has any, but Muon's held directions still spare most of the work.
         """
         worker, here = self._worker, self._here
         blocks = worker.optimizer.blocks()
@@ -52,9 +53,9 @@ class StateExchange(BlockExchange):
         lacking = frozenset(block.parameter for block, _ in blocks if block.id not in found)
         ours = Totals("kept state", worker.rank, count=len(here), stale=lacking)
         total = worker.all_reduce(replace(ours, flags=int(self._is_tight)))
-        if not total.count:
-            return False
         stale = self._agree_on_stale(found, total.stale, goes_forward)
+        if not (total.count or stale.directions):
+            return False
         stale_ids = stale.ids
         kept = [(block, arrays) for block, arrays in blocks if block.id not in stale_ids]
         if not total.flags:
