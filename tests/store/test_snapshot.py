@@ -179,8 +179,9 @@ def test_the_check_comes_after_the_last_copy(state):
     assert copies == [PARTS]
 
 
-def test_the_ranks_of_one_host_among_many_take_turns_at_the_store():
-    slots, inside, counts = upload_slots(64), [], []
+@pytest.mark.parametrize(("hosts", "beside_commits"), [(64, False), (16, True)])
+def test_the_ranks_of_one_host_among_many_take_turns_at_the_store(hosts, beside_commits):
+    slots, inside, counts = upload_slots(hosts, beside_commits), [], []
     pair = threading.Barrier(2)
 
     class Crowded:

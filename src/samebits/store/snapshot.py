@@ -21,6 +21,8 @@ from samebits.system.shared import Semaphore
 SHARDS_A_HOST = 16  # being written at once
 # With a thousand uploads open, a store leaves some unread for so long that their connections fail.
 SHARDS_A_JOB = 128
+# A commit's small writes queue behind the open uploads. See journal/changes-of-real-hosts.md.
+FEWER_BESIDE_COMMITS = 4  # times
 
 
 def shards_at_once(hosts: int) -> int:
@@ -37,9 +39,12 @@ def upload_ticket(host: int, hosts: int, saves: int) -> int:
     return saves * hosts + host if hosts > SHARDS_A_JOB else -1
 
 
-def upload_slots(hosts: int) -> Semaphore:
-    """What a host's ranks share, to take turns at the store. Make it before they fork."""
-    return Semaphore(shards_at_once(hosts))
+def upload_slots(hosts: int, beside_commits: bool = False) -> Semaphore:
+    """What a host's ranks share, to take turns at the store. Make it before they fork.
+
+    A full save that runs `beside_commits` of increments gets fewer turns.
+    """
+    return Semaphore(shards_at_once(hosts * FEWER_BESIDE_COMMITS if beside_commits else hosts))
 
 
 def write_shards(

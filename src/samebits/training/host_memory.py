@@ -62,7 +62,7 @@ class HostMemory(ZeroMemory):
         self.left = kept.left
         self.spec_hash = spec.hash
         self.totals = TotalsMemory(graph, layout, host)
-        self.upload_slots = upload_slots(len(layout.ranks))
+        self.upload_slots = upload_slots(len(layout.ranks), keeps_state and saves_sums)
 
     def summed_gradients(self, rank: int) -> SummedGradients:
         """Room for what `rank` owns of the batch's gradient. For that rank to ask."""
