@@ -50,10 +50,77 @@ Steps 1 to 22 had the first run's digests, and 23 to 39 were compared with nothi
 |--:|---|--:|--:|---|
 | 2 | a notice of 15 s | 13 | 20 | All the weights were kept, and passes ran after 1.4 s. |
 | 3 | a join | 16 | 20 | The joiner had waited 84 s, partly for a full save. |
-| 4 | **the leader goes silent** | **154** | 115 | The next generation began after 20 s. Only 51% of the weights and no leaf were kept. Two hosts' state came from the store, by 49 s, and went forward ten steps by 115 s. |
-| 5 | a notice and a join | 74 | 17 | Step 27 had already run for 46 s beside a full save when the notice came, so much of this isn't the change's. The next generation began 9 s after the notice. |
+| 4 | **the leader goes silent** | **154** | 115 | The next generation began after 20 s. Only 51% of the weights and no leaf were kept. Two hosts' shards came from the store, by 49 s, and all state went forward ten steps by 115 s. |
+| 5 | a notice and a join | 74 | 17 | Hosts had already waited 46 s for a full save when the notice came: see [below](#step-27-it-wasnt-running). The next generation began 9 s after the notice. |
 | 6 | a join | 22 | 30 | No state moved, yet the load took 30 s. |
 | 7 | a silent loss | 13 | 19 | Noticed after 5.7 s. |
 
 So a notice and a member's silence met their goals once each, and joins missed theirs. The rare cases now cost the most.
-I didn't find out why generation 4 lost a second host's state, why going forward took a minute although hosts hold Muon's results, or what step 27 waited for.
+
+## What the third run's records show
+
+These causes come from its log and the code. None of the fixes below was timed on real hosts when this was written.
+
+### The silent leader: an update that was never committed
+
+I had taken it for something about leaders, and for the loss of a second host's state. It was neither. The cut came after step 26's update and before its commit, so **no** host had the committed state of step 25.
+That update had written over one of the two working copies, which is the 51%. The old leader confirms it: when it came back in generation 5, it had most of step 26's weights.
+
+So the 27 GiB "from own copies" and "from other hosts" were the held shards of step 15, and all rows went forward.
+The second part from the store fits the joiner of generation 3, which held no shards and now got a seat. Two things made that load slow:
+
+| Cause | Fix |
+|---|---|
+| Held directions were used only if some host had kept state. So all matrices were orthogonalized ten times: 66 s. | They are used whenever hosts have them. |
+| Every rank read four increments ahead, 11 GB in all, beside the base's 4 GB. No step could be applied until 49 s. | Only the first increment is read before all ranks have the base. |
+
+The chain and the base were 20 GB, and that store took a full save at 0.47 GB/s. So such a load still needs about 45 s there.
+
+Two designs that would go further were not built. Hosts could hold their sums on disk, but owners change for a third of the rows, and a calm job would pay for it.
+Or the next generation could finish the step from its stored sums, which [lost before](cheaper-changes-of-hosts.md#the-changes).
+
+**The 20 s until the next generation** are explained only by a guess. In the simulator, a silent leader is replaced in 4 s. But if it reaches the store for 2 or 3 s longer than its hosts, that takes 17 or 18 s:
+it renews the lease once, which shows that it is alive, and so it gets the whole time-out. The records don't have the leases.
+I left that rule alone, since it keeps one deaf host from deposing a sound leader.
+
+### Step 27: it wasn't running
+
+The old leader had come back during the load, so generation 4 was told to stop after its first step. A full save fell due at that same step.
+Ranks then save in full and take no further step, and the generation ends with that save's commit. All hosts idled for its 64 s.
+The log says so: generation 5's cause is the join, not the later notice, and all of the survivors' leaves of step 27 were kept.
+
+A stop now takes back the order for a full save, and the next generation gives it again. The simulator showed the idle wait before the fix.
+It can still happen if the stop comes between the moments at which two hosts read their orders for that step, or at a save that is fixed to the step.
+
+### Commits beside a full save
+
+I wasn't looking for this one. Beside each full save, one append to the log took 6 to 11 s, and an increment's commit, which is four writes in turn, 35 s or more. Step 16 was committed about 50 s after it ended.
+A full save was under way for about a third of the run, and a loss in that time is likely to find the state ahead of the commit, as in generation 4.
+
+The job had 128 shards of 16 MiB open, which is 4.6 s of that store's rate. So I take it that small writes queue behind them. A job that saves sums now opens 32.
+One local MinIO got 4 GiB in such shards, on busy cores and a shared disk, while another client made small writes:
+
+| Open uploads | The save, s | A small write, s (weighted by time) | The slowest, s |
+|--:|--:|--:|--:|
+| 128 | 13.4, 24.7 | 0.87, 1.52 | 1.55, 3.10 |
+| 32 | 20.7, 22.4 | 0.72, 0.54 | 1.44, 1.57 |
+
+That is weak evidence, and the save itself may take longer. If a real one takes much more than 75 s, `FEWER_BESIDE_COMMITS` should be 2.
+
+### Joins: the joiner's link
+
+A joiner needs one whole working copy of 4 GB, and the other as differences. At 2.4 Gbit/s that is 12 to 16 s, depending on how well they code. The loads took 17 and 27 s after the set-up.
+The others' passes end meanwhile, but the step's sums and update begin only after the load, and took another 7 to 8 s.
+With two stages the joiner needs half the weights, but gets 2 GiB of state at once, so I expect about the same.
+
+The goal of 5 s needs the joiner to fetch the weights before the generation ends, and to follow their differences. That was not built.
+
+Most of the 84 s were not a wait for the leader. The two joiners were admitted 13 and 16 s before their generations, which is the step under way.
+The first had started beside a full save, and a start makes several small writes in turn. Its records have no times for those.
+
+## Two hangs
+
+| Hang | Cause | Rule now | Test |
+|---|---|---|---|
+| A joiner never got in. | It let the full save under way finish. If each save began before the last was committed, there always was one. | It waits only for a save that began after the last one's commit. | `tests/cluster/protocol/test_overlapping_saves.py` |
+| A recheck never ended. | A pass with a suspect logged its save as progress. So the next pass covered other steps, and the two could never be compared. | A save counts as progress only if its pass proved some steps. | `tests/cluster/protocol/test_recheck_start.py` |
