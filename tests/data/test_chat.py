@@ -104,6 +104,8 @@ def test_a_bad_chat_is_named_or_skipped(tmp_path, chat, cause):
     [
         ("{{ messages.__class__.__mro__ }}", "unsafe"),
         ("{{ messages.append(1) }}", "unsafe"),
+        ("{{ messages[0].__class__.__mro__ }}", "unsafe"),
+        ("{{ namespace(update=1).update }}{{ {'update': 1}.update(a=1) }}", "unsafe"),
         ("{% if %}", "not valid, at line 1"),
         ("{{ messages | length }}", "drops the text of message 1"),
     ],

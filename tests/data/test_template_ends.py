@@ -71,17 +71,55 @@ def test_every_filter_that_gives_an_iterator_is_listed():
     assert lazy == LAZY_FILTERS
 
 
-@pytest.mark.parametrize("name", ["PLAIN", "TAGGED", "MARKERS", "BRACKETS", "OWN_LAST", "THINKS"])
-def test_a_long_chat_has_the_same_targets_from_a_linear_amount_of_text(name, monkeypatch):
-    template, plain, sizes = template_of(getattr(test_turns, name)), ChatTemplate._render, []
+@pytest.fixture
+def sizes(monkeypatch):
+    """The length of each text that a template renders."""
+    plain, found = ChatTemplate._render, []
 
     def render(*arguments, **options):
         text = plain(*arguments, **options)
-        sizes.append(len(text))
+        found.append(len(text))
         return text
 
     monkeypatch.setattr(ChatTemplate, "_render", render)
+    return found
+
+
+@pytest.mark.parametrize("name", ["PLAIN", "TAGGED", "MARKERS", "BRACKETS", "OWN_LAST", "THINKS"])
+def test_a_long_chat_has_the_same_targets_from_a_linear_amount_of_text(name, monkeypatch, sizes):
+    template = template_of(getattr(test_turns, name))
     found = template.turns(long_chat(200))
     assert sum(sizes) < 5 * max(sizes)
     monkeypatch.setattr(turns, "_FEW", 200)
     assert template.turns(long_chat(200)) == found
+
+
+# As Qwen3 does, this finds the last question first, and writes only the thoughts that follow it.
+THINKS_AFTER_THE_LAST_QUESTION = (
+    COUNT + EACH + "{% if m.role == 'user' %}{% set n.x = loop.index %}{% endif %}{% endfor %}"
+) + test_turns.THINKS.replace("loop.last", "loop.index > n.x")
+CALLS = "{{ m.content }}{% for c in m.tool_calls %}<done>NAME{% endfor %}"
+NAME = "{{ c.function.name }}"
+LOOKED_UP = "{{ 'a function that the template knows: ' if c.function.name == 'f' }}" + NAME
+
+
+def targets(source, given):
+    text, spans = template_of(source).turns(given)
+    return [text[start:stop] for start, stop in spans]
+
+
+def test_dropped_thoughts_take_a_linear_amount_of_text(sizes):
+    given = Chat(chat(*"qa" * 100, reasoning_content="r"), None, {})
+    found = targets(THINKS_AFTER_THE_LAST_QUESTION, given)
+    assert found == ["a<done>\n"] * 99 + ["<t>r</t>a<done>\n"]
+    assert sum(sizes) < 8 * max(sizes)
+
+
+@pytest.mark.parametrize("name", [NAME, LOOKED_UP])
+def test_all_tool_calls_share_a_rendering_unless_their_marks_change_the_text(name, sizes):
+    source = test_turns.PLAIN.replace(test_turns.BODY, CALLS.replace("NAME", name))
+    calls = [{"name": each, "arguments": {}} for each in "fg"]
+    found = targets(source, Chat(chat(*"qa" * 20, tool_calls=calls), None, {}))
+    known = "a function that the template knows: " * (name == LOOKED_UP)
+    assert found == [f"a<done>{known}f<done>g<done>\n"] * 20
+    assert (sum(sizes) < 8 * max(sizes)) == (name == NAME)

@@ -213,7 +213,7 @@ def _compiled(source: str, marked: bool, end: bool) -> Any:
     def refuse(message: str) -> NoReturn:
         raise jinja.TemplateError(message)
 
-    environment = hub.extra("jinja2.sandbox").ImmutableSandboxedEnvironment(
+    environment = _sandbox()(
         trim_blocks=True, lstrip_blocks=True, extensions=[Generation, extensions.loopcontrols]
     )
     environment.filters["tojson"] = _to_json
@@ -223,6 +223,27 @@ def _compiled(source: str, marked: bool, end: bool) -> Any:
         return with_short_loops(environment, source) if end else environment.from_string(source)
     except jinja.TemplateSyntaxError as error:
         raise Refused(f"The chat template is not valid, at line {error.lineno}: {error}") from None
+
+
+def _sandbox() -> Any:
+    """Jinja's immutable sandbox, with quicker ways to the same values and the same refusals."""
+    safe: dict[tuple[type, str], bool] = {}
+
+    class Sandbox(hub.extra("jinja2.sandbox").ImmutableSandboxedEnvironment):  # type: ignore[misc]
+        def getattr(self, obj: Any, attribute: str) -> Any:
+            if type(obj) is dict and not hasattr(obj, attribute):  # Jinja would raise and catch.
+                if attribute in obj:
+                    return obj[attribute]
+                return self.undefined(obj=obj, name=attribute)
+            return super().getattr(obj, attribute)
+
+        def is_safe_attribute(self, obj: Any, attr: str, value: Any) -> bool:
+            key = type(obj), attr  # Jinja's answer depends on nothing else.
+            if key not in safe:
+                safe[key] = super().is_safe_attribute(obj, attr, value)
+            return safe[key]
+
+    return Sandbox
 
 
 def _to_json(value: object, ensure_ascii: bool = False, **keys: Any) -> str:

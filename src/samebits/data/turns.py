@@ -10,7 +10,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import cached_property
-from itertools import takewhile, zip_longest
+from itertools import accumulate, takewhile, zip_longest
 from operator import itemgetter
 from typing import Any, NamedTuple
 
@@ -21,6 +21,7 @@ from samebits.data.messages import REASONING, Messages, is_trained
 from samebits.errors import Refused
 
 Span = tuple[int, int]
+_Call = tuple[int, int]  # a message, and which of its tool calls
 # Renders messages, with the generation prompt or without.
 Render = Callable[[Messages, bool], str]
 
@@ -28,6 +29,7 @@ Render = Callable[[Messages, bool], str]
 OPEN, CLOSE, _LEFT, _RIGHT = "\ufdd0\ufdd1\ufdd2\ufdd3"
 # A mark or a tag. Beginning with one set of characters makes the search several times faster.
 _MARK = re.compile(f"[{OPEN}{CLOSE}{_LEFT}](?:(?<={_LEFT})(\\d+)([a-z]+){_RIGHT})?")
+_CALL_MARK = re.compile(f"{_LEFT}(\\d+)\\.(\\d+){_RIGHT}")
 _TAG = re.compile(f"[{OPEN}{CLOSE}]")
 # Templates trim a text and look for tags such as <think> at its edges, so marks go inside those.
 _EDGE = re.compile(r"(?:\s|<[^<>]*>)*")
@@ -45,7 +47,7 @@ def answers(
     Only `training` needs an end token. To be scored, an answer may end with its line.
     `render_end` gives an end of what `render` does, in less time.
     """
-    marked, layout = _laid_out(messages, render)
+    marked, layout = _laid_out(messages, render, render_end)
     text, parts = layout.text, _parts(messages, marked, layout, render, render_end, ending)
     spans: list[Span] = []
     done = 0
@@ -96,7 +98,7 @@ def _parts(
     ending: re.Pattern[str],
 ) -> list[_Part]:
     """One for each answer, or two if its text follows the results of its calls, as in Gemma 4."""
-    starts = {}
+    starts, calls = {}, _ToolCalls(messages, render, layout.text)
     for index, message in enumerate(messages):
         if message["role"] != "assistant":
             continue
@@ -111,11 +113,11 @@ def _parts(
                     opening = _before_a_text(marked[:index], render)
                     starts[index] = min(starts[index], layout.start(index, opening, ending))
                 except Refused:  # Some templates let only a call open a chat.
-                    if _last_call(messages, index, render) < starts[index]:
+                    if calls.last(index) < starts[index]:
                         raise
     parts = []
     for index, start in starts.items():
-        call, late = _last_call(messages, index, render), []
+        call, late = calls.last(index), []
         results = list(takewhile(lambda m: m["role"] == "tool", messages[index + 1 :]))
         last = index + len(results)
         if call and results and (owner := layout.move_text(index, behind=last)):
@@ -291,14 +293,14 @@ def _before_a_text(messages: Messages, render: Render) -> _Layout:
     return _Layout(rendered.partition(mark)[0])
 
 
-def _laid_out(messages: Messages, render: Render) -> tuple[Messages, _Layout]:
+def _laid_out(messages: Messages, render: Render, render_end: Render) -> tuple[Messages, _Layout]:
     """The messages with marks that change nothing else in the text, and where those went."""
     text = _TAG.sub("", render(messages, False))
     if re.search(f"[{OPEN}-{_RIGHT}]", "".join(str(m["content"]) for m in messages) + text):
         raise Refused("It holds one of U+FDD0 to U+FDD3, which are not characters. Remove them.")
     marked = [_marked(message, index) for index, message in enumerate(messages)]
     layout = _Layout(render(marked, False))
-    _require_rendered(messages, marked, layout, render)
+    _require_rendered(messages, marked, layout, render, render_end)
     if layout.text != text:  # Templates test for empty texts, and edit the system's.
         marked = [
             given if given["role"] == "system" or not _core(given["content"] or "")[1] else each
@@ -332,7 +334,7 @@ def _marked(message: Mapping[str, Any], index: int) -> Mapping[str, Any]:
 
 
 def _require_rendered(
-    messages: Messages, marked: Messages, layout: _Layout, render: Render
+    messages: Messages, marked: Messages, layout: _Layout, render: Render, render_end: Render
 ) -> None:
     """A template may forget an answer's reasoning once the chat has moved on, but nothing else."""
     for index, message in enumerate(messages):
@@ -344,7 +346,8 @@ def _require_rendered(
             if message["role"] == "assistant" and shown:
                 if not is_trained(message):
                     continue
-                if wanted <= _Layout(render(marked[: index + 1], False)).marks.keys():
+                texts = (each(marked[: index + 1], False) for each in (render_end, render))
+                if any(wanted <= _Layout(text).marks.keys() for text in texts):
                     continue
             if name == "text" and (index, "textend") in layout.marks:
                 name = "reasoning" if message["role"] == "assistant" else "start"
@@ -354,22 +357,48 @@ def _require_rendered(
             )
 
 
-def _last_call(messages: Messages, index: int, render: Render) -> int:
-    """Where a message's last tool call is. Templates repeat and look up names, so each is marked
-    in a rendering of its own.
-    """
-    at, calls = 0, messages[index].get("tool_calls", [])
-    for number, call in enumerate(calls):
-        function = call["function"] | {"name": call["function"]["name"] + _LEFT}
-        marked = [*calls[:number], call | {"function": function}, *calls[number + 1 :]]
-        changed = [*messages]
-        changed[index] = {**messages[index], "tool_calls": marked}
-        if (at := _TAG.sub("", render(changed, False)).find(_LEFT)) < 0:
-            raise Refused(
-                f"The chat template drops a tool call of message {index + 1}. "
-                "Use a template that writes it."
-            )
-    return at
+class _ToolCalls:
+    """Finds a chat's tool calls in its `text`, by marks behind their names."""
+
+    def __init__(self, messages: Messages, render: Render, text: str) -> None:
+        self._messages, self._render = messages, render
+        self._places: dict[_Call, int] = {}
+        calls = [call for index in range(len(messages)) for call in self._of(index)]
+        with suppress(Refused):
+            unmarked, places = self._marking(calls) if calls else (text, {})
+            if unmarked == text:
+                self._places = places
+
+    def last(self, index: int) -> int:
+        """Where a message's last call is, or 0 if it has none."""
+        for call in self._of(index):
+            # Marks change the text of a template that looks names up, so it gets one at a time.
+            if call not in self._places:
+                self._places |= self._marking([call])[1]
+            if call not in self._places:
+                raise Refused(
+                    f"The chat template drops a tool call of message {index + 1}. "
+                    "Use a template that writes it."
+                )
+        return self._places[calls[-1]] if (calls := self._of(index)) else 0
+
+    def _of(self, index: int) -> list[_Call]:
+        return [(index, at) for at in range(len(self._messages[index].get("tool_calls", [])))]
+
+    def _marking(self, calls: list[_Call]) -> tuple[str, dict[_Call, int]]:
+        """Renders with these calls marked. Gives the text without marks, and each first place."""
+        marked = [dict(message) for message in self._messages]
+        for index, number in calls:
+            own = marked[index]["tool_calls"] = [*marked[index]["tool_calls"]]
+            function = own[number]["function"]
+            name = f"{function['name']}{_LEFT}{index}.{number}{_RIGHT}"
+            own[number] = own[number] | {"function": function | {"name": name}}
+        pieces = _CALL_MARK.split(_TAG.sub("", self._render(marked, False)))
+        ends = accumulate(map(len, pieces[::3]))
+        places: dict[_Call, int] = {}
+        for owner, which, at in zip(pieces[1::3], pieces[2::3], ends, strict=False):
+            places.setdefault((int(owner), int(which)), at)
+        return "".join(pieces[::3]), places
 
 
 def _next_marker(messages: Messages, render: Render, ending: re.Pattern[str]) -> str:
