@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from samebits.errors import NonFinite
-from samebits.inference.sampling import Sampling, choose
+from samebits.inference.sampling import Sampling, _least_in_nucleus, choose
 
 CHANCES = np.array([0.15, 0.5, 0.05, 0.3])
 LOGITS = np.log(CHANCES).astype(np.float32)
@@ -35,3 +35,14 @@ def test_draws_are_the_same_on_every_machine():
 def test_logits_that_are_not_finite_are_reported():
     with pytest.raises(NonFinite, match="new token 3"):
         choose(np.array([0, np.nan, 1], np.float32), Sampling(), "s", 2)
+
+
+@pytest.mark.parametrize("top_p", [1e-30, 0.1, 0.5, 0.95, 1 - 2**-53])
+@pytest.mark.parametrize("spread", [0, 0.1, 2, 20])
+@pytest.mark.parametrize("vocab", [1, 2, 5000])
+def test_the_nucleus_ends_where_it_does_if_all_weights_are_sorted(top_p, spread, vocab):
+    logits = np.random.default_rng(0).normal(0, spread, vocab)
+    weights = (np.exp(logits - logits.max()) * 2**32).astype(np.int64)
+    falling = np.sort(weights)[::-1]
+    reached = falling.cumsum() >= top_p * int(weights.sum())
+    assert _least_in_nucleus(weights, top_p) == falling[reached][0]

@@ -41,11 +41,18 @@ def choose(logits: NDArray[np.float32], sampling: Sampling, stream: str, positio
     if 0 < sampling.top_k < len(weights):
         weights *= logits >= np.partition(logits, -sampling.top_k)[-sampling.top_k]
     if sampling.top_p < 1:
-        falling = np.sort(weights[weights > 0])[::-1]
-        sums = falling.cumsum()
-        weights *= weights >= falling[np.searchsorted(sums, sampling.top_p * int(sums[-1]))]
+        weights *= weights >= _least_in_nucleus(weights, sampling.top_p)
     low, high = random.words(sampling.seed, stream, position, 0, 2).tolist()
     return _drawn(weights, high << 32 | low)
+
+
+def _least_in_nucleus(weights: NDArray[np.int64], top_p: float) -> int:
+    """The weight at which the running sum, from the largest down, reaches `top_p` of all."""
+    total = int(weights.sum())
+    # Smaller weights add up to at most half of what is left out, so they needn't be sorted.
+    small = int((1 - top_p) * total / len(weights) / 2)
+    falling = np.sort(weights[weights > small])[::-1]
+    return int(falling[np.searchsorted(falling.cumsum(), top_p * total)])
 
 
 def _drawn(weights: NDArray[np.int64], draw: int) -> int:
