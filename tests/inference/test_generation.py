@@ -6,6 +6,7 @@ from click.testing import CliRunner
 
 import samebits
 from samebits import generate, nn
+from samebits.calls.caches import CachePool
 from samebits.cli import main
 from samebits.data.tokenizer import Bytes
 from samebits.errors import Refused
@@ -53,6 +54,25 @@ def test_a_waiting_prompt_takes_the_place_of_the_first_that_ends(run):
     done = generate(run, prompts, stop=[stop], **options)
     assert len(done[0].tokens) <= 1 and done[-1].tokens
     assert set(order[order.index(generation._SLOTS) :]) > {generation._SLOTS}
+
+
+@pytest.mark.parametrize(
+    ("lengths", "capacities"), [((9, 1), [10, 2]), ((9, 1, 4), [10, 5]), ((1, 4, 1, 9), [10, 10])]
+)
+def test_a_cache_has_room_only_for_the_prompts_it_may_get(run, monkeypatch, lengths, capacities):
+    prompts, opened, plain = [[65] * length for length in lengths], [], CachePool.open
+    options = {"max_tokens": 2, "stop": []}
+
+    def open_caches(pool, sizes):
+        opened.extend(sizes)
+        return plain(pool, sizes)
+
+    with samebits.load(run, threads=1) as model:
+        alone = [model.generate([prompt], **options)[0] for prompt in prompts]
+        monkeypatch.setattr(generation, "_SLOTS", 2)
+        monkeypatch.setattr(CachePool, "open", open_caches)
+        assert model.generate(prompts, **options) == alone
+    assert opened == capacities
 
 
 def test_streamed_text_waits_for_whole_characters():

@@ -5,7 +5,7 @@ have been asked for. A caller chooses its own tokens, and runs its own callbacks
 """
 
 import threading
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 
 import numpy as np
@@ -47,15 +47,16 @@ class SharedDecoder:
         self._computing: Caller | None = None
 
     @contextmanager
-    def join(self, count: int, capacity: int) -> Iterator[Caller]:
-        """A caller with `count` caches, once there is room for them."""
-        caller = Caller(count, count * cache_bytes(self.decoder.graph, capacity))
+    def join(self, capacities: Sequence[int]) -> Iterator[Caller]:
+        """A caller with a cache for each of these numbers of tokens, once there is room."""
+        nbytes = sum(cache_bytes(self.decoder.graph, each) for each in capacities)
+        caller = Caller(len(capacities), nbytes)
         try:
             with self._changed:
                 self._changed.wait_for(lambda: self._has_room(caller))
                 self._callers.append(caller)
             with self._lock():
-                caller.caches = self.decoder.open([capacity] * count)
+                caller.caches = self.decoder.open(capacities)
             yield caller
         finally:
             with self._changed:

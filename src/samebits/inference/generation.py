@@ -69,7 +69,6 @@ class _Request(NamedTuple):
     stop_strings: tuple[str, ...]
     keep_logits: bool
     softmax_leaves: int
-    slots: int
     tasks: Sequence[Sequence[_Task]]  # for each replica
 
 
@@ -122,13 +121,10 @@ def generate(
 
     layout = runner.arrange(graph, -(-len(tasks) // _WORTH_A_REPLICA))
     by_replica = [tasks[replica :: layout.replicas] for replica in range(layout.replicas)]
-    slots = min(_SLOTS, len(by_replica[0]))
-    cache = layout.replicas * slots * cache_bytes(graph, _capacity(tasks))
+    cache = sum(cache_bytes(graph, size) for own in by_replica for size in _capacities(own))
     shared.require_memory(cache, "The cache for so many prompts and tokens")
     leaves = softmax_leaves(graph)
-    request = _Request(
-        graph, sampling, loaded, stop_tokens, strings, logits, leaves, slots, by_replica
-    )
+    request = _Request(graph, sampling, loaded, stop_tokens, strings, logits, leaves, by_replica)
 
     def on_message(new_tokens: _NewTokens) -> None:
         if on_token:
@@ -192,7 +188,7 @@ def _work(request: _Request, rank: RankState) -> dict[int, Completion]:
     decoder = rank.decoders.get(request.graph)
     running: dict[Cache, _Sequence] = {}
     done: dict[int, Completion] = {}
-    with decoder.join(request.slots, _capacity(waiting)) as caller:
+    with decoder.join(_capacities(waiting)) as caller:
         while waiting or running:
             for cache in caller.caches:
                 if waiting and cache not in running:
@@ -212,9 +208,11 @@ def _work(request: _Request, rank: RankState) -> dict[int, Completion]:
     return done if rank.group.index == 0 else {}
 
 
-def _capacity(tasks: Iterable[_Task]) -> int:
-    """The most positions that any of them takes. A last token is never fed to the model."""
-    return max((len(task.prompt) + task.max_tokens - 1 for task in tasks), default=1)
+def _capacities(tasks: Iterable[_Task]) -> list[int]:
+    """The positions in each of a replica's caches, which takes one task and then any that waits."""
+    sizes = [len(task.prompt) + task.max_tokens - 1 for task in tasks]  # A last token isn't fed.
+    longest_waiting = max(sizes[_SLOTS:], default=0)
+    return [max(size, longest_waiting) for size in sizes[:_SLOTS]]
 
 
 def _stops(
