@@ -17,6 +17,7 @@ from samebits import text
 from samebits.arithmetic import kernels
 from samebits.errors import SamebitsError
 from samebits.graph.graph import Graph
+from samebits.models.hf.load import PublishedWeights
 from samebits.runtime.program import private_arena
 from samebits.runtime.weights import copy_bytes, lay_out
 from samebits.system import disk_arrays, machine, processes
@@ -49,11 +50,13 @@ def load_weights(graph: Graph, source: WeightReader, threads: int) -> Weights:
 
 
 def load_apart(graph: Graph, source: WeightReader, threads: int) -> Weights:
-    """`load_weights` for a process that will fork. A child reads them, and sends them back.
+    """Loads the weights in a process that will fork. A child reads any that may be in a bucket.
 
     A bucket's client has threads and event queues that belong to its whole process. No client
     works in a fork of that process.
     """
+    if isinstance(source, PublishedWeights):
+        return load_weights(graph, source, threads)
     weights = _room_for(graph)
     child = processes.fork("sb-weights", partial(_send_parts, graph, source, threads, weights))
     with child.sock, child.sock.makefile("rb") as sent:
