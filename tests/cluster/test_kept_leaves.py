@@ -205,7 +205,8 @@ def test_no_host_keeps_sums_after_a_rank_has_crashed(run):
     ("ranks", "layout"), [((2, 2), {"layout__tp": 2}), ((1, 1, 1, 1), STAGED)], ids=["tp", "stages"]
 )
 def test_ranks_that_are_killed_at_random_moments_cost_no_bit(run, overrides, ranks, layout):
-    start(run, (*overrides, "model.layers=2", "train.batch=40"), *ranks, traps=(), **layout)
+    overrides = *overrides, "model.layers=2", "train.batch=40"
+    start(run, overrides, *ranks, traps=["interim saves"], **layout)
     choose, steps = random.Random(0), []
     for _ in range(4):
         state = with_increments(run, 2)
