@@ -74,7 +74,16 @@ The second part from the store fits the joiner of generation 3, which held no sh
 | Held directions were used only if some host had kept state. So all matrices were orthogonalized ten times: 66 s. | They are used whenever hosts have them. |
 | Every rank read four increments ahead, 11 GB in all, beside the base's 4 GB. No step could be applied until 49 s. | Only the first increment is read before all ranks have the base. |
 
-The chain and the base were 20 GB, and that store took a full save at 0.47 GB/s. So such a load still needs about 45 s there.
+Six local hosts on four busy cores trained a Muon job with about 300 MiB of state, and one was killed between an update and its commit. Each figure is one load, of 10 or 11 steps of a chain.
+Step 14 had one digest in all four runs.
+
+| | Before | After |
+|---|--:|--:|
+| no stages | 8.1 s | 3.5 s |
+| two stages | 8.8 s | 3.6 s |
+
+That is the gain of the held directions. The order of the reads can't show on a local directory, and was not timed.
+On the real hosts, the chain and the base were 20 GB, and that store took a full save at 0.47 GB/s. So such a load still needs about 45 s there.
 
 Two designs that would go further were not built. Hosts could hold their sums on disk, but owners change for a third of the rows, and a calm job would pay for it.
 Or the next generation could finish the step from its stored sums, which [lost before](cheaper-changes-of-hosts.md#the-changes).
