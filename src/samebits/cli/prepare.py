@@ -38,7 +38,8 @@ def command(inputs: tuple[str, ...], out: Path, **keys: Any) -> None:
     """Turn text, JSON Lines, Parquet or Arrow files into a token file."""
     with progress("Tokenizing") as on_progress:
         done = prepare(inputs, out, on_progress=on_progress, **keys)
-    click.echo(f"Wrote {done.tokens:,} tokens from {done.documents:,} documents to {out}.")
+    documents = text.count(done.documents, "document")
+    click.echo(f"Wrote {done.tokens:,} tokens from {documents} to {out}.")
     if done.cut:
         click.echo(f"{done.cut:,} documents were longer than a row, and lost their ends.")
     if done.skipped:
