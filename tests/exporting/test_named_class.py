@@ -88,15 +88,32 @@ def test_so_does_a_machine_without_pytorch(run, tmp_path, monkeypatch):
     assert config_of(tmp_path / "out")["model_type"] == "llama"
 
 
-def test_a_new_run_needs_no_data(tmp_path):
+@pytest.fixture
+def config(tmp_path):
     small("olmo").save_pretrained(tmp_path / "base")
-    IDS.astype(np.uint16).tofile(tokens := tmp_path / "tokens.bin")
+    IDS.astype(np.uint16).tofile(tmp_path / "tokens.bin")
     data = '[data]\nkind = "tokens"\nfiles = ["tokens.bin"]\ndtype = "uint16"\nseq = 4\n'
     config = tmp_path / "job.toml"
     config.write_text(f'[model]\npretrained = "base"\n{data}[train]\nsteps = 1\nbatch = 2\n')
+    return config
+
+
+def test_an_earlier_run_of_a_config_is_compared_on_its_own_files(config, tmp_path):
+    job, _ = samebits.job.load(config)
+    job.seal()
+    del job.sources["kept_rows"], job.sources["transformers_models"]
+    samebits.train_reference(job, run := tmp_path / "run")
+    notes = samebits.export(run, tmp_path / "out").notes
+    assert any("OlmoForCausalLM gives the run's outputs" in note for note in notes)
+    (tmp_path / "tokens.bin").unlink()
+    with pytest.raises(samebits.Refused, match=r"files .* data=.*--as-class"):
+        samebits.export(run, tmp_path / "again")
+
+
+def test_a_new_run_needs_no_data(config, tmp_path):
     samebits.train_reference(samebits.job.load(config)[0], tmp_path / "run")
     samebits.export(config, tmp_path / "start")
-    tokens.unlink()
+    (tmp_path / "tokens.bin").unlink()
     assert "kept_rows" not in gather(tmp_path / "run").sources
     notes = samebits.export(tmp_path / "run", tmp_path / "out").notes
     assert any("OlmoForCausalLM gives the run's outputs" in note for note in notes)

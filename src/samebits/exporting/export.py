@@ -63,7 +63,7 @@ def export(
     trained them.
 
     A model from PyTorch gets the config of a class of transformers only if that class gives the
-    run's outputs on a few rows: those that the run keeps, or some of `data`. Otherwise the export
+    run's outputs on a few rows, which come from its own data or from `data`. Otherwise the export
     is refused. `as_class` takes the place of that comparison: it is the name of your own class, or
     one such as "transformers.LlamaForCausalLM".
     """

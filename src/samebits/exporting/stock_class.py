@@ -2,6 +2,7 @@
 unpatched, computes the trained function, or if the user has named it.
 """
 
+from contextlib import suppress
 from importlib.util import find_spec
 from pathlib import Path
 
@@ -15,8 +16,10 @@ from samebits.exporting.class_names import refusal_to_claim
 from samebits.exporting.comparison import TOLERANCE, Comparison
 from samebits.exporting.loss_terms import why_unclear
 from samebits.exporting.predictions import predictions
+from samebits.job.data_finder import DataFinder, eras_of
 from samebits.job.kept_rows import chosen_rows, kept_rows
 from samebits.models.hf import tensors
+from samebits.store import RunLog
 from samebits.trained_model.model import Trained
 
 
@@ -62,17 +65,26 @@ class StockCheck:
 
 
 def _rows(trained: Trained, config: Table, data: Dataset | None) -> list[Batch]:
-    """Batches of one row each, from `data` or else from those that the run keeps."""
+    """Batches of one row each, from `data` or else from the run's own."""
     if data is not None:
         data.seal()
         rows = chosen_rows(trained.graph, data, config)
-    elif not (rows := kept_rows(trained.sources) or {}):
-        raise Refused(
-            "The run keeps no rows of its data, since they are large or it began before release "
-            "0.5.0. Pass its data as data=..., or with --script FILE."
-        )
+    else:
+        rows = kept_rows(trained.sources) or chosen_rows(trained.graph, _own_data(trained), config)
     if {"inputs", "targets", "documents"} <= rows.keys():
         # transformers takes a row as one document. A 0 or a 1 here would be taken for a mask.
         rows = {**rows, "documents": np.full_like(rows["documents"], -1)}
     count = len(next(iter(rows.values())))
     return [{name: x[at : at + 1] for name, x in rows.items()} for at in range(count)]
+
+
+def _own_data(trained: Trained) -> Dataset:
+    """The training data of a run that keeps no rows, from the files that its config named."""
+    problem = "The run keeps no rows of its data, since they are large or it began before 0.5.0."
+    if "data" in trained.sources:
+        finder = DataFinder(None, {}, trained.memo)
+        for era in eras_of(RunLog.open(trained.name)):
+            with suppress(Refused):
+                return finder.dataset(era)
+        problem += " The files that it trained on have moved or changed."
+    raise Refused(f"{problem} Pass its data as data=..., or with --script FILE.")
