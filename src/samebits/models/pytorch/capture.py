@@ -10,7 +10,7 @@ import warnings
 from collections.abc import Container, Iterable, Mapping
 from functools import partial
 from itertools import takewhile, zip_longest
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any
 
 import numpy as np
@@ -124,18 +124,17 @@ def _frames_in_module(frame: FrameType | None) -> Frames:
     return takewhile(lambda each: each[0].f_code is not WithLoss.results.__code__, stack)
 
 
-def _require_one_path(frames: Frames) -> None:
+def _require_one_path(code: CodeType) -> None:
     """Refuses the user's code if it asks whether it is being traced.
 
     The libraries' own branches for tracing only skip shortcuts, and the check covers them.
     """
-    for frame, _ in frames:
-        asks = _ASKS_IF_TRACED.intersection(frame.f_code.co_names)
-        if asks and not is_installed(frame.f_code.co_filename):
-            raise Refused(
-                f"{frame.f_code.co_qualname} in {frame.f_code.co_filename} asks {min(asks)}(), so "
-                "it may be captured as something else than PyTorch runs. Keep only one branch."
-            )
+    asks = _ASKS_IF_TRACED.intersection(code.co_names)
+    if asks and not is_installed(code.co_filename):
+        raise Refused(
+            f"{code.co_qualname} in {code.co_filename} asks {min(asks)}(), so "
+            "it may be captured as something else than PyTorch runs. Keep only one branch."
+        )
 
 
 def _is_in_trusted_function(here: FrameType | None) -> bool:
@@ -164,12 +163,22 @@ class _Watch(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
         super().__init__()
         self._learning, self._own_lines = learning, own_lines
         self._small_types = small_types
+        self._checked: dict[int, CodeType] = {}  # by id(), since hashing code is slow
+
+    def _check_callers(self, frame: FrameType | None) -> None:
+        """Checks each function on the stack, out to the module's forward, when it is first met."""
+        outermost = WithLoss.results.__code__
+        while frame and (code := frame.f_code) is not outermost:
+            if id(code) not in self._checked:
+                _require_one_path(code)
+                self._checked[id(code)] = code
+            frame = frame.f_back
 
     def __torch_function__(
         self, function: Any, types: Any, args: Any = (), kwargs: Any = None
     ) -> Any:
         here = inspect.currentframe()
-        _require_one_path(_frames_in_module(here))
+        self._check_callers(here)
         if line := users_own_line(_frames_in_module(here)):
             self._own_lines.add(line)
         self._small_types.update(types_in_question(function, args))
