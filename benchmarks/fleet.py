@@ -65,6 +65,7 @@ class Fleet(ExitStack):
         self.step = 0
         self._oracle = oracle
         self._groups: set[int] = set()
+        self._outputs: dict[int, Path] = {}
         self._sets = [f"--set={setting}" for setting in [*oracle.overrides, *settings]]
         self.callback(self._kill_all)
         before = signal.signal(signal.SIGTERM, lambda *_: sys.exit("Terminated."))
@@ -86,7 +87,7 @@ class Fleet(ExitStack):
                 self.commits.append(Commit(time.monotonic(), entry.generation, record, new))
         for launcher in [one for one in self.launchers if one.poll() is not None]:
             self.launchers.remove(launcher)
-            output = self.folder / f"{launcher.pid}.txt"
+            output = self._outputs.pop(launcher.pid)
             if launcher.returncode not in ENDINGS:
                 text = output.read_text()[-3000:]
                 raise SystemExit(f"A host ended with code {launcher.returncode}:\n{text}")
@@ -150,6 +151,12 @@ class Fleet(ExitStack):
             with suppress(ProcessLookupError):
                 os.kill(pid, number)
 
+    def send_to_host(self, number: int, launcher: subprocess.Popen[bytes]) -> None:
+        """Signal all of its processes at once, unless it has ended."""
+        if launcher.poll() is None:
+            with suppress(ProcessLookupError):
+                os.killpg(launcher.pid, number)
+
     def stop(self) -> None:
         for launcher in self.launchers:
             launcher.terminate()
@@ -161,15 +168,21 @@ class Fleet(ExitStack):
         redone = len(self.commits) - self.step
         return f"All {self.step:,} steps, and {redone:,} redone ones, equal the reference."
 
-    def _start(self, command: str, *options: str) -> None:
-        line = [sys.executable, "-m", "samebits", command, self._oracle.config, "--run", self.url]
-        with (self.folder / "starting.txt").open("w") as output:
-            launcher = subprocess.Popen(
-                [*line, *options, *self._sets], stdout=output, stderr=output, process_group=0
-            )
-        Path(output.name).rename(self.folder / f"{launcher.pid}.txt")
+    def words(self, command: str, *options: str) -> list[str]:
+        """What follows `samebits` on a host's command line."""
+        return [command, str(self._oracle.config), "--run", self.url, *options, *self._sets]
+
+    def follow(self, launcher: subprocess.Popen[bytes], output: Path) -> None:
+        """Takes in a host that was started in a process group of its own."""
         self.launchers.append(launcher)
         self._groups.add(launcher.pid)
+        self._outputs[launcher.pid] = output
+
+    def _start(self, command: str, *options: str) -> None:
+        line = [sys.executable, "-m", "samebits", *self.words(command, *options)]
+        with tempfile.NamedTemporaryFile(dir=self.folder, suffix=".txt", delete=False) as output:
+            launcher = subprocess.Popen(line, stdout=output, stderr=output, process_group=0)
+        self.follow(launcher, Path(output.name))
 
     def _is_ours(self, pid: int) -> bool:
         try:
