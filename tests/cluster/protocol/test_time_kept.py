@@ -1,50 +1,83 @@
 """The leader's account of a run's time, against what its hosts' seconds really yielded."""
 
-from collections import deque
+import math
 
 import pytest
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.commit_tracker import CommitTracker, History
-from samebits.cluster.protocol.time_kept import TimeKept
+from samebits.cluster.protocol.time_kept import RecentTimes, TimeKept
 from samebits.config import Checkpoints
 from samebits.results.record import StepRecord
 from samebits.results.times import Times
 from samebits.store import Steps
 from tests.cluster.protocol.test_spot_fleet import fleet, reach
+from tests.cluster.simulation.scenes import members
 from tests.cluster.simulation.world import Host
 
 
+def generation(before, hosts, recent, load, steps, compute=(), is_scored=False):
+    account, now = TimeKept(before, hosts, recent, now=0), load
+    account.on_ready(now)
+    for seconds in steps:
+        now += seconds
+        account.on_step(StepRecord(1, 1.0, 1.0, 1, seconds, "", compute=compute), 0, is_scored, now)
+    return account.times
+
+
+def after_steps_of_ten_seconds(hosts, compute=()):
+    generation(Times(), hosts, recent := RecentTimes(), 0, [10] * 5, compute)
+    return recent
+
+
+def last_times(world):
+    return [e for e in world.promises.entries if isinstance(e, Steps)][-1].records[-1].times
+
+
 @pytest.mark.parametrize(
-    ("first_step", "expected"),
+    ("steps", "expected"),
     [
-        (25, Times(kept=110, waiting=8, starting=18)),
-        (8, Times(kept=110, waiting=8, starting=1)),
-        (2, Times(kept=110, waiting=3)),
+        ([25], Times(kept=110, waiting=8, starting=18, hosts=4)),
+        ([8], Times(kept=110, waiting=8, starting=1, hosts=4)),
+        ([2, 10, 10, 10], Times(kept=140, waiting=3, hosts=4)),
+        ([10, 16, 10, 10], Times(kept=140, waiting=8, starting=9, hosts=4)),
     ],
 )
-def test_a_first_step_is_worth_a_calm_one_on_as_many_hosts(first_step, expected):
-    account = TimeKept(Times(kept=100, waiting=8), hosts=4, calm_costs=deque([40.0]))
-    account.on_ready(3)
-    account.on_step(first_step, stalled=0, is_scored=False)
-    assert account.times == expected
+def test_each_step_after_a_restart_is_worth_a_usual_one(steps, expected):
+    before = Times(kept=100, waiting=8)
+    assert generation(before, 4, after_steps_of_ten_seconds(4), 3, steps) == expected
+
+
+@pytest.mark.parametrize("count", [1, 4])
+def test_earlier_steps_that_were_slower_make_up_for_no_loss(count):
+    times = generation(Times(kept=100, waiting=8), 4, after_steps_of_ten_seconds(4), 0, [5] * count)
+    assert times == Times(kept=100 + 5 * count, waiting=8, hosts=4)
+
+
+def test_half_the_hosts_take_twice_as_long_only_to_compute():
+    recent = after_steps_of_ten_seconds(4, compute=(6.0,) * 4)
+    assert generation(Times(kept=1), 2, recent, 0, [20]) == Times(kept=17, starting=4, hosts=2)
+
+
+def test_a_second_weighs_as_much_as_the_hosts_that_were_up():
+    times = generation(Times(kept=80, hosts=1), 8, RecentTimes(), 10, [10])
+    assert (times.total, times.shares()["kept"]) == pytest.approx((100, 2 / 3), abs=1e-4)
 
 
 def test_passes_during_the_load_are_counted_once():
     plan = fleet(1).leader.ranks.plan
-    history = History({}, [], times=Times(kept=100), calm_costs=deque([60.0]))
+    history = History({}, [], times=Times(kept=100), recent_times=after_steps_of_ten_seconds(6))
     tracker = CommitTracker(plan, history, now=0)
     step = m.Stepped(plan.generation, StepRecord(1, 1.0, 1.0, 1, 9.0, ""), bytes(64))
     for now, report in (15, m.Ready(plan.generation)), (16, step):
         for host in plan.workers:
             tracker.add(host, report, now)
-    assert tracker.time_kept.times == Times(kept=110, starting=6)
+    assert tracker.time_kept.times == Times(kept=110, starting=6, hosts=6)
 
 
 def test_a_held_out_pass_after_a_restart_is_no_loss():
-    account = TimeKept(Times(kept=100), hosts=4, calm_costs=deque([40.0]))
-    account.on_step(50, stalled=0, is_scored=True)
-    assert account.times == Times(kept=150)
+    times = generation(Times(kept=100), 4, after_steps_of_ten_seconds(4), 0, [50], is_scored=True)
+    assert times == Times(kept=150, hosts=4)
 
 
 def test_hosts_that_wait_to_join_cost_their_share():
@@ -53,5 +86,19 @@ def test_hosts_that_wait_to_join_cost_their_share():
     reach(world, 5)
     Host(world), Host(world)
     reach(world, 7)
-    last = [entry for entry in world.promises.entries if isinstance(entry, Steps)][-1]
-    assert last.records[-1].times.waiting == pytest.approx(2 * 10 * 2 / 8, rel=0.02)
+    assert last_times(world).host_seconds()["waiting"] == pytest.approx(2 * 10 * 2, rel=0.02)
+
+
+def test_the_account_has_all_the_seconds_that_hosts_were_alive_through_a_stated_notice():
+    world = fleet(10, notice=120)
+    before, began = last_times(world), world.now
+    lives = dict.fromkeys(world.hosts, (began, math.inf))
+    for host in members(world)[:3]:
+        host.terminate()
+        lives[host] = began, began + 120
+    reach(world, 20)
+    lives |= {Host(world): (world.now, math.inf) for _ in range(4)}
+    reach(world, 30)
+    alive = sum(min(end, world.now) - start for start, end in lives.values())
+    counted = sum(last_times(world).host_seconds().values()) - sum(before.host_seconds().values())
+    assert counted == pytest.approx(alive, rel=0.03)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.stragglers import Stragglers
-from samebits.cluster.protocol.time_kept import STEPS_TIMED, TimeKept
+from samebits.cluster.protocol.time_kept import STEPS_TIMED, RecentTimes, TimeKept
 from samebits.errors import Diverged
 from samebits.results.digest import finish
 from samebits.results.held_out import is_due
@@ -44,7 +44,7 @@ class History(NamedTuple):
     times: Times = Times()
     steps: int = 0
     has_held_out: bool = False
-    calm_costs: deque[float] | None = None  # as in `TimeKept`
+    recent_times: RecentTimes | None = None
 
 
 class CommitTracker:
@@ -67,15 +67,15 @@ class CommitTracker:
         self.halting = False  # whether the stop is to come in mid-step
         self.awaiting_weights: set[str] = set()  # hosts
         self.stalls = self._stalls_timed = 0  # how often a step was overdue
-        self.moved_at = self.saved_at = self._ready_at = now
+        self.moved_at = self.saved_at = now
         self.stepped_at = now  # when the step under way began
         self.saving_since: float | None = None
         self.interval = plan.saving.seconds or SHORTEST_INTERVAL
         self._logged = history.logged
         self._has_held_out = history.has_held_out
         self._length, self._began = history.steps, now
-        calm_costs = deque(maxlen=STEPS_TIMED) if history.calm_costs is None else history.calm_costs
-        self.time_kept = TimeKept(history.times, len(self.workers), calm_costs)
+        recent_times = history.recent_times or RecentTimes()
+        self.time_kept = TimeKept(history.times, len(self.workers), recent_times, now)
         self._passed = Passed(0)  # with `steps`
         self._cleared, self._turns = 0, plan.turns
         self._costs = history.costs
@@ -160,8 +160,7 @@ class CommitTracker:
                 self._loadings += [report.loading] if report.loading else []
                 self.saved_at = now
                 if self.ready:
-                    self._ready_at = now
-                    self.time_kept.on_ready(now - self._began)
+                    self.time_kept.on_ready(now)
             case m.Written() if self.is_saving:
                 self._on_written(host, report, now)
             case m.WeightsArrived():
@@ -274,10 +273,7 @@ class CommitTracker:
         usual = median_low(self._step_seconds)
         stalled = max(record.seconds - usual, 0.0) if self.stalls > self._stalls_timed else 0.0
         self._stalls_timed = self.stalls
-        seconds = record.seconds
-        if record.step == self.plan.step + 1:  # Its passes may have run during the load.
-            seconds = min(seconds, self.stepped_at - self._ready_at)
-        self.time_kept.on_step(seconds, stalled, self.is_scored(record.step))
+        self.time_kept.on_step(record, stalled, self.is_scored(record.step), self.stepped_at)
         times = self.time_kept.times
         left = max(self._length - record.step, 0) * usual
         return replace(times, left=round(left / (times.shares().get("kept") or 1), 3))

@@ -4,7 +4,6 @@ Messages only update what the leader knows. `advance` looks at that and takes th
 is announced until it is in the log.
 """
 
-from collections import deque
 from functools import partial
 
 from msgspec.structs import replace
@@ -24,7 +23,7 @@ from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.monitor import GenerationMonitor
 from samebits.cluster.protocol.referee import Referee
 from samebits.cluster.protocol.search import Recheck
-from samebits.cluster.protocol.time_kept import STEPS_TIMED
+from samebits.cluster.protocol.time_kept import RecentTimes
 from samebits.results.record import StepRecord
 from samebits.results.times import Times
 from samebits.store import entries as log
@@ -67,7 +66,7 @@ class Leader:
         self._gatherer.cause, self._gatherer.yielded = cause, yielded
         self._committer: Committer | None = None  # of the generation, until it has been reviewed
         self._save_costs: list[SaveCost] = []
-        self._calm_costs: deque[float] = deque(maxlen=STEPS_TIMED)
+        self._recent_times = RecentTimes()
         self._steps_down = False
         self._fruitless = 0
         self._has_begun = False
@@ -283,7 +282,7 @@ class Leader:
         streaks = self._log.state.current.streaks if self._log.state.current else ()
         setup = self._setup
         if any(each.after == plan.step for each in plan.amendments):  # Its steps may cost more.
-            self._calm_costs.clear()
+            self._recent_times.costs.clear()
         history = History(
             logged,
             self._save_costs,
@@ -291,7 +290,7 @@ class Leader:
             times,
             setup.steps,
             setup.has_held_out,
-            self._calm_costs,
+            self._recent_times,
         )
         tracker = CommitTracker(plan, history, self._context.now)
         if recheck:

@@ -70,8 +70,10 @@ class GenerationMonitor:
         tracker = self.tracker
         self.overdue.advance()
         self._context.silence_limit = self._silence_limit()
-        tracker.time_kept.idle_hosts = len(self._membership.members.keys() - self._planned)
         leavers = self._leavers()
+        notices = dict.fromkeys(leavers, self._context.setup.settings.cluster.notice or 0.0)
+        members = self._membership.members
+        tracker.time_kept.on_hosts(members, self._planned, notices, self._context.now)
         if leavers:
             self._timing.on_leaving(leavers)
         is_over = tracker.stopped or tracker.halting

@@ -1,48 +1,117 @@
-"""The leader's account of where one generation's time goes."""
+"""The leader's account of where the hosts' time goes in one generation."""
 
 from collections import deque
-from statistics import median_low
+from collections.abc import Collection
+from statistics import fmean, median
+from typing import NamedTuple
 
+from samebits.results.record import StepRecord
 from samebits.results.times import Times
 
 STEPS_TIMED = 15  # Their median counts, since a pause makes any one look slow.
+FEWEST_TIMED = 3  # steps of a generation, before which those of earlier generations are used
+
+
+class _Cost(NamedTuple):
+    """A step's host-seconds of compute, which hosts share, and the seconds it takes besides."""
+
+    compute: float
+    overhead: float
+
+
+class RecentTimes:
+    """What the account needs from this leader's earlier generations."""
+
+    def __init__(self) -> None:
+        self.costs: deque[_Cost] = deque(maxlen=STEPS_TIMED)
+        self.notice_ends: dict[str, float] = {}  # by host
 
 
 class TimeKept:
-    """Each second is divided among the hosts that are up, so one that waits to join costs time too.
+    """All of the generation's time is lost, but for what its steps are worth.
 
-    `calm_costs` has the host-seconds of recent steps that followed no restart, and outlasts the
-    generation. `idle_hosts` are members that are no part of it.
+    A restart slows the steps after it, and may have run the first one's passes during the load. So
+    each of the first `STEPS_TIMED` is worth a usual step, and each later one the time that it took.
     """
 
-    def __init__(self, times: Times, hosts: int, calm_costs: deque[float]) -> None:
-        self.times, self._hosts, self._calm_costs = times, hosts, calm_costs
-        self.idle_hosts = 0
-        self._is_first_step = True
+    def __init__(self, before: Times, hosts: int, recent: RecentTimes, now: float) -> None:
+        self._before, self._hosts, self._recent = before, hosts, recent
+        self._is_restart = before != Times()
+        self._began = self._ready_at = self._stepped_at = self._counted_at = now
+        self._idle_hosts = 0
+        self._idle = 0.0  # host-seconds
+        self._saving = 0.0
+        self._early: list[float] = []  # the seconds of the steps that are worth a usual one
+        self._later = 0.0  # and of all others
+        self._timed: list[float] = []
 
-    def on_ready(self, seconds: float) -> None:
-        if self.times != Times():  # The first start is not a loss.
-            self.times = self.times.plus(starting=seconds)
+    @property
+    def times(self) -> Times:
+        """The run's, up to the last step."""
+        loading, early = self._ready_at - self._began, sum(self._early)
+        worth = self._early_worth(most=loading + early)
+        saving_early = min(max(early - worth, 0.0), self._saving)  # It must not be lost twice.
+        kept = worth + self._later - (self._saving - saving_early)
+        starting = max(loading + early - worth - saving_early, 0.0)
+        elapsed, hosts = self._stepped_at - self._began, self._hosts
+        return self._before.plus_host_seconds(
+            elapsed,
+            kept=hosts * kept,
+            starting=hosts * starting,
+            saving=hosts * self._saving,
+            waiting=hosts * (elapsed - kept - starting - self._saving) + self._idle,
+        )
+
+    def on_hosts(
+        self,
+        members: Collection[str],
+        planned: Collection[str],
+        notices: dict[str, float],
+        now: float,
+    ) -> None:
+        """A host that has left is still alive for the seconds of its notice."""
+        self._count_idle(now)
+        recent = self._recent
+        ends = {name: now + seconds for name, seconds in notices.items()} | recent.notice_ends
+        recent.notice_ends = {n: end for n, end in ends.items() if now < end or n in members}
+        self._idle_hosts = len({*members, *recent.notice_ends}.difference(planned))
+
+    def on_ready(self, now: float) -> None:
+        self._ready_at = self._stepped_at = now
+        if not self._is_restart:  # The first start is not a loss.
+            self._began = self._counted_at = now
+            self._idle = 0.0
 
     def on_save(self, stall: float) -> None:
-        self.times = self.times.plus(saving=stall, kept=-stall)
+        self._saving += stall
 
-    def on_step(self, seconds: float, stalled: float, is_scored: bool) -> None:
-        worth = seconds - stalled
-        self.times = self.times.plus(waiting=stalled)
-        if not (is_scored or self._is_first_step):
-            self._calm_costs.append(worth * self._hosts)
-        elif not is_scored and self._calm_costs:
-            worth = self._settle_restart(worth)
-        self._is_first_step = False
-        idle = worth * self.idle_hosts / (self._hosts + self.idle_hosts)
-        self.times = self.times.plus(kept=worth - idle, waiting=idle)
+    def on_step(self, record: StepRecord, stalled: float, is_scored: bool, now: float) -> None:
+        """A held-out pass is no loss, so a step that `is_scored` is worth the time that it took."""
+        self._count_idle(now)
+        if (self._early or self._later) and not is_scored:
+            self._note_cost(record)
+        seconds = max(now - self._stepped_at - stalled, 0.0)
+        self._stepped_at = now
+        if self._is_restart and not is_scored and len(self._early) < STEPS_TIMED:
+            self._early.append(seconds)
+        else:
+            self._later += seconds
 
-    def _settle_restart(self, seconds: float) -> float:
-        """A first step is worth a calm one. It may be slower, or have begun before the restart."""
-        times = self.times
-        calm = median_low(self._calm_costs) / self._hosts
-        worth = min(calm, seconds + times.starting + times.waiting)
-        during_load = min(worth - seconds, times.starting)
-        self.times = times.plus(starting=-during_load, waiting=seconds + during_load - worth)
-        return worth
+    def _note_cost(self, record: StepRecord) -> None:
+        compute = sum(record.compute) or self._hosts * record.seconds
+        self._recent.costs.append(_Cost(compute, record.seconds - compute / self._hosts))
+        if len(self._timed) < STEPS_TIMED:
+            self._timed.append(record.seconds)
+
+    def _early_worth(self, most: float) -> float:
+        """Other generations' steps give only an estimate, which is capped at `most` seconds."""
+        if len(self._timed) >= FEWEST_TIMED:
+            return len(self._early) * min(median(self._timed), fmean(self._timed))
+        if not self._recent.costs:
+            return sum(self._early)
+        usual = median(each.compute / self._hosts + each.overhead for each in self._recent.costs)
+        return min(len(self._early) * usual, most)
+
+    def _count_idle(self, now: float) -> None:
+        self._idle += self._idle_hosts * (now - self._counted_at)
+        self._counted_at = now
