@@ -14,6 +14,8 @@ from samebits.transport.frames import BadFrame, Credentials, Header, derive_key
 from samebits.transport.key_pairs import KeyPair
 from samebits.transport.link import Link, Listener, views
 
+MEMORY = 10  # time-outs, after which an address that is no longer dialed is forgotten
+
 
 class ControlChannel:
     """Delivers in order or not at all. `Gone` means that the address refused us, and only that.
@@ -90,6 +92,11 @@ class ControlChannel:
     def _dial(self, address: str) -> Link:
         link = self._links[address] = Link(self._loop, self)
         self._addresses[link] = address
-        self._tried_since.setdefault(address, time.monotonic())
+        now = time.monotonic()
+        self._tried_since = {address: now} | {
+            other: since
+            for other, since in self._tried_since.items()
+            if other in self._links or now < since + MEMORY * self._timeout
+        }
         link.dial(Address.parse(address), self._ours, 0, self._timeout)
         return link

@@ -38,6 +38,7 @@ class Gate:
         self._timeout = timeout
         self._missed_until = 0.0  # while answers may come from hosts that didn't find our key
         self._trusted: set[bytes] = set()
+        self._heard: set[bytes] = set()
         self._strangers: list[Link] = []  # that we accepted, the oldest first
         self._waiting: dict[Link, Envelope] = {}
         self._looking = False
@@ -48,6 +49,11 @@ class Gate:
         self._strangers = [link for link in self._strangers if link.peer_key not in self._trusted]
         for link in [link for link in self._waiting if link.peer_key in self._trusted]:
             self._pass_on(self._waiting.pop(link))
+
+    def take_heard(self) -> set[bytes]:
+        """The trusted keys whose hosts have sent anything since the last call."""
+        heard, self._heard = self._heard, set()
+        return heard
 
     def on_accepted(self, link: Link) -> None:
         if link.peer_key in self._trusted:
@@ -69,6 +75,7 @@ class Gate:
 
     def on_envelope(self, link: Link, envelope: Envelope) -> None:
         if link.peer_key in self._trusted:
+            self._heard.add(link.peer_key)
             self._pass_on(envelope)
         else:
             self._waiting[link] = envelope

@@ -9,6 +9,7 @@ import platform
 import signal
 import socket
 import time
+from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
@@ -39,7 +40,7 @@ from samebits.job.feeding import require_a_whole_model
 from samebits.layout.layout import Layout
 from samebits.planning.choose import choose_layout
 from samebits.planning.costs import checkpoint_bytes
-from samebits.planning.moves import Earlier, until_next_change
+from samebits.planning.moves import RECENT_CHANGES, Earlier, until_next_change
 from samebits.spec import Spec, differences
 from samebits.store import Amended, Checkpoint, RunLog, Store, probe
 from samebits.store.faults import hostname_of
@@ -99,7 +100,7 @@ class Host:
         self._agent: Agent | None = None
         self._result: m.Outcome | m.Failure | None = None
         self._plan: m.GenerationPlan | None = None
-        self._starts: list[float] = []  # when this host heard of each generation
+        self._starts: deque[float] = deque(maxlen=RECENT_CHANGES)  # when it heard of generations
         self._stepped = 0
         self._last_step = self._slowest_step = 0.0  # in seconds
         self._stepping = False
@@ -216,6 +217,7 @@ class Host:
             self._in_background(partial(writers.look_up, store, me.key, keys), then)
 
         self._withdraw = partial(writers.withdraw, store.with_patience(0), me.key)
+        self._lost_keys = writers.LostKeys(store.with_patience(0))
         self._gate = Gate(me, store.url, self._timeout, look_up, self._events.append)
         self._channel = ControlChannel(
             self._loop,
@@ -238,7 +240,7 @@ class Host:
             wishes = msgspec.structs.replace(wishes, tp=1)
         earlier = None
         if resize and resize.layout.get("stages"):
-            seconds = until_next_change(self._starts, time.monotonic()) if resize.may_move else 0
+            seconds = until_next_change([*self._starts], time.monotonic()) if resize.may_move else 0
             earlier = Earlier(msgspec.convert(resize.layout, Layout), resize.places, seconds)
         shapes = host_shapes(hosts)
         layout = choose_layout(spec, shapes, wishes, resizing=bool(resize), earlier=earlier)
@@ -279,7 +281,7 @@ class Host:
                 self._pipe.send(action)
             case m.Show(news):
                 if isinstance(news, m.GenerationPlan):
-                    self._gate.trust(host.key for host in news.hosts)
+                    self._note_keys(news)
                 self._tell(news)
             case m.Exit(result):
                 self._result = result
@@ -287,6 +289,15 @@ class Host:
                 self._in_background(
                     partial(self._store_client.perform, request), self._events.append
                 )
+
+    def _note_keys(self, plan: m.GenerationPlan) -> None:
+        """Only the leader hears from every living host, and so knows whose keys are lost."""
+        self._gate.trust(host.key for host in plan.hosts)
+        if plan.generation % writers.SWEEP_EVERY:
+            return
+        keys = {self._pair.public, *self._gate.take_heard()}
+        if self._agent and self._agent.is_leader:
+            processes.in_background(partial(self._lost_keys.sweep, keys), self._loop.throw)
 
     def _open_amended(self, amendments: tuple[Amended, ...]) -> Change | m.Failure:
         key, launch = msgspec.json.encode(amendments), self._launch

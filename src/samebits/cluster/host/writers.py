@@ -4,7 +4,7 @@ Whoever can read the run has its secret, but can neither add a key nor use one t
 """
 
 import os
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 
 from samebits.errors import SamebitsError
@@ -13,6 +13,7 @@ from samebits.transport.key_pairs import KEY_BYTES, KeyPair
 
 KEYS = "cluster/keys"
 LOOKS = 3  # One miss could be a passing fault of the store.
+SWEEP_EVERY = 16  # generations
 
 
 def enrol(store: Store) -> KeyPair:
@@ -26,6 +27,22 @@ def withdraw(store: Store, key: bytes) -> None:
     """A key that is left behind does no harm: its private half ends with its host."""
     with suppress(SamebitsError):
         store.delete(_name(key))
+
+
+class LostKeys:
+    """Deletes the keys that killed hosts have left. A living host puts its own back."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._unused: set[str] = set()  # at the last sweep
+
+    def sweep(self, used: Collection[bytes]) -> None:
+        """A key goes only when it is unused for the second time, as its host may be joining."""
+        store = self._store
+        with suppress(SamebitsError):
+            unused = {f"{KEYS}/{name}" for name in store.files(KEYS)} - set(map(_name, used))
+            lost, self._unused = unused & self._unused, unused - self._unused
+            store.each(store.delete, sorted(lost))
 
 
 def look_up(store: Store, own: bytes, keys: Sequence[bytes]) -> dict[bytes, bool]:

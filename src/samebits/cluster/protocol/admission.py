@@ -58,6 +58,9 @@ class Admission:
         if self._state is None:
             self._early[name] = address, hello
             return
+        for old in set(self._membership.forget_old_hosts()).difference(self._challenges):
+            self._terms.pop(old, None)
+            self._proved.discard(old)
         self._terms[name] = hello.terms
         if hello.terms.protocol != self._context.terms.protocol:
             self._on_stranger(name, address, self._state)

@@ -30,6 +30,10 @@ class Agent:
         return self._context.setup.settings
 
     @property
+    def is_leader(self) -> bool:
+        return self._election.leader is not None
+
+    @property
     def amendments(self) -> tuple[Amended, ...]:
         """Those of the spec that `Setup.place` is to find a layout for."""
         return self._context.amendments

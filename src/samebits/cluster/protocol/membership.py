@@ -8,6 +8,7 @@ from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.silence_limit import SilenceLimit
 
 FAULTS_IN_A_ROW = 3  # of new hosts on a shared machine, before the next is taken for the last
+HOSTS_REMEMBERED = 512  # that have gone. One that comes back after more have is a newcomer.
 
 
 @dataclass
@@ -38,6 +39,7 @@ class Membership:
         self.losses: dict[str, str] = {}
         self.silence_limit = SilenceLimit(context)
         self.silent_since: dict[str, float] = {}  # of the hosts that were given up for that
+        self._departed: dict[str, int] = {}  # the last ping that each can have, the earliest first
         self.has_quiet_member = False
         self.last_arrival = context.now
         context.pings += 1
@@ -55,6 +57,8 @@ class Membership:
     def on_hello(self, name: str, address: str) -> None:
         if name in self._refused:
             self.walled_off.add(name)
+        if name not in self.members:
+            self._note_departed(name)
         self._context.send(name, address, self._ping)
 
     def on_pong(self, name: str, pong: m.Pong) -> None:
@@ -72,6 +76,7 @@ class Membership:
             self.absent.pop(name, None)
             self.walled_off.discard(name)
             self._refused.discard(name)
+            self._departed.pop(name, None)
             self.last_arrival = now
 
     def first_name(self, name: str) -> str:
@@ -114,6 +119,30 @@ class Membership:
         self.absent.pop(name, None)
         if self.members.pop(name, None):
             self.losses[name] = f"host {name} {how}"
+            self._note_departed(name)
+
+    def forget_old_hosts(self) -> list[str]:
+        """Drops what is known of those that went longest ago, and returns their names."""
+        old = list(self._departed)[:-HOSTS_REMEMBERED]
+        if not old:
+            return old
+        for name in old:
+            self._fresh = max(self._fresh, self._departed.pop(name) + 1)  # It has to call again.
+            self._refused.discard(name)
+            self._first_names.pop(name, None)
+            self.silent_since.pop(name, None)
+        known = set(self._first_names.values())
+        self._at_fault &= known
+        self._arrivals = {
+            hostname: kept
+            for hostname, firsts in self._arrivals.items()
+            if (kept := [first for first in firsts if first in known])
+        }
+        return old
+
+    def _note_departed(self, name: str) -> None:
+        self._departed.pop(name, None)
+        self._departed[name] = self._context.pings
 
     def dismiss(self, name: str, result: m.Result) -> None:
         self.tell(name, m.Dismiss.of(result))
