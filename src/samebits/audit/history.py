@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Iterator
+from itertools import takewhile
 
 from samebits.audit.activity import condition_of, has_finished
 from samebits.audit.status import Run
@@ -10,6 +11,7 @@ from samebits.errors import Refused
 from samebits.results.record import StepRecord
 from samebits.store import Amended, Retired, Rewound, RunLog, Steps, open_store
 from samebits.store.lease import read_lease
+from samebits.store.records import election_slots
 from samebits.store.settling import open_settled, refresh_settled
 from samebits.store.steps import committed
 
@@ -45,7 +47,7 @@ def step_record(log: RunLog, step: int) -> StepRecord | None:
     if step > log.state.step:
         return None
     # Any record from before the last generation that began short of it has been voided.
-    elections = log.records(reversed(log.state.elections))
+    elections = log.generations()
     floor = next((each.index for each in elections if each.state and each.state.step < step), 0)
     # A generation's entry, or a rewind's, may be among the lost ones.
     if log.state.lost or _was_passed_over(log, step, floor):
@@ -58,7 +60,8 @@ def step_record(log: RunLog, step: int) -> StepRecord | None:
 
 def _was_passed_over(log: RunLog, step: int, floor: int) -> bool:
     """Whether a restored log took up a checkpoint from short of `step`, after slot `floor`."""
-    for end in (slot for slot in (*log.state.elections, log.state.entries) if slot > floor):
+    elections = takewhile(lambda slot: slot > floor, election_slots(log.store, log.state))
+    for end in (log.state.entries, *elections):
         for record in log.records(range(end - 1, floor, -1)):
             if isinstance(record.entry, Rewound) and record.entry.step < step:
                 return True

@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterable
 from typing import Annotated, Any, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from samebits.errors import Diverged
 from samebits.results.record import StepRecord
@@ -19,6 +19,7 @@ Number = Annotated[int, Meta(ge=0, lt=2**48)]
 Hash = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
 FOLDER_NAME = re.compile(r"step-([0-9]{9,15})-gen-([0-9]{6,15})(-sums)?")
 Place = tuple[Number, Number]  # a checkpoint's step, and the generation that saved it
+ELECTIONS_KEPT = 100  # in a state, which is stored again with every checkpoint
 
 
 class Illegal(ValueError):
@@ -284,7 +285,7 @@ class RunState(Struct, frozen=True):
 
     `step` is the last committed step. `position` is the last one that the current generation has
     reached, which is less while it redoes steps. Only a `live` generation can commit.
-    `elections` are the slots of the generation entries, to find them without reading the rest.
+    `elections` are the slots of the latest generation entries, whose own states lead to the rest.
     """
 
     entries: Number = 0
@@ -310,6 +311,13 @@ class RunState(Struct, frozen=True):
     needed: tuple[Checkpoint, ...] = ()  # retired, but later increments are built on their files
     # A step of a fed run, and its rows' hash. The files lead back from there to all committed rows.
     fed: tuple[Number, Hash] | UnsetType = UNSET
+
+    def __post_init__(self) -> None:
+        # Releases up to 0.4.0 stored them all.
+        force_setattr(self, "elections", self.elections[-ELECTIONS_KEPT:])
+
+    def is_lost(self, slot: int) -> bool:
+        return any(gap.index <= slot < gap.index + gap.count for gap in self.lost)
 
     @property
     def all_amendments(self) -> tuple[Amended, ...]:

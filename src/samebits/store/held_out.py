@@ -184,5 +184,5 @@ def _sources_of_each_era(log: RunLog) -> Iterator[Table]:
 
 def _generations(log: RunLog) -> Iterator[Generation]:
     """The newest first."""
-    entries = (record.entry for record in log.records(reversed(log.state.elections)))
+    entries = (record.entry for record in log.generations())
     return (entry for entry in entries if isinstance(entry, Generation))

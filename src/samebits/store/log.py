@@ -5,6 +5,7 @@ import shlex
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from itertools import filterfalse
 from typing import Any
 
 import msgspec
@@ -48,6 +49,7 @@ from samebits.store.records import (
     STATE_EVERY,
     Flaw,
     Record,
+    election_slots,
     entry_name,
     follow,
     last_index,
@@ -288,10 +290,13 @@ class RunLog:
     def newest_first(self) -> Iterator[Record]:
         return self.records(range(self.state.entries - 1, -1, -1))
 
+    def generations(self) -> Iterator[Record]:
+        """The entries that began them, the newest first."""
+        return self.records(election_slots(self.store, self.state))
+
     def records(self, slots: Iterable[int]) -> Iterator[Record]:
         """The entries in some slots, but for lost ones. Hashes are checked, the chain is not."""
-        gaps = [range(gap.index, gap.index + gap.count) for gap in self.state.lost]
-        kept = (index for index in slots if not any(index in gap for gap in gaps))
+        kept = filterfalse(self.state.is_lost, slots)
         with with_advice_on_damage(self.store):
             yield from _intact(self.store, kept)
 

@@ -13,7 +13,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from samebits.errors import Damaged, Unavailable
-from samebits.store.entries import Entry, Illegal, Lost, Number, RunState
+from samebits.store.entries import ELECTIONS_KEPT, Entry, Illegal, Lost, Number, RunState
 from samebits.store.faults import Checks
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store
 from samebits.store.hashed import decode_hashed
@@ -132,6 +132,27 @@ def parse_or_read_again(store: Store, index: int, data: bytes | None) -> Record:
 
 def read_record(store: Store, index: int) -> Record:
     return parse_or_read_again(store, index, store.read(entry_name(index)))
+
+
+def election_slots(store: Store, state: RunState) -> Iterator[int]:
+    """The slots of all generation entries, the newest first. It reads one entry in a hundred."""
+    slots = state.elections
+    yield from reversed(slots)
+    while len(slots) == ELECTIONS_KEPT:
+        oldest = slots[0]
+        earlier = (slot for slot in range(oldest, -1, -1) if not state.is_lost(slot))
+        slots = _first_state(store, earlier).elections
+        if not (older := [slot for slot in slots if slot < oldest]):
+            return
+        yield from reversed(older)
+
+
+def _first_state(store: Store, slots: Iterable[int]) -> RunState:
+    for slot in slots:
+        with suppress(Damaged):
+            if state := read_record(store, slot).state:
+                return state
+    return RunState()
 
 
 def follow(store: Store, state: RunState, head: str, record: Record) -> RunState:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from samebits.store.chains import chain_of, with_needed
 from samebits.store.entries import (
+    ELECTIONS_KEPT,
     Amended,
     Checkpoint,
     Ended,
@@ -45,7 +46,7 @@ def _fold(state: RunState, entry: Entry) -> RunState:
             return replace(state, start=entry, step=step, position=step, checkpoints=(origin,))
         case Generation():
             state = _begin(settled(state), entry)
-            return replace(state, elections=(*state.elections, state.entries - 1))
+            return replace(state, elections=(*state.elections, state.entries - 1)[-ELECTIONS_KEPT:])
         case Steps():
             return _advance(state, entry)
         case Saved():

@@ -33,11 +33,10 @@ from samebits.store.intents import (
     read_intents,
 )
 from samebits.store.links import claim_checkpoints, is_unclaimed
-from samebits.store.records import Record, entry_name, read_ahead
+from samebits.store.records import Record, election_slots, entry_name, read_ahead
 from samebits.store.self_description import intact_description
 
 NOTES = "checkpoints/.voids"
-_MOST_GENERATIONS = 100
 _MARK_PATIENCE = 3.0
 
 
@@ -224,7 +223,7 @@ def has_fault(state: RunState, fault: Fault) -> bool:
 def _missing_notes(store: Store, state: RunState) -> Iterator[_Note]:
     there = store.files(NOTES) if state.checks.faults else []
     if unnoted := [fault for fault in state.checks.faults if _name(fault) not in there]:
-        elections = list(_intact(store, state.elections[-_MOST_GENERATIONS:]))
+        elections = list(_intact(store, state.elections))
         for fault in unnoted:
             yield _note_for(fault, elections)
 
@@ -241,7 +240,7 @@ def _read_notes(store: Store, names: Sequence[str], folder: str = NOTES) -> Iter
 
 def _last_elections(store: Store, state: RunState) -> Iterator[str]:
     """The hashes of generations' entries, from the last back to the one that reached `step`."""
-    for record in _intact(store, state.elections[::-1]):
+    for record in _intact(store, election_slots(store, state)):
         yield record.hash
         if not record.state or record.state.step < state.step:
             return
@@ -272,5 +271,5 @@ def _name(fault: Fault) -> str:
     return f"{fault.generation:06d}-{fault.step:09d}-{text}.json"
 
 
-def _intact(store: Store, slots: Sequence[int]) -> Iterator[Record]:
+def _intact(store: Store, slots: Iterable[int]) -> Iterator[Record]:
     return (found for _, found in read_ahead(store, slots) if isinstance(found, Record))

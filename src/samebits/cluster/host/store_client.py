@@ -131,7 +131,7 @@ class StoreClient:
         """The hosts of the generation that made the last checkpoint."""
         state = self._log.state
         with suppress(Damaged):  # No start should fail for an old entry.
-            for record in self._log.records(reversed(state.elections) if state.latest else ()):
+            for record in self._log.generations() if state.latest else ():
                 began = record.entry
                 if (
                     isinstance(began, Generation)
