@@ -50,6 +50,7 @@ def test_status_fits_a_screen_and_names_the_slow_host_that_was_given_fewer_rows(
     step = replace(last, step=13, compute=(2.0,) * 64, rows=rows, metrics=metrics)
     log.append(Steps(401, (step,)))
     assert [speed.name for speed in samebits.status(run).speeds if speed.slow] == ["node40"]
+    assert [each.generation for each in samebits.status(run).generations] == [*range(302, 402)]
     shown = command("status", run).stdout
     assert len(shown.splitlines()) <= 24 and "saturated   head.weight" in shown
     assert "node40, 16 ranks, computes 2 s a step, 0.5 rows/s, slow: 25% of the median" in shown

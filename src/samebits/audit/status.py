@@ -33,7 +33,7 @@ from samebits.store.faults import Checks, Span
 from samebits.store.lease import read_lease
 from samebits.store.loading import Loading
 from samebits.store.log import no_run
-from samebits.store.records import read_record
+from samebits.store.records import election_slots, read_record
 from samebits.store.settling import lasting_head, settled_log
 from samebits.text import count
 
@@ -111,8 +111,8 @@ class Status(Struct, frozen=True):
     doubted: tuple[str, ...] = ()
 
 
-def status(run: Run) -> Status:
-    """The state of a run. It reads the lease, the log's tail and its generation entries."""
+def status(run: Run, *, all_generations: bool = False) -> Status:
+    """The state of a run, with its last hundred generations, or all. Each costs one request."""
     log = settled_log(open_store(run))
     lease, now, state = read_lease(log.store), time.time(), log.state
     if not state.entries:
@@ -126,7 +126,8 @@ def status(run: Run) -> Status:
     recent = latest[-RATE_STEPS:]
     longest = max((record.seconds for record in recent), default=0.0)
     condition, cause = condition_of(log, lease, longest, now)
-    periods = tuple(filter(None, map(period_of, log.records(state.elections))))
+    slots = sorted(election_slots(log.store, state)) if all_generations else state.elections
+    periods = tuple(filter(None, map(period_of, log.records(slots))))
     # Other generations may have had other hosts.
     present = [
         each for each in latest if periods and periods[-1].step < each.step <= state.position

@@ -32,7 +32,7 @@ _MOST_CHECKPOINTS = 6
 @options.as_json
 def command(run: str, whole: bool, check: bool, as_json: bool) -> None:
     """Show what RUN's job is doing, and its progress, hosts and recoveries."""
-    found = status(run)
+    found = status(run, all_generations=whole)
     if as_json:
         click.echo(msgspec.json.encode(found))
     else:
@@ -66,7 +66,8 @@ def _lines(run: Status, whole: bool) -> Iterator[tuple[str, str]]:
     lists["generations"] = list(map(_generation, run.generations))
     for label, lines in lists.items():
         if not whole and len(lines) > _MOST_LINES + 1:
-            lines = [f"({len(lines) - _MOST_LINES:,} more with --all)", *lines[-_MOST_LINES:]]
+            more = "earlier ones" if label == "generations" else f"{len(lines) - _MOST_LINES} more"
+            lines = [f"({more} with --all)", *lines[-_MOST_LINES:]]
         if lines:
             yield label, "\n".join(lines)
     if run.loading:
@@ -91,8 +92,10 @@ def _progress(run: Status, whole: bool) -> Iterator[tuple[str, str]]:
         total = text.duration(sum(run.seconds[name] for name in run.shares))
         lost = ", ".join(f"{run.shares[name]:.1%} {words}" for name, words in _LOST.items())
         yield "time kept", f"{run.shares['kept']:.1%} of {total}; {lost}"
+        uncounted = "hosts' time before they called or after they left"
         if stopped := run.seconds["stopped"]:
-            yield "", f"not counting {text.duration(stopped)} for which it was stopped"
+            uncounted = f"{text.duration(stopped)} for which it was stopped, or {uncounted}"
+        yield "", f"not counting {uncounted}"
     if run.saturated:
         yield "saturated", f"{text.first_few(run.saturated, 4)}, in the last {RATE_STEPS} steps"
 
