@@ -5,9 +5,11 @@ made up. Every step is a checkpoint, and the simulator checks each against its o
 """
 
 import gc
+import os
 import sys
 import tempfile
 import time
+import zlib
 from collections import UserDict
 from types import FunctionType, ModuleType
 
@@ -35,8 +37,9 @@ class Files(UserDict[str, bytes]):
 
     def __setitem__(self, name: str, data: bytes) -> None:
         if name.startswith("log"):
-            self._places[name] = self._spill.seek(self.log_bytes), len(data)
-            self.log_bytes += self._spill.write(data)
+            self.log_bytes += len(data) * name.startswith("log/")
+            offset = self._spill.seek(0, os.SEEK_END)
+            self._places[name] = offset, self._spill.write(zlib.compress(data, level=1))
             data = b""
         self.data[name] = data
 
@@ -45,7 +48,7 @@ class Files(UserDict[str, bytes]):
             return self.data[name]
         offset, size = self._places[name]
         self._spill.seek(offset)
-        return self._spill.read(size)
+        return zlib.decompress(self._spill.read(size))
 
 
 class Soak:
@@ -77,7 +80,7 @@ class Soak:
             "CPU time of a step: ms": 1000 * (time.process_time() - began) / steps,
             "simulated time of a change: s": seconds / changes,
             "requests a step": (disk.calls - requests) / steps,
-            "log and packs: new KiB a step": (disk.files.log_bytes - log_bytes) / steps / 1024,
+            "log: new KiB a step": (disk.files.log_bytes - log_bytes) / steps / 1024,
         } | self._sizes()
 
     def _sizes(self) -> Figures:
