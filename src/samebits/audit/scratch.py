@@ -256,7 +256,7 @@ class Hosts:
             ) from None
         finally:
             log = RunLog(store)
-            for record in log.records(log.state.elections):
+            for record in log.generations():
                 if isinstance(record.entry, Generation):
                     self.processors |= {host.machine for host in record.entry.hosts}
         if tried.done < last:
