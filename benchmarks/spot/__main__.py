@@ -15,6 +15,7 @@ from pathlib import Path
 from statistics import fmean, median_low
 
 import click
+from msgspec.structs import astuple
 
 import samebits
 from benchmarks import options
@@ -149,8 +150,7 @@ def _report(account: Account, steps: range, changes: int) -> None:
     print(*account.restarts(steps), sep="\n")
     before, after = (account.commits[step].record.times for step in (steps[0] - 1, steps[-1]))
     if before and after:
-        earlier = before.host_seconds()
-        times = Times(**{name: each - earlier[name] for name, each in after.host_seconds().items()})
+        times = Times(*(b - a for a, b in zip(astuple(before), astuple(after), strict=True)))
         print(f"By the account of `status`: {times.shares()[KEPT]:.1%}", flush=True)
 
 

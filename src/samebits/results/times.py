@@ -6,8 +6,6 @@ from statistics import median_high
 from msgspec import Struct
 from msgspec.structs import replace
 
-_SHARED = "kept", "redone", "waiting", "starting", "saving"
-
 
 class Times(Struct, frozen=True, array_like=True):
     """Seconds since the run's first step. The leader keeps them, and logs them with each step.
@@ -20,8 +18,8 @@ class Times(Struct, frozen=True, array_like=True):
     - `saving`: saves held up training;
     - `stopped`: no job was meant to run. This is no part of any share.
 
-    The first five add up to the time that the job has run. Each second is weighted by the hosts
-    that were up in it, against their mean number, `hosts`. That is 0 where it was not recorded.
+    The first five add up to the time that the job has run. They divide it as the seconds of all
+    hosts were divided, so a second weighs more when more hosts were up.
 
     `left` is a projection: the steps to go, at the present speed and the share kept so far.
     """
@@ -33,28 +31,11 @@ class Times(Struct, frozen=True, array_like=True):
     saving: float = 0.0
     stopped: float = 0.0
     left: float = 0.0
-    hosts: float = 0.0
-
-    @property
-    def total(self) -> float:
-        return self.kept + self.redone + self.waiting + self.starting + self.saving
 
     def shares(self) -> dict[str, float]:
-        total = self.total
-        return {name: getattr(self, name) / total for name in _SHARED} if total > 0 else {}
-
-    def host_seconds(self) -> dict[str, float]:
-        return {name: getattr(self, name) * (self.hosts or 1.0) for name in _SHARED}
-
-    def plus_host_seconds(self, elapsed: float, **spent: float) -> "Times":
-        """After `elapsed` more seconds, in which the hosts together have `spent` so many."""
-        if elapsed <= 0:
-            return self
-        before = replace(self, hosts=self.hosts or sum(spent.values()) / elapsed).host_seconds()
-        sums = {name: max(before[name] + spent.get(name, 0.0), 0.0) for name in _SHARED}
-        hosts = sum(sums.values()) / (self.total + elapsed)
-        seconds = {name: round(each / hosts, 3) for name, each in sums.items()}
-        return replace(self, hosts=round(hosts, 6), **seconds)
+        names = "kept", "redone", "waiting", "starting", "saving"
+        total = sum(getattr(self, name) for name in names)
+        return {name: getattr(self, name) / total for name in names} if total > 0 else {}
 
     def plus(self, **seconds: float) -> "Times":
         sums = {name: getattr(self, name) + more for name, more in seconds.items()}

@@ -13,7 +13,7 @@ from samebits.store.records import Record
 def times_at(log: RunLog, step: int, now: float) -> Times:
     """The last step's times, with the time since then, for a run that goes on from `step`."""
     since: dict[str, float] = defaultdict(float)
-    last, then = None, Times()
+    last, kept = None, 0.0
     with suppress(Damaged):  # which is for `verify` to report
         for record in log.newest_first():
             if last is None:
@@ -23,14 +23,11 @@ def times_at(log: RunLog, step: int, now: float) -> Times:
                 steps = record.entry.records
                 last = last or steps[-1].times or Times()
                 if step <= log.state.first_step or steps[0].step <= step:
-                    then = next((r.times for r in steps if r.step == step and r.times), then)
+                    kept = sum(r.times.kept for r in steps if r.step == step and r.times)
                     break
     if last is None:
         return Times()
-    kept = then.kept
-    if then.hosts and last.hosts:  # Each is weighted against the mean number of hosts by then.
-        kept *= then.hosts / last.hosts
-    kept = min(kept, last.kept)
+    kept = min(kept, last.kept)  # A generation's first steps may have lost worth since.
     return last.plus(kept=kept - last.kept, redone=last.kept - kept, **since)
 
 

@@ -37,10 +37,10 @@ def last_times(world):
 @pytest.mark.parametrize(
     ("steps", "expected"),
     [
-        ([25], Times(kept=110, waiting=8, starting=18, hosts=4)),
-        ([8], Times(kept=110, waiting=8, starting=1, hosts=4)),
-        ([2, 10, 10, 10], Times(kept=140, waiting=3, hosts=4)),
-        ([10, 16, 10, 10], Times(kept=140, waiting=8, starting=9, hosts=4)),
+        ([25], Times(kept=110, waiting=8, starting=18)),
+        ([8], Times(kept=110, waiting=8, starting=1)),
+        ([2, 10, 10, 10], Times(kept=140, waiting=3)),
+        ([10, 16, 10, 10], Times(kept=140, waiting=8, starting=9)),
     ],
 )
 def test_each_step_after_a_restart_is_worth_a_usual_one(steps, expected):
@@ -51,17 +51,18 @@ def test_each_step_after_a_restart_is_worth_a_usual_one(steps, expected):
 @pytest.mark.parametrize("count", [1, 4])
 def test_earlier_steps_that_were_slower_make_up_for_no_loss(count):
     times = generation(Times(kept=100, waiting=8), 4, after_steps_of_ten_seconds(4), 0, [5] * count)
-    assert times == Times(kept=100 + 5 * count, waiting=8, hosts=4)
+    assert times == Times(kept=100 + 5 * count, waiting=8)
 
 
 def test_half_the_hosts_take_twice_as_long_only_to_compute():
     recent = after_steps_of_ten_seconds(4, compute=(6.0,) * 4)
-    assert generation(Times(kept=1), 2, recent, 0, [20]) == Times(kept=17, starting=4, hosts=2)
+    shares = generation(Times(kept=50), 2, recent, 0, [20]).shares()
+    assert shares["kept"] == pytest.approx((4 * 50 + 2 * 16) / (4 * 50 + 2 * 20), abs=1e-4)
 
 
 def test_a_second_weighs_as_much_as_the_hosts_that_were_up():
-    times = generation(Times(kept=80, hosts=1), 8, RecentTimes(), 10, [10])
-    assert (times.total, times.shares()["kept"]) == pytest.approx((100, 2 / 3), abs=1e-4)
+    before = generation(Times(), 1, recent := RecentTimes(), 0, [80])
+    assert generation(before, 8, recent, 10, [10]) == Times(kept=66.667, starting=33.333)
 
 
 def test_passes_during_the_load_are_counted_once():
@@ -72,12 +73,12 @@ def test_passes_during_the_load_are_counted_once():
     for now, report in (15, m.Ready(plan.generation)), (16, step):
         for host in plan.workers:
             tracker.add(host, report, now)
-    assert tracker.time_kept.times == Times(kept=110, starting=6, hosts=6)
+    assert tracker.time_kept.times == Times(kept=110, starting=6)
 
 
 def test_a_held_out_pass_after_a_restart_is_no_loss():
     times = generation(Times(kept=100), 4, after_steps_of_ten_seconds(4), 0, [50], is_scored=True)
-    assert times == Times(kept=150, hosts=4)
+    assert times == Times(kept=150)
 
 
 def test_hosts_that_wait_to_join_cost_their_share():
@@ -86,19 +87,21 @@ def test_hosts_that_wait_to_join_cost_their_share():
     reach(world, 5)
     Host(world), Host(world)
     reach(world, 7)
-    assert last_times(world).host_seconds()["waiting"] == pytest.approx(2 * 10 * 2, rel=0.02)
+    assert last_times(world).shares()["waiting"] == pytest.approx(2 * 2 / (6 * 7 + 2 * 2), rel=0.02)
 
 
-def test_the_account_has_all_the_seconds_that_hosts_were_alive_through_a_stated_notice():
+def test_the_share_is_of_all_the_seconds_that_hosts_were_alive_through_a_stated_notice():
     world = fleet(10, notice=120)
-    before, began = last_times(world), world.now
+    began = world.now - last_times(world).kept
     lives = dict.fromkeys(world.hosts, (began, math.inf))
     for host in members(world)[:3]:
         host.terminate()
-        lives[host] = began, began + 120
+        lives[host] = began, world.now + 120
     reach(world, 20)
     lives |= {Host(world): (world.now, math.inf) for _ in range(4)}
     reach(world, 30)
     alive = sum(min(end, world.now) - start for start, end in lives.values())
-    counted = sum(last_times(world).host_seconds().values()) - sum(before.host_seconds().values())
-    assert counted == pytest.approx(alive, rel=0.03)
+    generations = world.promises.generations
+    worth = sum(10 * len(generations[number - 1].hosts) for number, _ in world.promises.logged)
+    assert worth / alive < 0.95
+    assert last_times(world).shares()["kept"] == pytest.approx(worth / alive, abs=0.02)

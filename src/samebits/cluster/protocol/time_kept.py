@@ -5,6 +5,8 @@ from collections.abc import Collection
 from statistics import fmean, median
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from samebits.results.record import StepRecord
 from samebits.results.times import Times
 
@@ -25,6 +27,7 @@ class RecentTimes:
     def __init__(self) -> None:
         self.costs: deque[_Cost] = deque(maxlen=STEPS_TIMED)
         self.notice_ends: dict[str, float] = {}  # by host
+        self.mean_hosts = 0.0  # of the whole run. A new leader takes it to be the present number.
 
 
 class TimeKept:
@@ -36,6 +39,8 @@ class TimeKept:
 
     def __init__(self, before: Times, hosts: int, recent: RecentTimes, now: float) -> None:
         self._before, self._hosts, self._recent = before, hosts, recent
+        self.times = before  # of the run, up to the last step
+        self._hosts_before = recent.mean_hosts
         self._is_restart = before != Times()
         self._began = self._ready_at = self._stepped_at = self._counted_at = now
         self._idle_hosts = 0
@@ -44,23 +49,6 @@ class TimeKept:
         self._early: list[float] = []  # the seconds of the steps that are worth a usual one
         self._later = 0.0  # and of all others
         self._timed: list[float] = []
-
-    @property
-    def times(self) -> Times:
-        """The run's, up to the last step."""
-        loading, early = self._ready_at - self._began, sum(self._early)
-        worth = self._early_worth(most=loading + early)
-        saving_early = min(max(early - worth, 0.0), self._saving)  # It must not be lost twice.
-        kept = worth + self._later - (self._saving - saving_early)
-        starting = max(loading + early - worth - saving_early, 0.0)
-        elapsed, hosts = self._stepped_at - self._began, self._hosts
-        return self._before.plus_host_seconds(
-            elapsed,
-            kept=hosts * kept,
-            starting=hosts * starting,
-            saving=hosts * self._saving,
-            waiting=hosts * (elapsed - kept - starting - self._saving) + self._idle,
-        )
 
     def on_hosts(
         self,
@@ -96,6 +84,31 @@ class TimeKept:
             self._early.append(seconds)
         else:
             self._later += seconds
+        if now > self._began:
+            self._add_up(now - self._began)
+
+    def _add_up(self, elapsed: float) -> None:
+        spent = self._host_seconds(elapsed)
+        before = {name: getattr(self._before, name) for name in spent}
+        hosts = self._hosts_before or sum(spent.values()) / elapsed
+        spent = {name: max(hosts * before[name] + spent[name], 0.0) for name in spent}
+        mean = self._recent.mean_hosts = sum(spent.values()) / (sum(before.values()) + elapsed)
+        self.times = replace(self._before, **{name: round(spent[name] / mean, 3) for name in spent})
+
+    def _host_seconds(self, elapsed: float) -> dict[str, float]:
+        """This generation's. Leaves that were kept from the last can make `waiting` negative."""
+        loading, early = self._ready_at - self._began, sum(self._early)
+        worth = self._early_worth(most=loading + early)
+        saving_early = min(max(early - worth, 0.0), self._saving)  # It must not be lost twice.
+        kept = worth + self._later - (self._saving - saving_early)
+        starting = max(loading + early - worth - saving_early, 0.0)
+        return {
+            "kept": self._hosts * kept,
+            "redone": 0.0,
+            "starting": self._hosts * starting,
+            "saving": self._hosts * self._saving,
+            "waiting": self._hosts * (elapsed - kept - starting - self._saving) + self._idle,
+        }
 
     def _note_cost(self, record: StepRecord) -> None:
         compute = sum(record.compute) or self._hosts * record.seconds
