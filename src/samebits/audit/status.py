@@ -207,7 +207,7 @@ def _layout_of(stored: dict[str, Any]) -> Layout | None:
 
 
 def _first_steps(log: RunLog) -> Steps | None:
-    """Those of the last generation. Only a damaged checkpoint's entry precedes them."""
+    """The last generation's first steps. Only a damaged checkpoint's entry can precede them."""
     state = log.state
     after = range(state.elections[-1] + 1, state.entries)[:2] if state.elections else ()
     with suppress(Damaged):  # which is for `verify` to report

@@ -65,7 +65,7 @@ class Checkpoint(Struct, frozen=True, omit_defaults=True):
 
 
 class Host(Struct, frozen=True):
-    """Only a host whose work is spot-checked has a `hostname`."""
+    """A host of a generation. Only a host whose work is spot-checked has a `hostname`."""
 
     name: str
     ranks: int
@@ -174,7 +174,7 @@ class Generation(Struct, frozen=True, tag="generation"):
 
     @property
     def hostnames(self) -> dict[str, None]:
-        """Those of the hosts that are spot-checked, in order."""
+        """The hostnames of the hosts that are spot-checked, in order."""
         return dict.fromkeys(host.hostname for host in self.hosts if host.hostname)
 
 
@@ -325,11 +325,11 @@ class RunState(Struct, frozen=True):
         return settled(self).amendments
 
     def amendments_through(self, step: int) -> tuple[Amended, ...]:
-        """Those that hold once the run has reached `step`, and so for the step after it."""
+        """The amendments that hold once the run has reached `step`, and so for the next step."""
         return tuple(each for each in self.all_amendments if (each.after or 0) <= step)
 
     def amendments_before(self, step: int) -> tuple[Amended, ...]:
-        """Those that `step` itself was computed with, or will be."""
+        """The amendments that `step` itself was computed with, or will be."""
         return self.amendments_through(step - 1)
 
     def boundary(self, step: int) -> int | None:
@@ -360,7 +360,7 @@ class RunState(Struct, frozen=True):
 
     @property
     def settings(self) -> dict[str, Any]:
-        """Those that amendments have set by now."""
+        """The settings that amendments have set by now."""
         due = self.amendments_through(self.step)
         return due[-1].settings if due else {}
 
@@ -389,7 +389,7 @@ class RunState(Struct, frozen=True):
 
     @property
     def with_files(self) -> tuple[Checkpoint, ...]:
-        """Those, and the ones that they are built on."""
+        """The `stored` checkpoints, and the ones that they are built on."""
         return (*self.stored, *self.needed)
 
     @property

@@ -139,7 +139,7 @@ def as_moved(log: RunLog, recorded: HeldOut, named: str | None, files: Sequence[
 
 
 def _reading_keys(table: Table) -> Table:
-    """Those of a `[data]` table that may decide how its held-out files are read."""
+    """The keys of a `[data]` table that may decide how its held-out files are read."""
     return {key: table[key] for key in table.keys() - {"files", "mask", "sources"}}
 
 
@@ -152,7 +152,7 @@ def _first_there(log: RunLog, recorded: HeldOut, others: Sequence[HeldOut]) -> H
 
 
 def held_out_fingerprints(log: RunLog) -> Iterator[str | None]:
-    """Those of every set that the run has recorded. Its log is read only as far as is asked."""
+    """The fingerprint of every held-out set on record. The log is read only as far as asked."""
     brought = filter(None, (held_out_in(log.store, each) for each in _generations(log)))
     for each in chain(_of_each_era(log), brought):
         yield each.fingerprint
@@ -160,7 +160,10 @@ def held_out_fingerprints(log: RunLog) -> Iterator[str | None]:
 
 
 def may_lack_fingerprints(log: RunLog) -> bool:
-    """Release 0.1.0 recorded none, and those up to 0.3.0 none that a restart brought."""
+    """Whether the run may have had held-out files whose fingerprint is not on record.
+
+    Release 0.1.0 recorded none, and those up to 0.3.0 none that a restart brought.
+    """
     restarts = (each for each in _generations(log) if each.number > 1 or log.state.origin)
     releases = (each.versions.get("samebits") for each in restarts)
     return "edition" not in log.sources() or not {"0.2.0", "0.3.0"}.isdisjoint(releases)

@@ -221,7 +221,10 @@ def _rewind(state: RunState, entry: Rewound) -> RunState:
 
 
 def _before_lost_void(state: RunState, fault: Fault) -> RunState:
-    """The lost entries may have shown that the sweeps miss this fault, so no step stays cleared."""
+    """The state to which a void that the log has lost is applied.
+
+    The lost entries may have shown that the sweeps miss this fault, so no step stays cleared.
+    """
     generation = max(state.generation, fault.ended)
     return replace(state, generation=generation, checks=state.checks.with_none_cleared())
 
@@ -239,7 +242,10 @@ def _adopt(state: RunState, adopted: RunState) -> RunState:
 
 
 def _go_forward(state: RunState, found: Checkpoint) -> RunState:
-    """It is pinned, since the lost entries may have. Nothing is known of their spot checks."""
+    """The state after going on to a checkpoint that was `found` past the log's end.
+
+    It is pinned, since the lost entries may have. Nothing is known of their spot checks.
+    """
     _require(found.step > state.step, f"step {found.step} is not past the log's last")
     _require(found not in state.stored, f"the checkpoint of step {found.step} is not new")
     return replace(

@@ -81,7 +81,7 @@ def notes_after_entry(
 
 
 def _own_folders(store: Store, folders: Iterable[Folder]) -> list[Folder] | None:
-    """Those of the folders that this run may mark, or None if it may write nothing beside them."""
+    """The `folders` that this run may mark, or None if it may write nothing beside them."""
     with suppress(Refused):
         if not is_unclaimed(store):
             shared = claim_checkpoints(store)

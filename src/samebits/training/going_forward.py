@@ -48,7 +48,9 @@ class Stale(NamedTuple):
 
 
 class GoingForward:
-    """It begins to read the first increment at once, so make it before the base is loaded.
+    """Takes a rank's state from a base checkpoint through the increments after it.
+
+    It begins to read the first increment at once, so make it before the base is loaded.
 
     The others are read while steps are applied. Any earlier, they would slow the base's reads.
     """

@@ -82,7 +82,10 @@ class Gate:
             self._check()
 
     def _pass_on(self, envelope: Envelope) -> None:
-        """That another host finds no key of ours shows two stores only if ours has had it."""
+        """Delivers a message, but `OtherStore` only if this host's key has been in its store.
+
+        If the key was missing there too, another host's failure to find it shows nothing.
+        """
 
         def checked(answers: dict[bytes, bool]) -> None:
             self._note_own(answers)
@@ -118,7 +121,10 @@ class Gate:
         self._look_up([*{link.peer_key for link in asked}], checked)
 
     def _turn_away(self, link: Link, envelope: Envelope) -> None:
-        """Its key may be in a copy of the run. The address that it gave is not to be dialed."""
+        """Tells a host whose key is unknown that it has another store.
+
+        Its key may be in a copy of the run. The address that it gave is not to be dialed.
+        """
         if isinstance(envelope.body, Hello) and link.idle:
             me = self._me
             send(link, Envelope(me.name, me.address, envelope.sender, OtherStore(self._url)))

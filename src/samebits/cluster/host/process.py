@@ -323,7 +323,7 @@ class Host:
         self._pipe.send(forkserver.Start(start, change, cluster, self._secret, self._pair))
 
     def _with_usable_isa(self, plan: m.GenerationPlan) -> m.GenerationPlan:
-        """An amendment may name kernels that this host lacks. Its own give the same bits."""
+        """The plan, with this host's own kernels if it lacks those that an amendment names."""
         own = self._launch.settings.layout.isa
         if plan.layout.get("isa") in (own, None, ORACLE, *instruction_sets()):
             return plan

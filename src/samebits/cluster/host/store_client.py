@@ -101,7 +101,10 @@ class StoreClient:
         return None
 
     def _append(self, entry: Entry) -> RunState | requests.Overtaken | None:
-        """It moves on by one entry at most, and last of all, so it can be repeated if it fails."""
+        """Appends an entry, and returns the log's state. None means that it is fenced.
+
+        It moves on by one entry at most, and last of all, so it can be repeated if it fails.
+        """
         log, head = self._log, self._log.head
         if isinstance(entry, Generation):
             entry = with_held_out(self._store, entry, self._held_out)

@@ -73,7 +73,10 @@ class Admission:
             self._challenge(name, address)
 
     def doubt(self) -> None:
-        """A shard is missing, so some host's path may lead to another folder than it did."""
+        """Has every member prove again that it writes to this store.
+
+        A shard is missing, so some host's path may lead to another folder than it did.
+        """
         context, members = self._context, self._membership.members
         self._doubted, self._elsewhere = members.keys() - {context.name}, set()
         self._doubt_ends = context.now + context.timeout
@@ -182,7 +185,10 @@ class Admission:
         )
 
     def _on_stranger(self, name: str, address: str, state: RunState) -> None:
-        """Only `Hello` and `Dismiss` are sure to be understood by another protocol."""
+        """Deals with a host of another protocol.
+
+        Only `Hello` and `Dismiss` are sure to be understood by another protocol.
+        """
         context, theirs = self._context, self._terms[name]
         if name in self._incumbents and not self._incumbent():
             if context.setup.joining and is_older(theirs.protocol, context.terms.protocol):

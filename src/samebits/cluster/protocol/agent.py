@@ -35,7 +35,7 @@ class Agent:
 
     @property
     def amendments(self) -> tuple[Amended, ...]:
-        """Those of the spec that `Setup.place` is to find a layout for."""
+        """The amendments of the spec that `Setup.place` is to find a layout for."""
         return self._context.amendments
 
     def handle(self, clock: float, events: Iterable[Event] = ()) -> list[Action]:

@@ -223,7 +223,7 @@ class CommitTracker:
         return [name for name in self.workers if name not in self._written[min(self._written)]]
 
     def give_up_save(self, step: int) -> None:
-        """And all later ones, so that the step is redone: it may be one that has to be kept."""
+        """Gives up this save and all later ones. The step may have to be kept, so it is redone."""
         self._written.pop(step, None)
         self._gave_up = True
 

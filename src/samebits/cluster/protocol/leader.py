@@ -33,7 +33,9 @@ QUICK_RETRIES = 3  # generations in a row that may commit nothing before each wa
 
 
 class Leader:
-    """It is done once `resignation` is set. If `result` is set too, so is its agent.
+    """Leads the job while this host holds the lease.
+
+    It is done once `resignation` is set. If `result` is set too, so is its agent.
 
     `cause` says why there was an election, and `deposed` who held the lease. A host that has
     `yielded` has already given a larger side the chance to lead. One that took the lease from a
