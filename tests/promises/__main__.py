@@ -15,12 +15,13 @@ import click
 from tests.promises.backups import Backups
 from tests.promises.check import broken_promises, summary
 from tests.promises.feeding import Feeding
+from tests.promises.fleet import Fleet
 from tests.promises.jobs import LARGE_JOBS
 from tests.promises.miscomputing import Miscomputing
 from tests.promises.scratch import Scratch
 from tests.promises.steering import Steering
 from tests.promises.stores import STORES
-from tests.promises.storm import CONDITIONS, Storm
+from tests.promises.storm import CONDITIONS
 from tests.promises.troubles import Troubles
 from tests.promises.upgrading import Upgrading
 
@@ -60,7 +61,7 @@ def main(
     stores, failed = stores or STORES, False
     for index, store in enumerate(stores):
         with tempfile.TemporaryDirectory() as folder:
-            make = Upgrading if upgrade_from else KINDS.get(kind, Storm)
+            make = Upgrading if upgrade_from else KINDS.get(kind, Fleet)
             storm = make(Path(folder), seed + index, store, timeout, large)
             storm.conditions, storm.release = conditions, upgrade_from
             storm.settings |= {} if sums is None else {"checkpoint.sums": sums}

@@ -14,6 +14,7 @@ from signal import SIGCONT, SIGSTOP
 
 from samebits import SamebitsError
 from samebits.store import RunLog, open_store
+from tests.promises.bad import environment
 from tests.promises.recorder import SAMEBITS
 from tests.promises.steering import Steering
 
@@ -43,10 +44,12 @@ class Backups(Steering):
 
     def _keep(self):
         """Every other backup is killed at some moment, which must harm no earlier one."""
+        planted = ["env", *environment(self.config, "slow_backups", "tests.promises.conditions")]
+        prefix = planted if "slow_backups" in self.conditions else []
         while not self._over.wait(1):
             with self._backing_up:
                 began = time.monotonic()
-                if self.call("backup", "backup", self.url, self._backup):
+                if self.call("backup", "backup", self.url, self._backup, prefix=prefix):
                     seconds = (time.monotonic() - began) * self._part(0.5, 1)
                     self.call("backup's status", "status", "--json", self._backup)
                     self.call("backup's verify", "verify", self._backup)

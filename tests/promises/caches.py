@@ -6,6 +6,8 @@ import tomllib
 from collections import Counter
 from itertools import pairwise
 
+from tests.promises.restores import steps_lacking
+
 FROZEN_SHARD = re.compile(r"frozen/\w+\.shard")
 
 
@@ -94,6 +96,8 @@ def reached(history):
         is_unseated = entry["number"] in trained and -1 in entry["layout"].get("seats", ())
         counts["stateless joiners"] += is_unseated
         counts["slow hosts left out"] += "slowed the job" in entry["cause"]
+        counts["old authors"] += "old_authors" in entry
+    counts["outrun backups"] = sum(bool(steps_lacking(call)) for call in history.calls("backup"))
     return +counts
 
 

@@ -14,7 +14,8 @@ parse = cache(json.loads)
 BITS = ("digest", "loss", "grad_norm", "tokens", "skipped", "lr", "tokens_seen")
 MECHANISMS = ("held", "muon", "helping")
 AIMS = {"tight_saves": "spilled shards", "held_directions": "held directions"}
-AIMS["stateless_joiners"] = "stateless joiners"
+AIMS |= {"stateless_joiners": "stateless joiners", "old_authors": "old authors"}
+AIMS |= {"skipped_padding": "short passes", "slow_backups": "outrun backups"}
 MANY = 9  # hosts, which a crowd must reach. No code path depends on the number.
 OVERTAKEN = "Nothing is damaged."
 SCREEN = {
@@ -41,7 +42,7 @@ class History:
 
     def __init__(self, record):
         self.of = defaultdict(list)
-        for event in record:
+        for event in restores.without_what_was_given_up(record):
             self.of[event["kind"]].append(event)
         self.job, self.over = self.of["job"][0], self.of["over"][0]["at"]
         self.is_fed = self.job["name"] == "fed"
@@ -322,6 +323,7 @@ def damage_is_named_and_nothing_else_is(history):
         fine |= amendments.rightly_refused(call) or restores.asks_for_recover(history, call)
         fine |= call["code"] == 3 and any(name in call["error"] for name in wrong)
         fine |= voids.rightly_unproven(history, call) or caches.names_a_frozen_shard(history, call)
+        fine |= restores.misses_what_outran_a_backup(history, call)
         fine |= (call["name"], call["code"]) == ("cut rewind", -9)
         fine |= (
             call["code"] == 75 and call["name"].startswith("live") and OVERTAKEN in call["error"]
@@ -355,6 +357,8 @@ def hosts_end_as_documented(history):
             allowed.add(75)
         if ("outdated", "host") in hits and re.search("Upgrade samebits|samebits protocol", output):
             allowed.add(2)
+        if ("restored over", "host") in hits:
+            allowed.add(75)
         if history.store_failed(end["at"], end["at"]):
             allowed.add(75)
         if voids.may_have_stopped(history, start["at"], end["at"]):
@@ -400,6 +404,8 @@ def gentle_changes_lose_no_step(history):
             "reshape",
             "bad scratch",
             "blackout",
+            "regroup",
+            "leave_in_a_long_evaluation",
         ):
             known = [s for call, s in statuses if call["at"] < turn["at"]][-1]["generations"]
             end = history.after(turn["at"], "round")
@@ -415,6 +421,16 @@ def a_stores_outage_is_waited_out(history):
         for end in history.of["exit"]:
             if turn["at"] < end["at"] < history.after(turn["at"], "recovered"):
                 yield f"client {end['client']} ended with {end['code']} in an outage"
+
+
+def each_stage_lies_in_one_zone(history):
+    """layout.md: if equal hosts of two zones start together. Even machines are in one of those."""
+    regrouped = {event["generation"] for event in history.of["regrouped"]}
+    for entry in (each for each in history.logged("generation") if each["number"] in regrouped):
+        machines = [int(re.match(r"host(\d+)", host["name"])[1]) for host in entry["hosts"]]
+        zones = [{machines[x] % 2 for x in stage["hosts"]} for stage in entry["layout"]["stages"]]
+        if zones not in ([{0}, {1}], [{1}, {0}]):
+            yield f"the stages of generation {entry['number']} are in the zones {zones}"
 
 
 def training_goes_on(history):
@@ -722,6 +738,7 @@ PROMISES = [
     *caches.PROMISES,
     *fed_rows.PROMISES,
     a_stores_outage_is_waited_out,
+    each_stage_lies_in_one_zone,
 ]
 
 
@@ -750,6 +767,15 @@ def summary(record):
         for step, rs in history.ledger.voided.items()
         for r, _ in rs
     )
+    silences = ", ".join(
+        f"{history.after(fault['at'], 'leader replaced') - fault['at']:.0f} s ({fault['how']})"
+        for fault in history.faults("silent leader")
+    )
+    terms = {
+        (host["name"], host["terms"]): round(host["seconds"])
+        for entry in reversed(history.logged("generation"))
+        for host in entry.get("quarantined", ())
+    }
     stages = staged(history)
     unequal = sum(len({ranks for stage in each for ranks in stage}) > 1 for each in stages)
     traces = f"\nTraced steps: {steps}. {ended} generations ended after rows had moved."
@@ -764,6 +790,8 @@ def summary(record):
         + f"\nVoids: {dict(found)}, with {wrong} wrong steps." * bool(found)
         + f"\nStruck in: {dict(sprung)}. Amendments in force: {amended}." * bool(sprung or amended)
         + f"\nIn stages: {len(stages)} generations, {unequal} of unequal hosts." * bool(stages)
+        + f"\nFrom a silent leader to a new saved step: {silences}." * bool(silences)
+        + f"\nSeconds of each quarantine: {sorted(terms.values())}." * bool(terms)
         + traces * bool(history.traces)
         + caches.summary(history)
     )

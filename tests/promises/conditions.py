@@ -1,17 +1,20 @@
 """Gives a small job's hosts the conditions of a large one, so that it takes the same code paths."""
 
 import errno
+import importlib
 import os
 import time
 from functools import partialmethod
 from pathlib import Path
+from types import FunctionType
 
 from tests.promises.bad import illness
 
 LEAF_SECONDS = 0.25
 SLOW_LEAF_SECONDS, SLOW_UPDATE_SECONDS = 6.0, 7.0
 TERMS_A_LEAF = 25
-SHARD_SECONDS = 0.2
+SHARD_SECONDS, BACKUP_SECONDS = 0.2, 1.5
+EVALUATION_SECONDS, UPDATE_SECONDS = 18.0, 1.0
 
 
 def long_steps(config, leaf_seconds=LEAF_SECONDS):
@@ -83,6 +86,58 @@ def held_directions(config):
     from samebits.cluster.host.direction_exchange import DirectionExchange
 
     _count_calls(DirectionExchange, "fetch", "held directions", config)
+
+
+def old_authors(_):
+    """The log moves all but its newest authors to the filter, as after a week of spot hosts."""
+    from samebits.cluster.protocol import placement
+    from samebits.store import unproven
+
+    limits = vars(unproven) | {"MOST_STAYS": 1, "STEPS_REMEMBERED": 0}
+    placement.with_authors = FunctionType(unproven.with_authors.__code__, limits)
+
+
+def skipped_padding(config):
+    """Counts the training passes that could leave out their padding."""
+    from samebits.training.compute.weight_limit import WeightLimit
+
+    _count_calls(WeightLimit, "holds", "short passes", config)
+
+
+def long_evaluations(config):
+    """While the file `long` exists, steps are slow, and a held-out pass outlasts a notice."""
+    from samebits.training.compute.replica import Replica
+    from samebits.zero.sharded_optimizer import ShardedOptimizer
+
+    def call_slowly(self, method, seconds, *arguments, **named):
+        end = time.monotonic() + seconds
+        while Path(config).with_name("long").exists() and time.monotonic() < end:
+            time.sleep(0.05)
+        return method(self, *arguments, **named)
+
+    Replica.score_rows = partialmethod(call_slowly, Replica.score_rows, EVALUATION_SECONDS)
+    ShardedOptimizer.update = partialmethod(call_slowly, ShardedOptimizer.update, UPDATE_SECONDS)
+
+
+def slow_backups(_):
+    """`backup` is late to each older checkpoint, so that the run may retire it first."""
+    backup = importlib.import_module("samebits.audit.backup")
+    copy, steps = backup._copy_checkpoint, [0]
+
+    def copy_late(source, target, copy_frozen, checkpoint):
+        if checkpoint.step < steps[-1] and not backup.has_own_files(target, checkpoint):
+            time.sleep(BACKUP_SECONDS)
+        steps.append(checkpoint.step)
+        return copy(source, target, copy_frozen, checkpoint)
+
+    backup._copy_checkpoint = copy_late
+
+
+def little_memory(file):
+    """The host finds as many bytes free as the file says."""
+    from samebits.system import machine
+
+    machine.available_memory = lambda: int(illness(file))
 
 
 def shaky_mount(config):

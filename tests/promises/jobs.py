@@ -115,6 +115,12 @@ model = {pretrained="hybrid"}
 data = {kind="tokens", files="tokens.npy", mask="mask.npy", seq=16, held_out=30}
 eval = {every=7, batches=2}
 """,
+    # The same with no stages, and with rows so long that a pass can leave out their padding.
+    "padded": """
+model = {pretrained="hybrid"}
+data = {kind="tokens", files="tokens.npy", mask="mask.npy", seq=96, held_out=30}
+eval = {every=7, batches=2}
+""",
     # Each replica has several leaves from step 1 on, so a change of hosts finds finished ones.
     "spot": """
 model = {kind="llama", dim=32, layers=3, heads=4, ffn=64, vocab=99, tied=true, dropout=0.1}
@@ -149,7 +155,7 @@ BATCHES |= {"uneven": [7, 8, 10], "spot": [18, 24]}
 LINKS = {"bulky": "100mbit"}
 DISKS = {None: "256m", "recipes": "512m", "uneven": "2g", "claimed": "1g", "late": "1g"}
 DISKS |= {"staged": "1g", "experts": "1g", "hybrid": "1g", "lora": "1g", "fed": "256m"}
-DISKS["spot"] = "256m"
+DISKS |= {"spot": "256m", "padded": "1g"}
 # Only traces show who had leaves, and which of the mechanisms that change no bit were at work.
 # Every storm traces each generation's start and first step, and these trace more.
 TRACES = {"uneven": {"trace.first": 1, "trace.last": 1000000}}
@@ -172,6 +178,7 @@ RECIPES = {
         ("bf16", f"{INTEGER}delay = 1\n{MUON}"),
     ],
     "hybrid": [(precision, INTEGER) for precision in PRECISIONS],
+    "padded": [("fp32", INTEGER), ("bf16", f"{INTEGER}delay = 1\n{MUON}"), ("bf16", "")],
     "bulky": [("fp32", ""), ("bf16", 'gradients = "bf16"\n')],
     "recipes": [("int8", f'gradients = "bf16"\nramp = {RAMP}\nskip = [3, 40]\n')],
     "uneven": [
@@ -210,11 +217,12 @@ def write_hybrid(folder):
 def write_job(folder, name, random):
     """The path of a config for the job `name`."""
     numbers = np.random.default_rng(random.getrandbits(32))
-    np.save(folder / "tokens.npy", numbers.integers(99, size=(131, 17), dtype=np.uint16))
-    lengths = numbers.integers(-3, 18, size=(131, 1))  # some rows have no target at all
-    np.save(folder / "mask.npy", np.arange(17) < lengths)
+    width = 97 if name == "padded" else 17
+    np.save(folder / "tokens.npy", numbers.integers(99, size=(131, width), dtype=np.uint16))
+    lengths = numbers.integers(-3, width + 1, size=(131, 1))  # some rows have no target at all
+    np.save(folder / "mask.npy", np.arange(width) < lengths)
     np.save(folder / "more.npy", numbers.integers(99, size=(57, 17), dtype=np.uint16))
-    if name == "hybrid":
+    if name in ("hybrid", "padded"):
         write_hybrid(folder / "hybrid")
     batch, seed = random.choice(BATCHES.get(name, [7, 12, 15])), random.randrange(1000)
     precision, more = random.choice(RECIPES.get(name, [("fp32", ""), ("bf16", "")]))

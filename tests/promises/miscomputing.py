@@ -11,8 +11,9 @@ from signal import SIGKILL, SIGSTOP, SIGTERM
 
 from tests.cluster.real import agent_of
 from tests.promises.bad import environment
+from tests.promises.fleet import Fleet
 from tests.promises.recorder import SAMEBITS
-from tests.promises.storm import MACHINES, PARTS, Storm
+from tests.promises.storm import MACHINES, PARTS
 
 HOSTNAME = f"host{MACHINES}"
 # A host may be left with no rows. A core whose products are wrong then shows that only in a redo.
@@ -20,7 +21,7 @@ PHASES = ["forward redo", "backward redo", "update", "reduction update"]
 MOMENTS = ["calm", "erred", "unheard", "shown", "shown", "vanishes", "pair"]
 
 
-class Miscomputing(Storm):
+class Miscomputing(Fleet):
     rounds = ("wrong", "wrong", "wrong", "wrong", "rough")
     relapses = 3
     machines, victims = MACHINES + 1, ("host", "bad")
@@ -72,11 +73,6 @@ class Miscomputing(Storm):
         """An error in a redo or a recheck of a sound step leaves that step as it is in the log."""
         steps = map(int, self._errors.read_text().split())
         return min((step for step in steps if step > self._sound_steps), default=math.inf)
-
-    def _dismiss(self, clients):
-        for client in clients:
-            self._signal(client, SIGTERM, "launcher", [client.pid])
-        self._ended(clients)
 
     def _wrong(self):
         """From a sound job, through the machine's fault and its repair, to a sound job again."""

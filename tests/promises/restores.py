@@ -1,9 +1,33 @@
 """The promises of docs/guides/backups.md, as pure tests of a record."""
 
 import json
+import math
 import re
 
 BITS = ("digest", "loss", "grad_norm", "lr", "tokens_seen")
+MISSING = re.compile(r"/checkpoints/(step-(\d+)-gen-(\d+)(-sums)?/\S+) is missing\.$")
+
+
+def without_what_was_given_up(record):
+    """A user who restores a backup gives up what hosts and readers have shown since it began.
+
+    A host that slept through the restore may still print some of that, up to its next generation.
+    """
+    for end in [event for event in record if event["kind"] == "restored in place"]:
+        lines = (e for e in record if e["kind"] == "line" and e["client"] == end["sleeper"])
+        starts = (e["at"] for e in lines if re.search('^Generation|"Started"', e["text"]))
+        awake = next((at for at in starts if at > end["at"]), math.inf)
+        record = [event for event in record if not _was_given_up(event, end, awake)]
+    return record
+
+
+def _was_given_up(event, end, awake):
+    if event["at"] < end["since"] or "Traceback" in event.get("text", ""):
+        return False
+    if event["kind"] == "line" and event["client"] == end["sleeper"]:
+        return event["at"] < awake
+    is_shown = event["kind"] in ("line", "call")
+    return is_shown and event.get("began", event["at"]) < end["at"]
 
 
 def asks_for_recover(history, call):
@@ -19,12 +43,53 @@ def asks_for_recover(history, call):
 
 def _was_never_copied(history, copy, problem):
     """Whether it names a file that the copy never had, of a checkpoint in the copied log."""
-    missing = re.search(r"/checkpoints/(step-(\d+)-gen-(\d+)(-sums)?/\S+) is missing\.$", problem)
+    missing = MISSING.search(problem)
     if not missing or missing[1] in copy["files"]:
         return False
     saved = (e["checkpoint"] for e in history.logged("saved") if e["index"] < copy["entries"])
     named = int(missing[2]), int(missing[3]), bool(missing[4])
     return any((each["step"], each["generation"], "base" in each) == named for each in saved)
+
+
+def steps_lacking(backup):
+    """Those whose checkpoints a call of `backup` said that it had missed."""
+    return set(map(int, re.findall(r"It lacks that of step (\d+)", "\n".join(backup["lines"]))))
+
+
+def _retired_by(history, at):
+    """The step and generation of each checkpoint that the run may have retired by that time."""
+    entries = (e for e in history.logged("retired") if history.ledger.not_before(e["index"]) <= at)
+    return {(c["step"], c["generation"], "base" in c) for e in entries for c in e["checkpoints"]}
+
+
+def misses_what_outran_a_backup(history, call):
+    """Whether `verify` of a backup missed only checkpoints that the run had retired.
+
+    The last `backup` must have said that it lacks some. A restored one may be a killed command's.
+    """
+    if call["code"] != 3 or call["name"] not in ("backup's verify", "first verify"):
+        return False
+    if call["name"] == "first verify":
+        *_, copy = (fault for fault in history.faults("restore") if fault["at"] <= call["began"])
+        may_lack = copy["how"] == "backup"
+    else:
+        *_, copy = (each for each in history.calls("backup") if each["at"] <= call["began"])
+        may_lack = bool(steps_lacking(copy))
+    missing = [MISSING.search(problem) for problem in call["error"].splitlines()[1:]]
+    named = {each and (int(each[2]), int(each[3]), bool(each[4])) for each in missing}
+    return may_lack and bool(named) and named <= _retired_by(history, copy["at"])
+
+
+def a_backup_lacks_only_what_the_run_retired(history):
+    """It has its log's last checkpoint, and every earlier one that the run keeps."""
+    for call in history.calls("backup"):
+        head = history.ledger.heads.get(call["lines"][-1].removeprefix("head "), {"saves": []})
+        retired = {step for step, *_ in _retired_by(history, call["at"])}
+        if lost := steps_lacking(call) - retired:
+            yield f"the backup at {call['at']:.1f} s lacks the kept steps {sorted(lost)}"
+        last = max((each["step"] for each in head["saves"]), default=None)
+        if last and not call["lines"][0].endswith(f"the last of step {last}."):
+            yield f"the backup at {call['at']:.1f} s lacks its last checkpoint, of step {last}"
 
 
 def a_backup_is_the_run_at_one_moment(history):
@@ -46,7 +111,9 @@ def a_restored_run_goes_on_to_the_same_bits(history):
         rows = [json.loads(row) for row in rows]
         if not rows or rows[-1]["step"] != end["until"]:
             yield f"{where} didn't end at step {end['until']}"
-        if end["how"] == "backup" and "recover" in calls:
+        verify = calls.get("first verify")
+        was_outrun = verify and misses_what_outran_a_backup(history, verify)
+        if end["how"] == "backup" and "recover" in calls and not was_outrun:
             yield f"{where} was a backup, and needed `recover`"
         had = [reason for reason, _ in end["amendments"]]
         lacking = [after for reason, after in end["due"] if reason not in had]
@@ -58,4 +125,8 @@ def a_restored_run_goes_on_to_the_same_bits(history):
                 break
 
 
-PROMISES = [a_backup_is_the_run_at_one_moment, a_restored_run_goes_on_to_the_same_bits]
+PROMISES = [
+    a_backup_is_the_run_at_one_moment,
+    a_backup_lacks_only_what_the_run_retired,
+    a_restored_run_goes_on_to_the_same_bits,
+]

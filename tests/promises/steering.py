@@ -11,7 +11,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 from samebits import SamebitsError
 from samebits.store import RunLog
 from tests.promises.bad import environment
-from tests.promises.storm import Storm
+from tests.promises.fleet import Fleet
 
 MOMENTS = ["a pass", "an update", "an evaluation", "a save"]
 WAYS = ["next step", "next step", "soon", "later", "withdrawn", "twice"]
@@ -19,7 +19,7 @@ REFUSED = ["train.delay=2", "train.precision=fp64", "model.layers=5", "optimizer
 FAR = 100_000  # steps ahead, for an amendment that is withdrawn: the run never has its config
 
 
-class Steering(Storm):
+class Steering(Fleet):
     rounds = ("amend", "amend_roughly", "amend_roughly", "amend_in_a_save", "amend_unattended")
     rounds += ("snipe", "snipe", "snipe", "rough", "rewind", "cut_rewind", "churn")
 
@@ -190,6 +190,14 @@ class Steering(Storm):
         (self._traps / "an evaluation").touch()
         (file,) = self._until(lambda: [*self._traps.glob("an evaluation.*")], "an evaluation")
         self._ended([self._strike(SIGTERM, "launcher")])
+        file.unlink()
+
+    def _leave_in_a_long_evaluation(self):
+        """Without saved sums it must go too, once the job has timed such a pass."""
+        (file := self.folder / "long").touch()
+        step, every = self._status().step, self._job["eval"]["every"]
+        self._until(lambda: self._status().step >= step + every + 2, "a long held-out pass")
+        self._leave_in_an_evaluation()
         file.unlink()
 
     def _amend(self):

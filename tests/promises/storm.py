@@ -26,6 +26,7 @@ from tests.promises.bad import environment, illness
 from tests.promises.check import told
 from tests.promises.jobs import DISKS, HOSTS, JOBS, LINKS, TRACES, write_job
 from tests.promises.recorder import CLIENT, SAMEBITS, Recorder
+from tests.promises.restores import without_what_was_given_up
 from tests.promises.stores import Bucket, Disk
 from tests.promises.traces import traced
 
@@ -35,8 +36,10 @@ ROUNDS = ["rough", "gentle", "rough", "damage", "rough", "rewind", "outage", "ro
 ROUNDS += ["slow", "interrupt", "forget", "blackout", "cut_rewind", "churn", "trickle"]
 PLANTED = ("long_steps", "very_long_steps", "upload_turns")
 PLANTED += ("tight_saves", "held_directions", "shaky_mount", "stateless_joiners")
+PLANTED += ("old_authors", "skipped_padding", "long_evaluations")
 CONDITIONS = (*PLANTED, "zones", "default_timeout", "short_notice", "int8_full")
-MEMBERS = ("host", "twin", "bad", "finisher", "misfit")
+CONDITIONS += ("default_saves", "overlapping_saves", "slow_backups")
+MEMBERS = ("host", "twin", "bad", "finisher", "misfit", "small")
 PROBES = {
     "status": ["status", "--json"],
     "log": ["log", "--json"],
@@ -83,6 +86,11 @@ class Storm(Recorder):
             del self.settings["cluster.timeout"]
         if "short_notice" in self.conditions:
             self.settings["cluster.notice"] = 1
+        if "default_saves" in self.conditions:  # Frequent full saves leave no chain to load.
+            self.settings.pop("checkpoint.every", None)
+            self.settings.pop("checkpoint.seconds", None)
+        if "overlapping_saves" in self.conditions:  # With `tight_saves`, one is always under way.
+            self.settings["checkpoint.every"] = 1
         if "int8_full" in self.conditions:
             text = re.sub('precision = ".*"', 'precision = "int8-full"', self.config.read_text())
             self.config.write_text(text)
@@ -458,18 +466,6 @@ class Storm(Recorder):
         self.note("fault", name="slow")
         client.throttle(pids, 2 * self.timeout, running=0.2)
 
-    def _straggle(self):
-        """With long steps, one host is slow until it is left out. Then any host is lost."""
-        mark, (client, _) = len(self.events), self._victim("")
-        self.note("fault", name="slow")
-        (file := self.folder / "slow").write_text(str(client.pid))
-        deadline = self.now() + PATIENCE
-        while self.now() < deadline and not self._said("slowed the job down", mark):
-            self._idle(0.2)
-        self._idle(self.random.uniform(0, 3))
-        self._ended([self._strike(SIGKILL, "")])
-        self._later(self.timeout, file.unlink)
-
     def _swell(self):
         """A host joins, and may own no state. Then it or any other is struck."""
         for is_joiner in self.random.sample([True, False, False], 3):
@@ -749,7 +745,8 @@ class Storm(Recorder):
         return None
 
     def _audit(self):
-        reports = [e for e in self.events if e.get("name") == "status" and e["code"] == 0]
+        events = without_what_was_given_up(self.events)
+        reports = [e for e in events if e.get("name") == "status" and e["code"] == 0]
         heads = [json.loads(report["lines"][0])["head"] for report in reports]
         status = self._status()
         if status:

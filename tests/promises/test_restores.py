@@ -1,10 +1,14 @@
-"""The check excuses a mixed copy's `verify` only for checkpoint files that were never copied."""
+"""The check excuses a copy's `verify` only for checkpoint files that were never copied."""
 
 from types import SimpleNamespace
 
 import pytest
 
-from tests.promises.restores import asks_for_recover
+from tests.promises.restores import (
+    a_backup_lacks_only_what_the_run_retired,
+    asks_for_recover,
+    misses_what_outran_a_backup,
+)
 
 OLD, NEW = (f"copy/checkpoints/step-00000000{step}-gen-000001" for step in (4, 8))
 UNCOPIED = f"The shard {OLD}/rank-00000-000.shard is missing."
@@ -33,3 +37,30 @@ def is_excused(*problems):
 def test_no_other_problem_is_excused_even_beside_such_a_file(problem):
     assert is_excused(UNCOPIED)
     assert not is_excused(problem) and not is_excused(UNCOPIED, problem)
+
+
+def after_a_backup(lacking, last=8):
+    """The run has retired step 4, and keeps step 8."""
+    saves = [{"step": step, "generation": 1} for step in (4, 8)]
+    lines = [f"The backup has 1 checkpoint, the last of step {last}."]
+    lines += [*(f"It lacks that of step {step}, which" for step in lacking), "head 0a"]
+    return SimpleNamespace(
+        calls=lambda name: [{"at": 1, "lines": lines}],
+        logged=lambda kind: [{"index": 9, "checkpoints": saves[:1]}],
+        ledger=SimpleNamespace(not_before=lambda index: 0, heads={"0a": {"saves": saves}}),
+    )
+
+
+def test_a_backup_may_lack_only_a_retired_checkpoint_and_must_say_so():
+    def may_miss(history, *problems):
+        error = "\n  ".join(["samebits: Found problems in copy:", *problems])
+        call = {"name": "backup's verify", "code": 3, "began": 2, "error": error}
+        return misses_what_outran_a_backup(history, call)
+
+    assert may_miss(after_a_backup([4]), UNCOPIED)
+    assert not may_miss(after_a_backup([]), UNCOPIED)
+    assert not may_miss(after_a_backup([4]), UNCOPIED, f"{NEW}/manifest.json is missing.")
+    assert not may_miss(after_a_backup([4]), UNCOPIED, "copy/specs/0a.json is missing.")
+    assert not any(a_backup_lacks_only_what_the_run_retired(after_a_backup([4])))
+    assert any(a_backup_lacks_only_what_the_run_retired(after_a_backup([8])))
+    assert any(a_backup_lacks_only_what_the_run_retired(after_a_backup([], last=4)))
