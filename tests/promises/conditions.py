@@ -97,6 +97,14 @@ def old_authors(_):
     placement.with_authors = FunctionType(unproven.with_authors.__code__, limits)
 
 
+def forgotten_hosts(_):
+    """Leaders forget absent hosts and delete their keys within a few generations, not days."""
+    from samebits.cluster.host import writers
+    from samebits.cluster.protocol import membership
+
+    writers.SWEEP_EVERY = membership.HOSTS_REMEMBERED = 1
+
+
 def skipped_padding(config):
     """Counts the training passes that could leave out their padding."""
     from samebits.training.compute.weight_limit import WeightLimit

@@ -5,11 +5,13 @@ The reference is never amended. It forks at each amendment's step, from a config
 
 import json
 import threading
+import time
 import tomllib
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from samebits import SamebitsError
 from samebits.store import RunLog
+from tests.promises import local_files
 from tests.promises.bad import environment
 from tests.promises.fleet import Fleet
 
@@ -165,11 +167,12 @@ class Steering(Fleet):
         self.note("fault", name="rewind", step=0)
         self.call("rewind", "rewind", self.url, "--to", 0)
 
-    def _spring(self, moment, meanwhile=lambda: None):
-        """Strikes the host of the first rank to reach `moment`."""
+    def _spring(self, moment, meanwhile=lambda: None, seconds=0):
+        """Strikes the host of the first rank to reach `moment`, once it has been held so long."""
         (self._traps / moment).touch()
         (thread := threading.Thread(target=meanwhile)).start()
         (file,) = self._until(lambda: [*self._traps.glob(f"{moment}.*")], moment, pause=0.002)
+        time.sleep(seconds)
         rank, number = int(file.suffix[1:]), self._choice([SIGKILL, SIGKILL, SIGKILL, SIGSTOP])
         part = self._choice(["", "", "sb-rank"])
         for client in self.running("host"):
@@ -184,6 +187,17 @@ class Steering(Fleet):
     def _snipe(self):
         self.moments.append(moment := self.moments.pop(0))
         self._spring(moment)
+
+    def _lose_an_update(self):
+        """Hosts are struck in updates that others finish, last with damaged local disks."""
+        for is_spoiled in False, False, True:
+            self._calm(least=4)
+            if is_spoiled:
+                pids = [pid for client in self.running("host") for pid in client.processes()]
+                files = local_files.spoil(pids, "zeroed", self.random)
+                self.note("fault", name="local files", how="zeroed", files=files)
+            self._spring("an update", seconds=1)
+            self._mend()
 
     def _leave_in_an_evaluation(self):
         """With saved sums a leaver must go, though the held-out pass never ends."""

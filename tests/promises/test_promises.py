@@ -322,7 +322,8 @@ START = "Generation 1 from step 0: 4 ranks"
 STEP = "step {}/9  loss 1.0000  5 tokens/s  digest 00000000  saved 0".format
 BITS, SHOWN, LOST, ONE, RESUME, DAMAGE, ENDS, GENTLE, LIVE, FILES, TIMES, AIMS = check.PROMISES[:12]
 NAMED, COPY, SCRATCH, BLAME, BARRED, VOID, TRUTH, FALLBACK, ASIDE = check.PROMISES[12:21]
-BUILT, _, WRITTEN, BEGINS, ROWS, BACKUP, RESTORED, *_, OUTAGE = check.PROMISES[21:]
+BUILT, _, WRITTEN, BEGINS, ROWS, BACKUP, _, RESTORED = check.PROMISES[21:29]
+OUTAGE = check.a_stores_outage_is_waited_out
 DOCTORS = [
     (show(START, STEP(1)), BITS, "client 4 has another digest for step 1"),
     (edit("reference", lambda rows: rows[4].update(loss=0.0)), BITS, "the log has another loss"),
