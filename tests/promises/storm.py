@@ -38,7 +38,7 @@ PLANTED = ("long_steps", "very_long_steps", "upload_turns")
 PLANTED += ("tight_saves", "held_directions", "shaky_mount", "stateless_joiners")
 PLANTED += ("old_authors", "forgotten_hosts", "skipped_padding", "long_evaluations")
 CONDITIONS = (*PLANTED, "zones", "default_timeout", "short_notice", "int8_full")
-CONDITIONS += ("default_saves", "overlapping_saves", "slow_backups")
+CONDITIONS += ("default_saves", "overlapping_saves", "slow_backups", "two_stages")
 MEMBERS = ("host", "twin", "bad", "finisher", "misfit", "small")
 PROBES = {
     "status": ["status", "--json"],
@@ -156,6 +156,8 @@ class Storm(Recorder):
         pick, url, machine = self._choice, url or self.url, options.pop("machine", None)
         config = [] if options.pop("alone", False) else [self.config]
         shapes = {"ranks": [1, 2, 3], "threads": [1], "tp": [None, 1, 2, 4]} | self._shapes
+        if "two_stages" in self.conditions:  # With TP, the hosts may be too small for their stages.
+            shapes |= {"stages": [2], "tp": [1]}
         if config and not self.running(*MEMBERS):
             wishes = pick([{}, {"layout.micro_batch": 3}, {"layout.recompute": True}])
             if "stages" in shapes and "min_hosts" not in options:

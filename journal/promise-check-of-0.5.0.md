@@ -1,0 +1,79 @@
+# The promise check of 0.5.0
+
+A language model that had written none of the source made this check. [The method](promise-check.md) is unchanged, and each promise is a function in `check.PROMISES`, in `tests/promises`.
+Storms had about one shared vCPU each. **None lost a confirmed step or save, gave a wrong bit, or hung.**
+
+## Promises that no storm had met
+
+| Promise | Where | How it is checked |
+|---|---|---|
+| The rest go on without a paused or cut-off leader, also in stages, and it joins again | protocol | The round `silence_the_leader` holds each of four faults until the others have saved new steps. |
+| A joiner with too little memory harms nothing | cluster guide | `squeeze`: it stays while the leader, and then all others, are lost. Its free memory is planted, and is no real limit. |
+| Each stage lies in one zone | layout | `regroup`, for equal hosts that start together |
+| A restore under a job ends its hosts with code 75, and a host with old caches changes no bit | backups | `restore_in_place`: one host sleeps until the run has used its generation and steps again, for other bits. |
+| With float gradients, a leaver doesn't wait for a long held-out pass, and no step is lost | protocol | `leave_in_a_long_evaluation`, whose pass never ends |
+| Skipped padding changes no bit of a hybrid model | padding | `--large padded --with skipped_padding` |
+| No wrong step stays once its authors are in the filter | formats | `--wrong --with old_authors` |
+| Joiners get in while full saves overlap | protocol | `--with tight_saves --with overlapping_saves` |
+| A loss between an update and its commit changes no bit, even if held directions are damaged | protocol | `lose_an_update` |
+| A host whose key was deleted can come back | cluster guide | `--with forgotten_hosts`. Nothing counts the deletions. |
+
+## Where the kit was wrong
+
+**The straggler.** Its calm wanted every host back within 120 s. The layout's page says that a slow host is left out for at least 20 steps, which was 344 s in seed 10203.
+The round now demands that the host is left out, which it didn't before, and that the others save new steps. The usual 120 s for its return begin when the stated term ends.
+
+**A backup that the run outruns.** The guide says that `backup` names the checkpoints that it missed, and that `verify` names them too. The kit called any such `verify` a breach.
+The guide and the product are right: only checkpoints that the run itself has retired are missing. The kit now excuses just those, and has a new promise that a backup has its last checkpoint and every kept one.
+Seed 10112 passed when it was repeated, and the failed record was gone. So this cause is inferred, and `--with slow_backups` now brings it about.
+
+**Held directions** were reached only by luck. The round `lose_rows` kills hosts until they are. My first use of it never got there, and I suspected the choice of homes. Its seed had drawn a full save every 0.2 s, which leaves no chain.
+
+## Where a wrong machine's time goes
+
+Seeds 10107 and 10108 had sometimes not barred a readmitted bad machine within 120 s. Both passed here, so I have no record of a failure. Their nine relapses took 5 to 56 s.
+
+| Relapse | Seconds | In quarantine | The rest |
+|---|--:|--:|---|
+| 10107, first | 56 | 30, for a failed self-test. `readmit` doesn't end that. | a kill, a cut, and 20 s of rechecks, which began again when it joined |
+| 10108, first | 54 | 30, for a redo that was not finite | 11 s for a pause and two cuts, and 13 generations of about a second |
+
+The others train during a quarantine, so the job is not slow. But a machine that is out can't be named, and terms double: 32, 64 and 128 s. Two terms and their rechecks would use up the 120 s.
+The known issues say so. I left the limit as it was, and a storm's summary now lists its terms.
+
+## Findings
+
+1. After a restore in place from before an amendment, the leader ended with code 3 and advice to run `recover`, in three restores of three. The guide says 75, which schedulers retry. It reads the amended spec to choose a layout before it looks at the log.
+2. A leader that is cut off from its hosts but not from the store is replaced after the whole time-out, and the generation's cause is only "resumed".
+
+## The storms
+
+| Seed | Aim | Commit | Faults | Result |
+|--:|---|---|--:|---|
+| 10203 | the old straggler's round | `91e89f1f` | 13 | failed: the kit |
+| 10112 | backups | `91e89f1f` | 26 | passed |
+| 10107 | a wrong machine, in stages | `91e89f1f` | 24 | passed |
+| 10108 | a wrong machine, with no sums | `91e89f1f` | 30 | passed |
+| 10301 | `int8-full` experts in stages, zones, small joiners | `91e89f1f` | 38 | passed; 6 to 16 s from a silent leader to a new saved step |
+| 10302 | held directions | `91e89f1f` | 15 | failed: it had no chain |
+| 10304 | leavers in a long held-out pass | `91e89f1f` | 7 | passed |
+| 10302 | a restore in place | `da728023` | 25 | **failed: finding 1**, and the kit audited a head that was given up |
+| 10308 | a padded hybrid | `da728023` | 0 | failed: my config was refused, rightly |
+| 10308 | the same, with Muon | `da728023` | 12 | passed, with 444 short passes |
+| 10309 | old authors | `da728023` | 19 | passed |
+| 10112 | slow backups | `da728023` | 17 | passed, with 4 that were outrun |
+| 10203 | the new straggler's round | `da728023` | 20 | passed |
+| 10311 | overlapping saves | `8628792b` | 13 | passed; joins took up to 32 s |
+| 10302 | two restores in place | `0c4fa36b` | 30 | **failed: finding 1** |
+| 10225 | backups, with `lose_rows` | `0c4fa36b` | 37 | passed |
+| 10312 | uncommitted updates | `4db45bfe` | 14 | passed |
+| 10313 | the same, asking for stages | `4db45bfe` | 15 | failed: no step ran in stages |
+
+## Fault tests that others changed
+
+| Commit | Verdict |
+|---|---|
+| `cf98c49b`, `29272187`, `4db45bfe` | As strict. They set up what the tests assumed, and no assertion changed. |
+| `da728023` | It took interim saves out of every hooked test. `19ab4e5a` gave them back to the kills at random moments. |
+
+These were read. No bug was planted to test them.
