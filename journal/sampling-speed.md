@@ -105,3 +105,59 @@ smallest matrices. Python's own calls took about 2.5 ms of a token's 13.
 In the end a short prompt's token took 12.0 ms (9.8-13.1) against 10.7 (8.8-11.5) before, and one after 4,096 took 13.7 (12.4-19.3) against 19.0 (17.9-22.6).
 That is 50% and 59% of the roofline, so **the goal is still missed**. My guess that the transposes are the limit was wrong: the layers without them are the slowest.
 Next, let threads take a row-parallel product's leaves in place of its columns, and join the products that share an input.
+
+## A third round
+
+These ran on four Zen 4 vCPUs of a busy machine, at times with a third of their time stolen. Differences under a third are within the noise.
+
+### Tool calls, thoughts and namespaces
+
+Milliseconds of processor time to find the answers of one chat, in two runs, with the published templates that the trl package carries.
+A chat has 200 exchanges or calls, and for Gemma 4 it has 50.
+
+| Template | Chat | Before | Fewer renderings alone | Quicker look-ups alone | Both |
+|---|---|--:|--:|--:|--:|
+| Qwen2.5, Llama 3.1, Gemma 3 | plain | 20-36 | 23-39 | 19-35 | 20-33 |
+| Qwen2.5 | calls | 1,228-1,294 | 41-68 | 895-900 | 27-42 |
+| Llama 3.1 | calls | 1,027-1,029 | 56-60 | 864-874 | 42-49 |
+| Qwen3 | plain | 276-459 | 391-511 | 169 | 171-193 |
+| Qwen3 | thoughts | 994-1,312 | 656-942 | 715-768 | 314-358 |
+| Qwen3 | calls | 3,474-3,828 | 399-400 | 1,675-1,676 | 201-233 |
+| Mistral NeMo | plain | 523-569 | 546-783 | 184-340 | 317-350 |
+| Mistral NeMo | calls | 1,335-1,543 | 150-161 | 1,189-1,440 | 158-162 |
+| Gemma 4 | plain | 584-598 | 482-674 | 183-304 | 296-311 |
+| Gemma 4 | calls | 1,911-1,962 | 584-1,028 | 748-1,228 | 381-384 |
+
+- **All calls share one rendering** if the text without their marks is the chat's text. That is the test that the messages' marks already pass. Otherwise each call gets its own, as before.
+- **A dropped thought** is sought in the end of the text first.
+- **Look-ups.** Jinja's sandbox raised and caught an error for each `message.role`, and judged each `loop.index` anew.
+
+Eight random chats on each of 220 templates gave the same text and targets (1,053) or the same refusal (707) as before.
+
+**It is still quadratic where a loop sets a `namespace`,** as in Qwen3 and newer Mistrals. For Gemma 4 it is cubic, since one rendering is quadratic already.
+Rendering only the last few messages would be linear, but it guesses that the earlier ones don't matter.
+
+### Inputs that nobody had timed
+
+I timed 19 calls of a loaded model with small, large and uneven inputs, and profiled the command. Old and new code took turns, three times, and gave the same output.
+
+| Case | Cause | Before, s | Now |
+|---|---|--:|--:|
+| 16 tokens for each of 32 prompts, with top-p 0.9 | It sorted nearly the whole vocabulary. It now leaves out what can't be in the nucleus | 1.96-2.31 | 1.15-1.19 |
+| 8 tokens after one prompt of 2,000 and 31 of five | All caches had the longest one's size. The peak memory went from 2,040 to 770 MiB | 3.04-5.49 | 1.78-1.92 |
+| the command's first token, from published weights | They came through a socket, in 1.0 to 2.7 s, where reading takes 0.2 | 5.42 (5.33-7.55) | 3.94 (3.52-6.34) |
+| the command's score of one text | the same | 4.38 (4.23-4.55) | 3.59 (3.40-3.63) |
+
+Sorting the weights as float32 was tried first. A draw from peaked logits went from 1.2 to 1.1 ms with that, and to 0.3 with fewer weights. Flat logits take 2.2 ms either way.
+
+A run's checkpoint still comes through the socket, and the command still starts a second interpreter, for 1.4 s. A long prompt after a replica's first 32 still sizes all its caches.
+Scoring 2,000 choices of one token takes 4.4 s, since each computes the same logits.
+
+### The thin product again
+
+Of 10.5 ms in a token's calls, products took 8.6, at 19 to 39 GB/s. Reading alone took 3.8 ms and a token 9.1 in the same minute, which is 42%. **The goal is still missed,** and nothing here was kept.
+
+| Change, on one thread | GB/s |
+|---|---|
+| Transposing with shuffles within lanes (`experiments/transposes_within_lanes.patch`; timed, with no check of its bits) | 18.6 to 20.5 and 19.9 to 21.2 in column-parallel layers, but attention 15.1 to 13.2 |
+| Bands of 32 lines, for two independent chains | 18.6 to 13.4, and 19.9 to 17.6 |
