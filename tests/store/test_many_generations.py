@@ -2,9 +2,11 @@
 
 import pytest
 
-from samebits.store import Generation, RunLog, entries, rules
-from samebits.store.records import election_slots, entry_name
+from samebits.store import Generation, RunLog, collect_garbage, entries, rules
+from samebits.store.folders import Folder, was_retired_here
+from samebits.store.records import PACKS, election_slots, entry_name
 from tests.cluster.simulation.world import World
+from tests.store.writer import Writer
 
 GENERATIONS = 250
 
@@ -41,3 +43,17 @@ def test_a_log_whose_states_name_every_generation_still_adds_up(monkeypatch):
     log = RunLog(written.store)
     assert log.append(Generation(GENERATIONS + 1, "ada", (), None))
     assert len(list(log.history())) - 1 == len(list(log.generations())) == GENERATIONS + 1
+
+
+def test_a_leader_reads_no_whole_pack_to_check_a_few_entries(monkeypatch):
+    for module in "records", "holes", "folders":
+        monkeypatch.setattr(f"samebits.store.{module}.FOLDER_ENTRIES", 16)
+    world = World()
+    world.promises.on_create = lambda name: None
+    store, writer = world.store, Writer(world.store).train(10, batch=1).save(11)
+    state = writer.train(16, batch=1).log.state
+    collect_garbage(store, state)
+    names, read = [], store.backend.read
+    store.backend.read = lambda name, most: names.append(name) or read(name, most)
+    assert was_retired_here(store, state, Folder(11, 1))
+    assert store.files(PACKS) and not any(name.startswith(PACKS) for name in names)

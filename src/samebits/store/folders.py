@@ -22,7 +22,14 @@ from samebits.store.checkpoints import (
 from samebits.store.entries import FOLDER_NAME, Checkpoint, RunState, Saved, checkpoint_folder
 from samebits.store.files import Store
 from samebits.store.hashed import decode_hashed
-from samebits.store.records import STATE_EVERY, Record, read_ahead, read_record, scan
+from samebits.store.records import (
+    FOLDER_ENTRIES,
+    STATE_EVERY,
+    Record,
+    read_ahead,
+    read_record,
+    scan,
+)
 from samebits.store.shards import check_header, check_shard
 
 Stored = tuple[Checkpoint, Manifest]
@@ -155,7 +162,8 @@ def was_retired_here(store: Store, state: RunState, folder: Folder) -> bool:
     with suppress(Damaged):  # A deletion begins with the manifest.
         if Saved(checkpoint_in(store, folder.name)[0]) != saved.entry:
             return False
-    since = scan(store, state.entries, first=saved.index, packed=True)
+    is_old = state.entries - saved.index > FOLDER_ENTRIES  # A whole pack takes much memory.
+    since = scan(store, state.entries, first=saved.index, packed=is_old)
     with suppress(SamebitsError):  # An old entry that can't be read costs only this space.
         return next(since) == saved and all(isinstance(record, Record) for record in since)
     return False

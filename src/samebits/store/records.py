@@ -18,6 +18,7 @@ from samebits.store.faults import Checks
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store
 from samebits.store.hashed import decode_hashed
 from samebits.store.rules import fold
+from samebits.system import pages
 
 FOLDER_ENTRIES = 1000
 STATE_EVERY = 64
@@ -261,14 +262,19 @@ def pack_folders(store: Store, entries: int) -> None:
                 store.create(f"{PACKS}/{folder:06d}", [_pack_of(store, folder)])
 
 
-def _pack_of(store: Store, folder: int) -> bytes:
-    """It is empty if the folder can have none."""
-    with suppress(Damaged):
-        names = map(entry_name, slots_of(folder))
-        data = b"".join(entry or b"" for entry in store.ahead(store.read, names))
-        if len(data) <= MAX_DOCUMENT_BYTES:
-            return data
-    return b""
+def _pack_of(store: Store, folder: int) -> memoryview:
+    """A folder's entries in a row, or nothing if one is damaged or they are too large."""
+    # A mapping goes back to the system, where the heap would keep each larger pack's memory.
+    pack, size = pages.zeros(MAX_DOCUMENT_BYTES).data, 0
+    try:
+        for entry in filter(None, store.ahead(store.read, map(entry_name, slots_of(folder)))):
+            if size + len(entry) > len(pack):
+                return pack[:0]
+            pack[size : size + len(entry)] = entry
+            size += len(entry)
+    except Damaged:
+        return pack[:0]
+    return pack[:size]
 
 
 def _read_packed(store: Store, slots: range) -> Iterator[tuple[int, Record | Damaged]]:
