@@ -34,8 +34,11 @@ progress. So the cycle was the test's.
 | With a delay, sums that were sent are kept. | They left while the outbox had the step before. | The tests that count leaves wait for the outbox. |
 | Hosts that start together are in the first generation. | One starts alone, and is refused its two stages. | `cluster.min_hosts` |
 | A live host's heartbeat file changes every 2 s. | An `fsync` stalls. | Only the dead host's turn times out. |
+| A log that is two steps past its checkpoint waits for the held sums. | A commit is merely late. | The test also looks for the held rank's shard. |
+| A process that has opened a pipe is reading it. | SIGTERM comes just before the read, and Python's handler waits until that returns. | The test waits until the process sleeps. |
 
-The first three and the seventh were seen to fail. The others were found by reading.
+The first three, the seventh and the last were seen to fail. The others were found by reading. The last needs no samebits: a plain Python
+process on busy cores put off 28 of 19,526 such signals, and none of 26,072 once it was asleep.
 
 The interim save explains both ways in which `test_a_loss_during_muons_long_part...` failed. Either the load began at that very save, or
 the two survivors had made it and held its shards, so that nothing came from the store. Forcing such a save in generation 2, and killing the third host,

@@ -31,6 +31,11 @@ def alive(pid):
     return stat is not None and stat[1] not in "ZX"
 
 
+def is_asleep(pid):
+    """Whether its main thread waits in a system call that a signal would interrupt."""
+    return _stat(pid)[1] == "S"
+
+
 def is_still(pid):
     """Whether no thread runs. One in a call to a slow disk ends that call before it stops."""
     threads = (_stat(f"{pid}/task/{task.name}") for task in Path(f"/proc/{pid}/task").glob("*"))

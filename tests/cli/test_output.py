@@ -15,7 +15,7 @@ import samebits
 from samebits.store import RunLog, open_store
 from tests import jobs, needs
 from tests.cluster.real import kill, session
-from tests.processes import PATIENCE, wait_for
+from tests.processes import PATIENCE, is_asleep, wait_for
 
 SETS = [f"--set={key}={value}" for key, value in jobs.SMALLER.items()]
 ENDLESS = "--set=train.steps=1000000", "--set=checkpoint.seconds=100000"
@@ -187,6 +187,8 @@ def test_sigterm_ends_process_1_while_it_starts(training, tmp_path):
     process = training.adopt([*unshare, *SAMEBITS, "train", config, "--run", training.run])
     with config.open("w"):  # It is now reading its config.
         (first,) = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split()
+        # Python handles a signal that comes just before a read only once that read has returned.
+        wait_for(lambda: is_asleep(first), "the read to begin")
         os.kill(int(first), signal.SIGTERM)
         assert process.wait(PATIENCE) == 128 + signal.SIGTERM
 
