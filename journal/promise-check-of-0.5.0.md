@@ -67,7 +67,17 @@ The known issues say so. I left the limit as it was, and a storm's summary now l
 | 10302 | two restores in place | `0c4fa36b` | 30 | **failed: finding 1** |
 | 10225 | backups, with `lose_rows` | `0c4fa36b` | 37 | passed |
 | 10312 | uncommitted updates | `4db45bfe` | 14 | passed |
-| 10313 | the same, asking for stages | `4db45bfe` | 15 | failed: no step ran in stages |
+| 10313 | the same, asking for stages | `4db45bfe` | 15 | failed: its hosts were too small for stages |
+| 10309 | old authors, forgotten hosts | `4db45bfe` | 19 | passed |
+| 10301 | as before, with forgotten hosts | `4db45bfe` | 38 | passed; 6 to 17 s |
+| 10313 | uncommitted updates in two stages, amendments | `4db45bfe` | 30 | passed |
+| 10304 | leavers, and a mount that fails | `4db45bfe` | 11 | passed |
+| 10108 | a wrong machine, with no sums | `5453febf` | 34 | passed |
+| 10101 | halts in mid-step, uploads in turns | `5453febf` | 18 | passed |
+| 10110 | a feed | `5453febf` | 21 | passed |
+| 10113 | bad hosts | `5453febf` | 26 | passed |
+| 10114 | an upgrade from 0.4.0 | `5453febf` | 24 | passed |
+| 10115 | float gradients, on ext4 | `5453febf` | 25 | passed |
 
 ## Fault tests that others changed
 

@@ -410,8 +410,8 @@ def gentle_changes_lose_no_step(history):
             known = [s for call, s in statuses if call["at"] < turn["at"]][-1]["generations"]
             end = history.after(turn["at"], "round")
             after = [s for call, s in statuses if call["at"] < end][-1]["generations"]
-            for new in after[len(known) :]:
-                if new["redone"]:
+            for new in after:
+                if new["redone"] and new["generation"] > known[-1]["generation"]:
                     yield f"generation {new['generation']} redid steps: {new['cause']}"
 
 

@@ -206,7 +206,7 @@ class Storm(Recorder):
     def _status(self):
         began = self.now()
         try:
-            status = samebits.status(self.url)
+            status = samebits.status(self.url, all_generations=True)
         except samebits.SamebitsError:
             return None
         facts = {"code": 0, "lines": [msgspec.json.encode(status).decode()], "error": ""}
