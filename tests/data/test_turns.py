@@ -185,6 +185,14 @@ def test_an_answer_runs_through_its_last_call(tmp_path):
         prepared(tmp_path, record)
 
 
+def test_a_template_may_edit_the_punctuation_in_a_tool_s_name(tmp_path):
+    name = "{{ c.function.name | replace('.', '_') }}"
+    body = "{{ m.content }}{% for c in m.tool_calls %}" + name + "{% endfor %}"
+    save(tmp_path, PLAIN.replace(BODY, body))
+    record = {"messages": chat("q", "", tool_calls=[CALL])}
+    assert prepared(tmp_path, record)[1] == ["add<done>\n"]
+
+
 def test_parquet_adds_no_nulls_to_calls(tmp_path):
     save(tmp_path, PLAIN)
     calls = [{"name": "f", "arguments": {key: 1}} for key in "ab"]

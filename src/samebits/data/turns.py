@@ -29,7 +29,7 @@ Render = Callable[[Messages, bool], str]
 OPEN, CLOSE, _LEFT, _RIGHT = "\ufdd0\ufdd1\ufdd2\ufdd3"
 # A mark or a tag. Beginning with one set of characters makes the search several times faster.
 _MARK = re.compile(f"[{OPEN}{CLOSE}{_LEFT}](?:(?<={_LEFT})(\\d+)([a-z]+){_RIGHT})?")
-_CALL_MARK = re.compile(f"{_LEFT}(\\d+)\\.(\\d+){_RIGHT}")
+_CALL_MARK = re.compile(f"{_LEFT}(\\d+){_LEFT}(\\d+){_RIGHT}")
 _TAG = re.compile(f"[{OPEN}{CLOSE}]")
 # Templates trim a text and look for tags such as <think> at its edges, so marks go inside those.
 _EDGE = re.compile(r"(?:\s|<[^<>]*>)*")
@@ -391,7 +391,7 @@ class _ToolCalls:
         for index, number in calls:
             own = marked[index]["tool_calls"] = [*marked[index]["tool_calls"]]
             function = own[number]["function"]
-            name = f"{function['name']}{_LEFT}{index}.{number}{_RIGHT}"
+            name = f"{function['name']}{_LEFT}{index}{_LEFT}{number}{_RIGHT}"
             own[number] = own[number] | {"function": function | {"name": name}}
         pieces = _CALL_MARK.split(_TAG.sub("", self._render(marked, False)))
         ends = accumulate(map(len, pieces[::3]))
