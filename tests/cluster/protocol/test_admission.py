@@ -9,7 +9,7 @@ from samebits.cluster.host.store_client import PROOFS
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.terms import PROTOCOL, with_given
 from samebits.config import Settings
-from samebits.errors import Refused, Unavailable
+from samebits.errors import Damaged, Refused, Unavailable
 from samebits.store import RunLog
 from tests.cluster.simulation.disk import Disk
 from tests.cluster.simulation.scenes import (
@@ -24,7 +24,7 @@ from tests.cluster.simulation.scenes import (
     seeds,
     training,
 )
-from tests.cluster.simulation.world import Host, World
+from tests.cluster.simulation.world import Host, World, place
 
 UNWATCHED = SimpleNamespace(on_create=lambda _: None, on_delete=lambda _: None)
 DIFFERENCES = {
@@ -184,3 +184,28 @@ def test_hosts_leave_a_store_that_has_gone_back_and_write_no_entry_to_it(seed, h
     assert all(kind is Unavailable and "restored, deleted" in t for kind, t in errors(world.hosts))
     assert {name for name in world.disk.files if name.startswith("log/")} == log
     assert len(list(RunLog(world.store).history())) == len(log)
+
+
+@seeds
+@pytest.mark.parametrize("is_restored", [True, False])
+def test_a_file_that_a_layout_needs_is_called_damaged_only_if_the_log_is_whole(seed, is_restored):
+    missing = []
+
+    def place_by_a_stored_spec(hosts, resize):
+        if missing:
+            raise Damaged(f"{missing[0]} is missing.")
+        return place(hosts, resize)
+
+    world = training(3, seed, place=place_by_a_stored_spec)
+    world.excuses |= {Unavailable, Damaged}
+    backup, leader = copy_of(world.disk), world.leader
+    world.run(10)
+    members(world)[0].destroy()
+    world.run(2)  # The last commit ends, so the leader chooses a layout before it next writes.
+    missing.append("An amended spec")
+    if is_restored:
+        world.disk.files, world.disk.folders = backup.files, backup.folders
+    assert world.run(2 * TIMEOUT, lambda: leader.result)
+    [(kind, text)] = errors([leader])
+    assert kind is (Unavailable if is_restored else Damaged)
+    assert ("restored, deleted" if is_restored else "spec is missing") in text

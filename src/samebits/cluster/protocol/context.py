@@ -233,13 +233,23 @@ class Context:
         request, then, otherwise = queue.waiting.popleft()
         if queue.waiting:
             self._begin(queue)
-        damaged = reply.failure and reply.failure.exit_code == Damaged.exit_code
-        if damaged and self.entries and isinstance(request, ReadLog | Append):
-            otherwise(self._log_changed("can no longer be read whole"))
-        elif reply.failure:
-            otherwise(reply.failure)
-        else:
+        failure = reply.failure
+        if failure is None:
             then(reply.answer)
+        elif failure.exit_code != Damaged.exit_code or not self.entries:
+            otherwise(failure)
+        elif isinstance(request, ReadLog | Append):
+            otherwise(self._log_changed("can no longer be read whole"))
+        else:
+            self._check_for_restore(request, failure, otherwise)
+
+    def _check_for_restore(self, request: Request, damage: m.Failure, fail: Then) -> None:
+        """Reads the log before damage is reported, since a restore can take any file away.
+
+        If the log's own request had failed, then failing on the log again shows nothing new.
+        """
+        unreadable = (lambda _: fail(damage)) if request.queue == "log" else fail
+        self.ask(ReadLog(), lambda log: fail(self.failure_in(*log) or damage), unreadable)
 
     def retry_store_requests(self, is_outage: bool) -> float:
         """Retry what is due. Returns how long the store has been failing the lease or the log.

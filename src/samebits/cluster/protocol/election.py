@@ -298,7 +298,9 @@ class Election:
     def _lead(self, deposed: str, taking_over: bool) -> None:
         context = self._context
         lapsed = deposed not in ("", self._vacated, context.name)
-        cause = f"the leader {deposed} fell silent" if lapsed else self._cause
+        # A leader that is cut off from its hosts releases the lease, but can't tell them why.
+        silent = deposed if lapsed else self._follower.silent_leader
+        cause = f"the leader {silent} fell silent" if silent else self._cause
         yielded = self._yielded_in == context.generation
         if taking_over:
             self._older_hosts = self._logged_hosts  # If it gives way, it waits for another half.

@@ -20,6 +20,7 @@ class Follower:
         self._address = ""
         self._proving = ""
         self._warn_at = 0.0
+        self._followed_at = 0.0
         self._heard: float | None = None
         self._ping: m.Ping | None = None
         self._waited = 0.0
@@ -45,6 +46,12 @@ class Follower:
         return float("inf") if self._heard is None else self._context.now - self._heard
 
     @property
+    def silent_leader(self) -> str:
+        """The leader that this host follows, if its next heartbeat, or its first, is late."""
+        waited = min(self.silence, self._context.now - self._followed_at)
+        return self.leader if waited > self._context.late else ""
+
+    @property
     def leader_has_store(self) -> bool:
         """Whether a leader that this host hears says that it can reach the store."""
         is_heard = self.silence <= self._context.timeout
@@ -54,6 +61,7 @@ class Follower:
         if leader != self.leader:
             self.unfollow()
             self.leader, self._address = leader, address
+            self._followed_at = self._context.now
             self._warn_at = self._context.now + 2 * self._context.timeout
         self.tell(m.Hello(self._context.terms))
 
