@@ -184,13 +184,16 @@ def test_a_rank_with_the_same_blocks_keeps_its_state_in_place():
     assert memory.left.blocks and all(space.all() for space in memory.state.spaces.values())
 
 
-@pytest.mark.parametrize(("states", "is_kept", "is_tight"), [(4, 1, 0), (1, 1, 1), (0.2, 0, 1)])
-def test_the_new_layout_s_room_decides_how_the_state_is_kept(states, is_kept, is_tight):
+@pytest.mark.parametrize(
+    ("states", "gib", "is_kept", "is_tight"),
+    [(6, 1, 1, 0), (4, 1, 1, 1), (6, 0, 1, 1), (1, 0, 1, 1), (0.2, 0, 0, 1)],
+)
+def test_the_new_layout_s_room_decides_how_the_state_is_kept(states, gib, is_kept, is_tight):
     spec, kept = wide_job("integer").spec, KeptMemory()
     state = HostMemory(spec, THREE, 0, kept, True).state
     for rank in 0, 1:
         state.mark(rank, 5)
-    free = int(states * sum(space.nbytes for space in state.spaces.values()))
+    free = int(states * sum(space.nbytes for space in state.spaces.values())) + (gib << 30)
     kept.take_over_state(5)
     with patch("samebits.system.machine.available_memory", lambda: kept.untouched + free):
         memory = HostMemory(spec, TWO, 0, kept, True)

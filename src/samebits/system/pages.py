@@ -1,5 +1,6 @@
-"""Anonymous memory that can lie on huge pages."""
+"""Anonymous memory that can lie on huge pages, and a limit on what the allocator keeps."""
 
+import ctypes
 import mmap
 from contextlib import suppress
 
@@ -7,6 +8,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 HUGE_PAGE = 2 << 20
+# NumPy asks for huge pages from this size on, so a new mapping is quick to fill.
+MAPPED_BYTES = 4 << 20
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3  # as in malloc.h
 
 
 def zeros(nbytes: int, flags: int = mmap.MAP_PRIVATE) -> NDArray[np.uint8]:
@@ -23,3 +27,15 @@ def zeros(nbytes: int, flags: int = mmap.MAP_PRIVATE) -> NDArray[np.uint8]:
         with suppress(OSError, AttributeError):  # not every kernel has huge pages
             mapping.madvise(mmap.MADV_HUGEPAGE, start, huge)
     return room[start : start + nbytes]
+
+
+def release_freed_buffers() -> None:
+    """From now on, this process gives large buffers back to the system when it frees them.
+
+    Otherwise glibc raises its thresholds at each such free, up to 32 MiB, and every thread's heap
+    then stays as large as it has ever been. See journal/freed-buffers.md.
+    """
+    with suppress(AttributeError):  # Other C libraries have no such thresholds.
+        mallopt = ctypes.CDLL(None).mallopt
+        mallopt(_M_MMAP_THRESHOLD, MAPPED_BYTES)
+        mallopt(_M_TRIM_THRESHOLD, 2 * MAPPED_BYTES)

@@ -16,6 +16,8 @@ from samebits.zero.partition import Piece
 from samebits.zero.sharded_optimizer import allocate, state_values
 
 ROUNDS = 8  # in which the state moves if memory is tight. Two of them may be in memory twice.
+# What a loading rank takes whatever it owns: its process, reads, frames and outbox.
+LOADING_RANK_BYTES = 512 << 20
 
 Share = tuple[tuple[str, int, int], ...]  # the rows of each parameter that one rank owns
 
@@ -102,8 +104,9 @@ class KeptState:
                 self.spaces[rank] = shared.array(values, np.float32)
                 new_bytes += self.spaces[rank].nbytes
         left.in_use = in_use
-        # The ranks' gradients, which are not in memory yet, take about as much as their state.
-        self.is_tight = bool(left.blocks) and 2 * new_bytes > free
+        # Sums, gradients, Muon's rows and increments take up to twice as much as the state.
+        needed = 3 * new_bytes + len(ranks) * LOADING_RANK_BYTES
+        self.is_tight = bool(left.blocks and new_bytes) and needed > free
         self.has_room = 2 * new_bytes // ROUNDS <= free
         self._pieces = {x: allocate(spec, pieces[x], memory, self.spaces[x]) for x in ranks}
         self._steps = shared.Counters(len(ranks) + 1)  # The last says whether any had a state.

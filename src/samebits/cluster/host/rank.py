@@ -35,7 +35,7 @@ from samebits.store.frozen import FrozenWeights
 from samebits.store.loading import Loading, Source
 from samebits.store.snapshot import Snapshot, upload_ticket
 from samebits.store.sums import SumsRecorder
-from samebits.system import machine, processes, shared
+from samebits.system import machine, pages, processes, shared
 from samebits.system.inherited import Inherited
 from samebits.system.loop import Loop
 from samebits.system.processes import Child
@@ -137,6 +137,7 @@ class Rank:
         """A feeder is forked first, so that it may use all of the host's cores."""
         context = self._context
         self._make_rows = fork_feeder(context.job, context.layout, context.memory, self._rank)
+        pages.release_freed_buffers()
         return self._take_cores()
 
     def _connect(self, loop: Loop, on_failure: Callable[[BaseException], None]) -> Mesh:
