@@ -138,6 +138,15 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [What grows on 256 small hosts](many-small-hosts.md)
 - [The time kept on a spot fleet](spot-fleet.md)
 - [Stages on 64 real hosts](stages-on-64-hosts.md)
+- [An hour of the 2B job on a real spot fleet](an-hour-on-real-hosts.md)
+- [Checking 0.5.0 against the earlier releases](checking-0.5.0.md)
+- [Figures that left the page of benchmarks](earlier-benchmarks.md)
+- [Freed buffers, and the room for a load](freed-buffers.md)
+- [The notes of release 0.4.0, in full](notes-of-0.4.0.md)
+- [The promise check of 0.5.0](promise-check-of-0.5.0.md)
+- [Tests that failed only sometimes](racy-tests.md)
+- [The 9B job with rows of 8,192 tokens](rows-of-8192-on-real-hosts.md)
+- [Two weeks on one machine](two-weeks-on-one-machine.md)
 
 ## The store and audits
 

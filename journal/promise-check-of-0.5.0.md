@@ -96,3 +96,10 @@ Two other models read them. Both found them justified by the docs, and one found
 - That round trusts any term that the job states.
 - One step that `backup` names excuses every retired checkpoint, and a restored backup need name none.
 - Nothing demands that `verify` names what a backup lacks.
+
+## After the last fixes
+
+The leader's exit code after a restore, and the cause "resumed", [are fixed](bugs/leader_gives_the_wrong_reason.md). Sixteen storms then ran together on d1003ce8, with 345 faults, and 14 passed. None was rerun.
+
+- 10107 failed on time. A readmitted bad host wasn't barred within 120 s, since it and a sound host sat in quarantine for 32 and then 64 s. Its 22 wrong steps were voided, and the final steps equal the reference. This is open.
+- 10110 failed through the kit, which damaged a leftover `pending` marker and expected `verify` to name it. That file holds no data, so `_damage` should pass it over. This is open too.
