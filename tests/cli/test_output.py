@@ -160,6 +160,33 @@ def test_sigterm_saves_while_a_callback_is_stuck(training, caller):
     assert (process.communicate()[0], process.returncode) == (b"", 75)
 
 
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT, signal.SIGUSR1])
+@pytest.mark.parametrize("caller", ["alone", "with threads"])
+def test_a_signal_saves_while_a_callback_holds_the_interpreter(training, caller, number):
+    script = CALLER.format(
+        action="import ctypes; lock = ctypes.create_string_buffer(64); "
+        "[ctypes.PyDLL(None).pthread_mutex_lock(lock) for _ in range(2)]"
+    )
+    line = [sys.executable, "-c", script, training.run, caller]
+    process = training.adopt(line, cwd=jobs.ROOT, stdout=subprocess.PIPE)
+    assert process.stdout.readline() == b"here\n"
+    process.send_signal(number)
+    wait_for(lambda: samebits.status(training.run).condition == "stopped", "the job to stop")
+    assert training.saved_all()
+
+
+@pytest.mark.parametrize("caller", ["alone", "with threads"])
+def test_a_signal_to_a_callbacks_fork_ends_only_that(training, caller):
+    script = CALLER.format(
+        action="import os; pid = os.fork() or os._exit(os.kill(os.getpid(), 15) or 0); "
+        "print(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]), flush=True)"
+    )
+    line = [sys.executable, "-c", script, training.run, caller]
+    process = training.adopt(line, cwd=jobs.ROOT, stdout=subprocess.PIPE)
+    assert [process.stdout.readline() for _ in range(2)] == [b"here\n", b"-15\n"]
+    training.reach(training.state.step + 50)
+
+
 def test_the_reference_saves_before_a_callbacks_exception_goes_on(training):
     with pytest.raises(ZeroDivisionError):
         job = jobs.small_job(train__steps=10**6)

@@ -108,7 +108,7 @@ def test_no_descendant_outlives_the_launcher_even_if_stopped(run, number, stoppe
     launcher = run.train(2, 4)
     run.goes_on()
     family = descendants(launcher.pid)
-    assert len(family) == 8
+    assert len(family) == 9
     kill(*(pid for pid, name in family.items() if name.startswith(stopped)), number=signal.SIGSTOP)
     launcher.send_signal(number)
     wait_for(lambda: not session(launcher.pid), "every process to end", 5)

@@ -77,13 +77,12 @@ class Loop:
                 heapq.heappop(self._timers)[2]()
 
     @contextmanager
-    def signals(self, handlers: Handlers, *, at_once: bool = False) -> Iterator[None]:
-        """Run each handler in the loop when its signal comes, or `at_once`, even in a callback."""
+    def signals(self, handlers: Handlers) -> Iterator[None]:
+        """Run each handler in the loop when its signal comes."""
         if threading.current_thread() is not threading.main_thread():
             yield
             return
-        if not at_once:
-            handlers = {number: partial(self.soon, each) for number, each in handlers.items()}
+        handlers = {number: partial(self.soon, each) for number, each in handlers.items()}
         bell = signal.set_wakeup_fd(self._button.fileno(), warn_on_full_buffer=False)
         try:
             with handled(handlers):

@@ -3,6 +3,7 @@
 import ctypes
 import gc
 import io
+import json
 import os
 import pickle
 import signal
@@ -11,8 +12,8 @@ import sys
 import threading
 import time
 import traceback
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from typing import Any, NoReturn
 
@@ -20,18 +21,23 @@ import cloudpickle
 
 from samebits.arithmetic import float_mode
 from samebits.errors import Refused, SamebitsError
-from samebits.system import machine
+from samebits.system import machine, signal_relay
 from samebits.system.inherited import Inherited, separate
 from samebits.system.limits import out_of_files, raise_file_limit
 from samebits.system.loop import Callback, Loop
-from samebits.system.signals import STOP_SIGNALS, stop_signals_blocked
+from samebits.system.signals import (
+    STOP_SIGNALS,
+    Handlers,
+    handled,
+    left_alone,
+    stop_signals_blocked,
+)
 from samebits.userfiles import outage
 
 Tell = Callable[[Any], None]
 
 MAX_RANKS = 4096  # on one machine
 ONE_THREAD = dict.fromkeys(["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"], "1")
-_SET_DEATH_SIGNAL, _SET_NAME = 1, 15  # PR_SET_PDEATHSIG and PR_SET_NAME in linux/prctl.h
 _CLOSE_ON_EXEC = 1  # MFD_CLOEXEC in linux/memfd.h
 _BOOT = (
     "import sys; sys.path[:] = sys.argv[5:]; from samebits.system.processes import serve; "
@@ -143,6 +149,62 @@ class Guard:
     def reraise(self) -> None:
         if self._error is not None:
             raise self._error
+
+
+def ask_to_stop(children: Sequence[Child], number: int = signal.SIGTERM) -> None:
+    for child in children:
+        child.signal(number)
+        child.signal(signal.SIGCONT)
+
+
+@contextmanager
+def signals_passed_on(children: Sequence[Child], handlers: Handlers) -> Iterator[None]:
+    """Like `handled`, and the `children` get SIGINT as it is, and each other signal as SIGTERM.
+
+    Python runs no handler while a user's callback is in native code, and no other thread if that
+    holds the interpreter's lock. So a process of its own passes the signals on.
+    """
+    if threading.current_thread() is not threading.main_thread() or not handlers:
+        yield
+        return
+    passed_as = {
+        number: number if number == signal.SIGINT else signal.SIGTERM
+        for number in handlers.keys() - left_alone()
+    }
+    relay = _start_relay(json.dumps([*passed_as.items()]), json.dumps([x.pid for x in children]))
+
+    def on_signal(number: signal.Signals) -> None:
+        if relay.code is None:
+            with suppress(ChildProcessError):  # the caller's program ignores SIGCHLD
+                relay.poll()
+        if relay.code is None:
+            relay.signal(signal.SIGCONT)
+        else:
+            ask_to_stop(children, passed_as[number])
+        handlers[number]()
+
+    with ExitStack() as stack:
+        stack.enter_context(relay.sock)
+        stack.callback(relay.end)
+        earlier = signal.set_wakeup_fd(relay.sock.fileno(), warn_on_full_buffer=False)
+        stack.callback(signal.set_wakeup_fd, earlier)
+        stack.enter_context(handled({number: partial(on_signal, number) for number in handlers}))
+        yield
+
+
+def _start_relay(*arguments: str) -> Child:
+    ours, theirs = socket.socketpair()
+    ours.setblocking(False)
+    with theirs:
+        theirs.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1)
+        pid = os.posix_spawn(
+            sys.executable,
+            [sys.executable, "-I", "-S", signal_relay.__file__, *arguments],
+            os.environ,
+            file_actions=[(os.POSIX_SPAWN_DUP2, theirs.fileno(), 0)],
+            setsigmask=STOP_SIGNALS,
+        )
+    return Child(pid, ours)
 
 
 def end_all(children: list[Child]) -> None:
@@ -288,9 +350,7 @@ def memory_file() -> int:
 def _be_child(name: str, parent: int, main: Callable[[], object]) -> NoReturn:
     code = 1
     try:
-        prctl = ctypes.CDLL(None).prctl
-        prctl(_SET_DEATH_SIGNAL, ctypes.c_ulong(signal.SIGKILL))
-        prctl(_SET_NAME, name.encode())
+        signal_relay.die_with_parent(name)
         if os.getppid() == parent:
             gc.freeze()  # or the collector would touch, and so copy, every inherited page
             signal.set_wakeup_fd(-1)

@@ -37,15 +37,16 @@ def handled(handlers: Handlers) -> Iterator[None]:
     if threading.current_thread() is not threading.main_thread():
         yield
         return
-    ignored, caught = _disposed("SigIgn"), _disposed("SigCgt")
-    left_alone = ignored & {signal.SIGHUP} | (ignored | caught) & set(_WARNINGS)
+    owner = os.getpid()
 
     def call(number: int, _: object) -> None:
-        handlers[signal.Signals(number)]()
+        if os.getpid() == owner:
+            handlers[signal.Signals(number)]()
+        else:  # in a fork, such as a worker of a callback's pool
+            signal.signal(number, before[signal.Signals(number)] or signal.SIG_DFL)
+            signal.raise_signal(number)
 
-    before = {
-        number: signal.signal(number, call) for number in handlers if number not in left_alone
-    }
+    before = {number: signal.signal(number, call) for number in handlers.keys() - left_alone()}
     mask = signal.pthread_sigmask(signal.SIG_UNBLOCK, handlers)
     try:
         yield
@@ -55,6 +56,12 @@ def handled(handlers: Handlers) -> Iterator[None]:
             if signal.getsignal(number) is call:
                 usual = signal.SIG_DFL if handler is None else handler
                 signal.signal(number, signal.SIG_IGN if _LAST_JOB.get() == os.getpid() else usual)
+
+
+def left_alone() -> set[int]:
+    """The stop signals for which the program has its own use."""
+    ignored, caught = _disposed("SigIgn"), _disposed("SigCgt")
+    return ignored & {signal.SIGHUP} | (ignored | caught) & set(_WARNINGS)
 
 
 def _disposed(how: str) -> set[int]:

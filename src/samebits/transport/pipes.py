@@ -20,7 +20,15 @@ import cloudpickle
 
 from samebits.errors import SamebitsError, Unavailable
 from samebits.system.loop import Callback, Loop
-from samebits.system.processes import Guard, Tell, Unpicklable, portable, spawn
+from samebits.system.processes import (
+    Guard,
+    Tell,
+    Unpicklable,
+    ask_to_stop,
+    portable,
+    signals_passed_on,
+    spawn,
+)
 from samebits.system.signals import STOP_SIGNALS, stop_signals_blocked
 from samebits.transport.frames import Header, Tag
 from samebits.transport.link import Link, views
@@ -77,7 +85,7 @@ def run_clean(
     if _may_fork():
         return function(on_message)
     ends: list[tuple[str, Any]] = []
-    guard = Guard(on_message, lambda: pass_on(signal.SIGTERM))
+    guard = Guard(on_message, lambda: ask_to_stop([child]))
 
     def receive(message: tuple[str, Any]) -> None:
         if message[0] == "message":
@@ -85,20 +93,12 @@ def run_clean(
         else:
             ends.append(message)
 
-    def pass_on(number: int) -> None:
-        child.signal(number)
-        child.signal(signal.SIGCONT)
-
-    def signalled(number: int) -> None:
-        on_signal(number)
-        pass_on(number)
-
-    handlers = {number: partial(signalled, number) for number in STOP_SIGNALS if pass_signals}
+    handlers = {number: partial(on_signal, number) for number in STOP_SIGNALS if pass_signals}
     with closing(Loop()) as loop, stop_signals_blocked() if pass_signals else nullcontext():
         child = spawn("samebits", partial(_call_for_parent, function), on_error=_refuse_job)
         try:
             Pipe(loop, child.sock, receive, lambda: ends.append(("closed", None)))
-            with loop.signals(handlers, at_once=True):
+            with signals_passed_on([child], handlers):
                 loop.run(lambda: ends)
         finally:
             how = child.end()

@@ -202,7 +202,7 @@ class _Launcher:
         repeats_notices: bool = False,
     ) -> None:
         self._loop, self._agents, self._timeout = loop, agents, timeout
-        self._guard = Guard(on_event, partial(self._pass_on, signal.SIGTERM))
+        self._guard = Guard(on_event, partial(processes.ask_to_stop, agents))
         self._news = News(self._guard, repeats_notices)
         self._results: dict[Child, Outcome | Failure] = {}
         self._backlog = Backlog(self._take, self._news.skips_steps, partial(loop.later, timeout))
@@ -214,8 +214,7 @@ class _Launcher:
     def run(self) -> Outcome | Interrupted | Stopped:
         handlers: dict[signal.Signals, Callback] = dict.fromkeys(STOP_SIGNALS, self._terminate)
         handlers[signal.SIGINT] = self._interrupt
-        # At once, so that the agents save even while a callback is stuck in a write.
-        with self._loop.signals(handlers, at_once=True):
+        with processes.signals_passed_on(self._agents, handlers):
             self._loop.run(lambda: self._over or len(self._results) == len(self._agents))
             self._backlog.flush()
         outcome = self._outcome()
@@ -256,19 +255,12 @@ class _Launcher:
         lost = Unavailable(f"The agent {agent.end()}. Run the same command again to resume.")
         self._backlog.add(agent, Failure.of(lost), is_last=True)
 
-    def _pass_on(self, number: int) -> None:
-        for agent in self._agents:
-            agent.signal(number)
-            agent.signal(signal.SIGCONT)
-
     def _terminate(self) -> None:
         self._terminated = True
-        self._pass_on(signal.SIGTERM)
 
     def _interrupt(self) -> None:
         if self._interrupted is None:
             self._interrupted = time.monotonic()
-            self._pass_on(signal.SIGINT)
             notice = Notice("Stopping with a checkpoint. Press Ctrl-C again to quit now.")
             self._loop.soon(partial(self._news.add, notice))
         elif time.monotonic() > self._interrupted + ECHO_SECONDS:
