@@ -34,7 +34,7 @@ def run(folder, *command):
 def test_a_pages_python_runs(tmp_path, page):
     script = "\n".join(blocks(page, "python"))
     for name in sorted(set(re.findall(r"HuggingFaceTB/[\w-]+", script))):
-        folders.downloaded(name)
+        folders.stand_in(tmp_path / name)
     if "import torch" in script:
         needs.module("torch")
     (tmp_path / "page.py").write_text(script)
@@ -89,8 +89,14 @@ def test_the_changed_block_learns_its_sentence(tmp_path):
     assert shown.startswith("The same bits, on any number")
 
 
-def test_dpo_starts_from_no_margin_and_learns_to_be_brief(tmp_path):
-    folders.downloaded(folders.SMOL)
+def test_dpo_starts_from_no_margin_and_learns_to_prefer_brief_answers(tmp_path):
+    folders.stand_in(base := tmp_path / "HuggingFaceTB/SmolLM2-135M-Instruct")
     lines = run(tmp_path, sys.executable, "examples/dpo.py", "run", "brief").splitlines()
     assert lines[0].endswith("margin 0.0")
-    assert lines[-2:] == ["The capital of Spain is Madrid.", "It is Madrid"]
+    ask = "user:\nWhat is the capital of Spain?<|endoftext|>assistant:\n"
+    pairs = [(ask, "It is Madrid."), (ask, "The capital of Spain is Madrid.")]
+    before, after = (
+        [each.log_likelihood for each in samebits.score(model, pairs)]
+        for model in (base, tmp_path / "brief")
+    )
+    assert after[0] > before[0] and after[0] - after[1] > before[0] - before[1] + 1

@@ -23,7 +23,7 @@ from tests.data.tokenizers import (
     start_token,
     tokens,
 )
-from tests.models.folders import DISTIL, SMOL, downloaded
+from tests.models.folders import DISTIL, downloaded
 
 KINDS = [byte_level, sentence_piece, start_token]
 ADDED = {"400": {"content": "<tool>", "special": False, "normalized": False, "rstrip": True}}
@@ -86,9 +86,8 @@ def test_text_is_split_as_the_tokenizers_class_splits_it(tmp_path, make, model_t
     assert_as_in_transformers(tmp_path)
 
 
-@pytest.mark.parametrize("name", [SMOL, DISTIL])
-def test_published_tokenizers(name):
-    assert_as_in_transformers(downloaded(name))
+def test_a_published_tokenizer():
+    assert_as_in_transformers(downloaded(DISTIL))
 
 
 @pytest.mark.parametrize("make", KINDS)

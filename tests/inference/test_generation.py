@@ -15,7 +15,7 @@ from samebits.inference.detokenizer import Detokenizer
 from samebits.models.llama import Llama, LlamaConfig
 from tests import needs
 from tests.inference.runs import SEQ, classifier_run, config, training_logits
-from tests.models.folders import SMOL, downloaded, loaded
+from tests.models.folders import DISTIL, downloaded, loaded
 
 PROMPTS = ["The ", "x", "An assignment", "caf\u00e9"]
 SAMPLED = {"max_tokens": 10, "temperature": 1.0, "top_k": 40, "top_p": 0.95, "seed": 3}
@@ -85,12 +85,12 @@ def test_streamed_text_waits_for_whole_characters():
 
 @pytest.mark.parametrize("real", [False, True])
 def test_greedy_text_from_published_weights_is_that_of_transformers(published, real):
-    source = downloaded(SMOL) if real else published
+    source = downloaded(DISTIL) if real else published
     (done,) = generate(source, "The capital of France is", max_tokens=8, stop=[], threads=2)
     torch, peer = needs.module("torch"), loaded(source)
     logits = peer(torch.tensor([done.prompt + done.tokens[:-1]])).logits[0]
     assert done.tokens == tuple(logits.argmax(-1)[-8:].tolist())
-    assert done.text.startswith(" Paris") == real
+    assert done.text.startswith(" the capital of") == real
 
 
 def test_the_command_prints_text_numbers_or_json(run):

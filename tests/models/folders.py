@@ -1,15 +1,20 @@
-"""Published models for tests: small random ones that transformers saves, and two real ones."""
+"""Published models for tests: small random ones that transformers saves, and a real one."""
 
 import json
+import shutil
 
 import numpy as np
 
+from samebits.data import hub
 from samebits.errors import Unavailable
 from tests import needs
 
-SMOL = "HuggingFaceTB/SmolLM2-135M-Instruct"
 DISTIL = "distilbert/distilgpt2"
 
+_CHAT = (
+    "{% for m in messages %}{{ m.role }}:\n{{ m.content }}{{ eos_token }}{% endfor %}"
+    "{% if add_generation_prompt %}assistant:\n{% endif %}"
+)
 _LLAMA = {
     "hidden_size": 48,
     "num_hidden_layers": 2,
@@ -83,6 +88,18 @@ def downloaded(name):
     except Unavailable as error:
         needs.missing(str(error))
     return name
+
+
+def stand_in(folder):
+    """A copy of distilgpt2 that can chat and has no dropout, like the model that the docs name.
+
+    A folder comes before a hub's model of the same name, and not every mirror has that model.
+    """
+    source = hub.fetch(downloaded(DISTIL), hub.TOKENIZER_FILES, None)
+    shutil.copytree(source, folder, ignore=shutil.ignore_patterns("*.safetensors"))
+    (folder / "model.safetensors").symlink_to(source / "model.safetensors")
+    (folder / "chat_template.jinja").write_text(_CHAT)
+    edit_config(folder, attn_pdrop=0.0, embd_pdrop=0.0, resid_pdrop=0.0)
 
 
 def edit_config(folder, **keys):

@@ -12,7 +12,7 @@ from samebits.job import load
 from samebits.reference.trainer import Reference
 from samebits.store import RunLog, open_store
 from tests.data.tokenizers import TEXT, byte_level
-from tests.models.folders import DISTIL, SMOL, downloaded, saved
+from tests.models.folders import DISTIL, downloaded, saved
 from tests.processes import alive, descendants, wait_for
 
 CONFIG = """
@@ -24,10 +24,11 @@ optimizer.lr = 1e-4
 
 
 @pytest.mark.parametrize(
-    ("name", "precision"), [("qwen2", "bf16"), ("llama3", "fp32"), (SMOL, "bf16"), (DISTIL, "fp32")]
+    ("name", "precision"),
+    [("qwen2", "bf16"), ("llama3", "fp32"), (DISTIL, "bf16"), (DISTIL, "fp32")],
 )
 def test_a_kill_and_a_resize_change_no_bit(tmp_path, name, precision):
-    if name in (SMOL, DISTIL):
+    if name == DISTIL:
         source = downloaded(name)
     else:
         byte_level(source := saved(tmp_path / "model", name))
@@ -35,7 +36,7 @@ def test_a_kill_and_a_resize_change_no_bit(tmp_path, name, precision):
     config.write_text(CONFIG % (source, precision))
     (tmp_path / "text.txt").write_text(TEXT[:4000])
 
-    tp = 3 if name in (SMOL, DISTIL) else 2
+    tp = 3 if name == DISTIL else 2
     samebits.train(config, run, ranks=tp, tp=tp, until=1)
     command = [sys.executable, "-m", "samebits", "train", config, "--run", run, "--ranks=1"]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as trainer:

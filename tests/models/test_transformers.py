@@ -10,7 +10,7 @@ from samebits.models import pretrained
 from samebits.models.hf import gpt2, llama
 from samebits.reference.trainer import Reference
 from tests import needs
-from tests.models.folders import DISTIL, FAMILIES, SMOL, downloaded, loaded, saved
+from tests.models.folders import DISTIL, FAMILIES, downloaded, loaded, saved
 from tests.nn import harness
 
 torch = needs.module("torch")
@@ -21,7 +21,7 @@ def assert_close(ours, theirs, name, share, floor=0.0):
     assert np.abs(ours - theirs).max() <= share * np.abs(theirs).max() + floor, name
 
 
-@pytest.mark.parametrize("name", [*FAMILIES, SMOL, DISTIL])
+@pytest.mark.parametrize("name", [*FAMILIES, DISTIL])
 def test_logits_loss_and_every_gradient_agree(tmp_path, name):
     source = saved(tmp_path, name) if name in FAMILIES else downloaded(name)
     family = gpt2 if "gpt2" in name else llama
@@ -44,7 +44,7 @@ def test_logits_loss_and_every_gradient_agree(tmp_path, name):
     assert_close(logits, their_logits, "logits", 1e-4)
     assert loss / count == pytest.approx(their_loss.item(), rel=1e-5)
     # Every gradient starts from a float32 sum over the vocabulary, which is long in a real model.
-    share = {SMOL: 1e-3, DISTIL: 2e-4}.get(name, 5e-5)
+    share = 2e-4 if name == DISTIL else 5e-5
     theirs = dict(peer.named_parameters())
     assert {family.place(name).tensor for name in gradients} == theirs.keys()
     for info in job.spec.graph.parameters:
