@@ -18,7 +18,7 @@ from samebits.cluster.protocol import search, self_tests
 from samebits.cluster.protocol.terms import (
     amended_settings,
     not_default,
-    unamended_scoring,
+    unamended_values,
     with_given,
 )
 from samebits.config import Checkpoints, Settings
@@ -83,7 +83,7 @@ class ReferenceGeneration:
             )
         state = log.state
         self.steps = state.length(job.spec.train.steps)
-        self._unamended = with_given(settings, unamended_scoring(state, not_default(settings)))
+        self._unamended = with_given(settings, unamended_values(state, not_default(settings)))
         self._number = max(state.generation, last_generation(place)) + 1
         self._damaged: dict[store.Checkpoint, str] = {}
         self.amended = False  # since it read the log
@@ -156,7 +156,7 @@ class ReferenceGeneration:
             self._append(dispute)
         state = self._log.state
         _require_trusted(state)
-        retention = store.retention_for(state, self._settings.checkpoint, last)
+        retention = store.retention_for(state, self._unamended.checkpoint, last)
         isa = self._unamended.layout.isa
         entry = store.Generation(
             self._number,

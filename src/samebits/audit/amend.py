@@ -36,6 +36,8 @@ _RECIPE: dict[str, type[config.Section]] = {
 }
 # The other keys of [train] decide the graph, or what a checkpoint holds.
 _TRAIN_KEYS = ("steps", "batch", "ramp", "skip", "seed", "non_finite")
+# New data takes long to read, so a command that loses its slot reuses it. All else is checked anew.
+_CheckedData = dict[bytes, tuple[Spec, Table]]
 
 
 def amend(
@@ -57,26 +59,27 @@ def amend(
     if not tables and not withdraw:
         raise Refused("Say what to change, as in --set optimizer.lr=1e-4.")
     step = None if step is None else operator.index(step)
-    drafts: dict[bytes, Amended] = {}  # New data takes long to check, so do it once.
+    checked: _CheckedData = {}
+    jump: str | None = None
 
     def entry(log: RunLog) -> Amended:
+        nonlocal jump
         state, after = log.state, _last_step_before(log.state, step)
         kept = _kept(state, after, withdraw)
-        basis = msgspec.json.encode([(each.spec, each.sources) for each in state.amendments])
-        basis += b"%d" % len(kept)
-        if basis not in drafts:
-            era = era_after(log, kept)
-            drafts[basis] = _draft(era, after, copy.deepcopy(tables), reshuffle)
-        draft = replace(drafts[basis], kept=len(kept), reason=printable(reason))
-        if draft.by is not None and draft.by < after:  # The job went on while this was checked.
-            raise _too_late(draft.by + 1, "skipped, or taken off train.skip,", after, state)
-        # A generation that follows a withdrawn amendment may not commit another step.
-        if step is None and state.live and len(kept) >= state.followed:
+        era = era_after(log, kept)
+        draft, jump = _draft(era, after, copy.deepcopy(tables), reshuffle, checked)
+        draft = replace(draft, kept=len(kept), reason=printable(reason))
+        if state.follows_withdrawn(len(kept)):
+            return replace(draft, by=None, halts=state.generation)
+        if step is None and state.live:
             return replace(draft, after=None)
-        return replace(draft, after=after, by=None)
+        return replace(draft, by=None)
 
     require_consistent(open_store(run))
-    return interject(open_store(run), entry)[1]
+    _, amended = interject(open_store(run), entry)
+    if jump:
+        warnings.warn(jump, stacklevel=2)
+    return amended
 
 
 def _last_step_before(state: RunState, step: int | None) -> int:
@@ -101,8 +104,13 @@ def _kept(state: RunState, after: int, withdraw: bool) -> tuple[Amended, ...]:
     return kept
 
 
-def _draft(era: Era, after: int, tables: Table, reshuffle: bool) -> Amended:
-    """Checks the change, and only then stores the files that its entry names."""
+def _draft(
+    era: Era, after: int, tables: Table, reshuffle: bool, checked: _CheckedData
+) -> tuple[Amended, str | None]:
+    """Checks the change, and only then stores the files that its entry names.
+
+    Returns the entry, and any warning of a learning rate that jumps.
+    """
     log, old, sources = era.log, era.spec, era.sources
     dropped = log.state.amendments[len(era.amendments) :]
     if not tables and not dropped:
@@ -119,7 +127,13 @@ def _draft(era: Era, after: int, tables: Table, reshuffle: bool) -> Amended:
     lines = differences(old, new, "{} to {}")
     if keys := config.dotted(recipe.get("data", {})):
         evaluation = with_given(_last_settings(log.state), settings).eval
-        new, sources = with_data(era, new, keys, after, reshuffle, evaluation)
+        held_out = log.state.current and log.state.current.held_out
+        basis = msgspec.json.encode(
+            ([(each.spec, each.sources) for each in era.amendments], held_out, evaluation)
+        )
+        if basis not in checked:
+            checked[basis] = with_data(era, new, keys, after, reshuffle, evaluation)
+        new, sources = checked[basis]
         if _data_of(new, sources) != _data_of(old, era.sources):
             lines += [f"data.{key}: {_in_short(str(value))}" for key, value in keys.items()]
     lines += [f"{key}: {settings[key]}" for key in settings if _is_news(key, settings, was)]
@@ -127,18 +141,11 @@ def _draft(era: Era, after: int, tables: Table, reshuffle: bool) -> Amended:
         moved = " To say where files have moved, name them to train or join." if keys else ""
         raise Refused(f"That would change nothing, since the run has those values already.{moved}")
     lines += [f"withdrew ({'; '.join(each.changes)})" for each in dropped]
-    if after and (jump := next(rate_jumps(old, new, after), None)) and "optimizer" not in recipe:
-        warnings.warn(jump, stacklevel=5)
+    jump = next(rate_jumps(old, new, after), None) if after and "optimizer" not in recipe else None
     files = describe(log.store, new, sources)
     changes = tuple(map(printable, lines))
-    return Amended(
-        after,
-        *files,
-        new.train.steps,
-        settings,
-        changes,
-        by=_last_step_before_skips(old, new, after),
-    )
+    by = _latest_start(old, new, after)
+    return Amended(after, *files, new.train.steps, settings, changes, by=by), jump
 
 
 def _in_short(value: str) -> str:
@@ -157,6 +164,14 @@ def _is_news(key: str, settings: Table, was: Table) -> bool:
     if key == "trace.last" and settings[key] is None:
         return was.get(key) is not None
     return (key, settings[key]) not in was.items()
+
+
+def _latest_start(old: Spec, new: Spec, after: int) -> int | None:
+    """The last step that a live job may commit with the `old` spec, if there is one."""
+    limits = [_last_step_before_skips(old, new, after)]
+    if new.train.steps < old.train.steps:
+        limits.append(new.train.steps - 1)
+    return min((each for each in limits if each is not None), default=None)
 
 
 def _last_step_before_skips(old: Spec, new: Spec, after: int) -> int | None:

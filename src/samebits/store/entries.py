@@ -130,11 +130,15 @@ class Start(Struct, frozen=True, tag="start"):
 
 
 class Retention(Struct, frozen=True):
-    """Which checkpoints the run keeps. Those of the `pinned` steps stay, however old they get."""
+    """Which checkpoints the run keeps. Those of the `pinned` steps stay, however old they get.
+
+    While an amendment changes `keep` or `keep_every`, `unamended` has the run's own two.
+    """
 
     keep: Annotated[int, Meta(ge=2, lt=2**31)]
     keep_every: Number
     pinned: tuple[Number, ...] = ()
+    unamended: tuple[Number, Number] | UnsetType = UNSET
 
 
 class Generation(Struct, frozen=True, tag="generation"):
@@ -259,6 +263,8 @@ class Amended(Struct, frozen=True, tag="amended"):
     With None, `after` becomes the step at which the live generation ends, which is `by` a step if
     that is given. `settings` has all that any amendment has set, by dotted key. Only the first
     `kept` amendments stay. Release 0.3.0 didn't say, and kept all but those that begin later.
+
+    If the live generation follows a withdrawn amendment, this one `halts` that generation.
     """
 
     after: Number | None
@@ -270,6 +276,7 @@ class Amended(Struct, frozen=True, tag="amended"):
     reason: str = ""
     kept: Number | None = None
     by: Number | None = None
+    halts: Number | UnsetType = UNSET
 
     def describe(self) -> str:
         step = "the next step to compute" if self.after is None else f"step {self.after + 1}"
@@ -352,6 +359,11 @@ class RunState(Struct, frozen=True):
     def is_amended_before(self, step: int) -> bool:
         """Whether an amendment that the live generation doesn't have may begin before `step`."""
         return any(each.after is None or each.after < step for each in self.unfollowed)
+
+    def follows_withdrawn(self, kept: int) -> bool:
+        """Whether only a new amendment could halt the live generation, if the first `kept` stay."""
+        halted = any(each.halts == self.generation for each in self.amendments[kept:])
+        return self.live and (kept < self.followed or halted)
 
     def may_commit(self, step: int) -> bool:
         """Whether the live generation's spec is that of `step`."""

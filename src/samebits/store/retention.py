@@ -3,6 +3,7 @@
 import math
 from bisect import bisect_left
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from samebits.config import Checkpoints
@@ -24,16 +25,22 @@ def retention_of(state: RunState) -> Retention:
 
 
 def retention_for(state: RunState, wishes: Checkpoints, until: int) -> Retention:
-    """What the next generation records: the run's own retention, but for what `wishes` set.
+    """What the next generation records: the run's own retention, but for what its hosts' `wishes`
+    set for good, and what amendments set for as long as they are in force.
 
     A new `keep_every` is for new checkpoints. What the old one kept is pinned, and so is `until`.
     """
     old = retention_of(state)
-    every = old.keep_every if wishes.keep_every is None else wishes.keep_every
+    keep, every = old.unamended or (old.keep, old.keep_every)
+    own = wishes.keep or keep, every if wishes.keep_every is None else wishes.keep_every
+    amended = {key: value for key, value in state.settings.items() if value is not None}
+    keep = amended.get("checkpoint.keep", own[0])
+    every = amended.get("checkpoint.keep_every", own[1])
     kept = {checkpoint.step for checkpoint in kept_for_good(state)}
     if state.retention and every == old.keep_every:
         kept &= _pinned(state)
-    return Retention(wishes.keep or old.keep, every, tuple(sorted({*kept, until})))
+    pinned = tuple(sorted({*kept, until}))
+    return Retention(keep, every, pinned, UNSET if own == (keep, every) else own)
 
 
 def _pinned(state: RunState) -> set[int]:

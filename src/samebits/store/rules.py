@@ -267,7 +267,7 @@ def _amend(state: RunState, entry: Amended) -> RunState:
         used = len(state.amendments_before(state.step))
         _require(used <= entry.kept <= kept, f"it can't keep {entry.kept} amendments")
         _require(
-            entry.kept >= state.followed or entry.after == state.step or not state.live,
+            entry.after == state.step or not state.follows_withdrawn(entry.kept),
             "the live generation would go on with a withdrawn amendment",
         )
         kept = entry.kept

@@ -7,7 +7,7 @@ from samebits.cluster.protocol.terms import PROTOCOL
 from tests.cluster.simulation import amendments, commands
 from tests.cluster.simulation.amendments import amend
 from tests.cluster.simulation.scenes import TIMEOUT, last_hosts
-from tests.cluster.simulation.world import World
+from tests.cluster.simulation.world import Host, World
 
 
 def test_a_host_may_give_the_value_of_an_amendment_that_is_not_due():
@@ -65,3 +65,23 @@ def test_random_schedules_with_slow_steps():
         world = commands.make_world(seed)
         world.step_seconds = 1.5
         amendments.run(world)
+
+
+@pytest.mark.parametrize("updated", range(3))
+def test_a_withdrawn_value_that_one_host_gave_does_not_become_the_jobs(updated):
+    def terms(every):
+        return m.Terms(PROTOCOL, given={"checkpoint.every": every})
+
+    world = World(steps=10**6)
+    hosts = world.launch(3, terms=terms(7))
+    world.run(20, lambda: world.promises.step > 2)
+    amend(world, ahead=10**5, settings={"checkpoint.every": 5})
+    for host in hosts:
+        host.kill()
+    hosts = [Host(world, terms=terms(5 if n == updated else 7), expected=3) for n in range(3)]
+    assert world.run(6 * TIMEOUT, lambda: {host.name for host in hosts} <= {*last_hosts(world)})
+    world.run(TIMEOUT)
+    amend(world, ahead=10**4)  # An earlier one drops it.
+    world.run(TIMEOUT)
+    (newcomer,) = world.launch(1, terms=terms(7))
+    assert world.run(2 * TIMEOUT, lambda: newcomer.name in last_hosts(world))

@@ -10,7 +10,13 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.membership import Membership, some
 from samebits.cluster.protocol.requests import TakeProofs
-from samebits.cluster.protocol.terms import conflicts, is_older, refusal, unamended_scoring
+from samebits.cluster.protocol.terms import (
+    amended_among,
+    conflicts,
+    is_older,
+    refusal,
+    unamended_values,
+)
 from samebits.errors import Refused, Unavailable
 from samebits.store.entries import RunState
 from samebits.store.retention import retention_of
@@ -111,10 +117,10 @@ class Admission:
 
     def given(self, state: RunState) -> dict[str, Any]:
         """The job's settings, without its amendments."""
-        given = self._given_by_hosts()
-        return given | unamended_scoring(state, given)
+        given = self._given_by_hosts(state)
+        return given | unamended_values(state, given)
 
-    def _given_by_hosts(self) -> dict[str, Any]:
+    def _given_by_hosts(self, state: RunState) -> dict[str, Any]:
         """An incumbent's settings, or at the start those that any member gave.
 
         The last generation's hold too, if no member has a config.
@@ -123,7 +129,11 @@ class Admission:
             return self._terms_of(incumbent).given
         terms = [self._terms[name] for name in sorted(self._membership.members)]
         inherited = terms[0].inherited if terms and all(each.inherited for each in terms) else {}
-        return inherited | {key: value for each in terms for key, value in each.given.items()}
+        given: dict[str, Any] = {}
+        for each in terms:
+            amended = amended_among(state, each.given) & given.keys()
+            given |= {key: value for key, value in each.given.items() if key not in amended}
+        return inherited | given
 
     def spec_mismatch(self, pongs: list[m.Pong]) -> m.Failure:
         setup = self._context.setup

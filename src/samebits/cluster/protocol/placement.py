@@ -171,7 +171,7 @@ def next_generation(
     number = state.generation + skipped + 1
     step = checkpoint.step if checkpoint else 0
     until = min(until, state.boundary(step) or until, setup.steps_in(state))
-    retention = retention_for(state, settings.checkpoint, until)
+    retention = retention_for(state, (setup.unamended or settings).checkpoint, until)
     saving = in_force(settings.checkpoint, retention)
     workers = [host.hostname for host in compress(hosts, ranks)]
     if owed := state.rechecks.owed_by(workers):  # A recheck of those steps then lifts the doubt.

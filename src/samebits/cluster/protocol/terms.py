@@ -62,10 +62,16 @@ def amended_settings(state: RunState, checkpoint: Checkpoint | None) -> dict[str
     return others | scoring
 
 
-def unamended_scoring(state: RunState, given: Mapping[str, Any]) -> dict[str, Any]:
-    """The last generation's value of each `eval` key for which hosts have `given` an amended one.
+def amended_among(state: RunState, given: Mapping[str, Any]) -> set[str]:
+    """The keys for which a host has `given` an amendment's value, as with an updated config."""
+    amended = (pair for each in state.amendments for pair in each.settings.items())
+    return {key for key, value in amended if key in given and given[key] == value}
 
-    That one must not reach earlier steps that are redone, now or after a rewind.
+
+def unamended_values(state: RunState, given: Mapping[str, Any]) -> dict[str, Any]:
+    """The last generation's own value of each key for which hosts have `given` an amended one.
+
+    An amended value must not reach the steps before its amendment, or outlast a withdrawal.
     """
     current = state.current
     if not state.amendments or current is None:
@@ -73,11 +79,8 @@ def unamended_scoring(state: RunState, given: Mapping[str, Any]) -> dict[str, An
     if current.versions.get("samebits") in ("0.1.0", "0.2.0"):  # They recorded no settings.
         return {}
     defaults = flatten(Settings())
-    own, last = defaults | dict(given), defaults | current.settings
-    amended = (pair for each in state.amendments for pair in each.settings.items())
-    copied = {key for key, new in amended if key.startswith("eval.") and own[key] == new}
-    redoes = state.saved < state.step
-    return {key: last[key] for key in sorted(copied) if redoes or key in state.settings}
+    last = defaults | current.settings
+    return {key: last[key] for key in sorted(amended_among(state, defaults | dict(given)))}
 
 
 def conflicts(
