@@ -74,12 +74,16 @@ def holds(read, stored):
     return read == stored
 
 
-def assert_opens_whole(run):
+def assert_holds_every_key(run):
     files = sorted(run.glob("log/*/*.json"))
     for record, file in zip(RunLog(open_store(run)).history(), files, strict=True):
         stored = msgspec.json.decode(file.read_bytes())
         del stored["format"]
         assert holds(msgspec.json.decode(msgspec.json.encode(record)), stored), file
+
+
+def assert_opens_whole(run):
+    assert_holds_every_key(run)
     assert samebits.verify(run).ok
     assert run.with_suffix(".txt").read_text().startswith(steps_of(run))
 
