@@ -54,7 +54,7 @@ typedef struct {
     X(delta_rule, "!f:BTGW f:BTGK f:BTGK f:BTGW f:BTGR f:BTGR ~i:BT !?f:BTGW !?f:BGRZ", 0, 0, "BG")\
     X(delta_rule_backward, "!f:BTGK f:BTGK f:BTGK f:BTGW f:BTGR f:BTGR ~i:BT "                     \
                            "!f:BTGK !f:BTGW !f:BTGR !f:BTGR f:BTGW", 0, 0, "BG")                   \
-    X(softmax, "!f:RC x:RC", 0, 0, "R")                                                            \
+    X(softmax, "!f:RC x:RC", 0, 1, "R")                                                            \
     X(cross_entropy_leaves, "!f:LRE !f:RC ~i:R", 2, 0, "R")                                        \
     X(cross_entropy_backward, "!x:RC f:RC ~f:LR ~i:R ~f:R", 1, 0, "R")                             \
     X(adamw, "!f:RC !f:RC !f:RC f:RC !?x:RC", 0, 9, "RC")                                          \

@@ -268,7 +268,8 @@ INLINE long chunk_words(long words, long leaves, Mode mode) {
 static int matmul(const Job *job) {
     const long m = SIZE('M'), n = SIZE('N'), leaves = job->ints - 1;
     const Mode mode = product_mode(job->integer[0]);
-    const Array *const packed_a = job->array + LEFT_PANELS;
+    const int tall = panel_lines(0, mode);
+    const Array *const packed_a = can_share(tall) ? job->array + LEFT_PANELS : &(Array){0};
     const Array *const packed_b = job->array + RIGHT_PANELS;
     long words = 0, depth = 1, top = 0, thin = m <= THIN_ROWS && mode != INT8 && !packed_b->at;
     for (const Array *x = job->array + FIRST_A; x < job->array + job->arrays; x += 3) {
@@ -296,7 +297,6 @@ static int matmul(const Job *job) {
                                               : min(LEFT_WORDS / kc, STACK_SIDE);
     const long mc = block_size(m, max_mc, 2 * TILE_ROWS);
 
-    const int tall = panel_lines(0, mode);
     Side a = {NULL, stride_for(kc, tall)}, b = {NULL, stride_for(kc, TILE_COLUMNS)};
     const long a_room = packed_a->at ? 0 : ceil_div(mc + LANES, tall) * a.stride;
     const long b_room = packed_b->at ? 0 : nc / TILE_COLUMNS * b.stride;

@@ -16,7 +16,11 @@ static const Kernel kernels[] = {KERNELS(X)};
 
 #define REFUSE(...) PyErr_Format(PyExc_ValueError, __VA_ARGS__)
 
-static _Atomic int chosen; // an index into `usable`
+// Indices into `usable`: the process's instruction set, and any that this thread uses instead.
+static _Atomic int chosen;
+static _Thread_local int preferred = -1;
+
+static const Loop *loops(void) { return usable[preferred < 0 ? chosen : preferred].loops; }
 
 static PyObject *instruction_sets(PyObject *module, PyObject *unused) {
     PyObject *names = PyTuple_New(usable_count);
@@ -40,6 +44,14 @@ static PyObject *configure(PyObject *module, PyObject *args) {
     chosen = isa;
     pool.threads = threads;
     wake_all(&pool.threads);
+    Py_RETURN_NONE;
+}
+
+static PyObject *prefer(PyObject *module, PyObject *args) {
+    int isa;
+    if (!PyArg_ParseTuple(args, "i", &isa)) return NULL;
+    if (isa >= usable_count) return REFUSE("out of range");
+    preferred = isa;
     Py_RETURN_NONE;
 }
 
@@ -101,7 +113,7 @@ static PyObject *call(PyObject *capsule, PyObject *unused) {
     const char *problem = check_values(bound->kernel, &bound->job);
     if (problem) return REFUSE("%s: %s", kernels[bound->kernel].name, problem);
     if (bound->views[0].len == 0) Py_RETURN_NONE;
-    Loop loop = usable[chosen].loops[bound->kernel];
+    Loop loop = loops()[bound->kernel];
     PyThreadState *state = PyEval_SaveThread();
     int failed = run(loop, &bound->job, kernels[bound->kernel].split, bound->elements);
     PyEval_RestoreThread(state);
@@ -193,7 +205,7 @@ static PyObject *run_coder(PyObject *args, const char *format, int loop) {
     int count = -1;
     PyThreadState *state = PyEval_SaveThread();
     if (values.len < 1 << 30 && bytes.len >= room + CODE_SLACK)
-        count = usable[chosen].loops[loop](&(Job){.arrays = 2, .array = arrays});
+        count = loops()[loop](&(Job){.arrays = 2, .array = arrays});
     PyEval_RestoreThread(state);
     PyBuffer_Release(&values);
     PyBuffer_Release(&bytes);
@@ -268,6 +280,7 @@ static PyMethodDef functions[] = {
     {"instruction_sets", instruction_sets, METH_NOARGS, "Those that this processor has."},
     {"signature", signature, METH_VARARGS, "signature(name): its arrays and split axes in job.h."},
     {"configure", configure, METH_VARARGS, "configure(index of an instruction set, threads)"},
+    {"prefer", prefer, METH_VARARGS, "prefer(index of this thread's own instruction set, or -1)"},
     {"serve", serve_jobs, METH_VARARGS, "serve(thread): runs parts of jobs, and never returns."},
     {"board_bytes", board_bytes, METH_VARARGS, "board_bytes(ranks)"},
     {"join_board", join_board, METH_VARARGS,

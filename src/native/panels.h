@@ -120,13 +120,16 @@ typedef struct {
     int packed;
 } Side;
 
+// AVX2's tile for floats has six rows, which don't divide PACKED_LINES. There `pack` does nothing
+// with a left operand, and each product packs it for itself.
+INLINE int can_share(long panel) { return PACKED_LINES % panel == 0; }
+
 // The panels in `x`, whose rows are PACKED_LINES lines each, from line `first` on. `at` is NULL
 // unless `x` can hold `count` lines of `words`.
 static Side packed_side(const Array *x, long panel, long first, long count, long words) {
     const long each = x->size[1] / PACKED_LINES;
-    const int fits = PACKED_LINES % panel == 0 && first % panel == 0 &&
-                     x->size[0] * PACKED_LINES >= first + count && each >= words + 16 &&
-                     (x->size[0] == 1 || x->step[0] == 4 * x->size[1]);
+    const int fits = first % panel == 0 && x->size[0] * PACKED_LINES >= first + count &&
+                     each >= words + 16 && (x->size[0] == 1 || x->step[0] == 4 * x->size[1]);
     return (Side){fits ? (float *)x->at + first * each : NULL, each * panel, 1};
 }
 
@@ -135,6 +138,7 @@ static int pack(const Job *job) {
     const long leaves = job->integer[PACK_LEAVES], lines = SIZE('N');
     const Mode mode = product_mode(job->integer[PACK_FORMAT]);
     const int right = job->integer[PACK_RIGHT] != 0, panel = panel_lines(right, mode);
+    if (!can_share(panel)) return 0;
     const Array *const first = job->array + 1, *const end = job->array + job->arrays;
     long words = 0;
     for (const Array *x = first; x < end; x++)

@@ -224,7 +224,7 @@ static int rotary(const Job *job) {
 }
 
 // Writes exp(x - max x) and returns its sum. The maximum ignores NaN, which the exp passes on.
-INLINE float exponentials(Row out, Row x, float *largest) {
+INLINE float exponentials(Row out, Row x, float floor, float *largest) {
     Floats tops = splat(-FLT_MAX);
     VECTORS(i, x.size) tops = maximum(first_lanes(x.size - i, load(x, i), tops), tops);
     UNROLLED(pass, __builtin_ctz(LANES)) tops = maximum(zip(tops, tops, 0), zip(tops, tops, 1));
@@ -235,7 +235,7 @@ INLINE float exponentials(Row out, Row x, float *largest) {
         Floats e[TOGETHER];
         UNROLLED(j, TOGETHER) e[j] = load(IN(x)) - top;
         UNROLLED(line, STRIP / 16) ASK_PAST(below(x, at + 16 * line), x);
-        exp_together(e, SOFTMAX_FLOOR);
+        exp_together(e, floor);
         UNROLLED(j, TOGETHER) store(IN(out), e[j]);
         UNROLLED(j, TOGETHER)
             accumulate(&sum, j * LANES, first_lanes(n - j * LANES, e[j], splat(0)), splat(1));
@@ -247,7 +247,7 @@ static int softmax(const Job *job) {
     ROWS(r) {
         Row out = FLOAT_ROW(0, r);
         float top;
-        float inverse = 1 / exponentials(out, ROW(1, r), &top);
+        float inverse = 1 / exponentials(out, ROW(1, r), job->real[0], &top);
         VECTORS(i, out.size) store(out, i, load(out, i) * inverse);
     }
     return 0;
@@ -263,7 +263,7 @@ static int cross_entropy_leaves(const Job *job) {
             Row x = columns(FLOAT_ROW(1, r), leaf * width, unpadded);
             float *stats = (float *)(ROW(0, leaf).at + r * job->array[0].step[1]);
             stats[2] = 0 <= target && target < x.size ? ((float *)x.at)[target] : 0;
-            stats[1] = exponentials(x, x, &stats[0]);
+            stats[1] = exponentials(x, x, SOFTMAX_FLOOR, &stats[0]);
             if (x.size < width) memset(x.at + 4 * x.size, 0, 4 * (width - x.size));
         }
     }

@@ -46,8 +46,7 @@ def test_products_of_panels(m, n, leaves, depths, operands, isa):
     kernels.matmul(expected, a, b, leaves, operands=operands)
     kernels.configure(isa, 3)
     both = {"right_panels": packed([x.T for x in b], True, leaves, operands)}
-    if panels.available(False, operands):
-        both["left_panels"] = packed(a, False, leaves, operands)
+    both["left_panels"] = packed(a, False, leaves, operands)
     for given in [both, *({key: x} for key, x in both.items())]:
         out[:] = np.nan
         kernels.matmul(out, a, b, leaves, operands=operands, **given)

@@ -1,9 +1,11 @@
 """The reference trainer's steps and checkpoints, kept as an ordinary run."""
 
 import signal
+from collections.abc import Callable
 from contextlib import closing, suppress
 from functools import partial
 from os import PathLike
+from typing import Any
 
 from samebits import store
 from samebits.api.reference_generation import (
@@ -13,14 +15,14 @@ from samebits.api.reference_generation import (
     require_sound_kernels,
 )
 from samebits.api.training import OnEvent, OnStep, job_for, listener, resolve_for
-from samebits.arithmetic import kernels
+from samebits.arithmetic import machine
 from samebits.cluster.host.launch import (
     Interrupted,
     Outcome,
     Stopped,
     require_counts,
 )
-from samebits.config import Overrides
+from samebits.config import Overrides, Settings
 from samebits.job import Job
 from samebits.job.feeding import require_a_function
 from samebits.store.endings import pin, sweep_finished
@@ -54,7 +56,18 @@ def train_reference(
     require_idle(place, settings.cluster.timeout)
     job = job_for(place, job, settings, on_event, alone=True)
     require_a_function(job, place, until)
-    kernels.configure(settings.layout.isa, threads or settings.layout.threads or 1)
+    with machine.using(threads or settings.layout.threads or 1, settings.layout.isa):
+        return _train(job, place, settings, until, plain, deliver)
+
+
+def _train(
+    job: Job,
+    place: store.Store,
+    settings: Settings,
+    until: int | None,
+    plain: bool,
+    deliver: Callable[[Any], None],
+) -> Outcome:
     require_sound_kernels(place)
     require_consistent(place)
     stop = StopRequest()

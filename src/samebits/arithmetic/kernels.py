@@ -15,7 +15,7 @@ from typing import Generic, NamedTuple, ParamSpec
 import numpy as np
 
 from samebits.arithmetic import _native, oracle, tree
-from samebits.arithmetic.floats import BF16, F32, Array
+from samebits.arithmetic.floats import BF16, F32, SOFTMAX_FLOOR, Array
 from samebits.arithmetic.machine import ORACLE, configure, instruction_set, instruction_sets
 from samebits.arithmetic.oracle import Arrays, Rounding
 from samebits.arithmetic.precision import Format
@@ -367,8 +367,9 @@ def delta_rule_backward(
 
 
 @Kernel
-def softmax(out: Array, x: Array) -> Call:
-    return _bind("softmax", (out, x))
+def softmax(out: Array, x: Array, floor: float = SOFTMAX_FLOOR) -> Call:
+    """A value that is further than `floor` under its row's largest gets 0."""
+    return _bind("softmax", (out, x), (), (floor,))
 
 
 @Kernel

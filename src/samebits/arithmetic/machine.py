@@ -1,4 +1,8 @@
-"""The instruction set and the threads that this process's kernels use. Neither changes a bit."""
+"""The instruction set and the threads that kernels use. Neither changes a bit.
+
+A rank's process has one instruction set. In a user's process, each piece of work has its own, in
+its own thread: an operand that one set has packed is nonsense to another.
+"""
 
 import threading
 import time
@@ -25,6 +29,13 @@ class _Choice:
     isa: str
     threads: int
     lock = threading.RLock()
+
+
+class _ThreadsChoice(threading.local):
+    isa: str | None = None
+
+
+_this_thread = _ThreadsChoice()
 
 
 def _product_on(isa: str, operands: Format) -> tuple[float, bytes]:
@@ -67,8 +78,8 @@ def dropped() -> list[str]:
 
 
 def instruction_set() -> str:
-    """The one in use."""
-    return _Choice.isa
+    """The one that this thread uses."""
+    return _this_thread.isa or _Choice.isa
 
 
 def require_usable(isa: str | None, threads: int) -> None:
@@ -80,14 +91,25 @@ def require_usable(isa: str | None, threads: int) -> None:
 
 
 def configure(isa: str | None = None, threads: int = 1) -> None:
-    """Chooses for this process. A forked child keeps the instruction set, with one thread."""
-    usable = instruction_sets()
-    isa = isa or usable[0]
+    """Chooses for a process of samebits' own. A forked child keeps only the instruction set."""
     require_usable(isa, threads)
-    _Choice.isa, _Choice.threads = isa, threads
-    _native.configure(
-        _native.instruction_sets().index(usable[0] if isa == ORACLE else isa), threads
-    )
+    _Choice.isa = isa or instruction_sets()[0]
+    _prefer(None)
+    _set_threads(threads)
+
+
+def _index(isa: str) -> int:
+    return _native.instruction_sets().index(instruction_sets()[0] if isa == ORACLE else isa)
+
+
+def _prefer(isa: str | None) -> None:
+    _this_thread.isa = isa
+    _native.prefer(_index(isa) if isa else -1)
+
+
+def _set_threads(threads: int) -> None:
+    _Choice.threads = threads
+    _native.configure(_index(_Choice.isa), threads)
     running = {thread.name for thread in threading.enumerate()}
     for index in range(1, threads):
         if (name := f"samebits-kernels-{index}") not in running:
@@ -100,15 +122,25 @@ def _serve(index: int) -> None:
 
 
 @contextmanager
+def using(threads: int, isa: str | None = None) -> Iterator[None]:
+    """Chooses for some work in a user's own process. No other thread's instruction set changes."""
+    require_usable(isa, threads)
+    earlier_isa = _this_thread.isa
+    earlier_threads = _Choice.threads
+    try:
+        _prefer(isa or instruction_set())
+        _set_threads(threads)
+        yield
+    finally:
+        _prefer(earlier_isa)
+        _set_threads(earlier_threads)
+
+
+@contextmanager
 def using_threads(threads: int, isa: str | None = None) -> Iterator[None]:
-    """For work in a user's own process, which has one set of these threads for all callers."""
-    with _Choice.lock:
-        before = _Choice.isa, _Choice.threads
-        configure(isa or _Choice.isa, threads)
-        try:
-            yield
-        finally:
-            configure(*before)
+    """`using`, for work that is short enough to take turns with the process's kernel threads."""
+    with _Choice.lock, using(threads, isa):
+        yield
 
 
 configure()

@@ -345,9 +345,9 @@ def attention_backward(
 
 
 @_quiet
-def softmax(out: Array, x: Array) -> None:
+def softmax(out: Array, x: Array, floor: float = SOFTMAX_FLOOR) -> None:
     x = widened(x)
-    e = exp(x - largest(x), SOFTMAX_FLOOR)
+    e = exp(x - largest(x), floor)
     out[...] = e * (1 / lane_sum(e))
 
 

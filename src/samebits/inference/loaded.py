@@ -8,7 +8,7 @@ from typing import Any, Self
 
 from samebits.arithmetic import float_mode, selftest
 from samebits.arithmetic.floats import Array
-from samebits.arithmetic.machine import using_threads
+from samebits.arithmetic.machine import instruction_set, using_threads
 from samebits.calls.group import Alone
 from samebits.config import PrecisionName
 from samebits.errors import Refused
@@ -46,7 +46,8 @@ class LoadedModel(Runner):
         self._layout = arrange(self.trained.graph, 1, 1, threads, 1)
         if weights is None:
             weights = load_weights(self.trained.graph, self.trained.weights, self._layout.threads)
-        self._lock = partial(using_threads, self._layout.threads)
+        # Its packed weights fit only one instruction set, whichever its callers use.
+        self._lock = partial(using_threads, self._layout.threads, instruction_set())
         decoders = Decoders(Alone(), weights, self._lock)
         self._rank: RankState | None = RankState(
             0, Alone(), weights, lambda _: None, Programs(), decoders

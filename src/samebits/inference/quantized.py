@@ -2,7 +2,7 @@
 
 import math
 
-from samebits.arithmetic import panels
+from samebits.arithmetic import kernels, panels
 from samebits.arithmetic.precision import PRECISIONS, Format
 from samebits.calls.group import Alone
 from samebits.graph.graph import Graph
@@ -15,7 +15,8 @@ def require_room_to_quantize(graph: Graph, copies: int) -> None:
     if PRECISIONS[graph.precision].linear is Format.INT8:
         layers = (info for info in graph.parameters if info.name not in graph.expert_weights)
         matrices = (info.shape for info in layers if info.downcast)
-        sizes = (math.prod(panels.shape(n, [k], 1, Format.INT8)) for n, k in matrices)
+        isa = kernels.instruction_set()
+        sizes = (math.prod(panels.shape(n, [k], 1, Format.INT8, isa)) for n, k in matrices)
         shared.require_memory(4 * copies * sum(sizes), "Quantizing the weights")
 
 

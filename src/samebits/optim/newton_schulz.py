@@ -40,16 +40,13 @@ class _Product:
         self._panels = room[: math.prod(shape)].reshape(shape)
 
     def pack(self, _: slice, j: slice) -> None:
-        if (packed := self._panels_of(j)) is not None:
-            kernels.pack(packed, [self._right[:, j].T], True, 1, Format.BF16)
+        kernels.pack(self._panels_of(j), [self._right[:, j].T], True, 1, Format.BF16)
 
     def tile(self, out: Array, i: slice, j: slice, addends: Sequence[Array] = ()) -> None:
         left, right, packed = self._left[i], self._right[:, j], self._panels_of(j)
         kernels.matmul(out, left, right, addends=addends, operands=Format.BF16, right_panels=packed)
 
-    def _panels_of(self, columns: slice) -> Array | None:
-        if not panels.available(True, Format.BF16):
-            return None
+    def _panels_of(self, columns: slice) -> Array:
         return self._panels[columns.start // panels.LINES : -(-columns.stop // panels.LINES)]
 
 
@@ -67,7 +64,7 @@ def scratch_elements(shape: Sequence[int]) -> int:
 def _scratch_sizes(shape: Sequence[int]) -> list[int]:
     """Sizes of the panels, the rows' squares, a second X, its Gram matrix and the polynomial."""
     short, long = sorted(shape)
-    packed = max(panels.most_floats(short, long), panels.most_floats(long, short))
+    packed = max(math.prod(panels.shape(n, [k], 1, Format.BF16)) for n, k in (shape, shape[::-1]))
     return [2 * packed, 2 * shape[0], short * long, short * short, short * short]
 
 

@@ -43,19 +43,18 @@ def operands(b: Builder, calls: Sequence[Call], boundary: Function | None = None
     packing: dict[int, list[Call]] = defaultdict(list)
     for index, x in _operands(b, calls, boundary):
         count, depths = x.lines[0].shape[0], [each.shape[1] for each in x.lines]
-        if not panels.available(x.right, x.format):
-            continue
-        shape = panels.shape(count, depths, x.leaves, x.format)
         settings = x.lines, x.right, x.leaves, x.format
         if b.decoding and _is_int8_weight(x) and (x.leaves == 1 or not x.common):
             # A decoder's weights seldom change, so its programs share their panels and keep them.
             places = [(at.buffer.outside, at.offset, at.shape, at.strides) for at in x.lines]
-            name = places, x.leaves
+            isa = kernels.instruction_set()
+            name = places, x.leaves, isa
+            shape = panels.shape(count, depths, x.leaves, x.format, isa)
             out = b.outside(f"panels/{name}", shape, "f4")
             done = b.outside(f"packed/{name}", (1,), bool)
             packer = call(_once, done, call(kernels.pack, out.written, *settings))
         elif x.packs >= _LEAST_PACKS[x.format] and count * sum(depths) >= _LEAST_VALUES:
-            out = b.new(shape)
+            out = b.new(panels.shape(count, depths, x.leaves, x.format))
             packer = Call(kernels.pack, (out.written, *settings), {}, divisible=x.common)
         else:
             continue
