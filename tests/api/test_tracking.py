@@ -6,7 +6,7 @@ import pytest
 
 import samebits
 from samebits import Refused, StepRecord, TensorBoard
-from samebits.api.tracking import CALL
+from samebits.api.tracking import CALL, Call
 from tests import jobs, needs
 
 event_pb2 = needs.module("tensorboardX.proto.event_pb2")
@@ -15,7 +15,7 @@ event_pb2 = needs.module("tensorboardX.proto.event_pb2")
 @pytest.fixture(autouse=True)
 def in_a_job():
     """The writers here get their steps as a host's does."""
-    token = CALL.set(object())
+    token = CALL.set(Call())
     yield
     CALL.reset(token)
 
@@ -211,10 +211,32 @@ def test_the_command_shows_the_logs_history_after_a_rewind(tmp_path):
     assert curves(board)["train/loss"] == logged
 
 
+def test_a_folder_that_fails_from_the_start_is_only_a_warning(tmp_path):
+    said, obstacle = [], tmp_path / "mount"
+    obstacle.touch()
+    with TensorBoard(obstacle / "board", warn=said.append) as board:
+        board(record(1, 1))
+        obstacle.unlink()
+    assert len(said) == 1 and "Can't write scalars" in said[0]
+    assert curves(obstacle / "board")["train/loss"] == [(1, 1)]
+
+
+def test_a_writer_that_was_away_at_a_rewind_drops_the_rewound_steps(tmp_path):
+    run, folder = tmp_path / "run", tmp_path / "board"
+    with TensorBoard(folder) as board:
+        for until in 2, 5:
+            samebits.train_reference(
+                jobs.TINY, run, until=until, overrides=jobs.SMALLER, on_step=board
+            )
+    samebits.rewind(run, 2)
+    samebits.amend(run, {"optimizer.lr": 0.02})
+    samebits.train_reference(None, run, until=6)
+    with TensorBoard(folder) as board:
+        samebits.train_reference(None, run, until=7, on_step=board)
+    assert [step for step, _ in curves(folder)["train/loss"]] == [1, 2, 7]
+
+
 def test_refusals(tmp_path, monkeypatch):
-    (tmp_path / "file").touch()
-    with pytest.raises(Refused, match="Can't write scalars"):
-        TensorBoard(tmp_path / "file" / "board")
     monkeypatch.setitem(sys.modules, "tensorboardX.proto", None)
     with pytest.raises(Refused, match=r"samebits\[tensorboard\]"):
         TensorBoard(tmp_path)

@@ -6,6 +6,7 @@ import re
 import sys
 import threading
 from datetime import timedelta
+from hashlib import md5
 from http.server import ThreadingHTTPServer
 
 import pytest
@@ -40,7 +41,7 @@ def keys(name):
 
 class Handler(StandIn):
     def do_PUT(self):
-        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        sent = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         status, body = 200, b""
         if self.command == "POST":
             status, body = self.server.answer
@@ -51,7 +52,7 @@ class Handler(StandIn):
             signed = re.search(r"Credential=(.*?)/\d+/(.*?)/", self.headers["Authorization"])
             self.server.signed.append(signed.groups())
         self.send_response(status)
-        self.send_header("ETag", '"1"')
+        self.send_header("ETag", f'"{md5(sent).hexdigest()}"')
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)
@@ -88,6 +89,12 @@ def write(store=None):
     ("variables", "signed"),
     [
         ({}, ("usual", "eu-west-1")),
+        ({"AWS_PROFILE": ""}, ("usual", "eu-west-1")),
+        (
+            {"AWS_WEB_IDENTITY_TOKEN_FILE": __file__, "AWS_ROLE_ARN": "arn:aws:iam::0:role/a-pods"},
+            ("usual", "eu-west-1"),
+        ),
+        ({"AWS_PROFILE": "nowhere", "AWS_REGION": "us-west-2"}, ("of-the-role", "us-west-2")),
         ({"AWS_PROFILE": "lab"}, ("of-the-lab", "eu-north-1")),
         ({"AWS_PROFILE": "lab", "AWS_REGION": "us-west-2"}, ("of-the-lab", "us-west-2")),
         ({"AWS_PROFILE": "role"}, ("of-the-role", "eu-west-2")),
@@ -101,6 +108,7 @@ def write(store=None):
 def test_variables_come_first_and_then_the_profile(server, monkeypatch, variables, signed):
     server.config.write_text(
         "[default]\nregion = eu-west-1\n[profile lab]\nregion = eu-north-1\n"
+        "[profile nowhere]\nsource_profile = lab\nrole_arn = arn:aws:iam::0:role/dummy\n"
         "[profile role]\nregion = eu-west-2\nsource_profile = lab\n"
         "role_arn = arn:aws:iam::000000000000:role/dummy\n"
     )
@@ -214,3 +222,16 @@ def test_a_credentials_file_needs_no_config_file_and_may_get_new_keys(server, mo
         server.config.with_name("credentials").write_text(f"[default]\n{keys(name)}")
         write(store)
     assert server.signed == [("first", "us-east-1"), ("rotated", "us-east-1")]
+
+
+def test_a_program_for_keys_that_fails_once_is_asked_again_whoever_opens_the_store(
+    server, tmp_path
+):
+    (program := tmp_path / "keys.py").write_text(PROGRAM)
+    server.config.write_text(f"[default]\ncredential_process = {sys.executable} {program}\n")
+    (failing := tmp_path / "keys.py.fail").touch()
+    store = open_store("s3://runs/a")
+    assert store.backend.remote
+    failing.unlink()
+    write(store)
+    assert server.signed

@@ -53,6 +53,10 @@ class StandIn(BaseHTTPRequestHandler):
             return False
         return is_valid
 
+    def end_headers(self):
+        self.send_header("x-amz-request-id", "1")
+        super().end_headers()
+
     def log_message(self, *_):
         pass
 
@@ -60,9 +64,10 @@ class StandIn(BaseHTTPRequestHandler):
 class Minio:
     """With `drives`, its erasure sets have `per_set` drives each, and it starts with no bucket."""
 
-    def __init__(self, folder, drives=(), per_set=None):
+    def __init__(self, folder, drives=(), per_set=None, on_one_disk=False):
         self.folder, self._drives = folder, drives or [folder / "data"]
         self._settings = {"MINIO_ERASURE_SET_DRIVE_COUNT": str(per_set)} if per_set else {}
+        self._settings |= {"MINIO_CI_CD": "1"} if on_one_disk else {}
         self.program = needs.program("minio")
         needs.module("obstore")
         (folder / "data" / BUCKET).mkdir(parents=True)

@@ -4,6 +4,7 @@ import pickle
 import threading
 import time
 from functools import partial
+from hashlib import md5
 from http.server import ThreadingHTTPServer
 
 import pytest
@@ -23,9 +24,11 @@ class Handler(StandIn):
 
     def do_PUT(self):
         self.server.begun.append(self.command)
+        digest = md5()
         left = int(self.headers.get("Content-Length", 0))
         while left and (piece := self.rfile.read(min(left, 1 << 16))):
             left -= len(piece)
+            digest.update(piece)
             time.sleep(self.server.pause)
         status, code = self.server.errors.pop(0) if self.server.errors else (200, "")
         self.server.requests.append(self.command)
@@ -36,7 +39,7 @@ class Handler(StandIn):
         body = f"<Error><Code>{code}</Code><Message>No.</Message></Error>".encode() * bool(code)
         self.server.taken += status == 200 and not left and self.command == "PUT"
         self.send_response(status)
-        self.send_header("ETag", '"1"')
+        self.send_header("ETag", f'"{digest.hexdigest()}"')
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body * (self.command != "HEAD"))

@@ -52,7 +52,8 @@ def train_reference(
     """
     require_counts(threads=threads, until=until)
     job, settings = resolve_for(run, job, overrides)
-    place, deliver = store.open_store(run), listener(on_step, on_event)
+    place = store.open_store(run)
+    deliver = listener(on_step, on_event, place.url)
     require_idle(place, settings.cluster.timeout)
     job = job_for(place, job, settings, on_event, alone=True)
     require_a_function(job, place, until)

@@ -14,25 +14,35 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from contextvars import ContextVar
+from dataclasses import dataclass
 from os import PathLike
 from pathlib import Path
 from typing import Any, Self
 
-from samebits.errors import Refused
+from samebits.errors import Refused, SamebitsError
 from samebits.results.record import StepRecord
+from samebits.store import RunLog
 from samebits.userfiles import destination
 
 _RETRY_SECONDS = 1.0
 _CLOSE_SECONDS = 3.0
 _MOST_PENDING = 100_000
 _NAME = re.compile(r"events\.out\.tfevents\.(\d{10})\..*\.\d{19}")
+_TELLING = ("train/loss", "train/grad_norm", "train/lr")  # the same whenever a step is redone
 _HEADER = struct.Struct("<QI")  # an event's size, and the checksum of that
 _CHECKSUM = struct.Struct("<I")
 
 Scalars = dict[str, float]
 
-# Stands for the call of `train` or `join` whose step a callback is being given.
-CALL: ContextVar[object] = ContextVar("call", default=None)
+
+@dataclass(eq=False, frozen=True)
+class Call:
+    """The call of `train` or `join` whose step a callback is being given, and its run's address."""
+
+    run: str = ""
+
+
+CALL: ContextVar[Call | None] = ContextVar("call", default=None)
 
 
 class TensorBoard:
@@ -50,13 +60,10 @@ class TensorBoard:
         self._files = _EventFiles(self._folder)
         # Steps, voids by their last step, and None before a step that can't be late.
         self._pending: deque[StepRecord | int | None] = deque(maxlen=_MOST_PENDING)
-        self._call: object = None
+        self._call: Call | None = None
         self._tried = -math.inf
         self._failing = False
-        try:
-            self._write()
-        except OSError as error:
-            raise Refused(f"Can't write scalars to {folder}: {error.strerror}.") from None
+        self._try_to_write()
 
     def __call__(self, record: StepRecord) -> None:
         # Only a job's host can be late. Any other caller has each step's last word.
@@ -110,9 +117,29 @@ class TensorBoard:
                 elif isinstance(first, int):
                     self._files.add(first + 1, {})
                 else:
+                    if self._call and self._call.run and not self._files.goes_on_to(first.step):
+                        self._drop_given_up(self._call.run, first.step)
                     self._files.add(first.step, first.scalars())
                 self._pending.popleft()
             self._files.put_back()
+
+    def _drop_given_up(self, run: str, before: int) -> None:
+        """Drops the steps that were rewound or voided while no writer was there to hear of it."""
+        if not (shown := self._files.steps_before(before)):
+            return
+        try:
+            log, count = RunLog.open(run), 1
+            while True:
+                latest = shown[-count:]
+                logged = log.steps_after(latest[0] - 1)
+                stale = [n for n in latest if n in logged and not self._files.shows(logged[n])]
+                if stale[:1] != latest[:1] or count >= len(shown):
+                    break
+                count *= 8
+        except SamebitsError as error:
+            raise OSError(0, f"its steps can't be compared with the run's. {error}") from None
+        if stale:
+            self._files.drop_from(stale[0], before)
 
 
 class _EventFiles:
@@ -150,6 +177,27 @@ class _EventFiles:
             self._add(step, scalars, whole)
         self._own = (step, summary) if scalars else None
         self.is_current = False
+
+    def goes_on_to(self, step: int) -> bool:
+        """Whether this writer's present call has added the step before."""
+        return not self.is_current and self._own is not None and self._own[0] == step - 1
+
+    def steps_before(self, step: int) -> list[int]:
+        self._catch_up()
+        return [each for each in self._shown if each < step]
+
+    def shows(self, record: StepRecord) -> bool:
+        """Whether the step's training figures are shown as `record` has them."""
+        values = self._summary.FromString(self._shown[record.step]).value
+        theirs = {value.tag: value.SerializeToString() for value in values}
+        ours = self._encode({tag: x for tag, x in record.scalars().items() if tag in _TELLING})
+        return all(theirs.get(value.tag) == value.SerializeToString() for value in ours.value)
+
+    def drop_from(self, step: int, before: int) -> None:
+        self._lifted |= {at: each for at, each in self._shown.items() if at >= before}
+        self._add(step, {}, self._catch_up())
+        self.put_back()
+        self._own = None
 
     def put_back(self) -> None:
         """Shows again the steps after a gap that has been filled."""

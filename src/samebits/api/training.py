@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from samebits import config
 from samebits.api.stored import from_the_run, records_settings
-from samebits.api.tracking import CALL
+from samebits.api.tracking import CALL, Call
 from samebits.audit.old_rows import require_the_runs_rows
 from samebits.audit.overlap import require_untrained, with_samples
 from samebits.cloud.notices import Notices
@@ -96,7 +96,7 @@ def train(
         until=until,
         secret_file=None if secret_file is None else Path(secret_file),
         named=named,
-        on_event=listener(on_step, on_event),
+        on_event=listener(on_step, on_event, open_store(run).url),
     )
 
 
@@ -144,12 +144,14 @@ def join(
         notices=watched,
         named=named,
         inherits=inherits,
-        on_event=listener(on_step, on_event),
+        on_event=listener(on_step, on_event, open_store(run).url),
     )
 
 
-def listener(on_step: OnStep | None, on_event: OnEvent | None) -> Callable[[Event], None]:
-    call = object()
+def listener(
+    on_step: OnStep | None, on_event: OnEvent | None, run: str = ""
+) -> Callable[[Event], None]:
+    call = Call(run)
 
     def deliver(event: Event) -> None:
         token = CALL.set(call)

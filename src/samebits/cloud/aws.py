@@ -20,6 +20,7 @@ ENDPOINTS = (
     "AWS_ENDPOINT",
 )  # The first that is set counts.
 REGIONS = ("AWS_REGION", "AWS_DEFAULT_REGION")
+_PROFILES = ("AWS_PROFILE", "AWS_DEFAULT_PROFILE")
 _FILES = {"AWS_CONFIG_FILE": "~/.aws/config", "AWS_SHARED_CREDENTIALS_FILE": "~/.aws/credentials"}
 # obstore asks again five minutes before this is up. botocore renews keys ten or more before theirs.
 _GOOD_FOR = timedelta(minutes=6)
@@ -32,7 +33,7 @@ def profile_settings(wait: float) -> dict[str, Any]:
 
     A service that gives keys may take `wait` seconds to answer.
     """
-    name = os.environ.get("AWS_PROFILE") or os.environ.get("AWS_DEFAULT_PROFILE")
+    name = _first_of(_PROFILES)
     files = [os.path.expanduser(os.environ.get(*item)) for item in _FILES.items()]
     if not name and (_given("AWS_ACCESS_KEY_ID") or not any(map(os.path.isfile, files))):
         return {}
@@ -74,11 +75,27 @@ def profile_settings(wait: float) -> dict[str, Any]:
     return {key: value for key, value in settings.items() if value}
 
 
-def _session(wait: float) -> Any:
-    from botocore.config import Config
+def new_session() -> Any:
+    """A botocore session that reads the variables as obstore does, and puts a profile first."""
     from botocore.session import Session
 
-    session = Session()
+    session = Session(
+        {
+            "profile": (None, None, _first_of(_PROFILES), None),
+            "region": ("region", [name for name in REGIONS if _given(name)], None, None),
+        }
+    )
+    sources = session.get_component("credential_provider")
+    pods_role = sources.get_provider("assume-role-with-web-identity")
+    sources.remove(pods_role.METHOD)
+    sources.insert_after("config-file", pods_role)
+    return session
+
+
+def _session(wait: float) -> Any:
+    from botocore.config import Config
+
+    session = new_session()
     wait = min(wait, _LONGEST_WAIT)
     twice = {"total_max_attempts": 2}  # `Store` waits out a longer outage
     session.set_default_client_config(
@@ -102,6 +119,10 @@ def text_of(error: Exception) -> str:
     if isinstance(error, ResponseParserError):
         return "A reply was cut short, or is not XML"
     return without_token(str(error)).strip().rstrip(".")
+
+
+def _first_of(variables: tuple[str, ...]) -> str | None:
+    return next(filter(None, map(os.environ.get, variables)), None)
 
 
 def _given(*variables: str) -> bool:

@@ -1,5 +1,6 @@
 """The client of an S3-compatible bucket or an Azure container, for stores and for token files."""
 
+import hashlib
 import os
 import queue
 import re
@@ -7,6 +8,7 @@ import threading
 import time
 import zlib
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from datetime import timedelta
 from functools import cached_property, partial
@@ -15,9 +17,9 @@ from typing import TYPE_CHECKING, TypeVar
 import obstore
 from obstore import exceptions
 
-from samebits.cloud import azure, minio, s3, versions
+from samebits.cloud import azure, listings, minio, s3, versions
 from samebits.cloud.extra_requests import ExtraRequests
-from samebits.errors import Refused, Rejected
+from samebits.errors import Refused, Rejected, Throttled
 
 if TYPE_CHECKING:
     from obstore import GetResult, ObjectMeta
@@ -27,9 +29,14 @@ Result = TypeVar("Result")
 
 _MARKS = "cluster/settle"
 _PING = "cluster/ping"  # never exists
+_PAGE = "A web page came in place of the object, as from a gateway"
 _SETTLE_NAMES = 16  # some services allow only one write a second to a name
 _EXISTS = "<Code>(PreconditionFailed|ConditionNotMet|BlobAlreadyExists)<"
 _SMALL_UPLOAD = 16 << 10  # bytes that take no time to send
+_RACERS = 4
+_RACES = 40  # Two pools of one size showed in three races of four.
+_MOST_HASHED = 8 << 20  # bytes. For more, a request is quicker than an MD5.
+_PLAIN_TYPES = ("", "binary/octet-stream", "application/octet-stream")  # of what samebits writes
 _LONGEST_TRANSFER = 1200.0  # seconds, while the store answers other requests
 _UNEXPLAINED = (FileNotFoundError, exceptions.GenericError, exceptions.PermissionDeniedError)
 _AT_ONCE: "BackoffConfig" = {
@@ -44,6 +51,9 @@ class Bucket:
 
     There are no multipart uploads: they can't be conditional here, and a killed one leaves parts
     that no listing shows. Shards are kept small enough for one request.
+
+    A gateway may answer any request with a page of its own, with status 200 and an ETag. So a reply
+    counts only once something shows that the store made it.
     """
 
     remote = True
@@ -52,7 +62,6 @@ class Bucket:
         self._url, self._timeout = url, timeout
         self._service = azure if url.startswith("az://") else s3
         self._process = os.getpid()
-        self._client = self._connect(timeout)
         self._versioned: bool | None = None if self._service is s3 else False
         self._seconds = {"upload": 0.0, "read": 0.0}  # of the last transfer of each kind
 
@@ -87,7 +96,34 @@ class Bucket:
 
     def replace(self, name: str, data: bytes) -> None:
         with self._translated():
-            obstore.put(self._client, name, data, use_multipart=False)
+            reply = obstore.put(self._client, name, data, use_multipart=False)
+        self._require_stored(name, data, reply["e_tag"])
+
+    def has_several_pools(self, folder: str) -> bool:
+        """Whether two uploads that overlap are both told that they made one object in `folder`.
+
+        A MinIO picks a pool for each upload, and looks for the name only there. That shows only if
+        two arrive within about a millisecond, so this takes many races.
+        """
+        if self._has_several_drives is False:
+            return False
+        begun = threading.Barrier(_RACERS)
+
+        def creates(name: str) -> bool:
+            begun.wait()
+            with suppress(OSError):  # MinIO may hang up on a loser.
+                return self._put(self._client, name, b"\n")
+            return False
+
+        with ThreadPoolExecutor(_RACERS) as pool:
+            for race in range(_RACES):
+                name = f"{folder}/{race}"
+                if (creators := sum(pool.map(creates, [name] * _RACERS))) > 1:
+                    break
+                if not creators:  # This says why, if the store is failing.
+                    self._put(self._client, name, b"\n")
+        self.delete(folder)
+        return creators > 1
 
     def read(self, name: str, most: int) -> bytes | None:
         with self._translated(), _unless_missing():
@@ -132,13 +168,18 @@ class Bucket:
         """The sizes of a folder's files by their whole names, and its folders.
 
         obstore takes a gateway's page for an empty listing. So that counts only if it comes again,
-        just after the store itself has answered.
+        just after the store itself has answered. It takes one for the end of a long listing too,
+        and fails on a name with a control character, so those are listed by a slower client.
         """
-        if any(found := self._listed(folder)):
-            return found
-        with suppress(Rejected):
-            self.read(_PING, 1)
-        return self._listed(folder)
+        try:
+            if not any(found := self._listed(folder)):
+                self._require_an_answer()
+                found = self._listed(folder)
+        except s3.OddName:
+            return listings.checked_listing(self._extra_requests, folder)
+        if self._service is s3 and sum(map(len, found)) >= listings.PAGE:
+            return listings.checked_listing(self._extra_requests, folder)
+        return found
 
     def _listed(self, folder: str) -> tuple[dict[str, int], Sequence[str]]:
         with self._translated():
@@ -172,13 +213,26 @@ class Bucket:
         return bool(self._versioned)
 
     def _sync(self, name: str) -> None:
-        if self._has_several_drives:
+        if self._has_several_drives is not False:
             minio.sync(self._extra_requests, name)
 
     @cached_property
-    def _has_several_drives(self) -> bool:
-        endpoint = self._service is s3 and getattr(self._client, "config", {}).get("endpoint")
-        return bool(endpoint) and minio.has_several_drives(str(endpoint), self._timeout)
+    def _has_several_drives(self) -> bool | None:
+        return bool(self._endpoint) and minio.has_several_drives(self._endpoint, self._timeout)
+
+    def _has_every_quorum(self) -> bool:
+        return bool(self._endpoint) and minio.has_every_quorum(self._endpoint, self._timeout)
+
+    @property
+    def _endpoint(self) -> str:
+        """The address of an S3 server that isn't Amazon's, or nothing."""
+        settings = getattr(self._client, "config", {}) if self._service is s3 else {}
+        return str(settings.get("endpoint", ""))
+
+    @cached_property
+    def _client(self) -> "ObjectStore":
+        """Made by the first request, since asking for keys can fail, and requests are retried."""
+        return self._connect(self._timeout)
 
     @cached_property
     def _extra_requests(self) -> ExtraRequests:
@@ -221,7 +275,7 @@ class Bucket:
     def _put(self, client: "ObjectStore", name: str, data: bytes) -> bool:
         with self._translated():
             try:
-                obstore.put(client, name, data, mode="create", use_multipart=False)
+                reply = obstore.put(client, name, data, mode="create", use_multipart=False)
             except exceptions.AlreadyExistsError as error:
                 if re.search(_EXISTS, str(error)):
                     return False
@@ -230,7 +284,25 @@ class Bucket:
                 if not self._head(name):  # A 412 without the store's code may be a gateway's.
                     raise OSError("It is said to exist, but is not there") from None
                 return False
+        self._require_stored(name, data, reply["e_tag"])
         return True
+
+    def _require_stored(self, name: str, data: bytes, etag: str | None) -> None:
+        """An upload's reply must have the data's MD5 as its ETag, or else the object's own."""
+        etag = (etag or "").strip('"')
+        if (
+            len(data) <= _MOST_HASHED
+            and etag == hashlib.md5(data, usedforsecurity=False).hexdigest()
+        ):
+            return
+        if (self.etag(name) or "").strip('"') != etag:
+            raise OSError("Its upload was confirmed, as by a gateway's page, but it is not there")
+
+    def _require_an_answer(self) -> None:
+        """Only the store can say that an object doesn't exist."""
+        with suppress(Rejected), self._translated(), _unless_missing():
+            obstore.get(self._client, _PING)
+            raise OSError(_PAGE)
 
     def _connect(self, wait: float) -> "ObjectStore":
         # Only for a kept connection that the server has closed. `Store` waits out the rest.
@@ -241,9 +313,16 @@ class Bucket:
         return client
 
     def _get(self, name: str, head: bool = False) -> "GetResult":
+        """A page has a type, as may a file that another tool copied. Only the file comes again
+        just after the store has answered."""
         reply = obstore.get(self._client, name, options={"head": head})
-        if not reply.meta["e_tag"] or "text/html" in reply.attributes.get("Content-Type", ""):
-            raise OSError("A web page came in place of the object, as from a gateway")
+        etag, kind = reply.meta["e_tag"], reply.attributes.get("Content-Type", "")
+        if not etag or "text/html" in kind:
+            raise OSError(_PAGE)
+        if kind not in _PLAIN_TYPES:
+            self._require_an_answer()
+            if obstore.head(self._client, name)["e_tag"] != etag:
+                raise OSError(_PAGE)
         return reply
 
     def _head(self, name: str) -> "ObjectMeta | None":
@@ -267,6 +346,8 @@ class Bucket:
             except exceptions.GenericError as error:
                 if _is_silence(error) and "/token" not in str(error):  # or it has no keys
                     raise TimeoutError("It doesn't answer") from None
+                if "<Code>SlowDownRead<" in str(error) and not self._has_every_quorum():
+                    raise Throttled("MinIO can't read it, and may lack some drives") from None
                 raise
             except BaseException as error:
                 if type(error).__name__ != "PanicException":  # Rust's, which can't be imported

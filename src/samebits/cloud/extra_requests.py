@@ -9,7 +9,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import IO, Any
 
-from samebits.cloud.aws import text_of
+from samebits.cloud.aws import new_session, text_of
 
 _OLD_KEYS = ("InvalidAccessKeyId", "SignatureDoesNotMatch", "ExpiredToken", "InvalidTokenId")
 _SYSTEM_BUNDLES = (
@@ -54,13 +54,11 @@ class ExtraRequests:
 
     @cached_property
     def _client(self) -> Any:
-        from botocore.config import Config  # botocore is slow to import
-        from botocore.session import Session
+        from botocore import UNSIGNED  # botocore is slow to import
+        from botocore.config import Config
 
-        # obstore takes an empty AWS_PROFILE for none, and botocore would look for that name.
-        profile = os.environ.get("AWS_PROFILE") or os.environ.get("AWS_DEFAULT_PROFILE") or None
-        session = Session({"profile": (None, None, profile, None)})
-        client = session.create_client(
+        is_public = str(self._settings.get("skip_signature")).lower() in ("true", "1")
+        client = new_session().create_client(
             "s3",
             region_name=self._settings.get("region"),
             endpoint_url=self._settings.get("endpoint"),
@@ -69,6 +67,7 @@ class ExtraRequests:
                 connect_timeout=self._wait,
                 read_timeout=self._wait,
                 retries={"max_attempts": 1},
+                signature_version=UNSIGNED if is_public else None,
                 ignore_configured_endpoint_urls=True,
             ),
         )

@@ -1,4 +1,4 @@
-"""Makes an object durable on a MinIO with several drives.
+"""What a MinIO with several drives needs beyond S3's own requests.
 
 MinIO syncs an object's bytes, but not the rename that shows it. That reaches the disk with the
 next sync on the same drives, and another object may live on other drives. A change of the object's
@@ -6,40 +6,64 @@ own tags is a synced write on exactly its drives.
 """
 
 import urllib.request
+from email.message import Message
 from http.client import HTTPException
+from typing import NamedTuple
 from urllib.error import HTTPError
 
 from samebits.cloud.extra_requests import Answer, ExtraRequests
-from samebits.cloud.throttling import is_throttling
 from samebits.errors import Rejected
 
-_GATEWAY_FAILURES = (502, 504)
+_QUORUM = "X-Minio-Write-Quorum"
 
 
-def has_several_drives(endpoint: str, wait: float) -> bool:
-    """Asks MinIO's health page, which needs no keys. Other servers send no such header."""
-    page = f"{endpoint.rstrip('/')}/minio/health/cluster"
-    try:
-        reply = urllib.request.urlopen(page, timeout=wait)
-    except HTTPError as error:
-        reply = error
-    except (OSError, HTTPException) as error:
-        raise OSError(f"{page} doesn't answer: {error}") from None
-    with reply:
-        if quorum := reply.headers.get("X-Minio-Write-Quorum"):
-            return bool(quorum != "1")
-        if reply.status in _GATEWAY_FAILURES or is_throttling(reply.status, ""):
-            raise OSError(f"{page} answers {reply.status}")
-    return False
+class _Reply(NamedTuple):
+    status: int
+    headers: Message
+    is_the_stores: bool
+
+
+def has_several_drives(endpoint: str, wait: float) -> bool | None:
+    """Asks MinIO's health page, which needs no keys. None if a gateway answered in its place."""
+    reply = _health(endpoint, wait)
+    if quorum := reply.headers.get(_QUORUM):
+        return bool(quorum != "1")
+    return False if reply.is_the_stores and reply.status < 429 else None
+
+
+def has_every_quorum(endpoint: str, wait: float) -> bool:
+    """Whether MinIO says that each of its erasure sets has enough drives."""
+    reply = _health(endpoint, wait)
+    return reply.status == 200 and _QUORUM in reply.headers
 
 
 def sync(requests: ExtraRequests, name: str) -> None:
     try:
-        requests.send("delete_object_tagging", Key=requests.key(name))
+        reply = requests.send("delete_object_tagging", Key=requests.key(name))
     except Answer as answer:
+        if answer.code == "NotImplemented":  # It is no MinIO.
+            return
         if answer.code == "AccessDenied":
             raise Rejected(
                 "On a MinIO with several drives, a file outlasts a loss of power only if these "
-                "keys may change its tags. Allow them s3:DeleteObjectTagging"
+                "keys may change its tags. Allow them s3:DeleteObjectTagging. For another server, "
+                "have its proxy pass on /minio/health/cluster, so that samebits can tell"
             ) from None
         raise
+    facts = reply["ResponseMetadata"]
+    if facts["HTTPStatusCode"] != 204 and not facts.get("RequestId"):
+        raise OSError("A gateway's page came in answer to a sync")
+
+
+def _health(endpoint: str, wait: float) -> _Reply:
+    page = f"{endpoint.rstrip('/')}/minio/health/cluster"
+    try:
+        try:
+            reply = urllib.request.urlopen(page, timeout=wait)
+        except HTTPError as error:
+            reply = error
+        with reply:
+            is_the_stores = "x-amz-request-id" in reply.headers or b"<Code>" in reply.read(1000)
+    except (OSError, HTTPException) as error:
+        raise OSError(f"{page} doesn't answer: {error}") from None
+    return _Reply(reply.status, reply.headers, is_the_stores)

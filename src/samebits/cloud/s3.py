@@ -36,6 +36,10 @@ _REJECTIONS = {
 }
 
 
+class OddName(Refused):
+    """An address, or the name of a listed object, that obstore can't parse."""
+
+
 def client_options(wait: float) -> "ClientConfig":
     return {
         "allow_http": True,  # It is used only if the user's own endpoint asks for it.
@@ -116,5 +120,5 @@ def translated(url: str) -> Iterator[None]:
             if re.search(signs, text):
                 raise Rejected(advice.format(problem)) from None
         if isinstance(error, ValueError | exceptions.InvalidPathError):
-            raise Refused(f"{url} is not a usable S3 address: {problem}.") from None
+            raise OddName(f"{url} is not a usable S3 address: {problem}.") from None
         raise failure(text, problem) from None

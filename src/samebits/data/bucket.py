@@ -1,6 +1,7 @@
 """Token files in an S3-compatible bucket: read by range, and ahead of their use."""
 
 import io
+import math
 import os
 import posixpath
 from collections import OrderedDict
@@ -52,14 +53,15 @@ class _Bucket:
         return _Bucket, (self.url, self._answered)
 
     def ask(self, key: str, request: Callable[["Bucket"], Answer], patience: float) -> Answer:
-        """Tries for `patience` seconds. Throttling, and a denial in mid-run, get longer."""
+        """Tries for `patience` seconds after a failure, and longer if throttled or in mid-run."""
         if patience and self._worked:
             patience = _OUTAGE
-        began = monotonic()
+        began = math.inf
         while True:
             try:
                 answer = interruptible(lambda: request(self._client))
             except OSError as error:
+                began = min(began, monotonic())
                 problem = f"Can't read {self.url}/{key}: {error}."
                 if patience and isinstance(error, Throttled):
                     patience = _OUTAGE
@@ -258,8 +260,8 @@ class ReadAhead:
         if len(self._ahead) > _MOST_AHEAD:
             self._ahead.popitem(last=False)[1].cancel()
 
-    def take(self, wanted: Range) -> bytes:
-        if wanted not in self._kept:
+    def take(self, wanted: Range, afresh: bool = False) -> bytes:
+        if afresh or wanted not in self._kept:
             started = self._ahead.pop(wanted, None)
             # A request that failed a step ago may work now.
             if started is None or started.exception() is not None:

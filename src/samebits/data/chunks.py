@@ -82,22 +82,27 @@ class CheckedFiles:
             self._hashes = self._hash_all(None)
         extent = self.extents[index]
         low, high = _whole_chunks(extent, start, stop)
-        if isinstance(extent.path, Remote):
-            fetched = self._ahead.take((extent.path, extent.offset + low, extent.offset + high))
-            data = memoryview(_whole(extent, fetched, high - low))
-        else:  # Hash a copy: the mapped bytes could change between the check and their use.
-            mapped = np.frombuffer(self._map(index), np.uint8, high - low, extent.offset + low)
-            data = mapped.copy().data
         at = (self._first_chunk[index] + low // CHUNK) * HASH
-        for chunk, found in enumerate(_hash_chunks(data)):
-            if found != self._hashes[at + chunk * HASH : at + (chunk + 1) * HASH]:
-                first = extent.offset + low + chunk * CHUNK
-                last = min(first + CHUNK, extent.offset + extent.size) - 1
-                raise Refused(
-                    f"{extent.path} has changed since the run first read it, between bytes "
-                    f"{first} and {last}. Restore the file, or start a new run."
-                )
-        return data[start - low : stop - low]
+        for afresh in False, True:  # One misread proves no change.
+            data = self._fetch(index, low, high, afresh)
+            if (chunk := _first_changed(data, memoryview(self._hashes)[at:])) is None:
+                return data[start - low : stop - low]
+            first = extent.offset + low + chunk * CHUNK
+        last = min(first + CHUNK, extent.offset + extent.size) - 1
+        raise Refused(
+            f"{extent.path} has changed since the run first read it, between bytes "
+            f"{first} and {last}. Restore the file, or start a new run."
+        )
+
+    def _fetch(self, index: int, low: int, high: int, afresh: bool) -> memoryview:
+        extent = self.extents[index]
+        if isinstance(extent.path, Remote):
+            wanted = extent.path, extent.offset + low, extent.offset + high
+            return memoryview(_whole(extent, self._ahead.take(wanted, afresh), high - low))
+        # Hash a copy: the mapped bytes could change between the check and their use.
+        return (
+            np.frombuffer(self._map(index), np.uint8, high - low, extent.offset + low).copy().data
+        )
 
     def prefetch(self, index: int, start: int, stop: int) -> None:
         """Starts to fetch what `read` would need from a bucket."""
@@ -213,6 +218,14 @@ def sealed_as_a_file(data: memoryview) -> str:
 
 def _hash_chunks(data: memoryview) -> Iterator[bytes]:
     return (_hash(data[start : start + CHUNK]) for start in range(0, len(data), CHUNK))
+
+
+def _first_changed(data: memoryview, hashes: memoryview) -> int | None:
+    """The number of the first chunk of `data` that doesn't have its hash."""
+    for chunk, found in enumerate(_hash_chunks(data)):
+        if found != hashes[chunk * HASH : (chunk + 1) * HASH]:
+            return chunk
+    return None
 
 
 def _whole_chunks(extent: Extent, start: int, stop: int) -> tuple[int, int]:

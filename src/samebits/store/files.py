@@ -144,6 +144,8 @@ class Store:
             # NFS remembers missing names, and a server that has restarted may have forgotten it.
             if (found := self._settled(name, None if is_new else successor)) is None:
                 raise OSError("It is said to exist, but can't be read")
+            if found != data and self.backend.read(name, MAX_DOCUMENT_BYTES) != found:
+                raise OSError("Two reads of it gave different bytes")
             return found
 
         return self.retry("write", name, attempt)
@@ -352,6 +354,13 @@ def probe(store: Store) -> None:
         raise Refused(
             f"The store {store.url} let {len(seen)} writers create the same file, so it can't keep "
             "one history. Use a local disk, NFS, Lustre, or S3 that honours If-None-Match."
+        )
+    has_pools = getattr(store.backend, "has_several_pools", None)
+    if has_pools and store.retry("write", name, lambda: has_pools(name)):
+        raise Refused(
+            f"The store {store.url} told two writers that each had created one file, as a MinIO "
+            "with several pools does, so it can't keep one history. Use a MinIO with one pool. "
+            "samebits backup copies a run to another store."
         )
 
 
