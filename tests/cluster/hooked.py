@@ -188,7 +188,7 @@ def install(traps):
         return lambda progress, rank: progress.done(rank) % 97 == 50 and place
 
     if (traps / "save every step").exists():  # as jobs with longer steps do
-        increments.MOST_HELD_BYTES = 0
+        increments.SHARED_INCREMENT_BYTES = 0
     if (traps / "hold every direction").exists():
         hold_every_direction()
     # An interim save comes after so many seconds, in effect. So it comes only if a test asks.

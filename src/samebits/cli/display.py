@@ -42,6 +42,8 @@ def show(start: Callable[..., Outcome], tensorboard: Path | None = None, run: st
             except (Interrupted, Stopped) as stop:
                 outcome = stop.outcome
         saved = f"Step {outcome.saved} is saved." if outcome.saved else "Nothing is saved."
+        if outcome.unconfirmed:
+            saved = "This host couldn't read the log, so ask `samebits status` what is saved."
         if outcome.reason == "finished":
             with suppress(SamebitsError):  # The run is done, whatever the store does now.
                 if run and (state := RunLog.open(run).state).checks.passed:

@@ -96,7 +96,9 @@ class Snapshot:
         self._spilled: dict[int, range] = {}  # where the bytes of some drafts are on the disk
         self._spiller: threading.Thread | None = None
 
-    def write(self, store: Store, step: int, generation: int) -> tuple[Shard, ...]:
+    def write(
+        self, store: Store, step: int, generation: int, on_shard: Callable[[], None] = lambda: None
+    ) -> tuple[Shard, ...]:
         """Make it durable. Any thread may call this, once."""
 
         def write_part(part: int) -> Shard:
@@ -108,8 +110,11 @@ class Snapshot:
                 if place := self._spilled.get(part):
                     draft.data = self._disk.read(place)
                 if part >= self._own_parts:
-                    return draft.write_frozen(store)
-                return draft.write(store, step, generation, self._rank, part)
+                    shard = draft.write_frozen(store)
+                else:
+                    shard = draft.write(store, step, generation, self._rank, part)
+            on_shard()
+            return shard
 
         if store.backend.remote:  # A directory may be on that same disk, and as fast.
             self._spill_if_short()

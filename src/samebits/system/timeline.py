@@ -6,7 +6,7 @@ name becomes a column of the table. The mesh records every frame by itself.
 
 import threading
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from time import perf_counter
 
@@ -44,6 +44,7 @@ class Recording(Struct):
 class Timeline:
     def __init__(self) -> None:
         self.on = False
+        self.note_move: Callable[[], None] = lambda: None  # for the watchdog. Each span is one.
         self._lock = threading.Lock()
         self._nested = 0.0  # of the computing thread's innermost open span
         self._depth, self._helped = 0, 0.0
@@ -54,6 +55,7 @@ class Timeline:
         self._followed = threading.current_thread()
 
     def span(self, name: str, **details: float) -> AbstractContextManager[None]:
+        self.note_move()
         return self._measure(name, details) if self.on else _NOTHING
 
     def tally(self, name: str) -> AbstractContextManager[None]:

@@ -21,8 +21,6 @@ from samebits.zero.partition import Piece
 from samebits.zero.sharded_optimizer import ShardedOptimizer
 from samebits.zero.whole_matrices import WholeMatrices
 
-READ_AHEAD = 4  # increments, at about a byte a value for each step
-
 
 class Fetched(NamedTuple):
     """An increment, with this rank's rows of its sums by parameter."""
@@ -72,15 +70,17 @@ class GoingForward:
                 owned, state = sharded.pieces[piece.info.name]
                 rows = owned.within(piece.rows.start, piece.rows.stop)
                 self._pieces[piece.info.name] = piece, [array[rows] for array in state]
-        self._readers = ThreadPoolExecutor(READ_AHEAD, "sums")
+        self._readers = ThreadPoolExecutor(1, "sums")
         self._unread = deque(increments)
         self._arriving: deque[Future[Fetched]] = deque()
-        self._read_ahead(1)
+        self._read_ahead()
 
-    def apply_next(self, matrices: WholeMatrices, totals: TotalsAllReduce) -> None:
+    def apply_next(
+        self, matrices: WholeMatrices, totals: TotalsAllReduce, on_step: Callable[[], None]
+    ) -> None:
         """Applies the next increment's steps."""
         fetched = self._arriving.popleft().result()
-        self._read_ahead(READ_AHEAD)
+        self._read_ahead()
         spec, rank = fetched.logged.spec, self._sharded.rank
         stale = (info for info in spec.graph.parameters if info.name not in self._kept)
         has_matrices = any(optimizer.is_muon(spec, info) for info in stale)
@@ -91,6 +91,7 @@ class GoingForward:
                 optimizer.direction(spec, decision, out[rows], state[1], gradient)
 
         for decision in fetched.logged.decisions:
+            on_step()
             for piece, state in self._pieces.values():
                 gradient = gradients.reader(piece.info.name, slice(0, len(state[0])))()
                 fetched.sums[piece.info.name].write_next(gradient, state)
@@ -120,8 +121,9 @@ class GoingForward:
             rows = piece.within(each.rows.start, each.rows.stop)
             yield rows, [x[rows] for x in state], self._sharded.gradients.reader(name, rows)()
 
-    def _read_ahead(self, increments: int) -> None:
-        while self._unread and len(self._arriving) < increments:
+    def _read_ahead(self) -> None:
+        """A layout's memory has room for one increment beside the one in hand."""
+        if self._unread:
             self._arriving.append(self._readers.submit(self._fetch, self._unread.popleft()))
 
     def _fetch(self, increment: Checkpoint | Manifest) -> Fetched:

@@ -48,6 +48,7 @@ class StateLoader:
     ) -> None:
         self._spec, self._optimizer, self._matrices = spec, optimizer, matrices
         self._totals, self._span = totals, timeline.span
+        self._note_move = timeline.note_move
         self.loaded = 0
 
     def read_chain(
@@ -81,7 +82,7 @@ class StateLoader:
                 self._require_state_of(reached)
             self.loaded, reached = reached.step, increment
             with self._span("go forward", step=increment.step):
-                forward.apply_next(matrices, self._totals)
+                forward.apply_next(matrices, self._totals, self._note_move)
 
     def digest_if_state_is(self, checkpoint: Checkpoint) -> digest.Partial | None:
         """This rank's part of the digest, if all ranks' blocks add up to the checkpoint's."""

@@ -19,6 +19,7 @@ from samebits.arithmetic.kernels import Array
 from samebits.arithmetic.tree import Span
 from samebits.data import Dataset
 from samebits.errors import Damaged, SamebitsError
+from samebits.graph.nodes import ParameterInfo
 from samebits.job import Job
 from samebits.job.definition import MakeRows
 from samebits.layout.layout import Layout
@@ -108,8 +109,13 @@ class Worker:
 
     def initialize(self) -> str:
         """Start from the initial weights, each made by its owner alone. Returns their digest."""
+
+        def initial_rows(info: ParameterInfo, start: int, stop: int) -> Array:
+            self.mesh.timeline.note_move()
+            return self.job.initial_rows(info, start, stop)
+
         with self._span("initialize"):
-            return self._start(0, self.optimizer.initialize(self.job.initial_rows), None)
+            return self._start(0, self.optimizer.initialize(initial_rows), None)
 
     def load(
         self,

@@ -214,6 +214,7 @@ class Mesh:
     def frame(self, link: Link, header: Header) -> tuple[list[memoryview], Callback]:
         if header.tag.generation != self._generation:
             raise BadFrame(f"it sent a frame of generation {header.tag.generation}")
+        self.timeline.note_move()
         operation = header.tag.operation
         if operation == _ACK:
             with self._lock:

@@ -4,6 +4,7 @@ from contextlib import nullcontext
 from time import perf_counter
 from types import SimpleNamespace
 
+from samebits.cluster.host.activity import ActivityCounters
 from samebits.cluster.host.increments import HOLD, IncrementWriter
 from samebits.cluster.protocol.messages import GenerationPlan
 from samebits.config import Checkpoints, Evaluation
@@ -15,7 +16,9 @@ def writer_of(reports, seconds_ago=0, create=lambda name, parts: True):
     plan = GenerationPlan(1, (), (), {}, None, 99, Checkpoints(), Evaluation(), "")
     where = SimpleNamespace(create=create), plan, 0, nullcontext()
     began = perf_counter() - seconds_ago
-    return IncrementWriter(recorder, *where, reports.append, reports.append, began)
+    return IncrementWriter(
+        recorder, *where, reports.append, reports.append, began, 1, ActivityCounters(1)
+    )
 
 
 def test_slow_steps_that_end_together_are_held_only_behind_two_open_increments():

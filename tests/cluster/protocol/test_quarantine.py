@@ -110,6 +110,8 @@ def test_a_failure_that_every_host_has_ends_the_job_with_its_error(hosts, illnes
     world = training(hosts, cluster=WATCHFUL)
     where, kind, error = ILLNESSES[illness]
     expected = type(error) if kind in ("error", "damaged") else SamebitsError
+    if illness == "hangs in a save":
+        expected = Unavailable
     world.excuses.add(expected)
     for host in world.hosts:
         host.illness = ILLNESSES[illness]

@@ -3,12 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
+from samebits.cluster.host.pass_timer import PassTimer
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.requests import CollectGarbage
 from samebits.config import Checkpoints, Cluster
 from samebits.store import RunLog, Steps
 from tests.cluster.simulation.chains import SummingRanks, with_sums
-from tests.cluster.simulation.ranks import Ranks
+from tests.cluster.simulation.ranks import SAVE, Ranks
 from tests.cluster.simulation.scenes import (
     ENDLESS,
     TIMEOUT,
@@ -26,6 +27,19 @@ PASS_SECONDS = 300
 
 class SteadyRanks(Ranks):
     """Like real ranks, these take equally long for each step, and read orders at its end."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.passes = PassTimer(batches=1)
+
+    def flags(self):
+        """As in the real `Rank`, a save comes before a long pass."""
+        world, every = self.world, self.plan.evaluation.every
+        self.passes.on_step(world.step_seconds)
+        if (self.step + 1) % every == 0:
+            self.passes.on_pass(PASS_SECONDS)
+        is_next = world.has_held_out and (self.step + 2) % every == 0 and not self.plan.saves_sums
+        return super().flags() | SAVE * (is_next and self.passes.is_long(world.step_seconds))
 
     def vote(self):
         world = self.world

@@ -15,10 +15,12 @@ from itertools import groupby
 import msgspec
 from msgspec import Struct
 
+from samebits.cluster.host.activity import TICK, ActivityCounters
 from samebits.cluster.host.holding import Holding, new_slots
 from samebits.cluster.host.leaf_keeper import LeafKeeper
 from samebits.cluster.host.rank import Rank, RankContext, SharedOrders, Stopping
 from samebits.cluster.protocol.messages import (
+    Activity,
     Failure,
     KillRanks,
     Orders,
@@ -121,6 +123,8 @@ class ForkServer:
         self._awaited: dict[WorkingCopy, int] = {}  # the all-gathers that the last step left open
         self._is_stopping = False
         self._rotation = CpuRotation(loop, [])
+        self._activity = ActivityCounters(0)
+        self._report_activity(Activity())
 
     def check(self) -> None:
         for child_monitor in self._child_monitors:
@@ -157,6 +161,7 @@ class ForkServer:
             self._kill()
         self._orders = SharedOrders()
         self._orders.post(start.orders)
+        self._activity = ActivityCounters(plan.generation)
         layout = msgspec.convert(plan.layout, Layout)
         self._kept.take_over_state(plan.step if plan.chain else 0)  # A recheck has no chain.
         memory = HostMemory(
@@ -183,6 +188,7 @@ class ForkServer:
             began,
             upload_slots(len(plan.workers)),
             read_slots(len(plan.workers)),
+            self._activity,
         )
         ranks = layout.ranks_on(start.host)
         self._stacks = dict.fromkeys(ranks, "")
@@ -197,6 +203,12 @@ class ForkServer:
         )
         groups = [[child for _, child in replica] for _, replica in replicas]
         self._rotation = CpuRotation(loop, groups, layout.threads[start.host])
+
+    def _report_activity(self, last: Activity) -> None:
+        activity = self._activity.sample() if self._children else last
+        if activity != last:
+            self._agent.send(activity)
+        self._loop.later(TICK, partial(self._report_activity, activity))
 
     def _ask_for_stacks(self, stalls: int) -> None:
         self._stalls, self._stacks = stalls, dict.fromkeys(self._stacks, SILENT)

@@ -8,26 +8,26 @@ from concurrent.futures import Future
 from contextlib import AbstractContextManager
 from functools import partial
 
+from samebits.cluster.host.activity import INCREMENT, ActivityCounters
 from samebits.cluster.protocol.messages import GenerationPlan, Summed
 from samebits.store import Store
 from samebits.store.files import in_threads
 from samebits.store.retention import SHORTEST_INTERVAL
 from samebits.store.shards import Blocks, Draft, Shard, cut
-from samebits.store.sums import SumsRecorder
+from samebits.store.sums import SHARED_INCREMENT_BYTES, SumsRecorder
 from samebits.system import processes
 
 HOLD, FLUSH = 8, 16  # flags that are all-reduced with a step's totals. The second overrules.
-MOST_HELD_BYTES = 32 << 20
-MOST_HELD_SECONDS = 60.0
+MOST_HELD_SECONDS = 5.0
 MOST_OPEN = 2  # increments that are being written
 
 
 class IncrementWriter:
     """A step's sums wait for the next step's while the last increment is recent, or uncommitted.
 
-    So fast steps share a commit, and a slow store makes increments longer before it slows training.
-    They have upload `slots` of their own, and so never wait for a full save. The generation
-    `began` at that time of `time.perf_counter`.
+    So fast steps share a commit, until their increment is full. Training then waits for the store.
+    Increments have upload `slots` of their own, and so never wait for a full save. The generation
+    `began` at that time of `time.perf_counter`. The rank has a `share` of the job's sums.
     """
 
     def __init__(
@@ -40,10 +40,14 @@ class IncrementWriter:
         report: Callable[[Summed], None],
         fail: Callable[[BaseException], None],
         began: float,
+        share: float,
+        activity: ActivityCounters,
     ) -> None:
         self._recorder, self._store, self._plan, self._rank = recorder, store, plan, rank
         self._slots, self._report, self._fail = slots, report, fail
         self._began, self._cut_at = began, time.perf_counter()
+        self._stepped_at = self._cut_at
+        self._most_bytes, self._activity = share * SHARED_INCREMENT_BYTES, activity
         self._cuts = deque([plan.step] * MOST_OPEN, MOST_OPEN)  # where the last increments end
         self._writers: deque[threading.Thread] = deque(maxlen=MOST_OPEN)
         self._is_last: Future[bool] | None = None  # of an increment whose step has yet to end
@@ -54,11 +58,22 @@ class IncrementWriter:
         """The one that writes and reports the last increment."""
         return self._writers[-1] if self._writers else None
 
+    def wait_for_saves(self, wait_until_saved: Callable[[int], None]) -> None:
+        """Before each update. A loss then costs one slow step, or two increments of fast ones."""
+        if time.perf_counter() - self._stepped_at >= SHORTEST_INTERVAL or self._is_full():
+            with self._activity.held_up():
+                wait_until_saved(self._cuts[-1])
+        self._stepped_at = time.perf_counter()
+
+    def _is_full(self) -> bool:
+        is_old = time.perf_counter() - self._cut_at >= MOST_HELD_SECONDS
+        return is_old or self._recorder.nbytes > self._most_bytes
+
     def flags(self, step: int, reached: int) -> int:
         """`reached` is the step of the last committed checkpoint."""
         now = time.perf_counter()
         held = now - self._cut_at
-        if self._recorder.nbytes >= MOST_HELD_BYTES or held >= MOST_HELD_SECONDS:
+        if self._is_full():
             return FLUSH
         if now - self._began >= (step - self._plan.step) * SHORTEST_INTERVAL:
             # Slow steps can end close together: after a load, or with a delay.
@@ -98,9 +113,12 @@ class IncrementWriter:
         def write_part(part: int) -> Shard:
             with self._slots:
                 draft = Draft(parts[part])
-                return draft.write(self._store, step, generation, self._rank, part, has_sums=True)
+                shard = draft.write(self._store, step, generation, self._rank, part, has_sums=True)
+            self._activity.note_shard(INCREMENT)
+            return shard
 
-        shards = tuple(in_threads(write_part, range(len(parts))))
+        with self._activity.uploading(INCREMENT):
+            shards = tuple(in_threads(write_part, range(len(parts))))
         seconds = time.perf_counter() - began
         if earlier:
             earlier.join()

@@ -152,7 +152,7 @@ def run_hosts(
 
 
 def _as_logged(store: Store, outcome: Outcome) -> Outcome:
-    """The outcome, less the steps of a rewind that the agents ended without hearing of.
+    """The outcome as the log has it. The agents may have missed a rewind, or never have joined.
 
     A host that is told to stop must not wait for a store that hangs, so the look has a deadline.
     """
@@ -166,7 +166,9 @@ def _as_logged(store: Store, outcome: Outcome) -> Outcome:
     thread.start()
     thread.join(LAST_LOOK_SECONDS)
     if not states or not (state := states[0]).entries:
-        return outcome
+        return msgspec.structs.replace(outcome, unconfirmed=outcome.reason == "stopped")
+    if outcome.reason == "stopped" and all(c.step != outcome.saved for c in state.checkpoints):
+        return Outcome(state.step, state.saved, "stopped")
     # A view of the log may only lag, as on NFS, and must not turn an ending into a stop.
     is_voided = state.saved < outcome.saved and any(c.step == outcome.saved for c in state.voided)
     if is_voided or outcome.reason == "stopped":

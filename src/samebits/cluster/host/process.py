@@ -53,6 +53,7 @@ from samebits.transport.pipes import Pipe
 
 STORE_CLIENT_PATIENCE = 2.0  # the protocol does its own retrying
 INTERRUPT_SECONDS = 4.0
+MOVE_DELAY = 1.0  # seconds in which the agent hears of a move of its ranks
 FAREWELL_SECONDS = 1.0
 
 
@@ -104,6 +105,7 @@ class Host:
         self._stepped = 0
         self._last_step = self._slowest_step = 0.0  # in seconds
         self._stepping = False
+        self._activity, self._moved_at = m.Activity(), 0.0
         self._starting: m.StartRanks | None = None  # while the amended job is being opened
         self._changes: dict[bytes, Change] = {}  # the last one, by its amendments
 
@@ -342,6 +344,10 @@ class Host:
         if isinstance(report, Stopping):
             self._stepping = False
             return
+        if isinstance(report, m.Activity):
+            if report.moves != self._activity.moves:
+                self._moved_at = time.monotonic()
+            self._activity = report
         if isinstance(report, m.Stepped):
             self._stepped, self._last_step = report.record.step, report.record.seconds
             self._slowest_step = max(self._slowest_step, self._last_step)
@@ -369,21 +375,23 @@ class Host:
         self._server.signal(signal.SIGCONT)
         self._server.end(patience=3 * FAREWELL_SECONDS)
 
-    def _terminate(self) -> None:
+    def _terminate(self, interrupted: bool = False) -> None:
         self._server.signal(signal.SIGCONT)
         self._pipe.send(forkserver.Wake())
-        self._events.append(m.Terminate())
+        self._events.append(m.Terminate(interrupted))
         if self._agent is None:
             self._give_up()
 
     def _interrupt(self) -> None:
-        """Like SIGTERM, but someone is waiting: a step that is long overdue is given up."""
-        self._terminate()
+        """Like SIGTERM, but someone is waiting: ranks that get nothing done are given up."""
+        self._terminate(interrupted=True)
         patience = max(INTERRUPT_SECONDS, 10 * self._last_step, 3 * self._slowest_step)
         self._loop.later(patience, partial(self._lose_patience, patience))
 
     def _lose_patience(self, waited: float) -> None:
-        if self._stepping:
+        if self._activity.held_up or time.monotonic() - self._moved_at < waited - MOVE_DELAY:
+            self._loop.later(MOVE_DELAY, partial(self._lose_patience, waited))
+        elif self._stepping:
             self._tell(
                 m.Notice(f"The step didn't end in {waited:.0f} s, so there is no new checkpoint.")
             )

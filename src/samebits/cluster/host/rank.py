@@ -11,8 +11,10 @@ from functools import partial
 import msgspec
 
 from samebits.arithmetic.selftest import WrongAnswer
+from samebits.cluster.host.activity import FULL_SAVE, ActivityCounters, CountedSlots
 from samebits.cluster.host.holding import Holding
 from samebits.cluster.host.increments import IncrementWriter
+from samebits.cluster.host.pass_timer import PassTimer
 from samebits.cluster.host.shard_exchange import ShardExchange
 from samebits.cluster.host.state_exchange import StateExchange
 from samebits.cluster.host.tracing import Tracer
@@ -30,6 +32,7 @@ from samebits.config import Cluster
 from samebits.errors import Damaged
 from samebits.job import Job
 from samebits.layout.layout import Layout
+from samebits.results import held_out
 from samebits.store import Checkpoint, Store
 from samebits.store.frozen import FrozenWeights
 from samebits.store.loading import Loading, Source
@@ -88,6 +91,9 @@ class SharedOrders:
         """Wait until the leader allows `step`."""
         self._counters.wait(self.LIMIT, step)
 
+    def wait_until_saved(self, step: int) -> None:
+        self._counters.wait(self.REACHED, step)
+
     def wait_to_upload(self, ticket: int) -> None:
         self._counters.wait(self.UPLOADS, ticket + 1)
 
@@ -116,6 +122,7 @@ class RankContext(msgspec.Struct, frozen=True):
     began: float  # when the fork server was told to start them
     sums_slots: Semaphore  # for the uploads of increments
     read_slots: Semaphore
+    activity: ActivityCounters
 
 
 class Rank:
@@ -127,6 +134,7 @@ class Rank:
         self._writer: threading.Thread | None = None
         self._increments: IncrementWriter | None = None
         self._saves = 0
+        self._stepped_at = 0.0  # before any held-out pass
 
     def fork(self, inherited: Inherited) -> Child:
         return fork_rank(
@@ -178,7 +186,8 @@ class Rank:
         self._report, timeline = process.tell, process.mesh.timeline
         self._span = span = timeline.span
         context.store.outages = context.orders.outages
-        context.store.read_slots = context.read_slots
+        context.store.read_slots = CountedSlots(context.read_slots, context.activity)
+        timeline.note_move = context.activity.note_move
         tracer = Tracer(timeline, context.store, plan, context.host, self._rank, self._fail)
         timeline.since("fork", context.began)
         with span("set up"):
@@ -210,11 +219,21 @@ class Rank:
         if plan.saves_sums:
             self._increments = self._record_sums(worker)
 
-        def flags_now(step: int) -> int:
+        passes = PassTimer(self._held_out_batches())
+
+        def flags_now(step: int, began: float) -> int:
+            seconds = time.perf_counter() - began
             context.orders.wait_for(step)  # or a halt that is coming would tear the update
-            flags = context.orders.flags(last_saved)
+            flags = 0
             if self._increments:
-                flags |= self._increments.flags(step, context.orders.reached())
+                with span("save wait"):
+                    self._increments.wait_for_saves(context.orders.wait_until_saved)
+                context.orders.wait_for(step)
+                flags = self._increments.flags(step, context.orders.reached())
+            flags |= context.orders.flags(last_saved)
+            is_at_risk = is_scored(context.job, plan.evaluation, step + 1) and not self._increments
+            if is_at_risk and passes.is_long(seconds) and not flags & TRIAL:
+                flags |= SAVE
             return flags
 
         def take_step(step: int) -> StepPart:
@@ -222,7 +241,11 @@ class Rank:
                 context.orders.wait_for(step)
                 scored = self._works_no_further(step)
                 norms, save_sums = plan.evaluation.has_norms(step), partial(self._save_sums, step)
-                return worker.step(step, partial(flags_now, step), norms, scored, save_sums)
+                flags = partial(flags_now, step, time.perf_counter())
+                part = worker.step(step, flags, norms, scored, save_sums)
+            passes.on_step(part.record.seconds)
+            self._stepped_at = time.perf_counter()
+            return part
 
         steps = range(plan.step + 1, plan.until + 1)
         for part in take_steps(context.job, steps, take_step, worker.evaluate, plan.evaluation):
@@ -236,6 +259,7 @@ class Rank:
             self._report(Stepped(plan.generation, record, part.partial_digest, part.spot_checks))
             flags = part.flags
             if is_scored(context.job, plan.evaluation, step):
+                passes.on_pass(time.perf_counter() - self._stepped_at)
                 flags |= worker.all_flags(context.orders.flags(last_saved))
             last = step == plan.until or bool(flags & STOP)
             tracer.after(step)
@@ -254,6 +278,12 @@ class Rank:
             if last:
                 break
         worker.close()
+
+    def _held_out_batches(self) -> float:
+        job, most = self._context.job, self._context.plan.evaluation.batches
+        sets = (each for each in (job.held_out, *job.held_out_sets.values()) if each is not None)
+        graph = job.spec.graph
+        return sum(held_out.rows_used(graph, each, most) for each in sets) / graph.batch
 
     def _works_no_further(self, step: int) -> bool:
         """Whether no later step's passes may run during this one."""
@@ -275,7 +305,13 @@ class Rank:
         context, rank = self._context, self._rank
         recorder = worker.optimizer.recorder = SumsRecorder(context.job.spec, describes=rank == 0)
         where = context.store, context.plan, rank, context.sums_slots
-        return IncrementWriter(recorder, *where, self._report, self._fail, context.began)
+        owned = (piece for piece, _ in worker.optimizer.pieces.values() if piece.info.trainable)
+        ours = sum((x.rows.stop - x.rows.start) * math.prod(x.info.shape[1:]) for x in owned)
+        trained = (info for info in context.job.spec.graph.parameters if info.trainable)
+        share = ours / max(1, sum(math.prod(info.shape) for info in trained))
+        return IncrementWriter(
+            recorder, *where, self._report, self._fail, context.began, share, context.activity
+        )
 
     def _save_sums(self, step: int, flags: int) -> None:
         """Starts saving the sums during the update, so that the commit can follow it at once."""
@@ -333,7 +369,10 @@ class Rank:
         store = self._context.holding.for_next_save(self._context.store)
         with self._span("save", step=step):
             self._wait_for_the_store()
-            shards = snapshot.write(store, step, generation)
+            activity = self._context.activity
+            with activity.uploading(FULL_SAVE):
+                on_shard = partial(activity.note_shard, FULL_SAVE)
+                shards = snapshot.write(store, step, generation, on_shard)
         seconds = time.perf_counter() - began
         if twin:
             twin.join()

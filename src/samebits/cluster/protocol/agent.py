@@ -110,8 +110,8 @@ class Agent:
                 if self._election.leader:
                     self._election.leader.membership.on_gone(address)
                 self._election.on_gone(address)
-            case m.Terminate():
-                self._follower.leave()
+            case m.Terminate(interrupted):
+                self._follower.leave(interrupted)
             case _:
                 self._follower.on_ranks(event)
 

@@ -25,7 +25,6 @@ from samebits.store.snapshot import SHARDS_A_JOB
 RUN_AHEAD = 256  # steps that ranks may be ahead of the log
 COSTS_KEPT = 3  # The cheapest recent save counts, since a pause makes any one look slow.
 WRITES_ASSUMED = 500  # A young run is taken to have lasted this long: ten writes between saves.
-SHORTEST_NOTICE = 15.0  # seconds that a leaver is taken to have, without `cluster.notice`
 
 SaveCost = tuple[float, float]  # seconds of writing, and of stalled training
 
@@ -90,7 +89,7 @@ class CommitTracker:
         self._stepped: dict[int, dict[str, m.Stepped]] = {}
         self._reported_at: dict[int, dict[str, float]] = {}  # when those parts came
         self.stragglers = Stragglers(plan)
-        self._pass_seconds: float | None = None  # of the last held-out pass
+        self.activities: dict[str, m.Activity] = {}  # by host
         self._written: dict[int, dict[str, m.Written]] = {}
 
     @property
@@ -176,6 +175,12 @@ class CommitTracker:
                     self.stepped_at = now
                     self._complete(self._stepped.pop(report.record.step))
 
+    def on_activity(self, host: str, activity: m.Activity, now: float) -> None:
+        if activity.generation == self.plan.generation:
+            if activity.moves != self.activities.get(host, m.Activity()).moves:
+                self.moved_at = now
+            self.activities[host] = activity
+
     def is_scored(self, step: int) -> bool:
         """Whether a held-out pass comes before the step is reported."""
         return self._has_held_out and is_due(self.plan.evaluation, step, self._length)
@@ -201,7 +206,7 @@ class CommitTracker:
             or not self.ready
             or self.saving_since
             or not self.is_saving
-            or (now < self.saved_at + self.interval and not self._precedes_a_long_pass())
+            or now < self.saved_at + self.interval
         ):
             return False
         self._order_save(now)
@@ -241,15 +246,6 @@ class CommitTracker:
             intervals = (save_interval(*cost, self._uptime(write=cost[0])) for cost in self._costs)
             self.interval = self.plan.saving.seconds or min(intervals)
 
-    def _precedes_a_long_pass(self) -> bool:
-        """Whether to save the step under way, since a notice may not outlast the next one's scores.
-
-        A pass that has not been timed counts as long once the generation has lasted as long.
-        """
-        seconds = self._pass_seconds or self.stepped_at - self._began
-        is_next = self.is_scored(self.whole_step + 2) and not self.plan.saves_sums
-        return is_next and seconds > SHORTEST_NOTICE and self.plan.saving.seconds is None
-
     def _order_save(self, now: float) -> None:
         self._save, self.saving_since = self.saved + 1, now
 
@@ -282,8 +278,6 @@ class CommitTracker:
         words = np.frombuffer(b"".join(part.partial_digest for part in parts.values()), np.uint16)
         digest = finish(words.reshape(len(parts), -1).sum(axis=0, dtype=np.uint16))
         record = replace(parts[self.workers[0]].record, digest=digest)
-        if self.is_scored(record.step) and self._step_seconds:
-            self._pass_seconds = record.seconds - median_low(self._step_seconds)
         self._step_seconds.append(record.seconds)
         self.stragglers.on_step(record, self._reported_at.pop(record.step))
         self._on_whole(record, parts[self.workers[0]].spot_checks)

@@ -15,13 +15,15 @@ from samebits.errors import Damaged, Refused, Unavailable
 from samebits.store.entries import Amended, Checkpoint, RunState
 from samebits.store.unproven import unproven_steps
 
-Event = m.Envelope | m.Gone | m.Terminate | Reply | m.Progress | m.Trouble | m.Stacks
+Event = m.Envelope | m.Gone | m.Terminate | Reply | m.Progress | m.Trouble | m.Stacks | m.Activity
 Action = m.Send | Request | m.StartRanks | m.Orders | m.KillRanks | m.Show | m.Exit
 Then = Callable[[Any], None]
 
 NO_LAST_STEP = 2**31
 STORE_PATIENCE = 3  # time-outs
 LONGEST_OUTAGE = 900.0  # seconds for which a job waits for a store that fails all its hosts
+SHORTEST_NOTICE = 15.0  # seconds that a leaver is taken to have, without `cluster.notice`
+USABLE_NOTICE = 0.8  # The rest is slack for a slow step.
 
 
 class Resize(Struct, frozen=True):
@@ -74,6 +76,11 @@ class Setup(Struct, frozen=True):
     def last_step(self) -> int:
         """The last that this host is to train, however long the run is made."""
         return NO_LAST_STEP if self.until is None else self.until
+
+    @property
+    def usable_notice(self) -> float:
+        """The seconds from a host's signal to its last commit."""
+        return USABLE_NOTICE * (self.settings.cluster.notice or SHORTEST_NOTICE)
 
     def steps_in(self, state: RunState) -> int:
         return state.length(self.steps)

@@ -308,6 +308,7 @@ class Election:
             self.leader = Leader(context, cause, "", yielded, wait=context.timeout / 2)
         else:
             self.leader = Leader(context, cause, deposed, yielded)
+        self.leader.has_first_lease = self._lease.number == 1
         if lapsed:
             self.leader.membership.silent_since[deposed] = context.now - self._follower.silence
         self.same_protocol = True

@@ -36,7 +36,9 @@ class Follower:
         self._probe_at = 0.0
         self._outages = 0  # heartbeats of a leader that lacked the store
         self._touch_at = self._reached_until = 0.0
-        self.leaving = False
+        self._activity = m.Activity()
+        self.leaving = self._interrupted = False
+        self._gives_up_at = float("inf")  # for a leaver, while the store is down
         self.step = 0
         self.saved = 0
 
@@ -120,7 +122,10 @@ class Follower:
             case m.Dismiss(result, failure) if (verdict := result or failure) is not None:
                 context.finish(verdict)
 
-    def on_ranks(self, event: m.Progress | m.Trouble | m.Stacks) -> None:
+    def on_ranks(self, event: m.Progress | m.Trouble | m.Stacks | m.Activity) -> None:
+        if isinstance(event, m.Activity):
+            self._activity = event
+            return
         if self._finding and self._finding.generation == event.generation:
             return  # Nothing that follows a wrong result may be committed.
         checks = event.spot_checks if isinstance(event, m.Stepped) else None
@@ -140,16 +145,18 @@ class Follower:
             self._trouble = event
             self._answer()
 
-    def leave(self) -> None:
+    def leave(self, interrupted: bool) -> None:
         self.leaving = True
+        self._interrupted |= interrupted
         self._answer()
 
     def advance(self) -> None:
         context = self._context
-        if self.silence > context.timeout + 2 * context.beat:
+        is_alone = self.silence > context.timeout + 2 * context.beat
+        if is_alone:
             self.halt()
-            if self.leaving:
-                context.finish(m.Outcome(self.step, self.saved, "stopped"))
+        if self.leaving and (is_alone or self._has_waited_out_its_notice()):
+            context.finish(m.Outcome(self.step, self.saved, "stopped"))
         if self._has_ranks and context.now > self._probe_at and not context.asking("lease"):
             self._probe_later()  # A mount that hangs under one rank holds up every host's.
             context.ask(ReadLease(), lambda _: None)
@@ -161,6 +168,15 @@ class Follower:
                 " other: check the network, or give --address. Still trying."
             )
             context.actions.append(m.Show(m.Notice(text)))
+
+    def _has_waited_out_its_notice(self) -> bool:
+        """Whether the leader has lacked the store for as long as a leaver can wait."""
+        context = self._context
+        if self._ping and self._ping.lacks_store:
+            self._gives_up_at = min(self._gives_up_at, context.now + context.setup.usable_notice)
+        else:
+            self._gives_up_at = float("inf")
+        return context.now > self._gives_up_at
 
     @property
     def _probe_seconds(self) -> float:
@@ -244,5 +260,7 @@ class Follower:
                 first_generation=self._first_generation,
                 store_hangs=self._context.waited("lease") > self._probe_seconds,
                 reaches_store=self._context.now < self._reached_until,
+                activity=self._activity,
+                interrupted=self._interrupted,
             )
         )

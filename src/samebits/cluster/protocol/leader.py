@@ -50,6 +50,7 @@ class Leader:
         self._admission = Admission(context, self.membership)
         self.resignation: m.Resign | None = None
         self.holding_off = False  # while a command waits for its turn at the log
+        self.has_first_lease = False  # of this store
         fenced = f"the leader {context.name} found that another wrote the log"
         self._log = LogWriter(context, partial(self.resign, fenced), self._on_store_failure)
         self._policy = FailurePolicy(context, self.membership)
@@ -126,7 +127,8 @@ class Leader:
         if isinstance(message, m.Pong) and (member := self.membership.members.get(name)):
             last = member.pong
             is_in_touch = not self._monitor or self._monitor.tracker.in_touch(message)
-            same = replace(message, serial=last.serial, reports=last.reports) == last
+            counts = {"serial": last.serial, "reports": last.reports, "activity": last.activity}
+            same = replace(message, **counts) == last
             return same and (is_in_touch or not message.generation)
         return isinstance(message, m.Stepped)
 
@@ -224,6 +226,8 @@ class Leader:
         if state.current and state.under_way:
             # The reference has no address.
             hosts = [h for h in state.current.hosts if h.address and not self._is_barred(h)]
+            if self.has_first_lease:  # The log came with a backup, and names the original's hosts.
+                hosts = []
             self.membership.expect(
                 (host.name, host.address) for host in hosts if host.name != self._deposed
             )

@@ -54,12 +54,16 @@ class Failure(Struct, frozen=True):
         return kinds.get(self.exit_code, errors.SamebitsError)(self.text)
 
 
-class Outcome(Struct, frozen=True):
-    """Why a host's work ended well: "finished", "until" or "stopped"."""
+class Outcome(Struct, frozen=True, repr_omit_defaults=True):
+    """Why a host's work ended well: "finished", "until" or "stopped".
+
+    If it is `unconfirmed`, the host couldn't read the log, and has the steps that it last heard of.
+    """
 
     step: int
     saved: int
     reason: str
+    unconfirmed: bool = False
 
 
 Result = Outcome | Failure
@@ -191,6 +195,19 @@ class Summed(Written, frozen=True, tag=True):
     """The ranks' shards of an increment are durable: the sums of the steps since their last."""
 
 
+class Activity(Struct, frozen=True):
+    """What the ranks do between reports. It travels in the host's heartbeats.
+
+    `moves` changes with each pass, frame, read or shard. A save has had no shard written for
+    `upload_wait` seconds. Ranks that are `held_up` can't train on until a save is done.
+    """
+
+    generation: int = 0
+    moves: int = 0
+    upload_wait: float = 0.0
+    held_up: bool = False
+
+
 class Stacks(Struct, frozen=True, tag=True):
     """Where each rank is, unless it only waits for others."""
 
@@ -318,6 +335,8 @@ class Pong(Struct, frozen=True, tag=True):
     store_hangs: bool = False
     first_generation: int = 0  # that it has been in
     reaches_store: bool = False
+    activity: Activity = Activity()
+    interrupted: bool = False  # if it is `leaving` for Ctrl-C, and so works through no notice
 
 
 class Begin(Struct, frozen=True, tag=True):
@@ -419,6 +438,8 @@ class Gone(Struct, frozen=True):
 
 class Terminate(Struct, frozen=True):
     """SIGTERM or Ctrl-C: leave at a step's end."""
+
+    interrupted: bool = False  # by Ctrl-C
 
 
 # Actions. The others are in `requests`: a `Request` is one, and the `Reply` to it is an event.

@@ -11,6 +11,7 @@ from samebits.cluster.protocol.recheck_tracker import RecheckTracker
 from samebits.cluster.protocol.small_joiners import SmallJoiners
 from samebits.cluster.protocol.stalls import Stalls
 from samebits.cluster.protocol.stop_timing import ChainStopTiming, StopTiming
+from samebits.cluster.protocol.watchdog import Watchdog
 from samebits.errors import Unavailable
 from samebits.store.entries import RunState
 
@@ -44,6 +45,7 @@ class GenerationMonitor:
         self._troubled_at: float | None = None
         self._stalls = Stalls(context, membership, tracker)
         self.overdue = Overdue(context, membership, tracker)
+        self._watchdog = Watchdog(context, membership, tracker, self.overdue)
         self._out_of_touch: list[str] = []
         self._stuck: list[str] = []
         self.holding_up: list[str] = []  # hosts that are left out for their pauses or their speed
@@ -193,28 +195,9 @@ class GenerationMonitor:
         )
 
     def _stalled(self) -> bool:
-        """The watchdog. Time spent waiting for the log is the store's fault, not the ranks'."""
-        tracker, now = self.tracker, self._context.now
-        watchdog = self._context.setup.settings.cluster.watchdog
-        if self._context.waits_for_log:
-            tracker.moved_at = max(tracker.moved_at, now - watchdog / 2)
-        if now > tracker.moved_at + watchdog:
-            text = f"the ranks were alive, but stuck for {watchdog:g} s"
-        elif tracker.saving_since is not None and now > tracker.saving_since + 3 * watchdog:
-            text = f"a save was not done after {3 * watchdog:g} s"
-        else:
-            return False
-        failure = m.Failure(f"{text} (if they need longer, raise cluster.watchdog)")
-        self._own_trouble = m.Trouble(tracker.plan.generation, "stuck", failure)
-        members = self._membership.members
-        if hanging := [name for name in tracker.workers if members[name].pong.store_hangs]:
-            text = f"the store didn't answer {some(hanging)}, and the ranks were stuck"
-            failure = m.Failure(text, Unavailable.exit_code)
-            self._own_trouble = m.Trouble(tracker.plan.generation, "error", failure)
-            self._stuck = hanging
-        elif 2 * len(slow := tracker.unwritten()) <= len(tracker.workers):
-            self._stuck = slow
-        return True
+        if stall := self._watchdog.find_stall():
+            self._own_trouble, self._stuck = stall
+        return stall is not None
 
     def _flapping(self) -> bool:
         """Whether to halt for such hosts. They are alive, so they first help to save much work."""
@@ -245,7 +228,8 @@ class GenerationMonitor:
                 self._policy.keep_out_in_doubt(name, state)
             if name not in planned and name not in self._policy.quarantine:
                 joining.append(name)
-        can_wait = self._timing.can_wait()
+        is_awaited = any(membership.members[name].pong.interrupted for name in leavers)
+        can_wait = self._timing.can_wait() and not is_awaited
         if leavers and not can_wait:
             return f"{some(leavers)} left"
         if state.is_amended_before(self.tracker.last_step):

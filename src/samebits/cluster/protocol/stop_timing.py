@@ -10,14 +10,13 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from samebits.cluster.protocol.chain_tracker import ChainTracker
-from samebits.cluster.protocol.commit_tracker import SHORTEST_NOTICE, CommitTracker
+from samebits.cluster.protocol.commit_tracker import CommitTracker
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.kept_leaves import permit_for
 from samebits.cluster.protocol.restarts import Restarts
 from samebits.store.entries import RunState
 
 UPDATE = 1 / 3  # the last part of a step, in which owners may be changing their state
-USABLE_NOTICE = 0.8  # The rest is slack for a slow step.
 
 
 class StopTiming:
@@ -31,8 +30,7 @@ class StopTiming:
     def on_leaving(self, names: Collection[str]) -> None:
         context = self._context
         if self._deadline is None:
-            notice = context.setup.settings.cluster.notice or SHORTEST_NOTICE
-            self._deadline = context.now + USABLE_NOTICE * notice
+            self._deadline = context.now + context.setup.usable_notice
         self._others_stay = not set(self._tracker.workers) <= set(names)
 
     def can_wait(self) -> bool:

@@ -63,6 +63,7 @@ class Replica:
         mesh = process.mesh
         self._job, self._layout, self._memory, self._rank = job, layout, memory, mesh.rank
         self._all_gathers, self._checks, self._span = all_gathers, checks, mesh.timeline.span
+        self._note_move = mesh.timeline.note_move
         self.clock, self.group = Stopwatch(mesh.timeline), _group_of(layout, memory, process)
         self._steals = process.load <= _MOST_STEALING_LOAD and layout.ranks[memory.host] > 1
         seen_by_all = memory.arenas[mesh.rank]
@@ -217,6 +218,7 @@ class Replica:
         all_gather = self._all_gathers[self._memory.turn_of(step)]
 
         def wait_for(parameter: str) -> None:
+            self._note_move()
             if all_gather.is_awaited(parameter):
                 with self.clock.paused("weight wait"):
                     all_gather.wait_for(parameter)
