@@ -81,6 +81,7 @@ class Link:
         self.receiver = receiver
         self.opened = self.has_spoken = False
         self.refused = False  # nothing listens at the address, or nothing that has the secret
+        self.receiving_seconds = 0.0  # between frames' headers and their ends
         self._loop = loop
         self._sock: socket.socket | None = None
         self._closed = self._blocked = self._at_header = False
@@ -246,7 +247,9 @@ class Link:
             header = incoming.check(raw, self.receiver.limit)
             parts, arrived = self.receiver.frame(self, header)
             if header.size:
+                began = time.perf_counter()
                 yield parts
+                self.receiving_seconds += time.perf_counter() - began
             if frames.checksum(parts) != header.checksum:
                 raise BadFrame(f"a frame of step {header.tag.step} failed its checksum")
             arrived()

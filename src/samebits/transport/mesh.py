@@ -126,6 +126,7 @@ class Mesh:
         self._tag = lru_cache(64)(partial(_tag, generation))  # many peers in a row get the same
         self._lock = threading.Lock()
         self._links: dict[int, Link] = {}
+        self._accepted: list[Link] = []
         self._posted: dict[tuple[int, Tag], deque[Transfer]] = {}
         self._early: dict[tuple[int, Tag], deque[bytearray]] = {}
         self._listeners: dict[int, tuple[str, Room]] = {}
@@ -211,6 +212,15 @@ class Mesh:
         """The bytes of bulk frames that have had to wait for the link, and for how long any did."""
         return self._window.held_bytes, self._window.held_seconds
 
+    def take_transfer_times(self) -> list[tuple[int, float]]:
+        """Each peer that has sent frames since the last call, and how long they took to arrive."""
+        with self._lock:
+            links = {*self._links.values(), *self._accepted}
+        times = [(link.peer, link.receiving_seconds) for link in links if link.receiving_seconds]
+        for link in links:
+            link.receiving_seconds = 0.0
+        return times
+
     def frame(self, link: Link, header: Header) -> tuple[list[memoryview], Callback]:
         if header.tag.generation != self._generation:
             raise BadFrame(f"it sent a frame of generation {header.tag.generation}")
@@ -268,6 +278,7 @@ class Mesh:
         # If both ranks dialed at once, each goes on sending on the link that it dialed.
         with self._lock:
             self._links.setdefault(link.peer, link)
+            self._accepted.append(link)
         return self
 
     def _admit(self, transfer: Transfer) -> bool:

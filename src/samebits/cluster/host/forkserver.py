@@ -285,8 +285,12 @@ def merge(reports: Sequence[Report]) -> Report:
     if loadings := [one.loading for one in reports if isinstance(one, Ready) and one.loading]:
         return msgspec.structs.replace(first, loading=Loading.of_all(loadings))
     if isinstance(first, Stepped):
-        parts = (one.partial_digest for one in reports if isinstance(one, Stepped))
-        return msgspec.structs.replace(first, partial_digest=digest.add_encoded(parts).tobytes())
+        steps = [one for one in reports if isinstance(one, Stepped)]
+        return msgspec.structs.replace(
+            first,
+            partial_digest=digest.add_encoded(one.partial_digest for one in steps).tobytes(),
+            since_ready=min(one.since_ready for one in steps),
+        )
     if isinstance(first, Written):
         writes = [one for one in reports if isinstance(one, Written)]
         return msgspec.structs.replace(

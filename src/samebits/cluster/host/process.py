@@ -11,6 +11,7 @@ import socket
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -32,7 +33,7 @@ from samebits.cluster.protocol.agent import Agent, Setup
 from samebits.cluster.protocol.colocation import host_shapes
 from samebits.cluster.protocol.context import Resize
 from samebits.config import Settings
-from samebits.errors import Refused, SamebitsError, Unavailable
+from samebits.errors import Damaged, Refused, SamebitsError, Unavailable
 from samebits.graph.blocks import blocks_of
 from samebits.job import Job
 from samebits.job.amended import Change, change_for, held_out_record, needs_change
@@ -55,6 +56,8 @@ STORE_CLIENT_PATIENCE = 2.0  # the protocol does its own retrying
 INTERRUPT_SECONDS = 4.0
 MOVE_DELAY = 1.0  # seconds in which the agent hears of a move of its ranks
 FAREWELL_SECONDS = 1.0
+MEMORY_SECONDS = 2.0  # between looks at the free memory
+MORE_MEMORY = 1.02  # times what a host has offered, from which it offers anew
 
 
 class Launch(msgspec.Struct, frozen=True):
@@ -161,7 +164,18 @@ class Host:
         store = self._launch.store
         if self._index == 0:  # no generation starts without this host
             probe(store)
+        if self._launch.joining:
+            self._require_amended_data()
         return agree_on_secret(store, self._launch.secret), writers.enrol(store)
+
+    def _require_amended_data(self) -> None:
+        """A host that lacks it is refused now, before a running job has stopped for it."""
+        with suppress(Damaged, Unavailable):  # The protocol meets those too, and knows what to do.
+            state = RunLog(self._launch.store.with_patience(0)).state
+            if state.live and (amendments := state.amendments_through(state.saved)):
+                change = self._open_amended(amendments)
+                if isinstance(change, m.Failure):
+                    raise change.error()
 
     def _begin(self, proofs: tuple[bytes, KeyPair]) -> None:
         launch, job = self._launch, self._launch.job
@@ -179,6 +193,7 @@ class Host:
             hostname=hostname_of(machine.name(), None if alone else self._index),
             key=self._pair.public,
             zone=machine.zone(),
+            has_feed=job.feeder is not None,
         )
         setup = Setup(
             me=me,
@@ -213,6 +228,14 @@ class Host:
         self._open_channel(me, store)
         self._agent = Agent(setup)
         self._tick()
+        self._watch_memory(launch.memory)
+
+    def _watch_memory(self, offered: int) -> None:
+        """Something else may have held the machine's memory when this host started."""
+        if (free := machine.available_memory()) > MORE_MEMORY * offered:
+            offered = free
+            self._events.append(m.MoreMemory(free))
+        self._loop.later(MEMORY_SECONDS, partial(self._watch_memory, offered))
 
     def _open_channel(self, me: m.Peer, store: Store) -> None:
         def look_up(keys: Sequence[bytes], then: Callable[[dict[bytes, bool]], None]) -> None:

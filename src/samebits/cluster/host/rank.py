@@ -5,8 +5,10 @@ import os
 import socket
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
+from statistics import median_low
 
 import msgspec
 
@@ -56,6 +58,7 @@ from samebits.transport.key_pairs import KeyPair
 from samebits.transport.mesh import Mesh, PeerLost, RankKeys
 
 CROWDED = 4  # threads for each core, past which ranks make way for the agents' heartbeats
+SENDERS_NAMED = 3  # in a step's report
 NICE_STEP = 1.25  # what each step of niceness divides a thread's share of a core by
 
 
@@ -134,6 +137,7 @@ class Rank:
         self._writer: threading.Thread | None = None
         self._increments: IncrementWriter | None = None
         self._saves = 0
+        self._ready_at = 0.0  # for the last step's totals
         self._stepped_at = 0.0  # before any held-out pass
 
     def fork(self, inherited: Inherited) -> Child:
@@ -234,6 +238,7 @@ class Rank:
             is_at_risk = is_scored(context.job, plan.evaluation, step + 1) and not self._increments
             if is_at_risk and passes.is_long(seconds) and not flags & TRIAL:
                 flags |= SAVE
+            self._ready_at = time.perf_counter()
             return flags
 
         def take_step(step: int) -> StepPart:
@@ -256,7 +261,8 @@ class Rank:
                 record = msgspec.structs.replace(
                     record, seconds=max(record.seconds, *record.compute)
                 )
-            self._report(Stepped(plan.generation, record, part.partial_digest, part.spot_checks))
+            stepped = Stepped(plan.generation, record, part.partial_digest, part.spot_checks)
+            self._report(self._with_waits(stepped, process.mesh))
             flags = part.flags
             if is_scored(context.job, plan.evaluation, step):
                 passes.on_pass(time.perf_counter() - self._stepped_at)
@@ -278,6 +284,20 @@ class Rank:
             if last:
                 break
         worker.close()
+
+    def _with_waits(self, stepped: Stepped, mesh: Mesh) -> Stepped:
+        """Adds what tells the leader which host the step waited for."""
+        layout, by_host = self._context.layout, defaultdict[int, float](float)
+        for peer, seconds in mesh.take_transfer_times():
+            host = layout.host_of(peer)
+            by_host[host] = max(by_host[host], seconds)
+        slowest = sorted(by_host, key=by_host.__getitem__)[-SENDERS_NAMED:]
+        return msgspec.structs.replace(
+            stepped,
+            since_ready=time.perf_counter() - self._ready_at,
+            usual_transfer=median_low(by_host.values() or [0.0]),
+            slowest_senders={host: by_host[host] for host in slowest},
+        )
 
     def _held_out_batches(self) -> float:
         job, most = self._context.job, self._context.plan.evaluation.batches
@@ -352,7 +372,7 @@ class Rank:
     def _save(self, worker: Worker, step: int, last: bool) -> None:
         """Starts a full save, after the last one has ended. Slow saves thus never pile up."""
         if self._writer:
-            with self._span("save wait"):
+            with self._span("save wait"), self._context.activity.held_up():
                 self._writer.join()
         twin = self._increments.thread if self._increments else None
         write = partial(self._write, worker.snapshot(self._frozen), step, last, twin)

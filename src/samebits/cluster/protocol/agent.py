@@ -110,6 +110,8 @@ class Agent:
                 if self._election.leader:
                     self._election.leader.membership.on_gone(address)
                 self._election.on_gone(address)
+            case m.MoreMemory(nbytes):
+                self._context.offer_memory(nbytes)
             case m.Terminate(interrupted):
                 self._follower.leave(interrupted)
             case _:

@@ -86,10 +86,8 @@ class ChainTracker(CommitTracker):
             return [parts[name] for name in self.workers]
         return super().whole_checkpoint()
 
-    def unwritten(self) -> list[str]:
-        if not self._summed:
-            return super().unwritten()
-        return [name for name in self.workers if name not in self._summed[min(self._summed)]]
+    def _oldest_save(self) -> dict[str, m.Written]:
+        return self._summed[min(self._summed)] if self._summed else super()._oldest_save()
 
     def on_saved(self, parts: list[m.Written], now: float) -> None:
         if isinstance(parts[0], m.Summed):

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
-from samebits.cluster.protocol.stragglers import Stragglers
+from samebits.cluster.protocol.stragglers import OUTLIER, Stragglers
 from samebits.cluster.protocol.time_kept import STEPS_TIMED, RecentTimes, TimeKept
 from samebits.errors import Diverged
 from samebits.results.digest import finish
@@ -89,6 +89,8 @@ class CommitTracker:
         self._stepped: dict[int, dict[str, m.Stepped]] = {}
         self._reported_at: dict[int, dict[str, float]] = {}  # when those parts came
         self.stragglers = Stragglers(plan)
+        self._usual_part: m.Written | None = None  # of the oldest save: the median host's
+        self._late_at = 0.0  # from when its other parts are late
         self.activities: dict[str, m.Activity] = {}  # by host
         self._written: dict[int, dict[str, m.Written]] = {}
 
@@ -221,11 +223,27 @@ class CommitTracker:
                 return [self._written[step][name] for name in self.workers]
         return []
 
-    def unwritten(self) -> list[str]:
-        """The hosts whose part of the oldest save is missing, once another's has come."""
-        if not self._written:
+    def late_writers(self, now: float) -> list[str]:
+        """The few hosts whose part of the oldest save takes far longer than the others' did."""
+        parts = list(self._oldest_save().values())
+        if not len(self.workers) / 2 <= len(parts) < len(self.workers):
             return []
-        return [name for name in self.workers if name not in self._written[min(self._written)]]
+        usual = parts[(len(self.workers) - 1) // 2]
+        if usual is not self._usual_part:
+            self._usual_part, self._late_at = usual, now + (OUTLIER - 1) * usual.seconds
+        if now < self._late_at:
+            return []
+        return sorted(set(self.workers) - self._oldest_save().keys())
+
+    def _oldest_save(self) -> dict[str, m.Written]:
+        """Its parts by host, in the order in which they came."""
+        return self._written[min(self._written)] if self._written else {}
+
+    def save_now(self, now: float) -> bool:
+        """Order a save, unless one is under way."""
+        if is_free := self.ready and self.is_saving and not self.saving_since:
+            self._order_save(now)
+        return is_free
 
     def give_up_save(self, step: int) -> None:
         """Gives up this save and all later ones. The step may have to be kept, so it is redone."""
@@ -279,7 +297,7 @@ class CommitTracker:
         digest = finish(words.reshape(len(parts), -1).sum(axis=0, dtype=np.uint16))
         record = replace(parts[self.workers[0]].record, digest=digest)
         self._step_seconds.append(record.seconds)
-        self.stragglers.on_step(record, self._reported_at.pop(record.step))
+        self.stragglers.on_step(record, parts, self._reported_at.pop(record.step))
         self._on_whole(record, parts[self.workers[0]].spot_checks)
 
     def _on_whole(self, record: StepRecord, checks: Round | None) -> None:

@@ -15,7 +15,17 @@ from samebits.errors import Damaged, Refused, Unavailable
 from samebits.store.entries import Amended, Checkpoint, RunState
 from samebits.store.unproven import unproven_steps
 
-Event = m.Envelope | m.Gone | m.Terminate | Reply | m.Progress | m.Trouble | m.Stacks | m.Activity
+Event = (
+    m.Envelope
+    | m.Gone
+    | m.Terminate
+    | m.MoreMemory
+    | Reply
+    | m.Progress
+    | m.Trouble
+    | m.Stacks
+    | m.Activity
+)
 Action = m.Send | Request | m.StartRanks | m.Orders | m.KillRanks | m.Show | m.Exit
 Then = Callable[[Any], None]
 
@@ -168,6 +178,9 @@ class Context:
                 settings=with_given(own.settings, values | amended),
                 unamended=with_given(own.settings, values),
             )
+
+    def offer_memory(self, nbytes: int) -> None:
+        self.setup = replace(self.setup, me=replace(self.setup.me, memory=nbytes))
 
     def finish(self, result: m.Result) -> None:
         """End the agent. The first result stands."""

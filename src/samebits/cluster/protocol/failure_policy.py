@@ -12,13 +12,14 @@ from operator import ne
 from msgspec import Struct
 
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.bisection import Bisection
 from samebits.cluster.protocol.context import Context
+from samebits.cluster.protocol.lineups import lineups
 from samebits.cluster.protocol.membership import Membership, some
 from samebits.cluster.protocol.quarantine import Quarantine
 from samebits.cluster.protocol.restarts import Restarts
 from samebits.cluster.protocol.wrong_hosts import doubt_among, in_doubt
 from samebits.errors import Diverged, NonFinite, Unavailable
-from samebits.planning.overhead import with_usual_memory
 from samebits.store.chains import built_on
 from samebits.store.entries import Checkpoint, RunState
 from samebits.store.spares import Spares, best_first
@@ -57,8 +58,10 @@ ERRORS = {
     Unavailable.exit_code: "unavailable",
 }
 ABSENCES_ALLOWED = 2  # Pauses and cuts say nothing about the job, so they never end it.
-TRIES_WHILE_NEEDED = 3
-MOST_TRIALS = 8  # generations spent on finding the source of a failure that all hosts share
+# A host that the job can't spare ends alone once it has failed in every place, within these limits.
+FEWEST_PLACES, MOST_PLACES = 3, 8
+# After so many failed generations with no new checkpoint, the job saves early, and at last it ends.
+UNSAVED_BEFORE_EARLY_SAVES, MOST_UNSAVED = 3, 100
 IN_DOUBT = "it is in doubt, and too few hosts can judge it"
 
 
@@ -79,13 +82,13 @@ class _Case:
     """The generations that have failed in one way since the job last got on."""
 
     step: int
+    saved: int
     first_text: str
     first_places: tuple[str, ...]  # the hosts of the first, in order
     tries: int = 0
     groups: int = 0
     witnesses: Counter[str] = field(default_factory=Counter)
-    common: set[str] | None = None  # the hosts that were in all of them
-    narrowed_at: int = 0
+    bisection: Bisection | None = None
     on_trial: set[str] = field(default_factory=set)  # left out only to see if that helps
 
 
@@ -103,6 +106,8 @@ class FailurePolicy:
         self._proven: set[str] = set()  # the hosts that made the last checkpoint
         self._link_ends: set[str] = set()
         self._turn = 0
+        self._unsaved = 0  # generations whose ranks have failed since the last save
+        self.saves_early_until = 0  # a step that several generations have lost their work before
 
     def restore(self, savers: Iterable[str]) -> None:
         """The hosts that made the last checkpoint, under another leader."""
@@ -112,6 +117,7 @@ class FailurePolicy:
         self._membership.note_first_save(set(workers) - self._proven)
         self._proven, self._link_ends = set(workers), set()
         self.spares = Spares()
+        self._unsaved = 0
         self._cases = {key: c for key, c in self._cases.items() if not RULES[key[0]].until_saved}
 
     def checkpoint(self, state: RunState) -> Checkpoint | None:
@@ -120,17 +126,13 @@ class FailurePolicy:
         return next((c for c in order if c not in self.damaged), None)
 
     def lineups(self, hosts: list[m.Peer]) -> list[tuple[m.Peer, ...]]:
-        """The hosts to plan with, and then those to try if they can't hold the job.
-
-        A host in quarantine is used only if there would be no training without it.
-        """
+        """The hosts to plan with, and then those to try if they can't hold the job."""
         held = [entry.name for entry in self.quarantine.entries(host.name for host in hosts)]
         needed = self._context.setup.settings.cluster.min_hosts
-        out = held[max(0, needed - len(hosts) + len(held)) :]
-        best = [host for host in hosts if host.name not in out]
-        large = [hosts[index] for index in with_usual_memory([host.memory for host in hosts])]
-        lineups = [best, hosts, large] if len(large) >= needed else [best, hosts]
-        return list(dict.fromkeys(map(self._turned, lineups)))
+        first_name = self._membership.first_name
+        firsts = set(map(first_name, self._proven))
+        proven = {host.name for host in hosts if first_name(host.name) in firsts}
+        return list(dict.fromkeys(map(self._turned, lineups(hosts, held, proven, needed))))
 
     def move_round(self) -> None:
         """Give every host another place in the next lineup."""
@@ -219,6 +221,12 @@ class FailurePolicy:
             return Verdict(text)
         if trouble.kind == "paused":
             return Verdict(cause + self.on_absence(alike, text))
+        self._unsaved += 1
+        if self._unsaved >= UNSAVED_BEFORE_EARLY_SAVES:
+            self.saves_early_until = state.step
+        if self._unsaved >= MOST_UNSAVED:
+            text = f"{self._unsaved} generations failed without a save. The last time, {cause}."
+            return Verdict(end=m.Failure(text, Unavailable.exit_code))
         case = self._case(trouble, plan, state)
         if _may_be_a_wrong_increment(case, plan, trouble):
             if case.tries > 1:
@@ -230,7 +238,7 @@ class FailurePolicy:
         if not alike:
             return Verdict(failure.text, failure if case.tries >= RULES[way[0]].tries else None)
         self.move_round()
-        if self._confirms(case, plan, alike, RULES[way[0]]):
+        if self._confirms(case, plan, alike, RULES[way[0]]) or self._has_spread(case, alike, way):
             self.quarantine.acquit(case.witnesses.keys() | case.on_trial)
             return self._on_confirmed(case, plan, trouble, cause, state)
         return self._contain(case, plan, {name: troubles[name] for name in alike}, cause)
@@ -239,12 +247,12 @@ class FailurePolicy:
         self._cases = {
             key: case
             for key, case in self._cases.items()
-            if case.step == state.step or RULES[key[0]].until_saved
+            if (case.step, case.saved) == (state.step, state.saved) or RULES[key[0]].until_saved
         }
         way, code = _way(trouble)
         # Memory runs out at the same step each time, and preemption strikes at any.
         detail = {"damaged": plan.checkpoint, "killed": trouble.step}.get(way, code)
-        new = _Case(state.step, trouble.failure.text, tuple(plan.workers))
+        new = _Case(state.step, state.saved, trouble.failure.text, tuple(plan.workers))
         case = self._cases.setdefault((way, detail), new)
         case.tries += 1
         return case
@@ -261,6 +269,17 @@ class FailurePolicy:
         trusted = not proven or not proven.isdisjoint(case.witnesses)
         agreed = case.witnesses.keys() >= hosts or (case.groups >= rule.groups and trusted)
         return agreed and case.tries >= rule.tries
+
+    def _has_spread(self, case: _Case, names: list[str], way: tuple[str, int]) -> bool:
+        """Whether hosts that the job can't spare keep failing, and so do others when they move.
+
+        If neighbours' work is bad, no two generations fail on wholly different hosts.
+        """
+        rule = RULES[way[0]]
+        tries = max(rule.tries, FEWEST_PLACES)
+        if not any(name in self.quarantine and case.witnesses[name] >= tries for name in names):
+            return False
+        return len(case.witnesses) >= rule.groups and min(case.witnesses.values()) < tries
 
     def _on_confirmed(
         self, case: _Case, plan: m.GenerationPlan, trouble: m.Trouble, cause: str, state: RunState
@@ -282,11 +301,11 @@ class FailurePolicy:
         way, text = _way(first)[0], first.failure.text
         rule = RULES[way]
         # One that was used though in quarantine can't be left out. It makes way for a replacement.
+        places = min(max(len(plan.workers), FEWEST_PLACES), MOST_PLACES)
         dismissed = {
             name: _lasting(trouble, case.witnesses[name], case.step, trouble.failure.text)
             for name, trouble in troubles.items()
-            if name in self.quarantine
-            and case.witnesses[name] >= max(rule.tries, TRIES_WHILE_NEEDED)
+            if name in self.quarantine and case.witnesses[name] >= max(rule.tries, places)
         }
         if dismissed:
             return Verdict(f"{cause}, so {some(list(dismissed))} had to leave", None, dismissed)
@@ -302,29 +321,24 @@ class FailurePolicy:
         self, case: _Case, plan: m.GenerationPlan, trouble: m.Trouble, state: RunState
     ) -> Verdict:
         """A hang or a bad total shows on every host. Its source is found by leaving some out."""
-        text, rule = summary(trouble.failure.text), RULES[_way(trouble)[0]]
-        workers, hosts = set(plan.workers), len(self._membership.members)
-        common = workers if case.common is None else workers & case.common
-        if common != case.common:
-            case.common, case.narrowed_at = common, case.tries
-        self.quarantine.acquit(case.on_trial - common)
-        # The first retry leaves nobody out, so it doesn't count against narrowing it down.
-        first_retry = case.narrowed_at == 1 and self.spare_hosts(hosts) > 0
-        patience = max(rule.tries - 1, 2 if first_retry else 1)
-        futile = case.tries - case.narrowed_at >= patience or case.tries >= MOST_TRIALS
-        if not common or futile or (hosts == len(workers) == 1 and trouble.kind == "error"):
+        text, is_hang = summary(trouble.failure.text), trouble.kind == "stuck"
+        members, first_name = self._membership.members, self._membership.first_name
+        fewest = self._context.setup.settings.cluster.min_hosts
+        case.bisection = case.bisection or Bisection(fewest, RULES[_way(trouble)[0]].tries, is_hang)
+        trial = case.bisection.next_trial(
+            set(map(first_name, plan.workers)),
+            list(map(first_name, self._newcomers(plan))),
+            set(map(first_name, members)),
+            set(map(first_name, self._proven)),
+        )
+        if trial is None or (len(members) == len(plan.workers) == 1 and trouble.kind == "error"):
             self.quarantine.acquit(case.on_trial)
             verdict = self._on_confirmed(case, plan, trouble, text, state)
-            if verdict.end and trouble.kind == "stuck" and common and hosts > 1:
-                # Too few hosts could be spared to rule out that it is one host's fault.
+            if verdict.end and is_hang and len(members) > 1 and not case.bisection.blames_the_job:
                 return Verdict(end=m.Failure(verdict.end.text, Unavailable.exit_code))
             return verdict
-        suspects = [name for name in self._newcomers(plan) if name in common]
-        if not suspects and case.tries == 1:
-            return Verdict(text)
-        suspects = suspects or sorted(common)
-        most = len(suspects) if case.on_trial else (len(suspects) + 1) // 2
-        out = suspects[::-1][: min(most, self.spare_hosts(hosts))]
+        out = sorted((name for name in members if first_name(name) in trial), reverse=True)
+        self.quarantine.acquit(name for name in case.on_trial if first_name(name) not in trial)
         case.on_trial.update(out)
         return Verdict(text + self.leave_out(out, text, self._cost(trouble)))
 

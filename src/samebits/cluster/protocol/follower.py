@@ -229,7 +229,7 @@ class Follower:
         self._probe_later()
         self.step, self.saved = max(self.step, plan.step), plan.step
         self._context.actions.append(m.Show(plan))
-        host = plan.hosts.index(self._context.setup.me)
+        host = [host.name for host in plan.hosts].index(self._context.name)
         if plan.ranks[host]:
             self._has_ranks = True
             self._context.actions.append(m.StartRanks(plan, host, self._orders))

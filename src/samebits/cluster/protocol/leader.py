@@ -282,7 +282,8 @@ class Leader:
         for out in self._policy.quarantine.entries(self.membership.members):
             if all(host.name != out.name for host in plan.hosts):
                 self.membership.tell(out.name, m.LeftOut(out.reason, out.seconds))
-        if self._steps_down and self._setup.me not in plan.hosts:  # The log tells the next why.
+        is_left_out = all(host.name != self._context.name for host in plan.hosts)
+        if self._steps_down and is_left_out:  # The log tells the next why.
             self._step_down()
             return
         streaks = self._log.state.current.streaks if self._log.state.current else ()

@@ -37,6 +37,7 @@ class Peer(Struct, frozen=True):
     diskless: bool = False
     key: bytes = b""
     zone: str = ""
+    has_feed: bool = False  # the function that makes a fed run's rows
 
 
 class Failure(Struct, frozen=True):
@@ -161,6 +162,8 @@ class Stepped(Struct, frozen=True, tag=True):
     """The ranks have applied a step. `partial_digest` is that of their shards.
 
     If the host still `awaits_weights` of that step, an order to stop brings `WeightsArrived`.
+    Its part of the step's totals was ready `since_ready` seconds ago. Frames from most hosts took
+    `usual_transfer` seconds to arrive, and those of the `slowest_senders` so long, by their index.
     """
 
     generation: int
@@ -168,6 +171,9 @@ class Stepped(Struct, frozen=True, tag=True):
     partial_digest: bytes
     spot_checks: Round | None = None
     awaits_weights: bool = False
+    since_ready: float = 0.0
+    usual_transfer: float = 0.0
+    slowest_senders: dict[int, float] = {}
 
 
 class WeightsArrived(Struct, frozen=True, tag=True):
@@ -434,6 +440,12 @@ class Gone(Struct, frozen=True):
     """Our connection to `address` was refused, which suggests that nothing is there."""
 
     address: str
+
+
+class MoreMemory(Struct, frozen=True):
+    """This host now has so many bytes free, which is more than it has offered."""
+
+    nbytes: int
 
 
 class Terminate(Struct, frozen=True):

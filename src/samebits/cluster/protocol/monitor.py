@@ -11,6 +11,7 @@ from samebits.cluster.protocol.recheck_tracker import RecheckTracker
 from samebits.cluster.protocol.small_joiners import SmallJoiners
 from samebits.cluster.protocol.stalls import Stalls
 from samebits.cluster.protocol.stop_timing import ChainStopTiming, StopTiming
+from samebits.cluster.protocol.stragglers import WORTH_A_RESTART, SlowUploaders
 from samebits.cluster.protocol.watchdog import Watchdog
 from samebits.errors import Unavailable
 from samebits.store.entries import RunState
@@ -46,6 +47,8 @@ class GenerationMonitor:
         self._stalls = Stalls(context, membership, tracker)
         self.overdue = Overdue(context, membership, tracker)
         self._watchdog = Watchdog(context, membership, tracker, self.overdue)
+        # One lost request costs a time-out, and says nothing of its host.
+        self._uploaders = SlowUploaders(WORTH_A_RESTART + context.timeout)
         self._out_of_touch: list[str] = []
         self._stuck: list[str] = []
         self.holding_up: list[str] = []  # hosts that are left out for their pauses or their speed
@@ -88,6 +91,7 @@ class GenerationMonitor:
             or self._troubled()
             or self._stalled()
             or self._flapping()
+            or self._waits_for_uploads()
         ):
             self.running = False
         elif is_over:
@@ -101,7 +105,7 @@ class GenerationMonitor:
         elif tracker.stopping and self._timing.should_halt(state):
             tracker.halting = True
             self.running = self._timing.waits_for_weights()
-        elif not tracker.ask_for_save(self._context.now):
+        elif not (tracker.ask_for_save(self._context.now) or self._save_early()):
             return
         self._membership.ping(*self.heartbeat)
 
@@ -199,6 +203,25 @@ class GenerationMonitor:
             self._own_trouble, self._stuck = stall
         return stall is not None
 
+    def _save_early(self) -> bool:
+        """Ranks that keep failing before their next save would otherwise never get on."""
+        tracker = self.tracker
+        is_due = tracker.whole_step < self._policy.saves_early_until and not tracker.plan.saves_sums
+        return is_due and tracker.save_now(self._context.now)
+
+    def _waits_for_uploads(self) -> bool:
+        """Whether to halt for hosts with slow uploads. A stop would wait for those too."""
+        tracker, policy, now = self.tracker, self._policy, self._context.now
+        is_held_up = any(activity.held_up for activity in tracker.activities.values())
+        slow = self._uploaders.find(tracker.late_writers(now) if is_held_up else [], now)
+        names = [name for name in slow if name not in policy.quarantine]
+        if not 0 < len(names) <= policy.spare_hosts(len(tracker.plan.hosts)):
+            return False
+        reason = "held up the job with slow uploads"
+        self._cause = f"{some(names)} {reason}{policy.leave_out(names, f'it {reason}')}"
+        self.holding_up += names
+        return True
+
     def _flapping(self) -> bool:
         """Whether to halt for such hosts. They are alive, so they first help to save much work."""
         policy = self._policy
@@ -242,7 +265,7 @@ class GenerationMonitor:
         first = min(membership.members[name].arrived for name in joining)
         all_here_at = min(membership.last_arrival + 2 * context.beat, first + context.timeout)
         hosts = [membership.members[name].pong.host for name in joining]
-        if context.now < all_here_at or not self._small_joiners.would_work(hosts, state):
+        if not self._small_joiners.would_work(hosts, state) or context.now < all_here_at:
             return ""
         return f"{some(joining)} joined"
 

@@ -1,13 +1,15 @@
-"""Whether joiners with little memory would get ranks, asked before the job stops for them."""
+"""Whether the job would fit on its joiners and use them, asked before it stops for them."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import partial
-from itertools import compress
 
 from samebits.cluster.protocol import messages as m
-from samebits.cluster.protocol.context import Context
-from samebits.cluster.protocol.placement import Placement, choose
+from samebits.cluster.protocol.context import Context, Setup
+from samebits.cluster.protocol.lineups import lineups
+from samebits.cluster.protocol.placement import resize_of
 from samebits.cluster.protocol.requests import ChooseLayout
+from samebits.errors import Refused
 from samebits.planning.overhead import with_usual_memory
 from samebits.store.entries import RunState
 
@@ -17,28 +19,36 @@ class SmallJoiners:
 
     def __init__(self, context: Context, plan: m.GenerationPlan) -> None:
         self._context, self._plan = context, plan
-        self._weighed: tuple[m.Peer, ...] = ()
+        self._weighed: Sequence[m.Peer] = ()
         self._would_work = False
 
     def would_work(self, joiners: Sequence[m.Peer], state: RunState) -> bool:
         """False until the layout with them has been chosen, which can take seconds."""
-        context, hosts = self._context, (*self._plan.hosts, *joiners)
-        if max(with_usual_memory([host.memory for host in hosts])) >= len(self._plan.hosts):
-            return True
-        if hosts != self._weighed and not context.asking("layout"):
-            self._weighed, self._would_work = hosts, False
-            choice = partial(choose, context.setup, state, [hosts], True, None)
-            context.ask(ChooseLayout(choice), partial(self._on_placed, joiners))
-        return hosts == self._weighed and self._would_work
+        context = self._context
+        if joiners != self._weighed and not context.asking("layout"):
+            self._weighed, self._would_work = joiners, False
+            choice = partial(_would_use_any, context.setup, state, self._plan.hosts, joiners)
+            context.ask(ChooseLayout(choice), self._on_weighed)
+        return joiners == self._weighed and self._would_work
 
-    def _on_placed(self, joiners: Sequence[m.Peer], placed: Placement | m.Failure) -> None:
-        if isinstance(placed, Placement):
-            self._would_work = any(host in joiners for host in compress(placed.hosts, placed.ranks))
-        if self._would_work:
-            return
-        for host in joiners:
+    def _on_weighed(self, would_work: bool) -> None:
+        self._would_work = would_work
+        for host in () if would_work else self._weighed:
             text = (
                 f"Host {host.name} waits, since its {host.memory / 2**30:.1f} GiB of memory would"
                 " not make the job faster."
             )
             self._context.send(host.name, host.address, m.Notice(text))
+
+
+def _would_use_any(
+    setup: Setup, state: RunState, present: Sequence[m.Peer], joiners: Sequence[m.Peer]
+) -> bool:
+    """A joiner that gets no ranks for another reason than its memory is taken in as a spare."""
+    names, fewest = [host.name for host in present], setup.settings.cluster.min_hosts
+    for hosts in dict.fromkeys(map(tuple, lineups([*present, *joiners], (), names, fewest))):
+        with suppress(Refused):
+            _, ranks = setup.place(hosts, resize_of(state.current, hosts, False))
+            usual = with_usual_memory([host.memory for host in hosts])
+            return any(ranks[at] or at in usual for at, host in enumerate(hosts) if host in joiners)
+    return False

@@ -1,24 +1,34 @@
 """Finds the hosts that are so slow that the job would be faster without them."""
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from statistics import median_low
 
-from samebits.cluster.protocol.messages import GenerationPlan
+from samebits.cluster.protocol.messages import GenerationPlan, Stepped
 from samebits.results.record import StepRecord
 from samebits.results.times import against_median
 
 SLOW = 0.5  # of the median rank's speed
 WORTH_A_RESTART = 15.0  # seconds that a host has cost the job
+OUTLIER = 4  # times the usual seconds of a transfer
+# A host that is not known to compute slowly may hold up this part of a step, and so many seconds.
+FAIR_SHARE, NOISE = 1 / 4, 0.05
 
 
 class Stragglers:
-    """Fewer rows don't stop a slow host from holding up a step: one leaf may be too many, and it
+    """Adds up how long the job has waited for each host's passes, update and link.
+
+    Fewer rows don't stop a slow host from holding up a step: one leaf may be too many, and it
     still updates its part of the state. Those waits are set against the time that its rows save.
     """
 
     def __init__(self, plan: GenerationPlan) -> None:
         self._plan = plan
+        stages = [each["hosts"] for each in plan.layout.get("stages", ())]
+        self._stages = [
+            [host for host in hosts if plan.ranks[host]]
+            for hosts in stages or [range(len(plan.hosts))]
+        ]
         self._is_slow = [False] * len(plan.hosts)  # when each last computed
         self._cost = defaultdict[str, float](float)
         self._worst = defaultdict[str, float](float)  # of one step
@@ -29,25 +39,89 @@ class Stragglers:
         costs = self._cost.items()
         return [name for name, cost in costs if cost - self._worst[name] > WORTH_A_RESTART]
 
-    def on_step(self, record: StepRecord, reported_at: Mapping[str, float]) -> None:
+    def on_step(
+        self, record: StepRecord, parts: Mapping[str, Stepped], reported_at: Mapping[str, float]
+    ) -> None:
         """Hosts in different stages have different work, and can't be compared."""
-        plan = self._plan
-        if plan.layout.get("stages") or not any(record.rows):
-            return
-        work = list(zip(plan.hosts, plan.ranks, record.rows, record.compute, strict=False))
-        speeds = [rows / ranks / seconds if seconds else None for _, ranks, rows, seconds in work]
-        usual = median_low([seconds for seconds in record.compute if seconds] or [0.0])
-        updated_at = median_low(reported_at.values())
-        for index, speed in enumerate(against_median(speeds)):
-            host, _, rows, seconds = work[index]
-            if speed:
-                self._is_slow[index] = speed < SLOW
-            if not self._is_slow[index]:
-                self._cost.pop(host.name, None)
-                self._worst.pop(host.name, None)
-                continue
-            late = max(seconds - usual, 0.0) + reported_at[host.name] - updated_at
-            waited = min(late, record.seconds - usual)  # A delay hides some of it.
-            cost = waited - usual * rows / max(sum(record.rows) - rows, 1)
-            self._cost[host.name] = max(self._cost[host.name] + cost, 0.0)
-            self._worst[host.name] = max(self._worst[host.name], cost)
+        for hosts in self._stages if any(record.rows) else ():
+            names = [self._plan.hosts[host].name for host in hosts]
+            ours = [parts[name] for name in names]
+            working = self._costs_of_work(record, hosts, ours, [reported_at[x] for x in names])
+            linking = _waits_for_links(hosts, ours)
+            for name, cost, link in zip(names, working, linking, strict=True):
+                self._add(name, max(cost, _unfair(link, record)) if link > 0 else cost)
+
+    def _costs_of_work(
+        self, record: StepRecord, hosts: list[int], parts: list[Stepped], reported_at: list[float]
+    ) -> list[float]:
+        rows = [record.rows[host] for host in hosts]
+        compute = [record.compute[host] for host in hosts]
+        speeds = [
+            count / self._plan.ranks[host] / seconds if count and seconds else None
+            for host, count, seconds in zip(hosts, rows, compute, strict=True)
+        ]
+        usual = median_low([seconds for seconds in compute if seconds] or [0.0])
+        ready_at = [at - part.since_ready for at, part in zip(reported_at, parts, strict=True)]
+        most_ready, most_reported = median_low(ready_at), median_low(reported_at)
+        all_rows, costs = sum(rows), []
+        for at, speed in enumerate(against_median(speeds)):
+            host = hosts[at]
+            # The speed of a TP group that spans hosts says nothing of its first host.
+            is_own = not self._plan.ranks[host] % self._plan.layout.get("tp", 1)
+            if speed and is_own:
+                self._is_slow[host] = speed < SLOW
+            late = reported_at[at] - most_reported
+            unready = max(ready_at[at] - most_ready - compute[at], 0.0)
+            if self._is_slow[host]:
+                late += max(compute[at] - usual, 0.0) + unready
+                waited = min(late, record.seconds - usual)  # A delay hides some of it.
+                costs.append(waited - usual * rows[at] / max(all_rows - rows[at], 1))
+            else:
+                costs.append(_unfair(min(late + unready, record.seconds - usual), record))
+        return costs
+
+    def _add(self, name: str, cost: float) -> None:
+        self._cost[name] = max(self._cost[name] + cost, 0.0)
+        self._worst[name] = min(max(self._worst[name], cost), self._cost[name])
+
+
+def _unfair(waited: float, record: StepRecord) -> float:
+    return min(waited, record.seconds) - FAIR_SHARE * record.seconds - NOISE
+
+
+def _waits_for_links(hosts: Sequence[int], parts: Sequence[Stepped]) -> list[float]:
+    """How long each host's frames held up the others, beyond what is usual.
+
+    A link has two ends, so a host counts only if its frames to or from most others were slow.
+    """
+    if len(hosts) < 3:
+        return [0.0] * len(hosts)
+    sent = defaultdict[int, list[float]](list)
+    for part in parts:
+        for sender, seconds in part.slowest_senders.items():
+            sent[sender].append(seconds)
+    most = (len(hosts) + 1) // 2
+    times = [
+        max(part.usual_transfer, sorted(sent[host])[-most] if len(sent[host]) >= most else 0.0)
+        for host, part in zip(hosts, parts, strict=True)
+    ]
+    usual = median_low(times)
+    return [seconds - OUTLIER * usual for seconds in times]
+
+
+class SlowUploaders:
+    """Adds up how long training has stood still for the shards of a few hosts."""
+
+    def __init__(self, patience: float) -> None:
+        self._patience = patience
+        self._cost: dict[str, float] = {}
+        self._seen_at = 0.0
+
+    def find(self, late: Sequence[str], now: float) -> list[str]:
+        """`late` has the hosts that training is waiting for now. Other time makes up for that."""
+        passed, self._seen_at = min(now - self._seen_at, 1.0), now
+        for name in {*late, *self._cost}:
+            cost = self._cost.pop(name, 0.0) + passed * (1 if name in late else -FAIR_SHARE)
+            if cost > 0:
+                self._cost[name] = cost
+        return sorted(name for name, cost in self._cost.items() if cost > self._patience)

@@ -50,7 +50,8 @@ class Watchdog:
             is_own = self._are_few(list(waits)) and min(waits.values()) > watchdog / 2
             return self._slow_store(waits) if is_own else None
         text = f"the ranks were alive, but stuck for {watchdog:g} s {_ADVICE}"
-        return self._trouble("stuck", m.Failure(text)), self._overdue.busy_hosts
+        busy = self._overdue.busy_hosts
+        return self._trouble("stuck", m.Failure(text)), busy if len(busy) < len(pongs) else []
 
     def _slow_store(self, waits: dict[str, float]) -> Stall:
         text = f"the store took no shard of a save for {max(waits.values()):.0f} s {_ADVICE}"
