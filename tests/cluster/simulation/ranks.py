@@ -212,15 +212,17 @@ class Ranks:
         ):
             self.later(self.world.write_seconds, self.write, *self.queued)
             self.queued, self.saves = None, self.saves + 1
-            self.world.after(1, self._run, self.report_upload, (self.saves, 1.0))
+            self.world.after(1, self.report_upload, self.saves, 1.0)
 
     def report_upload(self, save, waited):
         """As the fork server does, for a save that takes long."""
+        if not self.alive:
+            return
         is_open = self.writing and save == self.saves and not self.queued
         if is_open or waited > 1:
             self.host.deliver(m.Activity(self.plan.generation, upload_wait=waited * is_open))
         if is_open:
-            self.world.after(1, self._run, self.report_upload, (save, waited + 1))
+            self.world.after(1, self.report_upload, save, waited + 1)
 
     def write(self, step, blocks, last, since):
         if self.outages != self.orders.outages:  # As in `Store.retry`, patience begins anew.

@@ -48,7 +48,8 @@ class Watchdog:
             return self._trouble("error", m.Failure(text, Unavailable.exit_code)), hanging
         if waits:
             is_own = self._are_few(list(waits)) and min(waits.values()) > watchdog / 2
-            return self._slow_store(waits) if is_own else None
+            is_overdue = context.now > tracker.moved_at + UPLOAD_PATIENCE * watchdog
+            return self._slow_store(waits) if is_own or is_overdue else None
         text = f"the ranks were alive, but stuck for {watchdog:g} s {_ADVICE}"
         busy = self._overdue.busy_hosts
         return self._trouble("stuck", m.Failure(text)), busy if len(busy) < len(pongs) else []
