@@ -24,6 +24,7 @@ from samebits.runtime.weights import copy_bytes
 from samebits.spec import Spec
 from samebits.store.shards import SHARD_BYTES
 from samebits.store.snapshot import shards_at_once
+from samebits.store.sums import SHARED_INCREMENT_BYTES
 from samebits.zero import whole_matrices
 from samebits.zero.all_gather import sent_bytes
 from samebits.zero.buckets import Buckets, dense_sizes
@@ -39,8 +40,8 @@ from samebits.zero.working_copy import bytes_of_copies
 SPARSE_COPIES = 3
 CODED_BYTES = 0.7  # of each value of a host's integer sums
 LOGGED_BYTES = 1.0  # of each value of the batch's sums, in an increment
-# An owner holds one step's logged sums while it codes the next. A run's first are the largest.
-MOST_LOGGED_BYTES = 3 * LOGGED_BYTES
+# An owner codes one increment while it has another and its shards, or in a load reads the next.
+INCREMENTS_HELD = 3
 FRAMES_LEAVING = 2  # of activations or their gradients, from a replica at once
 COST_OF_RECOMPUTING = 4 / 3
 COST_OF_SHARING_CORES = 1.12  # where ranks outnumber them
@@ -119,6 +120,7 @@ class CostModel:
         self.hosts = [host for host in hosts if layout.ranks[host]]  # those in use
         self._tp_ranks = [{rank % layout.tp for rank in layout.ranks_on(host)} for host in hosts]
         self.links = [traffic_of(spec.graph, layout, self.buckets, stage) for stage in stages]
+        self._logged_bytes = most_logged_bytes(spec.graph)
         self._overhead = overhead.Overhead(spec.graph, layout)
         self._sizes = [_stage_bytes(spec, layout.tp, stage, stages, elsewhere) for stage in stages]
         self.memory = cache(self._estimate_memory)
@@ -162,7 +164,7 @@ class CostModel:
             weights=int(sizes.copies * (1 - unread)),
             state=int(owned * sizes.state),
             snapshot=min(self.checkpoint_part(host), being_written),
-            increments=int(MOST_LOGGED_BYTES * owned * sizes.trained * spec.graph.integer_sums),
+            increments=int(self._logged_bytes * owned * sizes.trained),
             gradients=gradients,
             exchange=int(exchange),
             activations=activations,
@@ -365,6 +367,16 @@ def _most_waiting(assignment: BatchAssignment, hosts: Sequence[int], tp_rank: in
         return max(left + max(1, right), max(1, left) + right)
 
     return unfinished(root)
+
+
+def most_logged_bytes(graph: Graph) -> float:
+    """What an owner's increments take for each of its values. Small steps can share one."""
+    if not graph.integer_sums:
+        return 0.0
+    values = max(1, sum(_size(info) for info in graph.parameters if info.trainable))
+    step = LOGGED_BYTES * values
+    increment = max(step, SHARED_INCREMENT_BYTES + min(step, SHARED_INCREMENT_BYTES))
+    return INCREMENTS_HELD * increment / values
 
 
 def leaf_seconds(graph: Graph, layout: Layout, core_flops: float) -> float:

@@ -6,7 +6,9 @@ from statistics import median_high
 from samebits.graph.blocks import BLOCK_ELEMENTS
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
+from samebits.graph.padding import skippable
 from samebits.layout.layout import HostShape, Layout
+from samebits.runtime.padding import MOST_SHORTENED
 
 # This fraction of a host's memory is left for the estimate's errors, which would get a rank killed.
 HEADROOM = 0.05
@@ -24,6 +26,7 @@ THREAD_BYTES = 6 << 20  # the kernels' scratch space
 RANK_BYTES_A_BLOCK = 50  # what the allocator keeps of a manifest, and inherited pages it copies
 SPOT_CHECK_BYTES = 64 << 20  # a rank's copies of its calls' operands, if those are large
 PROGRAM_BYTES_A_NODE = 10_000
+SHORTENED_BYTES_A_NODE = 5_500  # of a program for shorter rows, and half of one for scoring them
 CONNECTION_BYTES = 128 << 10  # in the kernel. The send window keeps the average under this.
 PAGE_TABLES = 512  # bytes of small pages that one byte of page table maps
 
@@ -51,11 +54,12 @@ class Overhead:
         blocks = sum(block_count(graph, info) for info in graph.parameters)
         largest_slice = 4 * max(info.real_size for info in graph.parameters) // layout.tp
         self._once = INTERPRETER_BYTES + AGENT_BYTES + BYTES_A_BLOCK * blocks
+        shortened = MOST_SHORTENED if len(layout.stages) < 2 and skippable(graph) else 0
         self._rank = (
             RANK_BYTES
             + RANK_BYTES_A_BLOCK * blocks
             + min(SPOT_CHECK_BYTES, largest_slice)
-            + PROGRAM_BYTES_A_NODE * len(graph.nodes)
+            + (PROGRAM_BYTES_A_NODE + shortened * SHORTENED_BYTES_A_NODE) * len(graph.nodes)
             + CONNECTION_BYTES * (sum(map(bool, layout.ranks)) - 1)
         )
 

@@ -21,7 +21,7 @@ from samebits.graph.nodes import ParameterInfo
 from samebits.optim import newton_schulz
 from samebits.optim.matrices import matrices_of
 from samebits.optim.optimizer import is_muon
-from samebits.planning.costs import CODED_BYTES, MOST_LOGGED_BYTES
+from samebits.planning.costs import CODED_BYTES, most_logged_bytes
 from samebits.planning.overhead import HELD_BYTES_A_BLOCK, OWNED_BYTES_A_BLOCK, block_count
 from samebits.runtime.crossing import frame_bytes
 from samebits.runtime.passes.lean_logits import large_output_layers
@@ -118,7 +118,7 @@ class SegmentCosts:
         self.coded_sums = (OUTBOX_BYTES if delay else CODED_BYTES) * trained
         self.of_a_replica = 4 * (trained + largest)
         self.state = total(lambda info: state_bytes(spec, [info]))
-        sums = (4 * (2 + delay) + MOST_LOGGED_BYTES) * trained
+        sums = (4 * (2 + delay) + most_logged_bytes(graph)) * trained
         self.of_owners = self.state + sums + 2 * in_matrices + OWNED_BYTES_A_BLOCK * blocks
         self.between_owners = total(lambda info: info.copy_bytes) + 2 * in_matrices
         # These are for one step.

@@ -1,6 +1,6 @@
 """Chooses how much of a micro-batch's rows a pass computes, from their masks."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from functools import cache
 
 import numpy as np
@@ -17,6 +17,7 @@ from samebits.runtime.program import Forward
 # Each extent needs a program, which takes time and memory to make. So there are few.
 _STOPS = (1, 2, 3, 4, 5, 6, 8, 10, 12, 16, 20, 24, 28, 32)  # in 32nds of a row
 _FIRST_LOGITS = (0.75, 0.5)  # as shares of the stop
+MOST_SHORTENED = 8  # programs that a rank makes for training, and half as many for scoring
 _LEAST_SAVING = 0.05  # of a pass's products, for which logits are worth leaving out
 _CHUNK = 1 << 17  # elements that stay in cache
 
@@ -66,6 +67,14 @@ class Extents:
     def _new_forward(self, rows: int) -> Forward:
         nodes = [*self._skippable.masks, *(each.node for each in self._skippable.ids)]
         return Forward(self._graph, nodes, rows, Alone(), {})
+
+
+def shortest_covering(extent: Extent, known: Iterable[Extent | None]) -> Extent | None:
+    """The shortest of the `known` extents that includes this one, or None for the whole pass."""
+    covering = (
+        x for x in known if x and x.stop >= extent.stop and x.first_logit <= extent.first_logit
+    )
+    return min(covering, key=lambda each: (each.stop, -each.first_logit), default=None)
 
 
 def _flops(graph: Graph, indices: frozenset[int]) -> int:

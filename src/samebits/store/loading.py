@@ -12,11 +12,12 @@ Bytes = Annotated[int, Meta(ge=0, lt=2**62)]
 
 # With thousands of reads open, a store answers none in time, nor the leader's writes.
 READS_A_JOB = 256
+READS_A_HOST = 32  # Their buffers then fit in what a layout counts for the shards of a save.
 
 
 def read_slots(hosts: int) -> Semaphore:
     """What a host's ranks share, to take turns at reading shards. Make it before they fork."""
-    return Semaphore(max(2, READS_A_JOB // hosts))
+    return Semaphore(min(READS_A_HOST, max(2, READS_A_JOB // hosts)))
 
 
 class Source(Struct, frozen=True):

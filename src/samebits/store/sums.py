@@ -32,7 +32,7 @@ DECISIONS, SPEC = 2**40, 2**40 + 1  # the ids of those two blocks
 # A reader in another layout takes whole runs, and a manifest has a line for each. So a run is about
 # this part of the model, within so many blocks.
 RUN_SHARE, MOST_RUN_BLOCKS = 1 / 512, 64
-SHARED_INCREMENT_BYTES = 32 << 20  # over all ranks, after which no further step joins an increment
+SHARED_INCREMENT_BYTES = 16 << 20  # over all ranks, after which no further step joins an increment
 CODE_SLACK = bytes(48)  # as in job.h: the decoder reads past the last byte that it needs
 
 

@@ -1,7 +1,6 @@
 """One rank's part in its replica: its TP group, its activations' memory and its programs."""
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from functools import cache
 from typing import NamedTuple
 
 import numpy as np
@@ -19,7 +18,7 @@ from samebits.graph.shortening import Extent
 from samebits.job import Job
 from samebits.layout.layout import Layout
 from samebits.results import held_out, metrics, worst_rows
-from samebits.runtime.padding import Extents
+from samebits.runtime.padding import MOST_SHORTENED, Extents, shortest_covering
 from samebits.runtime.passes.scheduling import Slot
 from samebits.runtime.program import Program, private_arena
 from samebits.runtime.scoring import Scorer
@@ -74,7 +73,7 @@ class Replica:
         found = None if len(layout.stages) > 1 else skippable(job.spec.graph)
         self._extents = Extents(job.spec.graph, found) if found else None
         self._weight_limit = WeightLimit(job.spec.graph, self.group)
-        self._scorer = cache(self._new_scorer)
+        self._scorers: dict[tuple[int, int, Extent | None], Scorer] = {}
 
     def start_stealing(self) -> None:
         """From now on this thread and the host's other ranks help each other while they wait."""
@@ -87,6 +86,9 @@ class Replica:
     ) -> Program:
         """For passes of so many leaves, on the working copy that `step` reads."""
         spec, turn, stage = self._job.spec, self._memory.turn_of(step), self._memory.stage
+        if extent and sum(bool(key[-1]) for key in self._programs) >= MOST_SHORTENED:
+            alike = (key[-1] for key in self._programs if key[:-1] == (turn, leaves, slot))
+            extent = shortest_covering(extent, alike)
         if (key := (turn, leaves, slot, extent)) not in self._programs:
             with self.clock.paused("lower"):
                 graph = self._graph_for(extent)
@@ -200,6 +202,14 @@ class Replica:
             if counts:
                 parts += zip(held_out.names(graph), held_out.totals(scored, rows), strict=True)
         return Totals("the held-out loss", self._rank, named=named(parts))
+
+    def _scorer(self, turn: int, rows: int, extent: Extent | None) -> Scorer:
+        if extent and 2 * sum(bool(key[-1]) for key in self._scorers) >= MOST_SHORTENED:
+            alike = (key[-1] for key in self._scorers if key[:-1] == (turn, rows))
+            extent = shortest_covering(extent, alike)
+        if (turn, rows, extent) not in self._scorers:
+            self._scorers[turn, rows, extent] = self._new_scorer(turn, rows, extent)
+        return self._scorers[turn, rows, extent]
 
     def _new_scorer(self, turn: int, rows: int, extent: Extent | None) -> Scorer:
         graph, weights = self._graph_for(extent), self._memory.copies[turn].weights
