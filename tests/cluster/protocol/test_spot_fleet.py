@@ -202,6 +202,14 @@ def test_a_leaver_works_on_through_a_stated_notice_and_takes_later_ones_along(ro
     assert [host.result.reason for host in leavers] == ["stopped"] * 2
 
 
+def test_ctrl_c_works_through_no_notice():
+    world = fleet(2, notice=120.0)
+    leaver = members(world)[0]
+    leaver.told_to_leave = True
+    leaver.deliver(m.Terminate(interrupted=True))
+    assert until_next_generation(world) < 5 and not redone(world)
+
+
 def slow_link(host, seconds):
     """Each step's weights reach `host` so long after its update. Returns a list of those times."""
     deliver, arrivals = host.deliver, []

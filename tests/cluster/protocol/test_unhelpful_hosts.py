@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.agent import Agent
-from samebits.config import Cluster
+from samebits.config import Checkpoints, Cluster
 from tests.cluster.simulation import schedules
 from tests.cluster.simulation.ranks import Ranks
 from tests.cluster.simulation.scenes import (
@@ -16,6 +16,7 @@ from tests.cluster.simulation.scenes import (
     pick,
     recovery_time,
     roles,
+    training,
 )
 from tests.cluster.simulation.world import Host, World
 
@@ -37,12 +38,16 @@ class TimedHost(Host):
     def deliver(self, event):
         if isinstance(event, m.Stepped):
             record = replace(event.record, rows=self.ranks.rows, compute=self.ranks.seconds)
-            event = replace(event, record=record)
+            event = replace(event, record=record, **self.world.waits(self))
         super().deliver(event)
 
 
-def timed_job(**cluster):
-    world = World(0, ENDLESS, None, Cluster(**cluster))
+def timed_job(layout=lambda hosts: {}, **cluster):
+    def place(hosts, _):
+        return layout(len(hosts)), (1,) * len(hosts)
+
+    world = World(0, ENDLESS, None, Cluster(**cluster), place)
+    world.waits = lambda host: {}
     world.ranks_class, world.work = TimedRanks, {}
     for _ in range(4):
         TimedHost(world, expected=4)
@@ -62,6 +67,52 @@ def test_a_host_that_costs_more_than_it_adds_is_left_out_until_it_is_well(role, 
     assert world.promises.step - first > 130 and not world.promises.redone
     world.work.clear()
     assert world.run(200 * STEP, lambda: slow.name in last_hosts(world))
+
+
+def in_two_stages(hosts):
+    stages = [*range(2)], [*range(2, hosts)]
+    return {"stages": [{"first_node": at, "hosts": x, "slots": 1} for at, x in enumerate(stages)]}
+
+
+@pytest.mark.parametrize(
+    ("layout", "work"),
+    [
+        (lambda hosts: {}, (0, 0.0, 2 * STEP)),
+        (lambda hosts: {"tp": 2}, (0, STEP, 2 * STEP)),
+        (in_two_stages, (1, 3 * STEP, 0.0)),
+    ],
+    ids=["without rows", "in a TP group", "in a stage"],
+)
+def test_a_slow_host_is_left_out_in_any_layout(layout, work):
+    world = timed_job(layout)
+    world.work[world.hosts[3].name] = work
+    world.run(25 * STEP)
+    assert last_hosts(world) == names(world.hosts[:3])
+
+
+@pytest.mark.parametrize("way", ["in", "out", "all"])
+def test_a_host_with_a_slow_link_is_left_out_unless_all_have_one(way):
+    world = timed_job()
+    slow = world.hosts[3]
+
+    def waits(host):
+        if way == "out":
+            return {} if host is slow else {"slowest_senders": {3: 0.8 * STEP}}
+        return {"usual_transfer": 0.8 * STEP if way == "all" or host is slow else 0.1}
+
+    world.waits = waits
+    world.run(10 * STEP)
+    assert last_hosts(world) == names(world.hosts[: 4 if way == "all" else 3])
+
+
+def test_a_host_whose_uploads_hold_up_training_is_left_out():
+    world = training(4, checkpoint=Checkpoints(every=2))
+    slow = pick(world, "member")
+    write = slow.ranks.write
+    slow.ranks.write = lambda *arguments: world.after(10, slow.ranks._run, write, arguments)
+    slow.ranks.report_upload = lambda *_: slow.deliver(m.Activity(1, held_up=True))
+    assert world.run(60, lambda: slow.name not in last_hosts(world))
+    assert "slow uploads" in world.promises.generations[-1].cause
 
 
 @pytest.mark.parametrize(

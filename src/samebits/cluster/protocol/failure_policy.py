@@ -247,7 +247,8 @@ class FailurePolicy:
         self._cases = {
             key: case
             for key, case in self._cases.items()
-            if (case.step, case.saved) == (state.step, state.saved) or RULES[key[0]].until_saved
+            if case.step == state.step or RULES[key[0]].until_saved
+            if case.saved == state.saved or key[0] != "stuck"  # A long redo can have several hangs.
         }
         way, code = _way(trouble)
         # Memory runs out at the same step each time, and preemption strikes at any.

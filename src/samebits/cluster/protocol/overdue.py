@@ -24,20 +24,20 @@ class Overdue:
         self._since: float | None = None  # the ranks' last move, while they are overdue
         self._report_at = 0.0
         self._stacks: dict[str, str] = {}
-        self.busy_hosts: list[str] = []  # with a rank that waits for no other
+        self.busy_hosts: set[str] = set()  # with a rank that waits for no other
 
     def on_stacks(self, host: str, found: m.Stacks) -> None:
         if found.generation == self._tracker.plan.generation:
             for rank, stack in found.by_rank.items():
                 self._stacks[f"rank {rank} on host {host}"] = stack
             if self._since is not None and any(found.by_rank.values()):
-                self.busy_hosts.append(host)
+                self.busy_hosts.add(host)
 
     def advance(self) -> None:
         context, tracker = self._context, self._tracker
         if self._since != tracker.moved_at:
             self.report, self._since = "", None
-            self.busy_hosts = []
+            self.busy_hosts.clear()
         waited = context.now - tracker.moved_at
         if self._since is None and waited > self._patience():
             self._since, self._stacks = tracker.moved_at, {}

@@ -51,7 +51,7 @@ class Watchdog:
             is_overdue = context.now > tracker.moved_at + UPLOAD_PATIENCE * watchdog
             return self._slow_store(waits) if is_own or is_overdue else None
         text = f"the ranks were alive, but stuck for {watchdog:g} s {_ADVICE}"
-        busy = self._overdue.busy_hosts
+        busy = sorted(self._overdue.busy_hosts)
         return self._trouble("stuck", m.Failure(text)), busy if len(busy) < len(pongs) else []
 
     def _slow_store(self, waits: dict[str, float]) -> Stall:
