@@ -7,6 +7,7 @@ from samebits.cluster.host.pass_timer import PassTimer
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.requests import CollectGarbage
 from samebits.config import Checkpoints, Cluster
+from samebits.layout.layout import NO_SEAT
 from samebits.store import RunLog, Steps
 from tests.cluster.simulation.chains import SummingRanks, with_sums
 from tests.cluster.simulation.ranks import SAVE, Ranks
@@ -208,6 +209,37 @@ def test_ctrl_c_works_through_no_notice():
     leaver.told_to_leave = True
     leaver.deliver(m.Terminate(interrupted=True))
     assert until_next_generation(world) < 5 and not redone(world)
+
+
+@roles
+def test_a_leaver_hands_over_its_state_before_it_goes(role):
+    world = with_sums(World(steps=ENDLESS))
+    world.launch(3, remote=True)
+    reach(world, 10)
+    leaver = pick(world, role)
+    leaver.terminate()
+    assert world.run(12, lambda: leaver.name not in last_hosts(world)) and not redone(world)
+    _, handover, after = (
+        dict(zip((host.name for host in each.hosts), each.layout["seats"], strict=True))
+        for each in world.promises.generations
+    )
+    assert handover == after | {leaver.name: NO_SEAT}
+
+
+@pytest.mark.parametrize("sums", [False, True])
+def test_leaves_that_come_sooner_than_a_load_ends_dont_stop_all_progress(sums):
+    world = fleet(1, sums=sums)
+
+    class SlowLoads(world.ranks_class):
+        def load(self):
+            world.after(30, self._run, super().load, ())
+
+    world.ranks_class = SlowLoads
+    for _ in range(30):
+        Host(world)
+        next(host for host in members(world) if not host.told_to_leave).terminate()
+        world.run(10)
+    assert world.promises.step > 9
 
 
 def slow_link(host, seconds):

@@ -1,6 +1,6 @@
 """How a leader lets hosts go, ends the job, and leaves."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Context
@@ -32,12 +32,12 @@ class Ending:
         self._dismissed: set[str] = set()
         self._leave_at = 0.0
 
-    def release_hosts(self) -> bool:
+    def release_hosts(self, donors: Collection[str]) -> bool:
         """Dismiss the hosts that are done or want to leave. Returns whether this one is."""
         going = {}
         for name, member in self._membership.members.items():
-            pong = member.pong
-            if outcome := self._context.setup.release(self._log.state, pong.until, pong.leaving):
+            leaving = member.pong.leaving and name not in donors
+            if outcome := self._context.setup.release(self._log.state, member.pong.until, leaving):
                 going[name] = outcome
         mine = going.get(self._context.name)
         if mine and mine.reason != "stopped" and self._waits_for_collection():

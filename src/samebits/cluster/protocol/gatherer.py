@@ -11,6 +11,7 @@ from samebits.cluster.protocol.admission import Admission
 from samebits.cluster.protocol.context import Context, Setup
 from samebits.cluster.protocol.ending import Ending
 from samebits.cluster.protocol.failure_policy import FailurePolicy
+from samebits.cluster.protocol.handover import with_donors
 from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.placement import Placement, choose, next_generation
@@ -53,6 +54,7 @@ class Gatherer:
         self.cause = ""
         self.start_at = 0.0
         self.yielded = False
+        self.donors: set[str] = set()  # leavers that are to hand over their state
         self.waiting_for = ""  # why the hosts that are here can't train
         self.last_generation = 0  # that any folder had when this leader began
         self._miscomputed: set[str] = set()  # hostnames, until a generation has logged that
@@ -69,6 +71,7 @@ class Gatherer:
 
     def on_begun(self) -> None:
         self.yielded, self.waiting_for = False, ""
+        self.donors = set()
 
     def gather(self) -> None:
         """Start a generation, unless there is a reason to leave, to wait or to give way."""
@@ -76,8 +79,10 @@ class Gatherer:
         if refusal := self._admission.own_refusal:
             self._ending.leave({context.name: refusal})
             return
+        if not self._can_hand_over():
+            self.donors = set()
         if (
-            self._ending.release_hosts()
+            self._ending.release_hosts(self.donors)
             or context.name not in membership.members
             or self._admission.in_doubt
             or self._lacks_checkpoint()
@@ -126,6 +131,12 @@ class Gatherer:
             membership.losses.clear()
             self._place(pongs, resizing)
 
+    def _can_hand_over(self) -> bool:
+        members = self._membership.members
+        staying = sum(not member.pong.leaving for member in members.values())
+        in_time = all(x in members and self._context.now < members[x].deadline for x in self.donors)
+        return in_time and staying >= self._setup.settings.cluster.min_hosts
+
     def _launched_and_not_barred(self) -> int:
         """How many of the hosts that were launched with this one may take part."""
         own, expected = self._setup.me.hostname, self._setup.expected
@@ -145,11 +156,18 @@ class Gatherer:
         context.amendments = state.amendments_through(checkpoint.step if checkpoint else 0)
         # An amended layout holds for hosts that keep their line, as far as it fits them.
         lenient = resizing or any(key.startswith("layout.") for key in state.settings)
-        lineups = self._policy.lineups([pong.host for pong in pongs])
-        if trusted := self._without_doubted(pongs):
+        lineups = self._policy.lineups([p.host for p in pongs if p.host.name not in self.donors])
+        if not self.donors and (trusted := self._without_doubted(pongs)):
             lineups += self._policy.lineups(trusted)
         choice = partial(choose, self._setup, state, lineups, lenient, recheck)
-        self._log.ask(requests.ChooseLayout(choice), partial(self._start, pongs, resizing, recheck))
+        setup, offered, donors = self._setup, [pong.host for pong in pongs], self.donors
+
+        def place() -> Placement | m.Failure | None:
+            if not donors:
+                return choice()
+            return None if recheck else with_donors(setup, state, choice(), offered, donors)
+
+        self._log.ask(requests.ChooseLayout(place), partial(self._start, pongs, resizing, recheck))
 
     def _without_doubted(self, pongs: list[m.Pong]) -> list[m.Peer]:
         """The other hosts, if some that have joined are in doubt and the job can spare them."""
@@ -206,9 +224,12 @@ class Gatherer:
         pongs: list[m.Pong],
         resizing: bool,
         recheck: Recheck | None,
-        placed: Placement | m.Failure,
+        placed: Placement | m.Failure | None,
     ) -> None:
         state = self._log.state
+        if placed is None:  # No layout has room for the donors, so they are dismissed first.
+            self.donors = set()
+            return
         if isinstance(placed, m.Failure):
             if resizing:
                 self._wait_for(placed.text)
@@ -246,6 +267,7 @@ class Gatherer:
             entry = replace(entry, cause=plan.cause)
         else:
             plan = replace(plan, kept_leaves=kept_leaves.permit_for(plan, state, pongs))
+        plan = replace(plan, donors=tuple(sorted(self.donors)))
         begin = m.Begin(plan, self._admission.given(state), amended_settings(state, checkpoint))
 
         def begin_with(past: tuple[dict[int, StepRecord], Times]) -> None:

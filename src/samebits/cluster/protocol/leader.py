@@ -256,6 +256,7 @@ class Leader:
         self._gatherer.start_at = self._context.now
         if self._fruitless > QUICK_RETRIES:
             self._gatherer.start_at += self._context.beat
+        self._policy.restarts.on_end(monitor.tracker.ready)
         verdict = monitor.verdict(self._log.state)
         if self._referee.review(monitor.tracker, verdict):
             self._gatherer.cause = "resumed after a recheck"
@@ -264,6 +265,7 @@ class Leader:
             self._ending.fail(verdict.end)
             return
         self._gatherer.cause = verdict.cause
+        self._gatherer.donors = monitor.donors(self._log.state)
         self._steps_down = self._context.name in monitor.holding_up
         if self._context.name in verdict.dismissed:
             self._ending.leave(verdict.dismissed)

@@ -18,6 +18,7 @@ class Member:
     pong: m.Pong
     heard: float
     arrived: float
+    deadline: float = float("inf")  # for a leaver's last commit
 
 
 class Membership:
@@ -78,6 +79,8 @@ class Membership:
             self._refused.discard(name)
             self._departed.pop(name, None)
             self.last_arrival = now
+        if pong.leaving and (member := self.members.get(name)):
+            member.deadline = min(member.deadline, now + self._context.setup.usable_notice)
 
     def first_name(self, name: str) -> str:
         """What a host was called before it was started again, as far as this leader has seen."""

@@ -96,6 +96,7 @@ class GenerationPlan(Struct, frozen=True):
     chain: tuple[Checkpoint, ...] = ()  # the parts to load `checkpoint` from, if the log has them
     saves_sums: bool = False
     kept_leaves: LeafPermit | None = None
+    donors: tuple[str, ...] = ()  # leavers that only stay to hand over their state
 
     @property
     def step(self) -> int:

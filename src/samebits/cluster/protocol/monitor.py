@@ -14,9 +14,11 @@ from samebits.cluster.protocol.stop_timing import ChainStopTiming, StopTiming
 from samebits.cluster.protocol.stragglers import WORTH_A_RESTART, SlowUploaders
 from samebits.cluster.protocol.watchdog import Watchdog
 from samebits.errors import Unavailable
+from samebits.layout.layout import NO_SEAT
 from samebits.store.entries import RunState
 
 AMENDED = "the run was amended"
+LOADS_GIVEN_UP = 2  # in a row, after which leavers wait for the next load and a step
 STRAGGLER_STEPS = 10  # about what it costs to try a slow host again: two restarts and slow steps
 
 
@@ -80,7 +82,7 @@ class GenerationMonitor:
         members = self._membership.members
         tracker.time_kept.on_hosts(members, self._planned, notices, self._context.now)
         if leavers:
-            self._timing.on_leaving(leavers)
+            self._timing.on_leaving(leavers, min(members[name].deadline for name in leavers))
         is_over = tracker.stopped or tracker.halting
         if (
             (is_over and not self._timing.waits_for_weights())
@@ -96,9 +98,7 @@ class GenerationMonitor:
             self.running = False
         elif is_over:
             return
-        elif not tracker.ready and any(
-            self._membership.members[n].pong.leaving for n in tracker.workers
-        ):
+        elif not tracker.ready and self._gives_up_the_load(leavers):
             self._cause, self.running = f"{some(leavers)} left", False  # No step is lost.
         elif not tracker.stopping and (change := self._change(state, leavers)):
             self._cause, tracker.stopping = change, True
@@ -157,6 +157,30 @@ class GenerationMonitor:
         members = self._membership.members
         needed = {*self.tracker.workers, self._context.name}
         return [name for name in members if members[name].pong.leaving and name in needed]
+
+    def _gives_up_the_load(self, leavers: list[str]) -> bool:
+        """A leaver ends a load at once. But if others did too, none might ever be finished."""
+        tracker, members = self.tracker, self._membership.members
+        leavers = [name for name in leavers if name in tracker.workers]
+        if not leavers or len(leavers) == len(tracker.workers):
+            return bool(leavers)
+        if self._policy.restarts.unfinished_loads >= LOADS_GIVEN_UP:
+            return any(members[name].pong.interrupted for name in leavers)
+        deadline = min(members[name].deadline for name in leavers)
+        return not tracker.plan.donors or self._context.now >= deadline
+
+    def donors(self, state: RunState) -> set[str]:
+        """The leavers that had better hand over their state, now that the generation has ended."""
+        tracker, members = self.tracker, self._membership.members
+        plan, is_slow = tracker.plan, self._policy.restarts.unfinished_loads >= LOADS_GIVEN_UP
+        if not (plan.saves_sums and (self._context.setup.remote or is_slow)):
+            return set()
+        is_kept = state.saved == tracker.whole_step and members.keys() >= set(tracker.workers)
+        if not is_kept or self._before_halt or self._own_trouble or plan.layout.get("stages"):
+            return set()
+        leavers = {name for name in tracker.workers if members[name].pong.leaving}
+        seats = zip(plan.hosts, plan.layout["seats"], strict=True)
+        return leavers - {host.name for host, seat in seats if seat == NO_SEAT}
 
     def _troubles(self) -> dict[str, m.Trouble]:
         return {

@@ -19,6 +19,7 @@ class Restarts:
         self._costs: deque[float] = deque(maxlen=KEPT)
         self._step_seconds: float | None = None  # of the last step
         self._is_first_step = False
+        self.unfinished_loads = 0  # of the last generations, in a row
         self.usual_step: float | None = None  # the seconds of the last that wasn't a first one
 
     @property
@@ -29,6 +30,9 @@ class Restarts:
     def on_begin(self, now: float) -> None:
         self._begins.append(now)
         self._is_first_step = True
+
+    def on_end(self, has_loaded: bool) -> None:
+        self.unfinished_loads = 0 if has_loaded else self.unfinished_loads + 1
 
     def on_step(self, now: float, seconds: float, is_scored: bool = False) -> None:
         """A restart costs the time to the end of its first step, less that of a usual step."""

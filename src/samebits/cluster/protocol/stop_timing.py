@@ -27,10 +27,8 @@ class StopTiming:
         self._deadline: float | None = None  # for the first leaver's last commit
         self._others_stay = True
 
-    def on_leaving(self, names: Collection[str]) -> None:
-        context = self._context
-        if self._deadline is None:
-            self._deadline = context.now + context.setup.usable_notice
+    def on_leaving(self, names: Collection[str], deadline: float) -> None:
+        self._deadline = deadline
         self._others_stay = not set(self._tracker.workers) <= set(names)
 
     def can_wait(self) -> bool:
@@ -65,12 +63,14 @@ class ChainStopTiming(StopTiming):
 
     _tracker: ChainTracker
 
-    def on_leaving(self, names: Collection[str]) -> None:
-        super().on_leaving(names)
+    def on_leaving(self, names: Collection[str], deadline: float) -> None:
+        super().on_leaving(names, deadline)
         self._tracker.is_hurried = self._others_stay
 
     def can_wait(self) -> bool:
         """Joiners let a full save finish, and leavers work on through a stated notice."""
+        if self._tracker.plan.donors:
+            return False
         if self._deadline is None:
             return self._tracker.is_writing_in_full and not self._tracker.saves_overlap
         is_stated = self._context.setup.settings.cluster.notice is not None
