@@ -24,6 +24,7 @@ from samebits.cluster.protocol import chain_tracker
 from samebits.errors import Damaged
 from samebits.job import Job
 from samebits.optim import muon, optimizer
+from samebits.results import held_out
 from samebits.store.directory import Directory
 from samebits.training.going_forward import GoingForward
 from samebits.training.kept_leaves.ledger import Closed, Ledger, Opened, Passed
@@ -56,6 +57,8 @@ def fail(action, place):
             os.kill(os.getpid(), signal.SIGKILL)
         case "hang":
             time.sleep(1e6)
+        case _ if action.startswith("sleep "):
+            time.sleep(float(action.split()[1]))
 
 
 def reach(traps, place):
@@ -194,7 +197,8 @@ def install(traps):
     # An interim save comes after so many seconds, in effect. So it comes only if a test asks.
     chain_tracker.LONG_CHAIN = 2 if (traps / "interim saves").exists() else 10**9
     slow_down_last_weights(traps / "slow weights")
-    hook(Worker, "step", lambda _, step, *__: write_note("Step", step))
+    hook(Worker, "step", lambda _, step, *__: write_note("Step", step) or "step")
+    hook(held_out, "whole_leaves", lambda *_: "held-out batch")
     hook(Ledger, "note", count_leaves)
     hook(LeafKeeper, "seal", flip_weights_read)
     hook(LeafKeeper, "begin", flip_sealed_sums)

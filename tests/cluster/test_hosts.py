@@ -48,7 +48,12 @@ def test_signals_that_go_on_until_the_exit_dont_change_its_code(run, command, nu
     assert "Stopped at step" in output and "Traceback" not in output
 
 
-def test_sigterm_doesnt_wait_for_a_silent_bucket_before_the_job(run, tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    ("number", "code"), [(signal.SIGTERM, -signal.SIGTERM), (signal.SIGINT, 1)]
+)
+def test_a_signal_doesnt_wait_for_a_silent_bucket_before_the_job(
+    run, tmp_path, monkeypatch, number, code
+):
     needs.module("obstore")
     tokens = tmp_path / "tokens.npy"  # so large that its hashes are looked up in the store
     np.lib.format.open_memmap(tokens, "w+", np.uint16, (1 << 28,))
@@ -59,8 +64,8 @@ def test_sigterm_doesnt_wait_for_a_silent_bucket_before_the_job(run, tmp_path, m
             monkeypatch.setenv(name, value)
         launcher = run.join(1, data__kind="tokens", data__files=tokens)
         with silent.accept()[0]:
-            launcher.terminate()
-            assert launcher.wait(30) == -signal.SIGTERM
+            launcher.send_signal(number)
+            assert launcher.wait(30) == code
 
 
 CALLER = """

@@ -145,12 +145,12 @@ def test_a_little_more_memory_does_not_buy_a_much_larger_layout_that_is_no_faste
         assert (layout.tp, layout.micro_batch) == (8, 3)
 
 
-@pytest.mark.parametrize("gib", [14.7, 14.8, 15, 17])
+@pytest.mark.parametrize("gib", [15.3, 15.4, 15.6, 17.6])
 def test_all_that_a_host_may_take_fits_in_it(gib):
     layout = choose_layout(target(60), hosts_of(*[16] * 64, memory=int(gib * GIB)), ANYTHING)
     costs = CostModel(target(60), layout)
-    assert costs.memory(0).total < 14 * GIB
-    assert bool(layout.recompute) == (gib < 14.8)  # All activations fit from 14.73 GiB on.
+    assert costs.memory(0).total < 14.6 * GIB
+    assert bool(layout.recompute) == (gib < 15.4)  # All activations fit from 15.32 GiB on.
     assert max(map(costs.most_memory, costs.hosts)) <= 0.95 * gib * GIB
 
 

@@ -10,7 +10,7 @@ import pytest
 from samebits.config import Optimizer
 from samebits.layout.layout import Layout
 from samebits.planning.costs import CostModel, least_traffic
-from samebits.planning.overhead import AGENT_BYTES
+from samebits.planning.overhead import AGENT_BYTES, CLIENT_BYTES
 from samebits.store.sums import SumsRecorder
 from samebits.training.host_memory import HostMemory
 from tests.training.harness import job_of, layout_of, llama, on_workers, staged
@@ -119,7 +119,7 @@ def memory_of(train, layout, kind):
 
     measured = sum(on_workers(job, layout, work, small_buckets=False))
     estimates = CostModel(job.spec, layout)
-    agents = AGENT_BYTES * len(layout.ranks)  # which aren't measured
+    agents = AGENT_BYTES * len(layout.ranks) + CLIENT_BYTES * layout.size  # which aren't measured
     return sum(map(estimates.most_memory, estimates.hosts)) - agents, measured
 
 

@@ -47,6 +47,12 @@ def test_shorter_passes_keep_every_bit(train, layout):
     assert len(extents) > 1
 
 
+def test_a_rank_makes_few_programs_however_many_lengths_it_meets():
+    job = job_of(*chats(384), batch=6)
+    run, extents = run_and_extents(job, layout_of([2], tp=2, micro_batch=1))
+    assert run == reference(job, len(STEPS)) and len(extents) == 8
+
+
 class OnPairs(Llama):
     def forward(self, batch):
         return super().forward({name: x.flatten(0, 1) for name, x in batch.items()})

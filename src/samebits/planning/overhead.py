@@ -22,6 +22,7 @@ HELD_BYTES_A_BLOCK = 1000  # the checksums of the host's weights
 OWNED_BYTES_A_BLOCK = 2200  # an owner's views of a block's state and gradient
 # What a fork comes to own: its threads' stacks, frames to decode, and part-used huge pages.
 RANK_BYTES = 18 << 20
+CLIENT_BYTES = 10 << 20  # a rank's client of a bucket, with its threads and connections
 THREAD_BYTES = 6 << 20  # the kernels' scratch space
 RANK_BYTES_A_BLOCK = 50  # what the allocator keeps of a manifest, and inherited pages it copies
 SPOT_CHECK_BYTES = 64 << 20  # a rank's copies of its calls' operands, if those are large
@@ -57,6 +58,7 @@ class Overhead:
         shortened = MOST_SHORTENED if len(layout.stages) < 2 and skippable(graph) else 0
         self._rank = (
             RANK_BYTES
+            + CLIENT_BYTES
             + RANK_BYTES_A_BLOCK * blocks
             + min(SPOT_CHECK_BYTES, largest_slice)
             + (PROGRAM_BYTES_A_NODE + shortened * SHORTENED_BYTES_A_NODE) * len(graph.nodes)

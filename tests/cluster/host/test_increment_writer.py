@@ -5,10 +5,11 @@ from time import perf_counter
 from types import SimpleNamespace
 
 from samebits.cluster.host.activity import ActivityCounters
-from samebits.cluster.host.increments import HOLD, IncrementWriter
+from samebits.cluster.host.increments import FLUSH, HOLD, IncrementWriter
 from samebits.cluster.protocol.messages import GenerationPlan
 from samebits.config import Checkpoints, Evaluation
 from samebits.errors import Unavailable
+from samebits.store.sums import SHARED_INCREMENT_BYTES
 
 
 def writer_of(reports, seconds_ago=0, create=lambda name, parts: True):
@@ -33,6 +34,14 @@ def test_fast_steps_share_an_increment():
     writer = writer_of([], seconds_ago=-1000)
     writer.after_step(1, 0, in_full=False, last=False)
     assert writer.flags(2, reached=0) == HOLD
+
+
+def test_a_full_increment_waits_for_the_one_before():
+    writer, awaited = writer_of([], seconds_ago=-1000), []
+    writer.after_step(1, 0, in_full=False, last=False)
+    writer._recorder.nbytes = SHARED_INCREMENT_BYTES + 1
+    writer.wait_for_saves(awaited.append)
+    assert awaited == [1] and writer.flags(2, reached=1) == FLUSH
 
 
 def test_no_increment_is_reported_after_one_that_failed():

@@ -10,7 +10,7 @@ def lineups(
 ) -> Iterator[list[Peer]]:
     """A `quarantined` host is used only if the job can't do without it, and the first goes first.
 
-    Each set is also tried without its smallest hosts, and with only the `proven` ones, which made
+    Each set is then tried without its smallest hosts, and with only the `proven` ones, which made
     the last checkpoint. So no joiner can stop a job that was working.
     """
     feeders = {host.name for host in hosts if host.has_feed}
@@ -18,14 +18,14 @@ def lineups(
     if feeders and feeders <= set(out):
         out.remove(next(name for name in out if name in feeders))
     out = out[max(0, fewest - len(hosts) + len(out)) :]
-    for returning in _doubling(len(out)):
-        offered = [host for host in hosts if host.name not in out[returning:]]
+    offers = [[x for x in hosts if x.name not in out[back:]] for back in _doubling(len(out))]
+    yield from offers
+    for offered in offers:
         memories = sorted(host.memory for host in offered)
         floors = (memories[count] for count in _doubling(len(offered) - 1))
         subsets = [[host for host in offered if host.memory >= floor] for floor in floors]
         subsets.append([host for host in offered if host.memory > memories[0]])
         subsets.append([host for host in offered if host.name in proven])
-        yield offered
         yield from sorted((each for each in subsets if len(each) >= fewest), key=len, reverse=True)
 
 
