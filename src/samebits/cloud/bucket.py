@@ -66,7 +66,7 @@ class Bucket:
         self._seconds = {"upload": 0.0, "read": 0.0}  # of the last transfer of each kind
 
     def create(self, name: str, parts: Sequence[memoryview], private: bool) -> bool:
-        data = parts[0] if len(parts) == 1 else memoryview(b"".join(parts))
+        data = parts[0] if len(parts) == 1 else b"".join(parts)
         if len(data) <= _SMALL_UPLOAD:
             created = self._put(self._client, name, data)
         else:
@@ -272,7 +272,7 @@ class Bucket:
                 return answer
             self._head(_PING)  # Not the object itself, which MinIO locks during an upload.
 
-    def _put(self, client: "ObjectStore", name: str, data: memoryview) -> bool:
+    def _put(self, client: "ObjectStore", name: str, data: bytes | memoryview) -> bool:
         with self._translated():
             try:
                 reply = obstore.put(client, name, data, mode="create", use_multipart=False)
@@ -287,7 +287,7 @@ class Bucket:
         self._require_stored(name, data, reply["e_tag"])
         return True
 
-    def _require_stored(self, name: str, data: bytes, etag: str | None) -> None:
+    def _require_stored(self, name: str, data: bytes | memoryview, etag: str | None) -> None:
         """An upload's reply must have the data's MD5 as its ETag, or else the object's own."""
         etag = (etag or "").strip('"')
         if (
