@@ -203,6 +203,18 @@ def test_a_leaver_works_on_through_a_stated_notice_and_takes_later_ones_along(ro
     assert [host.result.reason for host in leavers] == ["stopped"] * 2
 
 
+@pytest.mark.parametrize("leavers", [1, 6])
+def test_a_stop_waits_for_the_full_save_of_a_step_that_is_kept_for_good(leavers):
+    world = fleet(1, checkpoint=Checkpoints(seconds=10**6, keep_every=10))
+    reach(world, 9)
+    world.write_seconds = 10
+    reach(world, 10)
+    for host in world.hosts[:leavers]:
+        host.terminate()
+    world.run(15)
+    assert 10 in [each.step for each in RunLog(world.store).state.full_checkpoints]
+
+
 def test_ctrl_c_works_through_no_notice():
     world = fleet(2, notice=120.0)
     leaver = members(world)[0]

@@ -27,6 +27,7 @@ class ChainTracker(CommitTracker):
         self._full_step = plan.step  # of the last full save that the ranks may have begun
         self.saves_overlap = False  # whether that one began before the last was committed
         self.increment_seconds = 0.0  # that the last one took to write
+        self.last_due_step = plan.step  # of those that get a full save whatever the clock says
         self.is_hurried = False  # by a leaver, while other hosts are to go on
 
     @property
@@ -113,6 +114,8 @@ class ChainTracker(CommitTracker):
         if is_ordered or self.plan.saves_at(record.step):
             self.saves_overlap = self.is_writing_in_full
             self._full_step = record.step
+        if self.plan.saves_at(record.step):
+            self.last_due_step = record.step
 
     def _drop_saves(self) -> None:
         super()._drop_saves()

@@ -85,7 +85,7 @@ class GenerationMonitor:
             self._timing.on_leaving(leavers, min(members[name].deadline for name in leavers))
         is_over = tracker.stopped or tracker.halting
         if (
-            (is_over and not self._timing.waits_for_weights())
+            (is_over and not self._timing.stays_on())
             or tracker.failure
             or (tracker.stopping and not tracker.is_saving)
             or self._own_trouble
@@ -104,7 +104,7 @@ class GenerationMonitor:
             self._cause, tracker.stopping = change, True
         elif tracker.stopping and self._timing.should_halt(state):
             tracker.halting = True
-            self.running = self._timing.waits_for_weights()
+            self.running = self._timing.stays_on()
         elif not (tracker.ask_for_save(self._context.now) or self._save_early()):
             return
         self._membership.ping(*self.heartbeat)

@@ -44,7 +44,7 @@ class StopTiming:
         is_scoring = tracker.is_scored(tracker.whole_step + 1)
         return self._is_overdue() and is_scoring and tracker.has_saved_every_step
 
-    def waits_for_weights(self) -> bool:
+    def stays_on(self) -> bool:
         """Whether a generation that is ending as planned stays on for its last all-gather.
 
         Only hosts that have all the weights can compute during the next load. A fault ends the
@@ -66,6 +66,12 @@ class ChainStopTiming(StopTiming):
     def on_leaving(self, names: Collection[str], deadline: float) -> None:
         super().on_leaving(names, deadline)
         self._tracker.is_hurried = self._others_stay
+
+    def stays_on(self) -> bool:
+        """It also waits for a full save of a fixed step, which no later generation could make."""
+        tracker = self._tracker
+        is_owed = tracker.saved < tracker.last_due_step
+        return super().stays_on() or (is_owed and not self._is_overdue())
 
     def can_wait(self) -> bool:
         """Joiners let a full save finish, and leavers work on through a stated notice."""
