@@ -17,8 +17,9 @@ class Lease(Struct, frozen=True):
 
     Every release must be able to read it, so fields are only ever added, with defaults.
 
-    The last four are for onlookers: what the job was doing at `time` by the writer's clock,
+    Four of them are for onlookers: what the job was doing at `time` by the writer's clock,
     and within how many `seconds` a job that is alive writes the next lease.
+    A holder that `renews_soon` promises to write the next well within its silence limit.
     """
 
     number: int
@@ -30,6 +31,7 @@ class Lease(Struct, frozen=True):
     detail: str = ""
     seconds: float = 0.0
     time: float = 0.0
+    renews_soon: bool = False
 
     @property
     def borrowed(self) -> bool:

@@ -97,6 +97,16 @@ def test_a_silent_host_is_left_out_within_seconds(role, seed):
     assert len(last_hosts(world)) == 4 and not redone(world)
 
 
+@seeds
+@pytest.mark.parametrize("seconds", [2, 3])
+def test_so_is_a_leader_that_reaches_the_store_for_longer_than_its_hosts(seconds, seed):
+    world = fleet(14, seed)
+    world.run(3 + 2 * seed)
+    world.cut([world.leader], members(world), 1000)
+    world.after(seconds, world.leader.destroy)
+    assert until_next_generation(world) < 6.5 + seconds
+
+
 @pytest.mark.parametrize("cluster", [{"timeout": 16.0}, {"min_hosts": 6}])
 @roles
 def test_a_pause_is_waited_for_with_a_given_time_out_or_no_host_to_spare(role, cluster):

@@ -69,8 +69,8 @@ def test_a_host_that_costs_more_than_it_adds_is_left_out_until_it_is_well(role, 
     assert world.run(200 * STEP, lambda: slow.name in last_hosts(world))
 
 
-def in_two_stages(hosts):
-    stages = [*range(2)], [*range(2, hosts)]
+def in_two_stages(hosts, last=2):
+    stages = [*range(hosts - last)], [*range(hosts - last, hosts)]
     return {"stages": [{"first_node": at, "hosts": x, "slots": 1} for at, x in enumerate(stages)]}
 
 
@@ -80,14 +80,14 @@ def in_two_stages(hosts):
         (lambda hosts: {}, (0, 0.0, 2 * STEP)),
         (lambda hosts: {"tp": 2}, (0, STEP, 2 * STEP)),
         (in_two_stages, (1, 3 * STEP, 0.0)),
+        (lambda hosts: in_two_stages(hosts, last=1), (36, 8 * STEP, 0.0)),
     ],
-    ids=["without rows", "in a TP group", "in a stage"],
+    ids=["without rows", "in a TP group", "in a stage", "alone in a stage"],
 )
 def test_a_slow_host_is_left_out_in_any_layout(layout, work):
     world = timed_job(layout)
     world.work[world.hosts[3].name] = work
-    world.run(25 * STEP)
-    assert last_hosts(world) == names(world.hosts[:3])
+    assert world.run(60 * STEP, lambda: last_hosts(world) == names(world.hosts[:3]))
 
 
 @pytest.mark.parametrize("way", ["in", "out", "all"])

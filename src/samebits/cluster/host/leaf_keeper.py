@@ -70,6 +70,8 @@ class LeafKeeper:
         progress = self._memory.integers.progress
         progress.pause()
         self._room = int(SPARE_MEMORY_A_STEP * machine.available_memory())
+        if self._last and (spare := self._last.layout.save_bytes) is not None:
+            self._room = min(self._room, spare // 2)  # A load needs memory that is free just now.
         deadline = time.monotonic() + min(
             SLACK_SECONDS + 2 * progress.longest_seconds, most_seconds
         )

@@ -149,7 +149,7 @@ class Election:
         A member that hears no heartbeat must soon see in the store that the leader is alive.
         """
         context = self._context
-        is_doubted = leader.membership.has_quiet_member
+        is_doubted = leader.membership.has_quiet_member or self._lease.renews_soon
         return (context.silence_limit if is_doubted else context.timeout) / 4
 
     def _on_news_of_lease(self, leader: Leader, lease: Lease) -> None:
@@ -219,7 +219,8 @@ class Election:
         context, follower = self._context, self._follower
         heard_at = context.now - follower.silence
         was_heard = lease.holder == follower.leader and follower.silence < context.timeout
-        is_silent = was_heard and lease == self._first_in_silence and follower.leader_has_store
+        is_due = lease.renews_soon or lease == self._first_in_silence
+        is_silent = was_heard and is_due and follower.leader_has_store
         # A slow store holds up renewals, so a heartbeat counts as much as one.
         since = max(self._seen_at, heard_at)
         return since + (context.silence_limit if is_silent else context.timeout)
@@ -272,6 +273,8 @@ class Election:
         mine = Lease(last.number + 1, context.name, address, protocol=protocol)
         activity, why = self._doing(renewing, last)
         mine = replace(mine, activity=activity, detail=why, seconds=context.timeout)
+        if renewing and renewing.membership.has_quiet_member:
+            mine = replace(mine, renews_soon=True)
         self._callers.clear()
 
         def written(lease: Lease) -> None:

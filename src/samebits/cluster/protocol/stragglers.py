@@ -42,9 +42,13 @@ class Stragglers:
     def on_step(
         self, record: StepRecord, parts: Mapping[str, Stepped], reported_at: Mapping[str, float]
     ) -> None:
-        """Hosts in different stages have different work, and can't be compared."""
+        """Hosts in different stages have different work, so each is compared within its own."""
         for hosts in self._stages if any(record.rows) else ():
             names = [self._plan.hosts[host].name for host in hosts]
+            if len(hosts) == 1 < len(self._stages):  # Stages are cut to take about equally long.
+                others = max(x for host, x in enumerate(record.compute) if host not in hosts)
+                self._add(names[0], _unfair(record.compute[hosts[0]] - OUTLIER * others, record))
+                continue
             ours = [parts[name] for name in names]
             working = self._costs_of_work(record, hosts, ours, [reported_at[x] for x in names])
             linking = _waits_for_links(hosts, ours)
