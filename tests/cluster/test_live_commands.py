@@ -1,5 +1,7 @@
 """`prune` and `readmit` on a job of real processes, which must redo no step for them."""
 
+import numpy as np
+
 import samebits
 from samebits.system import machine
 from tests.cluster.test_voiding import MACHINES, OFTEN, bad_host, wrong_steps
@@ -16,6 +18,21 @@ def test_a_prune_starts_no_generation(run):
     assert 10 not in samebits.status(run.url).checkpoints
     run.stop()
     assert run.redid_nothing() and samebits.verify(run.url).ok
+
+
+def test_a_joiner_without_the_amended_data_is_refused_before_the_job_stops(run, tmp_path):
+    old, new = tmp_path / "old.npy", tmp_path / "new.npy"
+    for seed, path in enumerate([old, new]):
+        np.save(path, np.random.default_rng(seed).integers(0, 256, 5000, np.uint16))
+    run.overrides = "data.kind=tokens", f"data.files={old}"
+    run.join(1)
+    run.goes_on()
+    samebits.amend(run.url, {"data.files": str(new)})
+    generation = run.goes_on(after=1).generation
+    moved = new.rename(tmp_path / "moved.npy")  # The running host has it open.
+    assert str(new) in run.join(1).ends_with(2)
+    moved.rename(new)
+    assert run.goes_on(1).generation == generation
 
 
 def test_a_readmitted_host_joins_with_a_save(run):
