@@ -4,9 +4,10 @@ import tracemalloc
 
 from samebits.store import open_store
 from samebits.store.shards import SHARD_BYTES
+from tests.store.servers import minio, s3_url  # noqa: F401
 
 
-def test_a_shard_is_uploaded_without_a_copy(s3_url):
+def test_a_shard_is_uploaded_without_a_copy(s3_url):  # noqa: F811
     store, shard = open_store(s3_url), bytearray(SHARD_BYTES)
     store.create("first", [shard])
     tracemalloc.start()
