@@ -8,8 +8,8 @@ from msgspec.structs import replace
 import samebits
 from samebits.audit.history import step_record
 from samebits.store import Generation, Rewound, RunLog, Steps, Store, records
-from samebits.store.commit import collect_garbage
 from samebits.store.directory import Directory
+from samebits.store.sweep import collect_garbage
 from tests.audit.runs import command
 
 

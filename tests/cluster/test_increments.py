@@ -118,13 +118,26 @@ def test_a_damaged_increment_falls_back_to_the_one_before(run):
     assert [each.checkpoints for each in run.entries(Retired)] == [(damaged, *later)]
 
 
+def test_a_lost_file_of_the_chain_gets_a_full_save_and_costs_no_step(run):
+    run.overrides = INTEGER
+    run.train(2, 2, **SUMS)
+    base = with_increments(run, 1).checkpoints[0]
+    min(Path(run.url, base.folder).glob("*.shard")).unlink()
+    run.wait(lambda: run.state.latest.base not in (None, base.place), "a chain on a new base")
+    run.stop()
+    state = run.state
+    assert state.generation == 1 and samebits.verify(run.url).checkpoints[-1] == state.step
+
+
 def test_a_chain_goes_forward_across_an_amendment_with_each_steps_own_spec(run):
     run.overrides = INTEGER
     run.train(2, 2, **SUMS)
     with_increments(run, 1)
     run.stop()
     samebits.amend(run.url, overrides=["optimizer.lr=0.02", "optimizer.weight_decay=0.5"])
+    run.arm("shard")  # The amendment's full save would end the chain.
     launcher = run.train(1, 2, **SUMS)
+    run.caught("shard")
     with_increments(run, 1, after=1)
     kill(ranks_of(launcher.pid)[0])
     with_increments(run, 1, after=2)

@@ -26,7 +26,7 @@ def test_its_last_increment_is_built_on_an_interim_save():
     assert [each.place for each in state.checkpoints if each.interim] == [state.latest.base]
 
 
-@pytest.mark.parametrize("recovers", [False])
+@pytest.mark.parametrize("recovers", [False, True])
 @pytest.mark.parametrize("name", NAMES)
 def test_it_resumes_from_its_last_increment(tmp_path, name, recovers):
     run, steps = shutil.copytree(STORED / name, tmp_path / name), []

@@ -1,7 +1,6 @@
 """Gives a small job's hosts the conditions of a large one, so that it takes the same code paths."""
 
 import errno
-import importlib
 import os
 import time
 from functools import partialmethod
@@ -129,16 +128,18 @@ def long_evaluations(config):
 
 def slow_backups(_):
     """`backup` is late to each older checkpoint, so that the run may retire it first."""
-    backup = importlib.import_module("samebits.audit.backup")
-    copy, steps = backup._copy_checkpoint, [0]
+    from samebits.store.checkpoints import manifest_name
+    from samebits.store.copying import CheckpointCopier
 
-    def copy_late(source, target, copy_frozen, checkpoint):
-        if checkpoint.step < steps[-1] and not backup.has_own_files(target, checkpoint):
+    copy, steps = CheckpointCopier._copy_folder, [0]
+
+    def copy_late(self, checkpoint):
+        if checkpoint.step < steps[-1] and self._target.size(manifest_name(checkpoint)) is None:
             time.sleep(BACKUP_SECONDS)
         steps.append(checkpoint.step)
-        return copy(source, target, copy_frozen, checkpoint)
+        return copy(self, checkpoint)
 
-    backup._copy_checkpoint = copy_late
+    CheckpointCopier._copy_folder = copy_late
 
 
 def little_memory(file):

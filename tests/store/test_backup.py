@@ -8,7 +8,8 @@ import pytest
 import samebits
 from samebits.audit import backup as module
 from samebits.errors import Damaged, Refused, Unavailable
-from samebits.store import Retired, Rewound, RunLog, open_store
+from samebits.store import Retired, Rewound, RunLog, copying, open_store
+from samebits.store.copying import CheckpointCopier
 from samebits.store.holes import missing_entries
 from samebits.store.records import entry_name
 from samebits.store.restores import require_consistent
@@ -47,7 +48,8 @@ def backup_with(monkeypatch, source, target, around):
     with monkeypatch.context() as patch:
         patch.setattr(module, "open_store", stores.get)
         # Threads finish in any order, and this is the worst one for a log.
-        patch.setattr(module, "in_threads", lambda call, items: list(map(call, items[::-1])))
+        for each in module, copying:
+            patch.setattr(each, "in_threads", lambda call, items: list(map(call, items[::-1])))
         return samebits.backup(source.url, target.url)
 
 
@@ -79,16 +81,16 @@ def test_the_run_may_change_at_any_request(tmp_path, monkeypatch, change):
 def test_a_run_that_outpaces_its_backup_costs_it_only_checkpoints_that_the_run_gave_up(
     tmp_path, monkeypatch
 ):
-    def copy_slowly(source, target, copy_frozen, checkpoint):
-        is_copied = copy_checkpoint(source, target, copy_frozen, checkpoint)
+    def copy_slowly(copier, checkpoint):
+        problems = copy_checkpoint(copier, checkpoint)
         writer.save(*range(writer.log.state.step + 1, writer.log.state.step + 3))
-        return is_copied
+        return problems
 
-    writer, copy_checkpoint = Writer(open_store(tmp_path / "run")), module._copy_checkpoint
+    writer, copy_checkpoint = Writer(open_store(tmp_path / "run")), CheckpointCopier.copy
     writer.append(Retired((), pinned=(1,)))
     writer.save(1, 2, 3)
     with monkeypatch.context() as patch:
-        patch.setattr(module, "_copy_checkpoint", copy_slowly)
+        patch.setattr(CheckpointCopier, "copy", copy_slowly)
         copy = samebits.backup(tmp_path / "run", tmp_path / "copy")
     require_resumable(target := open_store(tmp_path / "copy"))
     assert copy.checkpoints == (1, RunLog(target).state.saved)

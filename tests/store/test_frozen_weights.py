@@ -202,3 +202,14 @@ def test_a_replay_on_hosts_rebuilds_nothing_in_the_run(run):
     left = frozen_files(run)
     assert samebits.replay(run, 5, 6, ranks=2, hosts=2).result == "equal"
     assert frozen_files(run) == left
+
+
+def test_a_save_rebuilds_a_file_that_has_rotted_since_the_load(run):
+    files = frozen_files(run)
+
+    def rot(record):
+        if record.step == 7:
+            flip(min(files))
+
+    samebits.train_reference(TINY, run, until=10, overrides=LORA, on_step=rot)
+    assert frozen_files(run) == files

@@ -478,7 +478,7 @@ def test_a_note_that_its_void_could_not_write_comes_with(by, prepare, run, tmp_p
         prepare(run, until)
     backup = shutil.copytree(run, tmp_path / "backup")
     with monkeypatch.context() as patch:
-        for name in "void_notes._write_intent", "void_notes.mark_voided", "commit.mark_voided":
+        for name in "void_notes._write_intent", "void_notes.mark_voided", "sweep.mark_voided":
             patch.setattr(f"samebits.store.{name}", lambda *_: None)
         log = void_after_step_4(run, BAD_HOSTS)
     if by == "a collection":

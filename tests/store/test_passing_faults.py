@@ -97,7 +97,6 @@ def swap_in_a_backup_at_a_write(tmp_path):
     return run, entries
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It has looked at the log already.")
 def test_nor_past_the_end_of_a_backup_that_is_swapped_in(tmp_path):
     run, entries = swap_in_a_backup_at_a_write(tmp_path)
     assert RunLog.open(run).state.entries == entries

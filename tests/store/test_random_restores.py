@@ -114,7 +114,7 @@ def test_it_resumes_or_names_the_command_that_goes_on(seed, tmp_path):
         train(run)
     except Damaged as refusal:
         assert "samebits recover" in str(refusal)
-        files = [path for path in run.rglob("*") if path.name != "voided"]
+        files = [path for path in run.rglob("*") if not path.name.startswith(("voided", "intent"))]
         try:
             samebits.recover(run)
         except Damaged as error:

@@ -294,7 +294,7 @@ def test_a_checkpoint_of_the_fourth_release_needs_the_logs_amendments(older_back
 @pytest.mark.parametrize("same_amendments", [False, True])
 def test_or_else_a_fork(older_backup, prepare, same_amendments):
     backup = older_backup(4, {"optimizer.lr": 0.5})
-    with pytest.raises(Damaged, match=r"--step 0.*samebits fork"):
+    with pytest.raises(Damaged, match=r"--step 5.*samebits fork"):
         recovered(backup, prepare, "lacks an amendment", same_amendments=same_amendments)
 
 

@@ -15,6 +15,7 @@ from samebits.cluster.events import Saved
 from samebits.errors import Damaged, Refused
 from samebits.store import RunLog, open_store, write_shards
 from samebits.store.contents import CheckpointReader
+from samebits.store.sweep import SWEPT
 from tests.jobs import small_job
 from tests.store.writer import flip
 
@@ -292,6 +293,7 @@ def test_a_finished_run_is_cleared_of_what_came_too_late(job, train, run, tmp_pa
     backup = backup_at(job, run, 4, tmp_path / "backup", until=None)
     there = sorted(run.glob("checkpoints/*"))
     shutil.copytree(backup / "checkpoints", run / "checkpoints", dirs_exist_ok=True)
+    (run / SWEPT).unlink()  # as if no sweep had come to its end
     write_shards(open_store(run), 7, 1, 0, [(0, [b"late"])])
     assert train(run).reason == "finished" and sorted(run.glob("checkpoints/*")) == there
 

@@ -8,6 +8,7 @@ import pytest
 import samebits
 from samebits.errors import Damaged, Unavailable
 from samebits.store import Rewound, RunLog, open_store, read_manifest
+from samebits.store.marks import as_rewind_mark
 from samebits.store.records import entry_name
 from samebits.store.survey import skip_damage
 from tests.jobs import small_job
@@ -30,7 +31,7 @@ def test_a_rewind_marks_its_checkpoints_after_a_passing_fault(s3_url, bucket, mo
 
     monkeypatch.setattr(bucket, "create", flaky)
     assert RunLog.open(s3_url).append(Rewound(1))
-    assert log.store.size(failed[0]) == 0
+    assert as_rewind_mark(log.store.read(failed[0])).head == log.head
 
 
 def test_a_prune_waits_for_a_request_as_long_as_the_hosts_do(s3_url, bucket, monkeypatch):

@@ -27,6 +27,7 @@ from samebits.store.links import UNLINKED
 from samebits.store.records import Flaw, entry_name
 from samebits.store.starting import keep_weights
 from samebits.store.survey import survey
+from samebits.store.sweep import SWEPT
 from tests.jobs import small_job
 from tests.store.writer import Writer, flip, load, record_of, spied
 
@@ -43,6 +44,12 @@ def copy_of(store, folder):
 def put_back(store, files):
     for name, data in files.items():
         store.create(name, [data])
+
+
+def undo_deletion(store, files):
+    """Leaves the store as if the sweep of these files had been killed before it began."""
+    put_back(store, files)
+    store.delete(SWEPT)
 
 
 def cut_log(store, entries):
@@ -85,7 +92,7 @@ def test_a_retired_checkpoint_goes_only_once_a_newer_one_is_whole(local, step):
     retired = copy_of(local, writer.log.state.latest.folder)
     state = Writer(local).train(200, batch=1).save(200, 201).log.state
     newest = copy_of(local, state.latest.folder)
-    put_back(local, retired)
+    undo_deletion(local, retired)
     local.delete(max(name for name in newest if name.endswith(".shard")))
     collect_garbage(local, state)
     assert steps_in(local) == [step, 200, 201]
@@ -135,7 +142,7 @@ def test_a_folder_that_is_restored_in_the_middle_of_deletions_loses_nothing(
     arm = restore_at_a_deletion(monkeypatch, turn, [run, disk] if linked else [run])
     if deleter == "sweep":
         writer.save(3, 4)
-        put_back(writer.store, kept[0] | kept[1])
+        undo_deletion(writer.store, kept[0] | kept[1])
         arm()
         collect_garbage(writer.store, writer.log.state)
     else:
@@ -333,3 +340,27 @@ def test_an_old_entry_that_cannot_be_read_ends_no_sweep(local, monkeypatch, numb
         commit(writer, step)
     assert steps_in(local)[-2:] == [201, 202] and 200 not in steps_in(local)
     assert local.size("log-packs/000001")
+
+
+@pytest.mark.parametrize("files", ["", ".shard"])
+def test_no_later_generation_deletes_again_what_is_being_restored(store, files):
+    store.create("cluster/secret", [b"as where hosts train"])
+    writer = Writer(store).save(1, 2)
+    backup = copy_of(store, writer.log.state.checkpoints[0].folder)
+    writer.save(3)
+    put_back(store, {name: data for name, data in backup.items() if name.endswith(files)})
+    Writer(store).save(4, 5)
+    assert steps_in(Writer(store).store) == [1, 4, 5]
+
+
+def test_a_restore_that_lists_and_then_deletes_leaves_no_hole(store):
+    writer = Writer(store, keep=9).save(1)
+    backup = writer.log.state
+    listed = writer.save(2).log.state
+    writer.save(3, 4)
+    store.delete(listed.latest.folder)
+    for index in range(backup.entries, listed.entries):
+        store.delete(entry_name(index))
+    with pytest.raises(Damaged, match="is missing"):
+        writer.save(5)
+    assert RunLog(store).state == backup and len(store.files("log-set-aside")) == 5

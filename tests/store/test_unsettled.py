@@ -165,3 +165,10 @@ def test_and_nothing_of_an_entry_that_is_forgotten(power, monkeypatch):
     with pytest.warns(UserWarning, match="up to a minute"):
         found = samebits.verify(power.store.url)
     assert found.ok and found.checkpoints == (1, 2)
+
+
+def test_a_job_that_finds_its_step_saved_makes_the_log_durable(power):
+    head = RunLog.open(power.store.url).head
+    samebits.train_reference(small_job(), power.store.url, until=2)
+    power.cut()
+    assert samebits.status(power.store.url).head == head

@@ -39,6 +39,7 @@ from samebits.store.frozen import FrozenWeights
 from samebits.store.heartbeat import Heartbeat
 from samebits.store.held_out import with_held_out
 from samebits.store.rechecks import Agreement, Dispute
+from samebits.store.retention import is_owed_a_full_save
 from samebits.store.spares import Spares, best_first, find_spares, has_lost_all, none_whole
 from samebits.store.unproven import unproven_steps, with_authors
 from samebits.system import machine
@@ -118,6 +119,8 @@ class ReferenceGeneration:
                 steps = range(0)
             if steps:
                 self._require_of_this_machine(search.require_a_judge)
+                if self._checkpoint and is_owed_a_full_save(self._log.state, self._checkpoint):
+                    self._save(self._checkpoint)
             for part in take_steps(reference.job, steps, take_step, reference.evaluate, evaluation):
                 record, now = part.record, time.monotonic()
                 if record.step in logged and (text := redo_difference(record, logged[record.step])):
@@ -251,13 +254,13 @@ class ReferenceGeneration:
             self._append(store.Steps(self._number, tuple(records)))
         return [*records]
 
-    def _save(self, record: StepRecord) -> events.Saved:
+    def _save(self, record: StepRecord | store.Checkpoint) -> events.Saved:
         manifest = self._write_shards(self.reference, self._frozen, record)
         store.commit_checkpoint(self._log, manifest, self._append)
         return events.Saved(record.step)
 
     def _write_shards(
-        self, reference: Reference, frozen: FrozenWeights, record: StepRecord
+        self, reference: Reference, frozen: FrozenWeights, record: StepRecord | store.Checkpoint
     ) -> store.Manifest:
         blocks = [(block.id, arrays) for block, arrays in reference.state()]
         name = record.step, self._number

@@ -1,97 +1,130 @@
 """Copies a run, which may be training, in an order that leaves a copy which resumes."""
 
-import warnings
-from collections.abc import Callable, Iterator, Sequence
+import shlex
+import time
+from collections.abc import Iterator
 from contextlib import suppress
-from functools import cache, partial
+from functools import partial
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from samebits.audit.status import Run
-from samebits.errors import Damaged, Refused, Unavailable
+from samebits.audit.verify import problems_beside_checkpoints
+from samebits.config import Cluster
+from samebits.errors import Damaged, Full, Refused, Unavailable
 from samebits.store import (
     Checkpoint,
     RunLog,
+    RunState,
     Store,
     collect_garbage,
     fed_rows,
     open_store,
     read_manifest,
 )
-from samebits.store.chains import chain_of
-from samebits.store.checkpoints import PENDING, manifest_name
+from samebits.store.chains import kept_folders
+from samebits.store.checkpoints import MANIFEST, VOIDED
+from samebits.store.copying import CheckpointCopier, check_named_by_hash, copy_file
 from samebits.store.enclosures import restore_enclosed
 from samebits.store.files import in_threads
-from samebits.store.folders import (
-    checkpoint_in,
-    committed_checkpoints,
-    has_own_files,
-    holds_its_blocks,
-    list_folders,
-)
-from samebits.store.holes import missing_entries
-from samebits.store.incoming import copy_entries, finish_incoming
+from samebits.store.folders import Folder, checkpoint_in, committed_checkpoints, list_folders
+from samebits.store.heartbeat import last_beat
+from samebits.store.incoming import copy_entries, finish_incoming, is_prefix_of, mend_entries
+from samebits.store.intents import Outcome
+from samebits.store.lease import renewed_lease
+from samebits.store.links import claim_checkpoints
+from samebits.store.lost_amendments import amendment_intents
+from samebits.store.marks import is_copied, is_pending
 from samebits.store.reading import ATTEMPTS
-from samebits.store.records import entry_name, last_index
-from samebits.store.restores import pending_rewind, require_not_voided
-from samebits.store.self_description import file_names
+from samebits.store.records import Flaw, entry_name, has_entry, last_index
+from samebits.store.restores import pending_rewind, require_current
 from samebits.store.settling import open_settled, with_lasting_head
-from samebits.store.shards import Shard, check_shard
-from samebits.store.void_notes import NOTES
+from samebits.store.soundness import Depth, FileCheck
+from samebits.store.survey import last_good_state, survey
+from samebits.store.sweep import delete_unneeded
+from samebits.store.void_notes import sound_notes
 
 _ROUNDS_FOR_ALL = 3  # after which the log's last checkpoint is enough
-_MOST_BYTES = 1 << 40
+_AMENDMENT_SECONDS, _LOOK_SECONDS = 600.0, 0.2
 
 
 class Backup(Struct, frozen=True):
     """A copy whose log has the `head`, and that has the `checkpoints` of these steps.
 
     It is `lacking` those that were damaged, or that the run deleted before they could be copied.
+    `problems` names each needed file of which neither the run nor the copy has sound bytes.
     """
 
     head: str
     checkpoints: tuple[int, ...]
     lacking: tuple[int, ...]
+    problems: tuple[str, ...] = ()
+
+    @property
+    def ok(self) -> bool:
+        """Whether the copy has all that its log names."""
+        return not (self.lacking or self.problems)
 
 
 def backup(run: Run, to: Run) -> Backup:
-    """Copies the run to `to`, or brings the backup there up to date. It checks each new shard.
+    """Copies the run to `to`, or brings the backup there up to date. Check the result's `ok`.
 
-    The log goes last, so it never names a file that the copy has yet to get. Checkpoints that the
-    run has retired since the last backup are then deleted from the copy.
+    It checks every file of the copy, and mends what it can. The log goes last, so it never names a
+    file that the copy has yet to get. What the run has retired is then deleted from the copy.
     """
     source, target = open_store(run), open_store(to)
-    for each in source, target:  # Either may be a backup that was cut off.
-        finish_incoming(each)
+    finish_incoming(source)  # Either may be a backup that was cut off.
     open_settled(source)
+    if target.path("").startswith(source.path("")):
+        raise Refused(f"Can't back up {source.url} into itself. Give another place.")
+    try:
+        return _back_up(source, target)
+    except Full:
+        if not _make_room(source, target):
+            raise
+    return _back_up(source, target)
+
+
+def _back_up(source: Store, target: Store) -> Backup:
+    with suppress(Damaged):  # The source has those entries too.
+        finish_incoming(target)
     _require_own_copy(source, target)
-    log, lacking = _copy_checkpoints(source, target)
-    for folder in "specs", "sources", "weights":
-        _copy(source, target, _new_files(source, target, folder))
-    _copy_fed_rows(source, target)
-    copy_entries(source, target, log.state.entries, _new_files(source, target, NOTES))
-    if (copied := RunLog(target)).head != log.head:
-        raise Unavailable(f"Something else is writing to {target.url}. Back up to a new place.")
-    if missing := missing_entries(target, copied.state):
+    mend_entries(source, target)
+    _delete_leftovers(source, target)
+    log, lacking, problems = _copy_checkpoints(source, target)
+    copy_entries(source, target, log.state, sound_notes(source, but=target))
+    if not has_entry(target, log.state.entries - 1, log.head):
+        raise Unavailable(f"Something else is writing to {target.url}. Stop it, and try again.")
+    restore_enclosed(target, log.state)
+    entries = survey(target)
+    if flaw := next((each for each in entries if isinstance(each, Flaw)), None):
         raise Damaged(
-            f"{source.path(entry_name(missing[0]))} is missing, so the backup lacks it too."
+            f"{source.path(entry_name(flaw.index))} is missing or damaged, so the backup's log is "
+            "too. Restore it, or run `samebits recover` on the run. Then back up again."
         )
-    restore_enclosed(target, copied.state)
-    collect_garbage(target, copied.state)
+    problems += problems_beside_checkpoints(target, entries)
+    if RunLog(target).head == log.head:  # or else a later backup has overtaken this one
+        files = FileCheck(target, Depth.HEADERS)
+        lacking |= {each for each in log.state.checkpoints if not files.is_whole(each)}
+        # The run may have undone a rewind that an earlier backup saw.
+        marked = [name for name in kept_folders(log.state) if VOIDED in target.files(name)]
+        target.each(target.delete, [f"{name}/{VOIDED}" for name in marked])
+        if log.state.latest not in lacking:
+            collect_garbage(target, log.state)
     steps = {each.step for each in log.state.checkpoints if each not in lacking}
-    return Backup(log.head, tuple(sorted(steps)), tuple(sorted(each.step for each in lacking)))
+    missed = sorted(each.step for each in lacking)
+    return Backup(log.head, tuple(sorted(steps)), tuple(missed), tuple(dict.fromkeys(problems)))
 
 
 def _require_own_copy(source: Store, target: Store) -> None:
     """The target must be empty, or hold an earlier backup of this log, or a part of a first one."""
-    if target.path("").startswith(source.path("")):
-        raise Refused(f"Can't back up {source.url} into itself. Give another place.")
-    if (last := last_index(target)) >= 0:
-        is_own = target.read(entry_name(last)) == source.read(entry_name(last))
+    if last_index(target) >= 0:
+        is_own = is_prefix_of(target, source)
+    elif saved := {each for each, _ in committed_checkpoints(target, list_folders(target))}:
+        unknown = saved.difference(_ever_saved(RunLog(source)))
+        is_own = unknown != saved and all(is_copied(target, each.folder) for each in unknown)
     else:
-        saved = {c for c, _ in committed_checkpoints(target, list_folders(target))}
-        is_own = not saved or saved <= set(_ever_saved(RunLog(source)))
+        is_own = True
     if not is_own:
         raise _another_run(source, target)
 
@@ -107,94 +140,147 @@ def _another_run(source: Store, target: Store) -> Refused:
     )
 
 
-def _copy_checkpoints(source: Store, target: Store) -> tuple[RunLog, list[Checkpoint]]:
-    """Returns the view of the log whose checkpoints were copied, and those that couldn't be."""
-    copy_frozen = cache(partial(_copy_frozen_shard, source, target))
+def _state_of(target: Store) -> RunState:
+    with suppress(Damaged):
+        return RunLog(target).state
+    return last_good_state(survey(target))
+
+
+def _delete_leftovers(source: Store, target: Store) -> None:
+    """Deletes what a backup that was cut off had copied, if the run no longer has it."""
+    named = {each.folder for each in _state_of(target).with_files}
+
+    def is_leftover(folder: Folder) -> bool:
+        if MANIFEST not in target.files(folder.name):
+            return True
+        return is_copied(target, folder.name) or is_pending(target, folder.name)
+
+    unnamed = (each for each in list_folders(target) if each.name not in named)
+    _delete_given_up(source, target, list(filter(is_leftover, unnamed)))
+
+
+def _make_room(source: Store, target: Store) -> bool:
+    """Deletes now what the end of this backup would. Returns whether there was anything."""
+    _require_own_copy(source, target)
+    named = {each.folder for each in _state_of(target).with_files}
+    return _delete_given_up(source, target, [f for f in list_folders(target) if f.name in named])
+
+
+def _delete_given_up(source: Store, target: Store, folders: list[Folder]) -> bool:
+    """Deletes those of the copy's `folders` that the run has given up, and says whether any were.
+
+    The checkpoint that the copy would resume from stays.
+    """
+    run = open_settled(source).state
+
+    def is_the_runs(folder: Folder) -> bool:
+        with suppress(Damaged):
+            return checkpoint_in(target, folder.name)[0] in run.with_files
+        return any(each.folder == folder.name for each in run.with_files)
+
+    if not (given_up := [each for each in folders if not is_the_runs(each)]):
+        return False
+    state = _state_of(target)
+    stay = _folders_to_resume_from(target, state) | claim_checkpoints(target)
+    garbage = [each for each in given_up if each.name not in stay]
+    return bool(delete_unneeded(target, state, garbage, list_folders(target)))
+
+
+def _folders_to_resume_from(target: Store, state: RunState) -> set[str]:
+    unlogged = (each for each, _ in committed_checkpoints(target, list_folders(target)))
+    files = FileCheck(target, Depth.BLOCKS)
+    for checkpoint in filter(files.is_whole, (*reversed(state.checkpoints), *unlogged)):
+        return {part.folder for part in (*read_manifest(target, checkpoint).chain, checkpoint)}
+    return set()
+
+
+def _copy_checkpoints(source: Store, target: Store) -> tuple[RunLog, set[Checkpoint], list[str]]:
+    """Copies a view of the log's checkpoints, and the files that they need besides.
+
+    Returns that view, the checkpoints that couldn't be copied, and the damage that it found.
+    """
+    copier = CheckpointCopier(source, target)
+    copied: set[str] = set()
     for round in range(1, ATTEMPTS + 1):
-        log = with_lasting_head(open_settled(source))
+        # These go first too, so that a checkpoint is of use even if the log never comes.
+        _copy_files_named_by_hash(source, target, copied)
+        log = _log_to_copy(source)
+        _require_free_folders(source, target, log.state)
         kept = log.state.checkpoints
-        if pending := pending_rewind(source, log.state.step):
-            raise Unavailable(f"Can't back up {source.url} yet, since {pending}")
-        if log.state.latest:
-            require_not_voided(source, log.state, log.state.latest)
-        copy = cache(partial(_copy_checkpoint, source, target, copy_frozen))
-        chains = {each: chain_of(log.state, each) for each in reversed(kept)}
-        lacking = [each for each, chain in chains.items() if not (chain and all(map(copy, chain)))]
+        found = {each: copier.copy(each) for each in reversed(kept)}
+        lacking = {each for each in kept if found[each]}
         now = open_settled(source).state
-        retired = [each for each in lacking if each not in now.stored]
+        undescribed = copier.undescribed.keys() & kept
+        retired = (lacking | undescribed).difference(now.stored)
         if retired and (round < _ROUNDS_FOR_ALL or log.state.latest in retired):
             continue
         if now.voided != log.state.voided:
             continue
         if kept and len(lacking) == len(kept):
             raise Damaged(f"{source.url} has no whole checkpoint. `samebits verify` says why.")
-        return log, lacking
+        _copy_files_named_by_hash(source, target, copied)
+        problems = [problem for each in kept if each not in retired for problem in found[each]]
+        problems += [copier.undescribed[each] for each in undescribed - retired]
+        return log, lacking | retired, problems
     raise Unavailable(
         f"The run in {source.url} replaced its checkpoints {ATTEMPTS} times faster than one could "
         "be copied. Back up from nearer the store, or raise checkpoint.keep."
     )
 
 
-def _copy_frozen_shard(source: Store, target: Store, shard: Shard) -> None:
-    """Copies a shard of frozen weights. Earlier backups rely on it, so a whole copy stays."""
-    try:
-        check_shard(target, shard)
-    except Damaged:
-        _copy(source, target, [shard.name])
-        check_shard(target, shard)
+def _require_free_folders(source: Store, target: Store, state: RunState) -> None:
+    """Refuses if the copy has another history's checkpoint under a name that the run needs."""
+    for folder in kept_folders(state):
+        with suppress(Damaged):
+            if checkpoint_in(target, folder)[0] not in state.with_files:
+                raise _another_run(source, target)
 
 
-def _copy_checkpoint(
-    source: Store, target: Store, copy_frozen: Callable[[Shard], None], checkpoint: Checkpoint
-) -> bool:
-    """Copies its files, and returns whether the target has them. The manifest goes last."""
-    is_copied = has_own_files(target, checkpoint)
-    with suppress(Damaged):
-        if not is_copied and checkpoint_in(target, checkpoint.folder)[0] != checkpoint:
-            raise _another_run(source, target)
-    with suppress(Damaged):
-        manifest = read_manifest(target if is_copied else source, checkpoint)
-        in_threads(copy_frozen, [shard for shard in manifest.shards if shard.frozen])
-        if is_copied:
-            return True
-        rest = replace(manifest, shards=tuple(x for x in manifest.shards if not x.frozen))
-        _copy(source, target, file_names(rest))
-        if holds_its_blocks(target, rest):
-            # As in a save, it is pending until the log has it. Collecting garbage removes the mark.
-            target.create(f"{checkpoint.folder}/{PENDING}", [b"\n"])
-            _copy(source, target, [manifest_name(checkpoint)])
-            return has_own_files(target, checkpoint)
-    return False
+def _log_to_copy(source: Store) -> RunLog:
+    """A view of the log from which a copy goes on as the run does.
+
+    A live job's amendment has no step until that job halts, and a copy would give it another.
+    """
+    require_current(source)
+    deadline = time.monotonic() + _AMENDMENT_SECONDS
+    while _awaits_an_amendments_step(log := with_lasting_head(open_settled(source))):
+        if time.monotonic() > deadline:
+            raise Unavailable(
+                f"Can't back up {source.url} yet, since its job has not begun the last amendment."
+            )
+        time.sleep(_LOOK_SECONDS)
+    if pending := pending_rewind(source, log.state.step):
+        raise Unavailable(f"Can't back up {source.url} yet, since {pending}")
+    for _ in range(ATTEMPTS):  # Its writer may be alive.
+        if not any(amendment_intents(source, Outcome.PENDING)):
+            return log
+        time.sleep(_LOOK_SECONDS)
+    raise Unavailable(
+        f"Can't back up {source.url} yet, since an amendment's entry was cut short or lost. The "
+        f"job's next start logs it, and so does `samebits recover {shlex.quote(source.url)}`."
+    )
 
 
-def _copy_fed_rows(source: Store, target: Store) -> None:
-    """A damaged file is left out, so that a later backup takes it once it has been restored."""
-
-    def copy(name: str) -> bool:
-        data = source.read(name, _MOST_BYTES) or b""
-        if is_intact := fed_rows.has_its_hash(name, data):
-            target.create(name, [data])
-        return is_intact
-
-    names = sorted(set(fed_rows.list_files(source)) - set(fed_rows.list_files(target)))
-    for name, is_intact in zip(names, in_threads(copy, names), strict=True):
-        if not is_intact:
-            warnings.warn(f"{source.path(name)} is damaged, so the backup lacks it.", stacklevel=3)
+def _awaits_an_amendments_step(log: RunLog) -> bool:
+    """If the job has died, the run's next start gives an amendment the step that a copy's would."""
+    store, state = log.store, log.state
+    if all(each.after is not None for each in state.amendments):
+        return False
+    beat = last_beat(store, state.generation)
+    if beat and time.time() < beat.time + beat.seconds:
+        return True
+    return bool(renewed_lease(store, Cluster().timeout)) or open_settled(store).head != log.head
 
 
-def _new_files(source: Store, target: Store, folder: str) -> list[str]:
-    names = set(source.files(folder)) - set(target.files(folder))
-    return [f"{folder}/{name}" for name in sorted(names)]
-
-
-def _copy(source: Store, target: Store, names: Sequence[str]) -> None:
-    """Copies those of the files that exist."""
+def _copy_files_named_by_hash(source: Store, target: Store, copied: set[str]) -> None:
+    """Copies the sound ones that aren't `copied` yet. The log may not need the others."""
 
     def copy(name: str) -> None:
-        data = source.read(name, _MOST_BYTES)
-        if data is None or target.create(name, [data]) or target.read(name, _MOST_BYTES) == data:
-            return
-        target.delete(name)  # An earlier backup was cut off, or copied damage.
-        target.create(name, [data])
+        with suppress(Damaged):
+            copy_file(source, target, name, partial(check_named_by_hash, name))
 
-    in_threads(copy, names)
+    folders = "specs", "sources", "weights"
+    names = {f"{folder}/{name}" for folder in folders for name in source.files(folder)}
+    names.update(fed_rows.list_files(source))
+    in_threads(copy, sorted(names - copied))
+    copied |= names

@@ -1,5 +1,6 @@
 """Appends an entry to the log of a run that may be training."""
 
+import copy
 import os
 import time
 from collections.abc import Callable
@@ -12,6 +13,7 @@ from samebits.cluster.protocol.terms import PROTOCOL, TIMEOUT
 from samebits.config import LONGEST_TIMEOUT, Cluster
 from samebits.errors import Unavailable
 from samebits.store import Entry, Rewound, RunLog, RunState, Store
+from samebits.store.incoming import finish_incoming
 from samebits.store.lease import Lease, read_lease, require_no_other_release, write_lease
 
 Written = TypeVar("Written", bound=Entry)
@@ -28,6 +30,7 @@ def interject(store: Store, entry_for: Callable[[RunLog], Written]) -> tuple[Run
     borrows the lease. The job trains on, and its leader leaves the log alone until the lease is
     handed back or lapses. After a rewind it is released instead, since that leader is fenced.
     """
+    finish_incoming(copy.copy(store))  # The run may be a backup that was cut off.
     take_jobs_timeout(store)
     require_no_other_release(store, PROTOCOL)
     holder = f"command-{os.urandom(4).hex()}"

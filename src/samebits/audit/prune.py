@@ -3,7 +3,7 @@
 import operator
 import os
 import warnings
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 
 from samebits.audit.interject import interject, take_jobs_timeout
 from samebits.audit.status import Run
@@ -11,16 +11,20 @@ from samebits.errors import Full, Refused
 from samebits.store import (
     Retired,
     RunLog,
+    RunState,
     Store,
     open_store,
 )
 from samebits.store.chains import chain_of
 from samebits.store.commit import retired_between
-from samebits.store.folders import is_whole, list_folders, was_retired_here
+from samebits.store.folders import list_folders, was_retired_here
+from samebits.store.incoming import finish_incoming
 from samebits.store.links import claim_checkpoints
 from samebits.store.reading import was_retired
 from samebits.store.retention import is_garbage
 from samebits.store.rules import fold
+from samebits.store.soundness import Depth, FileCheck
+from samebits.store.sweep import delete_unneeded
 
 
 def prune(run: Run, steps: Iterable[int]) -> int:
@@ -28,6 +32,7 @@ def prune(run: Run, steps: Iterable[int]) -> int:
     wanted = set(map(operator.index, steps))
     if not wanted:
         raise Refused("Name the steps whose checkpoints are to be deleted.")
+    finish_incoming(open_store(run))
     store = open_store(run)
     take_jobs_timeout(store)
     with store.pinned() as pinned:
@@ -47,21 +52,22 @@ def _prune(store: Store, pinned: Store, wanted: set[int]) -> int:
                 raise Refused(f"Can't prune step {step}: an amendment begins at that checkpoint.")
         return Retired(tuple(c for c in state.checkpoints if c.step in wanted))
 
-    def delete(folders: set[str]) -> None:
+    def delete(state: RunState, folders: Set[str]) -> None:
         shared = folders & claim_checkpoints(store)
         for folder in sorted(shared):
             warnings.warn(
                 f"{store.path(folder)} stays, as it may be another run's too. If not, delete it.",
                 stacklevel=3,
             )
-        pinned.each(pinned.delete, sorted(folders - shared))
+        there = list_folders(pinned)
+        delete_unneeded(pinned, state, [f for f in there if f.name in folders - shared], there)
 
     before = RunLog(store)
     if not (left := _left_by_a_prune(before, wanted)):
         entry(before)  # Its refusals say more.
     _require_a_later_one(before, max(wanted))
     if left:
-        delete(left)
+        delete(before.state, left)
         return len(left)
     try:
         after, retired = interject(store, entry)
@@ -69,19 +75,22 @@ def _prune(store: Store, pinned: Store, wanted: set[int]) -> int:
         if not _is_on_one_disk(store):
             raise
         now = RunLog(store)
-        delete(set(retired_between(now.state, fold(now.state, entry(now)))))
+        pruned = fold(now.state, entry(now))
+        delete(pruned, retired_between(now.state, pruned))
         after, retired = interject(store, entry)
     # The files of one that later increments are built on stay until those are retired.
     parts = (part for each in retired.checkpoints for part in chain_of(before.state, each))
-    delete({each.folder for each in {*retired.checkpoints, *parts}.difference(after.with_files)})
+    unneeded = {*retired.checkpoints, *parts}.difference(after.with_files)
+    delete(after, {each.folder for each in unneeded})
     return len(retired.checkpoints)
 
 
 def _require_a_later_one(run_log: RunLog, step: int) -> None:
     """Refuses unless a checkpoint after `step` is whole. A backup's newest ones may not be."""
     store = run_log.store
+    files = FileCheck(store, Depth.BLOCKS)
     later = (each for each in reversed(run_log.state.checkpoints) if each.step > step)
-    if not any(is_whole(store, each) or was_retired(store, each) for each in later):
+    if not any(files.is_whole(each) or was_retired(store, each) for each in later):
         raise Refused(
             f"Can't prune step {step}: no later checkpoint is whole, so the run may "
             "resume from that one. Train until it has saved another."

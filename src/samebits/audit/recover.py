@@ -5,45 +5,57 @@ import shlex
 import warnings
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from itertools import takewhile
 from typing import NamedTuple
 
-from msgspec import Struct
+from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
+from samebits.audit.candidates import Candidate, Candidates, find_candidates
 from samebits.audit.inputs import Mismatch, starting_weights
 from samebits.audit.rewind import skip_damaged
 from samebits.audit.status import Run
 from samebits.config import Cluster
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.job.data_finder import era_after
-from samebits.store import Checkpoint, Entry, Rewound, RunLog, RunState, Store, fold, open_store
-from samebits.store.chains import with_needed
-from samebits.store.checkpoints import VOIDED, Manifest, amendments_hash, read_manifest
+from samebits.store import (
+    Amended,
+    Checkpoint,
+    Entry,
+    Retired,
+    Rewound,
+    RunLog,
+    RunState,
+    Store,
+    fold,
+    open_store,
+)
+from samebits.store.chains import kept_folders, with_needed
+from samebits.store.checkpoints import VOIDED, read_manifest
 from samebits.store.enclosures import unpacked
 from samebits.store.faults import Fault
-from samebits.store.fed_rows import last_common_step
 from samebits.store.folders import (
     committed_checkpoints,
-    has_all_files,
-    is_marked_wrong,
-    is_past_the_log,
-    is_voided,
-    is_whole,
     last_generation,
     list_folders,
     saved_past_the_log,
 )
 from samebits.store.frozen import Rebuilder, damaged_frozen_shards
+from samebits.store.histories import last_same_step
 from samebits.store.incoming import finish_incoming
 from samebits.store.intents import Outcome, delete_intent, evidence_in, outcome_of, read_intents
 from samebits.store.lease import require_idle
 from samebits.store.links import claim_checkpoints
+from samebits.store.lost_amendments import amendment_intents, has_had, newest_witness
 from samebits.store.lost_evidence import evidence_intents, in_words, repetition_of
+from samebits.store.marks import is_marked_wrong
 from samebits.store.records import last_index
 from samebits.store.restores import doubts, newest_with_a_manifest
+from samebits.store.retention import kept_for_good
 from samebits.store.self_description import SelfDescription, intact_description
 from samebits.store.void_notes import finish_intent, first_found, has_fault, lost_faults
+from samebits.text import count
+
+_MOST_RECORDS = 10_000  # of rewound steps that one entry takes back
 
 
 class Recovery(Struct, frozen=True):
@@ -53,16 +65,24 @@ class Recovery(Struct, frozen=True):
     changes: tuple[str, ...]
 
 
-class _Found(NamedTuple):
-    checkpoint: Checkpoint
-    manifest: Manifest
-    description: SelfDescription | None
+class _Goal(NamedTuple):
+    """The `chosen` one of the `candidates`, or None for the start. The user may have `named` it.
 
-    def follows(self, fault: Fault) -> bool:
-        """Whether it was saved after that void."""
-        if self.description:
-            return has_fault(self.description.state, fault)
-        return self.checkpoint.generation > fault.ended
+    `witness` is the run's newest state, if the log lacks its amendments.
+    """
+
+    candidates: Candidates
+    chosen: Candidate | None
+    named: bool
+    witness: RunState | None
+
+    @property
+    def checkpoint(self) -> Checkpoint | None:
+        return self.chosen.checkpoint if self.chosen else None
+
+    @property
+    def step(self) -> int:
+        return self.chosen.checkpoint.step if self.chosen else 0
 
 
 def recover(run: Run, step: int | None = None, *, same_amendments: bool = False) -> Recovery:
@@ -77,44 +97,49 @@ def recover(run: Run, step: int | None = None, *, same_amendments: bool = False)
     require_idle(store, Cluster().timeout)
     claim_checkpoints(store)
     finish_incoming(store)
-    found = [
-        _Found(checkpoint, manifest, intact_description(store, manifest))
-        for checkpoint, manifest in committed_checkpoints(store, list_folders(store))
-    ]
-    changes = list(_restore_files(store, [x.description for x in found if x.description]))
+    stored = committed_checkpoints(store, list_folders(store))
+    descriptions = (intact_description(store, manifest) for _, manifest in stored)
+    changes = list(_restore_files(store, list(filter(None, descriptions))))
     changes += _finish_intents(store)
     changes += [f"Skipped: {problem}" for problem in skip_damaged(run)]
     log = RunLog.open(store.url)
+    found = find_candidates(log)
     changes += _rebuild_frozen_shards(log, found)
     lost = lost_faults(store, log.state, newest_with_a_manifest(store, log.state))
     state = log.state
     for fault in lost:
         state = fold(state, _void_for(state, fault))
     faults = [*first_found(store, log.state), *lost]
-    chosen, broken = _choose(log, state, found, faults, step)
-    unused = takewhile(lambda each: each is not chosen, found)
-    passed_over = [each for each in unused if is_past_the_log(log.state, each.checkpoint)]
-    if chosen and not _is_the_logs(log, state, chosen.checkpoint):
-        _require_known_amendments(log, state, chosen, same_amendments)
+    candidates = Candidates(log, state, found, faults)
+    chosen = candidates.choose(step, same_amendments)
+    witness = newest_witness(store, log.state)
+    goal = _Goal(candidates, chosen, step is not None, witness)
+    if chosen and not candidates.is_the_logs(chosen.checkpoint):
+        _require_known_amendments(store, candidates, chosen, same_amendments)
         changes += _repeat_voids(log, [fault for fault in lost if chosen.follows(fault)])
-        changes += _go_forward(log, chosen, lost)
+        changes += _go_forward(log, goal, chosen, lost)
         changes += _repeat_voids(log, faults)
     else:
         changes += _repeat_voids(log, lost)
-        changes += _keep_the_log(log, chosen.checkpoint if chosen else None, broken)
+        changes += _keep_the_log(log, goal)
+    changes += _unmark(log)
     changes += _repeat_evidence(log)
-    changes += _amendments_left_behind(log, passed_over)
+    changes += _left_behind(log, goal)
+    for intent, _ in amendment_intents(store, Outcome.LOST):
+        delete_intent(store, intent)
     return Recovery(log.state.saved, tuple(changes))
 
 
 def _restore_files(store: Store, descriptions: Sequence[SelfDescription]) -> Iterator[str]:
     """Writes the specs and sources that are missing or damaged, and a lost log's first entry."""
     copies = {name: copy for each in descriptions for name, copy in each.files.items()}
+    for intent, _ in amendment_intents(store, *Outcome):
+        copies |= intent.record.files
     for name in sorted(copies):
         is_safe = name.count("/") == 1 and name.startswith(("specs/", "sources/"))
         if is_safe and (data := unpacked(copies, name)) and store.read(name) != data:
             store.ensure(name, data)
-            yield f"Restored {name} from a checkpoint."
+            yield f"Restored {name} from a copy in checkpoints/."
     if last_index(store) < 0 and descriptions and (start := descriptions[0].state.start):
         _append(RunLog(store), start)
         yield "Began a new log, since there was none."
@@ -132,6 +157,8 @@ def _finish_intents(store: Store) -> Iterator[str]:
         if was_pending and isinstance(entry := intent.record.entry, Rewound):
             kind = "void" if entry.fault else "rewind"
             yield f"Finished a {kind} of the steps after {entry.step}. {entry.reason}".strip()
+        elif was_pending and isinstance(entry := intent.record.entry, Amended):
+            yield f"Took up: {entry.describe()}"
         elif was_pending and (evidence := evidence_in(intent.record.entry)):
             yield f"Logged that {in_words(evidence)}."
 
@@ -144,7 +171,7 @@ def _repeat_evidence(log: RunLog) -> Iterator[str]:
         yield f"Logged that {in_words(entry)}."
 
 
-def _rebuild_frozen_shards(log: RunLog, found: Sequence[_Found]) -> Iterator[str]:
+def _rebuild_frozen_shards(log: RunLog, found: Sequence[Candidate]) -> Iterator[str]:
     """If one can't be rebuilt, the checkpoints that name it count as damaged."""
     if not (damaged := damaged_frozen_shards(log.store, [each.manifest for each in found])):
         return
@@ -162,90 +189,23 @@ def _rebuild_frozen_shards(log: RunLog, found: Sequence[_Found]) -> Iterator[str
             warnings.warn(str(error), stacklevel=3)
 
 
-def _amendments_left_behind(log: RunLog, passed_over: Sequence[_Found]) -> Iterator[str]:
-    """Tells of the amendments that only the newest of the unused later checkpoints has."""
-    state = log.state
-    for checkpoint, manifest, description in passed_over:
-        if is_voided(log.store, checkpoint.folder):
-            continue
-        if description:
-            known = {(each.after, each.spec) for each in state.amendments}
-            for each in description.state.all_amendments:
-                if (each.after, each.spec) not in known:
-                    yield f"Left behind, unless you give it again with `amend`: {each.describe()}"
-        elif manifest.amendments != amendments_hash(state, checkpoint.step):
-            yield f"Left behind any amendment that only step {checkpoint.step} was saved with."
-        return
+def _left_behind(log: RunLog, goal: _Goal) -> Iterator[str]:
+    """Tells of lost amendments that the run goes on without, and of whole checkpoints past it."""
+    if goal.witness:
+        for amendment in goal.witness.all_amendments:
+            if amendment not in log.state.all_amendments:
+                yield f"Left behind, unless you give it again with `amend`: {amendment.describe()}"
+    for each in () if goal.named else goal.candidates.newer_than(goal.step):
+        if goal.candidates.is_whole(each.checkpoint):
+            reason = "is of another history" if each.described else "doesn't describe its history"
+            yield f"Passed over {each.checkpoint.folder}, which is whole but {reason}."
 
 
-def _choose(
-    log: RunLog, state: RunState, found: Sequence[_Found], faults: Sequence[Fault], step: int | None
-) -> tuple[_Found | None, set[Checkpoint]]:
-    """The checkpoint to go on from, or None for the start, and the damaged ones before it."""
-    store = log.store
-
-    def is_sound(each: _Found) -> bool:
-        checkpoint = each.checkpoint
-        if not state.start or each.manifest.spec != state.start.spec:
-            return False
-        if state.checks.discarded(checkpoint.step, checkpoint.generation):
-            return False
-        if is_marked_wrong(store, checkpoint.folder):
-            return False
-        is_clear = all(checkpoint.step <= fault.kept or each.follows(fault) for fault in faults)
-        return is_clear or _is_the_logs(log, state, checkpoint)
-
-    sound = list(filter(is_sound, found))
-    later = [each for each in sound if is_past_the_log(state, each.checkpoint)]
-    own = [each for each in sound if _is_the_logs(log, state, each.checkpoint)]
-    own.sort(key=lambda x: (x.checkpoint.step, x.checkpoint in state.checkpoints), reverse=True)
-    if step is None:
-        # If nothing speaks against the log's last checkpoint, going on from it loses no record.
-        last = [each for each in own if each.checkpoint == state.latest]
-        order = later + own if any(doubts(store, log.state)) else last + later + own
-        order = [each for each in order if not is_voided(store, each.checkpoint.folder)]
-    else:
-        order = [each for each in later + own + sound if each.checkpoint.step == step]
-    broken = {each for each in state.checkpoints if not has_all_files(store, each)}
-    for each in order:
-        if is_whole(store, each.checkpoint):
-            return each, broken
-        broken.add(each.checkpoint)
-    if not state.origin and (step == 0 or (step is None and not log.state.checkpoints)):
-        return None, broken
-    usable = {each.checkpoint.step for each in sound if each.checkpoint not in broken}
-    steps = ", ".join(map(str, sorted(usable))) or "none"
-    if step is not None:
-        raise Refused(
-            f"{store.url} has no whole checkpoint of step {step} that a run may go on from. The "
-            f"steps of those that no wrong result has voided: {steps}."
-        )
-    again = "fork its parent again" if state.origin else "start over with --step 0"
-    choice = f" Choose one that a rewind gave up, with --step: {steps}." if usable else ""
-    raise Damaged(
-        f"No whole checkpoint in {store.url} has outlasted its voids and rewinds.{choice} You can "
-        f"restore one from a copy, or {again}."
-    )
-
-
-def _is_the_logs(log: RunLog, state: RunState, checkpoint: Checkpoint) -> bool:
-    """Whether the log keeps the checkpoint, or has its digest and has got past its save."""
-    if checkpoint in state.checkpoints:
-        return True
-    if checkpoint.step > state.step or is_past_the_log(state, checkpoint):
-        return False
-    return _logged_digest(log, checkpoint.step) == checkpoint.digest
-
-
-def _logged_digest(log: RunLog, step: int) -> str | None:
-    record = log.steps_after(step - 1).get(step)
-    return record.digest if record else None
-
-
-def _require_known_amendments(log: RunLog, state: RunState, chosen: _Found, stated: bool) -> None:
-    """A checkpoint with no description can go on only with the log's amendments."""
-    store, (checkpoint, manifest, description) = log.store, chosen
-    if description or manifest.amendments == amendments_hash(state, checkpoint.step):
+def _require_known_amendments(
+    store: Store, candidates: Candidates, chosen: Candidate, stated: bool
+) -> None:
+    checkpoint, manifest = chosen.checkpoint, chosen.manifest
+    if candidates.has_known_amendments(chosen):
         return
     if manifest.amendments is None and stated:
         return
@@ -253,10 +213,10 @@ def _require_known_amendments(log: RunLog, state: RunState, chosen: _Found, stat
     if manifest.amendments is None:
         problem = "doesn't say which amendments it has"
         statement = "If the log has them all, or there were none, pass --same-amendments. "
-    own = [each.step for each in state.checkpoints if has_all_files(store, each)]
+    usable = candidates.last_usable_step()
     raise Damaged(
         f"The checkpoint of step {checkpoint.step} {problem}. {statement}You can also restore a "
-        f"newer log, give up the later steps with --step {max(own, default=0)}, or go on in a new "
+        f"newer log, give up the later steps with --step {usable}, or go on in a new "
         f"run with the amended config: `samebits fork {shlex.quote(store.path(checkpoint.folder))} "
         "CONFIG --run NEW --reshuffle`."
     )
@@ -280,32 +240,43 @@ def _repeat_voids(log: RunLog, faults: Sequence[Fault]) -> Iterator[str]:
             yield f"{entry.reason} {fault.advice}" if fault.hosts else entry.reason
 
 
-def _keep_the_log(log: RunLog, chosen: Checkpoint | None, broken: set[Checkpoint]) -> list[str]:
+def _amendments_for(log: RunLog, goal: _Goal, history: RunState) -> tuple[Amended, ...]:
+    """The run's newest amendments that give the steps up to the goal's the specs of `history`."""
+    store, state, witness = log.store, log.state, goal.witness
+    newer = [witness] if witness and not goal.named else []
+    newer += [state] if has_had(store, state, history) else []
+    for each in newer:
+        if last_same_step(each.all_amendments, history.all_amendments) >= goal.step:
+            return each.all_amendments
+    return history.all_amendments
+
+
+def _keep_the_log(log: RunLog, goal: _Goal) -> list[str]:
     """Goes on from a checkpoint of the log's own history, and passes over any later ones."""
-    state, saved = log.state, chosen.step if chosen else 0
-    broken = broken.intersection(state.checkpoints) - {state.origin}
-    if chosen == state.latest and not broken and not any(doubts(log.store, state)):
+    store, state, saved = log.store, log.state, goal.step
+    amendments = _amendments_for(log, goal, state)
+    broken = _broken(state, goal)
+    is_same = goal.checkpoint == state.latest and amendments == state.all_amendments
+    declines = goal.named and goal.candidates.newer_than(saved)
+    needs_repair = broken or _taken_back(log, goal, state.step) or any(doubts(store, state))
+    if is_same and not (declines or needs_repair):
         return []
     goes_back = any(each.step > saved and each not in broken for each in state.checkpoints)
-    entry = Rewound(saved if goes_back else state.step, f"Recovered at step {saved}.", settles=True)
-    changes = [f"Gave up the steps after {saved}."] * goes_back
-    if later := [each.step for each, _ in saved_past_the_log(log.store, state)]:
+    same = last_same_step(state.all_amendments, amendments)
+    last = saved if goes_back else min(state.step, same)
+    entry = Rewound(last, f"Recovered at step {saved}.", settles=True)
+    changes = [f"Gave up the steps after {last}."] if last < state.step else []
+    if later := [each.step for each, _ in saved_past_the_log(store, state)]:
         changes.append(f"Passed over what was saved after the log's end, up to step {max(later)}.")
-    return changes + _adopt(log, entry, fold(state, entry), chosen, broken)
+    return changes + _adopt(log, entry, replace(fold(state, entry), amendments=amendments), goal)
 
 
-def _go_forward(log: RunLog, chosen: _Found, lost: Sequence[Fault]) -> list[str]:
-    """Goes on from a checkpoint that the log doesn't lead to, with the state that it describes."""
+def _go_forward(log: RunLog, goal: _Goal, chosen: Candidate, lost: Sequence[Fault]) -> list[str]:
+    """Goes on from a checkpoint that the log doesn't lead to, with the history that it is of."""
     store, state, checkpoint = log.store, log.state, chosen.checkpoint
-    described = chosen.description.state if chosen.description else state
-    ours, theirs = (
-        {(a.after or 0, a.spec): a for a in x.all_amendments} for x in (state, described)
-    )
-    # The log's records hold up to a void, another amendment, or other rows from a feed.
-    partings = [after for after, _ in ours.keys() ^ theirs.keys()] + [each.kept for each in lost]
-    partings.append(last_common_step(log, described, checkpoint.step))
-    common = max(state.first_step, min(state.step, checkpoint.step, *partings))
-    if common == checkpoint.step and _logged_digest(log, common) not in (None, checkpoint.digest):
+    partings = chosen.last_common_step(log), checkpoint.step, *(each.kept for each in lost)
+    common = max(state.first_step, min(partings))
+    if common == checkpoint.step and log.digest_of(common) not in (None, checkpoint.digest):
         raise Damaged(
             f"The checkpoint {store.path(checkpoint.folder)} has another digest than the log has "
             f"for step {common}, so one of the two is wrong. Choose an earlier one with --step."
@@ -313,53 +284,115 @@ def _go_forward(log: RunLog, chosen: _Found, lost: Sequence[Fault]) -> list[str]
     reason = f"Recovered from the checkpoint of step {checkpoint.step}."
     entry = Rewound(common, reason, settles=True)
     own = fold(state, entry)
-    if chosen.description:
-        new = fold(described, Rewound(checkpoint.step, settles=True))
-        unmarked = (c for c in new.checkpoints if not is_voided(store, c.folder))
-        kept = (*own.checkpoints, *(c for c in unmarked if has_all_files(store, c)))
-        new = replace(new, start=own.start, checkpoints=kept, voided=own.voided + new.voided)
-        new = replace(new, damaged=own.damaged + new.damaged)
+    if chosen.described:
+        new = fold(chosen.described, Rewound(checkpoint.step, settles=True))
+        new = _with_checkpoints_of_both(own, _with_retention_of_both(own, new, chosen), goal)
+        new = replace(new, start=own.start)
     elif common < checkpoint.step:
         new = fold(replace(state, voided=(), damaged=()), replace(entry, found=checkpoint))
         new = replace(new, voided=own.voided, damaged=own.damaged)
     else:
         new = own
-    changes = [f"Took up: {theirs[key].describe()}" for key in theirs if key not in ours]
-    changes += [f"Dropped: {ours[key].describe()}" for key in ours if key not in theirs]
-    if common < checkpoint.step:
-        changes.append(f"The log has no record of steps {common + 1} to {checkpoint.step}.")
-    broken = {c for c in own.checkpoints if c != own.origin and not has_all_files(store, c)}
-    return changes + _adopt(log, replace(entry, found=checkpoint), new, checkpoint, broken)
+    new = replace(new, amendments=_amendments_for(log, goal, chosen.described or state))
+    records = tuple(chosen.rewound_steps(log, common)[-_MOST_RECORDS:])
+    unrecorded = records[0].step - 1 if records else checkpoint.step
+    changes = _adopt(log, replace(entry, found=checkpoint, records=records or UNSET), new, goal)
+    if common < unrecorded:
+        changes.append(f"The log has no record of steps {common + 1} to {unrecorded}.")
+    if records:
+        changes.append(f"Took back the rewound steps up to {checkpoint.step}.")
+    return changes or [reason]
 
 
-def _adopt(
-    log: RunLog, entry: Rewound, new: RunState, latest: Checkpoint | None, broken: set[Checkpoint]
-) -> list[str]:
-    """Appends `entry` with the `new` state, in which the run resumes from `latest`."""
-    store = log.store
-    kept = sorted(set(new.checkpoints) - broken - {latest}, key=_in_order)
+def _with_retention_of_both(own: RunState, new: RunState, chosen: Candidate) -> RunState:
+    """`new`, keeping for good all that either state does. The later one's settings hold."""
+    earlier, later = (new, own) if chosen.last_kept else (own, new)
+    if not (new.current and later.current and earlier.retention and later.retention):
+        return new
+    pinned = {*later.retention.pinned, *earlier.retention.pinned}
+    if earlier.retention.keep_every != later.retention.keep_every:
+        pinned.update(each.step for each in kept_for_good(earlier))
+    retention = replace(later.retention, pinned=tuple(sorted(pinned)))
+    current = replace(new.current, retention=retention, settings=later.current.settings)
+    return replace(new, current=current)
+
+
+def _with_checkpoints_of_both(own: RunState, new: RunState, goal: _Goal) -> RunState:
+    """`new`, with the log's checkpoints too. Its own may have been deleted since, or yet arrive."""
+    whole = tuple(filter(goal.candidates.is_whole, new.checkpoints))
+    awaited = sorted(kept_for_good(new).difference(whole), key=_in_order)
+    return replace(
+        new,
+        checkpoints=own.checkpoints + whole,
+        voided=own.voided + new.voided,
+        damaged=(*own.damaged, *new.damaged, *awaited),
+    )
+
+
+def _broken(state: RunState, goal: _Goal) -> set[Checkpoint]:
+    kept = (each for each in state.checkpoints if each != state.origin)
+    return {each for each in kept if not goal.candidates.is_whole(each)}
+
+
+def _taken_back(log: RunLog, goal: _Goal, through: int) -> list[Checkpoint]:
+    """The mended checkpoints up to a step, and the voided ones that the goal is built on."""
+    chain = goal.chosen.manifest.chain if goal.chosen else ()
+    voided = [each for each in chain if each in log.state.voided]
+    return goal.candidates.mended(min(through, goal.step)) + voided
+
+
+def _adopt(log: RunLog, entry: Rewound, new: RunState, goal: _Goal) -> list[str]:
+    """Appends `entry` with the `new` state, in which the run resumes from the goal."""
+    store, old, latest = log.store, log.state, goal.checkpoint
+    broken, taken_back = _broken(new, goal), _taken_back(log, goal, entry.step)
+    kept = sorted({*new.checkpoints, *taken_back} - broken - {latest}, key=_in_order)
     kept += [latest] if latest else []
     voided = [c for c in dict.fromkeys(new.voided) if c not in kept]
     damaged = [c for c in (*new.damaged, *new.checkpoints) if c not in kept and c not in voided]
+    mended = [each for each in kept if each in old.damaged]
+    # A later generation has dropped any pin that one of them had.
+    unpinned = (c.step for c in mended if not c.is_increment and c.generation < old.generation)
     outdated = last_generation(store)
     new = replace(
-        new,
+        fold(new, Retired((), pinned=tuple(unpinned))),
         checkpoints=tuple(kept),
         voided=tuple(voided),
         damaged=tuple(dict.fromkeys(damaged)),
-        generation=max(new.generation, log.state.generation, outdated),
+        generation=max(new.generation, old.generation, outdated),
         outdated=outdated,
     )
     parts: list[Checkpoint] = []
     for each in kept:  # The log may never have known the checkpoints that an increment is built on.
         with suppress(Damaged):
             parts += read_manifest(store, each).chain if each.is_increment else ()
+    entry = replace(entry, outdated=outdated if goal.named else 0)
     _append(log, replace(entry, adopted=with_needed(new, parts)))
-    for each in kept:  # The user has taken back the rewind that marked it.
-        if is_voided(store, each.folder) and not is_marked_wrong(store, each.folder):
-            store.delete(f"{each.folder}/{VOIDED}")
-    steps = ", ".join(map(str, sorted({each.step for each in broken})))
-    return [f"Set aside the missing or damaged checkpoints of steps {steps}."] * bool(broken)
+    return [*_amendments_in_words(old, new), *_checkpoints_in_words(broken, mended)]
+
+
+def _unmark(log: RunLog) -> list[str]:
+    """Takes a rewind's marks off all that the run now keeps."""
+    store = log.store
+    marked = [folder for folder in kept_folders(log.state) if VOIDED in store.files(folder)]
+    rewound = [folder for folder in sorted(marked) if not is_marked_wrong(store, folder)]
+    for folder in rewound:
+        store.delete(f"{folder}/{VOIDED}")
+    return [f"Took a rewind's mark off {count(len(rewound), 'folder')}."] if rewound else []
+
+
+def _amendments_in_words(old: RunState, new: RunState) -> Iterator[str]:
+    ours, theirs = old.all_amendments, new.all_amendments
+    yield from (f"Took up: {each.describe()}" for each in theirs if each not in ours)
+    yield from (f"Dropped: {each.describe()}" for each in ours if each not in theirs)
+
+
+def _checkpoints_in_words(broken: set[Checkpoint], mended: list[Checkpoint]) -> Iterator[str]:
+    for words, found in (
+        ("Set aside the missing or damaged", broken),
+        ("Took back the mended", mended),
+    ):
+        if steps := sorted({each.step for each in found}):
+            yield f"{words} checkpoints of steps {', '.join(map(str, steps))}."
 
 
 def _in_order(checkpoint: Checkpoint) -> tuple[int, int, bool]:

@@ -10,7 +10,11 @@ from samebits.store import Rewound, RunLog, open_store
 from samebits.store.enclosures import files_named_in
 from samebits.store.folders import last_generation
 from samebits.store.incoming import finish_incoming
+from samebits.store.intents import Outcome
+from samebits.store.lost_amendments import lost_amendments
+from samebits.store.restores import require_current
 from samebits.store.survey import skip_damage
+from samebits.store.void_notes import finish_intents
 from samebits.text import printable
 
 
@@ -19,7 +23,9 @@ def rewind(run: Run, step: int, reason: str = "") -> int:
 
     Returns the step that training will resume from: that of the last checkpoint left, or 0.
     """
-    finish_incoming(open_store(run))
+    finish_incoming(store := open_store(run))
+    finish_intents(store, Outcome.PENDING)
+    require_current(store, lost_amendments)  # A rewind would hide the checkpoints that show them.
     step = operator.index(step)
 
     def entry(run_log: RunLog) -> Rewound:

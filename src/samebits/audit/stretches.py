@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from samebits.audit.status import Run
 from samebits.errors import Damaged, Refused
 from samebits.results.record import StepRecord
-from samebits.store import Amended, Checkpoint, Parent, Record, RunLog, RunState
+from samebits.store import Amended, Checkpoint, Parent, Record, RunLog, RunState, Steps
 from samebits.store.checkpoints import manifest_name
 from samebits.store.retention import kept_for_good
 from samebits.store.steps import committed
@@ -150,14 +150,8 @@ def open_parent(parent: Parent, digest: str, moved: Sequence[Run]) -> tuple[RunL
             f"Steps up to {parent.step} are in the parent run, and there is none in "
             f"{moved[0] if moved else parent.url}."
         ) from None
-    history = []
-    for record in log.history():
-        if record.previous == parent.head:  # The fork's own entry was damaged, and skipped.
-            break
-        history.append(record)
-        if record.hash == parent.head:
-            break
-    else:
+    history = _history_at(log, parent.head) or _history_with(log, parent, digest)
+    if not history:
         raise Refused(f"{log.store.url} is not the parent run, or its log has been changed.")
     # A checkpoint that an older log took up has no record of its step.
     digests = {each.step: each.digest for each in last_good_state(history).checkpoints}
@@ -168,3 +162,29 @@ def open_parent(parent: Parent, digest: str, moved: Sequence[Run]) -> tuple[RunL
     if digests.get(parent.step, digest) != digest:
         raise Damaged(f"The fork doesn't start from step {parent.step} of {log.store.url}.")
     return log, history
+
+
+def _history_at(log: RunLog, head: str) -> list[Record]:
+    """The entries up to a head, or none if the log doesn't have it."""
+    history: list[Record] = []
+    for record in log.history():
+        if record.previous == head:  # The head's own entry was damaged, and skipped.
+            return history
+        history.append(record)
+        if record.hash == head:
+            return history
+    return []
+
+
+def _history_with(log: RunLog, parent: Parent, digest: str) -> list[Record]:
+    """The entries up to the first with a fork's origin, for a log that has lost the fork's head."""
+    history: list[Record] = []
+    for record in log.history() if log.state.start and log.state.start.spec == parent.spec else ():
+        history.append(record)
+        steps = record.entry.records if isinstance(record.entry, Steps) else ()
+        states = [(each.step, each.digest) for each in steps]
+        if record.state:
+            states += [(each.step, each.digest) for each in record.state.checkpoints]
+        if (parent.step, digest) in states:
+            return history
+    return []

@@ -33,9 +33,10 @@ from samebits.store.log import NoCheckpoint
 from samebits.store.origins import unproven_origins
 from samebits.store.reading import ATTEMPTS, read_whole, was_retired
 from samebits.store.records import Flaw
-from samebits.store.restores import doubts, pending_rewind, require_not_voided
+from samebits.store.restores import doubts, pending_rewind, require_current, require_not_voided
 from samebits.store.self_description import read_description
 from samebits.store.settling import settled_log, settled_survey, went_back
+from samebits.store.soundness import Depth, FileCheck
 from samebits.store.starting import StoredWeights
 from samebits.store.steps import committed, drop_voided, with_lost_rewinds
 from samebits.store.survey import last_good_state
@@ -105,21 +106,16 @@ def check_run(
         )
     records = [record for record in found if isinstance(record, Record)]
     state = last_good_state(found)
-    problems = [flaw.problem for flaw in found if isinstance(flaw, Flaw)]
-    problems += _contradictions(records)
-    problems += _broken_pins(records, state, head)
-    spec = _checked_spec(store, state, weights, problems)
-    generations = [each.entry for each in records if isinstance(each.entry, Generation)]
-    for generation in {each.held_out: each for each in generations}.values():
-        with _noted(problems):
-            held_out_in(store, generation)
-    if weights and spec and spec.fed:
-        problems += dict.fromkeys(LoggedRows.of(committed(records), state).problems(store))
+    problems = _broken_pins(records, state, head)
+    spec = _check_beside_checkpoints(store, found, weights, problems)
     intact = []
     for step in _intact_steps(store, spec, state, problems) if spec and weights else ():
         intact.append(step)
         if on_checkpoint:
             on_checkpoint(step)
+    if weights and not problems:
+        with _noted(problems):
+            require_current(store)
     last = found[-1].hash if isinstance(found[-1], Record) else ""
     notes = _notes(records, state)
     if weights and problems and state.start and any(doubts(store, state)):
@@ -140,6 +136,31 @@ def check_run(
         unproven=tuple(unproven),
         not_cleared=state.checks.unchecked(state.first_step, state.step),
     )
+
+
+def problems_beside_checkpoints(store: Store, found: Sequence[Record | Flaw]) -> list[str]:
+    """What is wrong with a surveyed log, and with the files that it names, but for checkpoints."""
+    problems: list[str] = []
+    _check_beside_checkpoints(store, found, True, problems)
+    return problems
+
+
+def _check_beside_checkpoints(
+    store: Store, found: Sequence[Record | Flaw], weights: bool, problems: list[str]
+) -> Spec | None:
+    """Adds to the `problems`, and returns the run's first spec, if that can be read."""
+    records = [record for record in found if isinstance(record, Record)]
+    state = last_good_state(found)
+    flaws = [flaw.problem for flaw in found if isinstance(flaw, Flaw)]
+    problems[:0] = flaws + _contradictions(records)
+    spec = _checked_spec(store, state, weights, problems)
+    generations = [each.entry for each in records if isinstance(each.entry, Generation)]
+    for generation in {each.held_out: each for each in generations}.values():
+        with _noted(problems):
+            held_out_in(store, generation)
+    if weights and spec and spec.fed:
+        problems += dict.fromkeys(LoggedRows.of(committed(records), state).problems(store))
+    return spec
 
 
 def _checked_spec(store: Store, state: RunState, weights: bool, problems: list[str]) -> Spec | None:
@@ -172,12 +193,15 @@ def _intact_steps(store: Store, spec: Spec, state: RunState, problems: list[str]
     """Checks each kept checkpoint. If a live run retires them all first, it checks a newer one."""
 
     passed: set[Checkpoint] = set()
+    files = FileCheck(store, Depth.BLOCKS)
 
     def check(checkpoint: Checkpoint) -> int:
         if checkpoint not in passed:
             reader = CheckpointReader(store, spec, checkpoint)
             reader.check()
-            passed.update(reader.manifest.chain, [checkpoint])
+            # An increment that was saved before this base was is read from an older one.
+            base, *increments = *reader.manifest.chain, checkpoint
+            passed.update([base], (each for each in increments if each.base == base.place))
         read_description(store, read_manifest(store, checkpoint))
         return checkpoint.step
 
@@ -193,10 +217,12 @@ def _intact_steps(store: Store, spec: Spec, state: RunState, problems: list[str]
             require_not_voided(store, state, checkpoint)
             yield check(checkpoint)
         except Damaged as error:
+            # Going forward has stopped at a chain's first damage.
+            lines = dict.fromkeys([*str(error).splitlines(), *files.problems(checkpoint)])
             if was_retired(store, checkpoint):
                 missed += 1
             else:
-                problems += [line for line in str(error).splitlines() if line not in problems]
+                problems += [line for line in lines if line not in problems]
     if 0 < missed == len(state.checkpoints):
         with _noted(problems), suppress(NoCheckpoint):  # A void can take them all.
             yield read_whole(settled_log(store), None, lambda _, newest: check(newest))

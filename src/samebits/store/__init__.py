@@ -3,7 +3,6 @@
 from samebits.store.checkpoints import Manifest as Manifest
 from samebits.store.checkpoints import read_blocks as read_blocks
 from samebits.store.checkpoints import read_manifest as read_manifest
-from samebits.store.commit import collect_garbage as collect_garbage
 from samebits.store.commit import commit_checkpoint as commit_checkpoint
 from samebits.store.commit import write_manifest as write_manifest
 from samebits.store.entries import Amended as Amended
@@ -35,3 +34,4 @@ from samebits.store.retention import to_retire as to_retire
 from samebits.store.rules import fold as fold
 from samebits.store.shards import Shard as Shard
 from samebits.store.snapshot import write_shards as write_shards
+from samebits.store.sweep import collect_garbage as collect_garbage

@@ -29,9 +29,9 @@ def shortest_chain(
 ) -> tuple[Checkpoint, ...]:
     """`chain_of`, but from the last full save that has been committed for one of its steps."""
     chain = chain_of(state, checkpoint)
-    full = {c.place: c for c in state.checkpoints if not c.is_increment and c not in damaged}
+    full = {(c.step, c.digest): c for c in state.full_checkpoints if c not in damaged}
     for at in reversed(range(1, len(chain))):
-        if twin := full.get(chain[at].place):
+        if twin := full.get((chain[at].step, chain[at].digest)):
             return twin, *chain[at + 1 :]
     return chain
 
@@ -40,6 +40,12 @@ def built_on(state: RunState, part: Checkpoint) -> list[Checkpoint]:
     """The kept checkpoints that can't be read without `part`."""
     index = _index(state.with_files)
     return [each for each in state.checkpoints if part in _parts(index, each)]
+
+
+def kept_folders(state: RunState) -> set[str]:
+    """The folders of the kept checkpoints, and of all that they are built on."""
+    index = _index(state.with_files)
+    return {part.folder for each in state.checkpoints for part in (each, *_parts(index, each))}
 
 
 def with_needed(state: RunState, known: Iterable[Checkpoint]) -> RunState:

@@ -15,6 +15,8 @@ from samebits.store.shards import BlockRange, Shard, read_shard
 MANIFEST = "manifest.json"
 # Beside a manifest until the log has committed it. Only this shows a whole save to have failed.
 PENDING = "pending"
+# Beside a committed manifest that a backup has copied, until the copy's log has its entry too.
+COPIED = "copied"
 # Beside a manifest that a rewind voids, for a log that is restored to before the rewind.
 VOIDED = "voided"
 

@@ -5,20 +5,19 @@ either the old checkpoint or the new one, and at worst garbage, which is collect
 """
 
 import os
-from collections.abc import Callable, Collection, Generator
-from contextlib import suppress
-from functools import cache, partial
-from itertools import compress
+import random
+from collections.abc import Callable, Generator
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
 
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.store.checkpoints import (
-    MANIFEST,
     PENDING,
     Manifest,
     manifest_name,
+    manifests_of,
     problem_with,
 )
 from samebits.store.entries import (
@@ -26,28 +25,18 @@ from samebits.store.entries import (
     Retired,
     RunState,
     Saved,
-    Steps,
 )
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store
-from samebits.store.folders import (
-    Folder,
-    entry_that_saved,
-    has_all_files,
-    is_pending,
-    list_folders,
-    was_retired_here,
-)
 from samebits.store.hashed import CHECKPOINT_FORMAT, encode_hashed
-from samebits.store.intents import Outcome
-from samebits.store.links import claim_checkpoints
 from samebits.store.log import RunLog
-from samebits.store.lost_evidence import delete_settled_evidence
-from samebits.store.records import entry_name, pack_folders, parse
-from samebits.store.retention import is_garbage, to_retire
+from samebits.store.retention import to_retire
 from samebits.store.self_description import SelfDescription, description_name, file_names
-from samebits.store.void_notes import finish_intents, mark_voided
+from samebits.store.shards import Shard, batches, check_shard
+from samebits.store.sweep import collect_garbage
 
 Commit = Generator[Manifest | Saved | Retired | RunState, Any, None]
+
+SCRUB_BYTES = 32 << 20
 
 
 class Incomplete(Refused):
@@ -109,19 +98,36 @@ def write_manifest(
     store.create(f"{checkpoint.folder}/{PENDING}", [b"\n"])
     if store.claim(manifest_name(checkpoint), data) != data:
         raise Damaged(f"{store.path(manifest_name(checkpoint))} was made by another writer.")
-    if lost := _missing(store, manifest):
-        raise ShardLost(f"The store has lost {store.path(lost[0])}, so it wasn't saved.")
+    _require_files(store, manifest)
     return checkpoint
 
 
-def _missing(store: Store, manifest: Manifest) -> list[str]:
-    """The manifest's files that the store lacks.
+def _require_files(store: Store, manifest: Manifest) -> None:
+    """Raises `ShardLost` unless the store has the manifest's files, and those of its chain.
 
     A store may have lost power since it took a shard, or its writer may see another store.
     """
-    names = file_names(manifest)
-    folders = {manifest.folder, *map(os.path.dirname, names)}
-    listed = {f"{folder}/{name}" for folder in sorted(folders) for name in store.files(folder)}
+    try:
+        chain = manifests_of(store, manifest)[:-1]
+        earlier = [shard for part in chain for shard in part.shards]
+        names = [*file_names(manifest), *(shard.name for shard in earlier)]
+        if lost := _missing(store, manifest, names):
+            raise ShardLost(f"The store has lost {store.path(lost[0])}, so it wasn't saved.")
+        store.each(partial(check_shard, store), _to_scrub(earlier, manifest.step))
+    except Damaged as error:
+        raise ShardLost(f"{error} So step {manifest.step} wasn't saved.") from None
+
+
+def _to_scrub(shards: list[Shard], step: int) -> list[Shard]:
+    """The shards of a chain that this step's commit reads again, in case they have rotted."""
+    drawn = random.Random(step).sample(shards, len(shards))
+    return drawn[next(batches([shard.size for shard in drawn], SCRUB_BYTES), slice(0))]
+
+
+def _missing(store: Store, manifest: Manifest, names: list[str]) -> list[str]:
+    folders = sorted({manifest.folder, *map(os.path.dirname, names)})
+    listings = zip(folders, store.each(store.files, folders), strict=True)
+    listed = {f"{folder}/{name}" for folder, files in listings for name in files}
     # NFS can show an old listing, but looks up a name that it was never asked for.
     unlisted = (name for name in names if name not in listed)
     return [name for name in unlisted if store.backend.remote or store.size(name) is None]
@@ -130,73 +136,3 @@ def _missing(store: Store, manifest: Manifest) -> list[str]:
 def retired_between(before: RunState, after: RunState) -> frozenset[str]:
     """The folders that the entries between two states have allowed to be deleted."""
     return frozenset(c.folder for c in set(before.with_files).difference(after.with_files))
-
-
-def collect_garbage(store: Store, state: RunState, retired: Collection[str] | None = None) -> None:
-    """Deletes the remains of failed saves, and the folders that were just `retired`.
-
-    With None it deletes all that the log has ever retired. That is for when a checkpoint has just
-    loaded, and not for every save, which would delete a backup as fast as it was restored.
-
-    That the log doesn't name a folder proves nothing, since the log may be the older of the two.
-    This also packs the log, which is the other chore that no commit should wait for.
-    """
-    shared, latest = claim_checkpoints(store), state.latest
-    has_newest = cache(lambda: latest is not None and has_all_files(store, latest))
-
-    def may_delete(folder: Folder) -> bool:
-        if state.checks.discarded(*folder.place) or folder.name in (retired or ()):
-            return True
-        files = store.files(folder.name)
-        if not files and store.backend.remote:  # MinIO goes on listing some that have gone.
-            return True
-        in_part = MANIFEST not in files and store.size(f"{folder.name}/{MANIFEST}") is None
-        failed = in_part or (PENDING in files and is_pending(store, folder.name))
-        if retired is not None:
-            return failed and not entry_that_saved(store, state, folder)
-        if in_part or not entry_that_saved(store, state, folder):
-            return failed
-        replaced = folder.step <= state.saved and has_newest()
-        return replaced and was_retired_here(store, state, folder)
-
-    def is_known_garbage(folder: Folder) -> bool:
-        with suppress(Unavailable):  # An old entry that can't be read costs only this space.
-            return may_delete(folder)
-        return False
-
-    unkept = [f for f in list_folders(store) if is_garbage(state, *f) and f.name not in shared]
-    garbage = list(compress(unkept, store.each(is_known_garbage, unkept)))
-    with store.pinned() as ours:
-        if not _is_in_the_log(ours, state):
-            return
-        ours.each(partial(_delete, ours), garbage)
-        if retired is None:  # A writer may have died just after its commit, or emptied the mark.
-            ours.each(ours.delete, [f"{each.folder}/{PENDING}" for each in state.with_files])
-            finish_intents(ours, Outcome.LOGGED, Outcome.OVERTAKEN)
-            delete_settled_evidence(ours, state)
-        # A rewind's writer may have been killed, or found the disk full, before its note and marks.
-        # Notes cost one listing, so every collection writes them.
-        marked = state.voided if retired is None else ()
-        voided = (Folder(*each.place, each.is_increment) for each in marked)
-        mark_voided(ours, [each for each in voided if each.name not in shared], state)
-    pack_folders(store, state.entries)
-
-
-def _delete(store: Store, folder: Folder) -> None:
-    if not os.path.islink(store.path(folder.name)):  # What a link leads to is not the run's.
-        store.delete(f"{folder.name}/{MANIFEST}")  # First, so that the rest never looks whole.
-    store.delete(folder.name)
-
-
-def _is_in_the_log(store: Store, state: RunState) -> bool:
-    """Whether the store's log has the entry that led to `state`.
-
-    A folder that was restored since has another log, which may keep what `state` has retired.
-    """
-    index = state.entries - 1
-    if (data := store.read(entry_name(index))) is None:
-        return False
-    last = parse(store, index, data)
-    if last.state is None and isinstance(steps := last.entry, Steps):
-        return steps.generation == state.generation and steps.records[-1].step == state.position
-    return last.state == state

@@ -39,7 +39,7 @@ class Directory:
 
     def create(self, name: str, parts: Sequence[memoryview], private: bool) -> bool:
         self._require_mounted(name)
-        if fnmatch(name, "log/*/*") and name != FIRST_ENTRY and not (self._root / "log").is_dir():
+        if fnmatch(name, "log/*/*") and name != FIRST_ENTRY and not self._has_a_log():
             raise OSError("The run's folder was restored, deleted or unmounted")
         path = self._root / name
         with self._hidden(path, 0o600 if private else 0o666) as (hidden, file):
@@ -115,6 +115,10 @@ class Directory:
                 linked = _held_open(pinned._root / "checkpoints")  # It may lead to another disk.
                 pinned._pinned["checkpoints"] = stack.enter_context(linked)
             yield pinned
+
+    def _has_a_log(self) -> bool:
+        """A backup's incoming entries begin one, even if the run has lost its first."""
+        return any((self._root / folder).is_dir() for folder in ("log", "log-incoming"))
 
     def _require_target(self, name: str) -> None:
         """Raises OSError if `name` lies on a linked or mounted disk that is away."""

@@ -4,16 +4,15 @@ from contextlib import suppress
 
 from samebits.errors import Damaged, SamebitsError, Unavailable
 from samebits.spec import Spec
-from samebits.store.commit import collect_garbage
 from samebits.store.contents import CheckpointReader
 from samebits.store.entries import Checkpoint, Retired
 from samebits.store.files import Store
 from samebits.store.folders import list_folders
 from samebits.store.lease import require_no_other_release
 from samebits.store.log import RunLog
-from samebits.store.records import entry_name
 from samebits.store.retention import is_garbage, kept_for_good
-from samebits.store.settling import is_settled
+from samebits.store.settling import durable_log
+from samebits.store.sweep import collect_garbage
 
 _ATTEMPTS = 100
 
@@ -50,10 +49,7 @@ def sweep_finished(store: Store) -> None:
     """No generation will come to clear what a crash, or a host that woke too late, has left."""
     with suppress(SamebitsError):  # Files left over cost only space.
         store = store.with_patience(0)
-        log = RunLog(store)
-        state = log.state
-        if not is_settled(log):  # Its leader died just after the last save.
-            store.settled(entry_name(state.entries - 1))
+        state = durable_log(store).state
         if any(is_garbage(state, *folder) for folder in list_folders(store)):
             collect_garbage(store, state)
 
@@ -64,7 +60,7 @@ def pin(store: Store, step: int, protocol: str | None = None) -> None:
     A caller that doesn't know the run to be idle gives its hosts' `protocol`.
     """
     for _ in range(_ATTEMPTS):
-        log = RunLog(store)
+        log = durable_log(store)
         found = {checkpoint for checkpoint in log.state.checkpoints if checkpoint.step == step}
         if not found or found & kept_for_good(log.state):
             return

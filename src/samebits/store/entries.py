@@ -251,6 +251,7 @@ class Rewound(Struct, frozen=True, tag="rewound"):
     fault: Fault | None = None
     settles: bool = False
     found: Checkpoint | None = None
+    records: tuple[StepRecord, ...] | UnsetType = UNSET  # of rewound steps that it takes back
     repeats: bool = False
     adopted: "RunState | None" = None
     outdated: Number = 0  # by a user's rewind, which may be unable to mark those folders
@@ -464,10 +465,10 @@ def logged_steps(newest_first: Iterable[Entry], after: int, last: int) -> dict[i
     ceiling = last
     entries = iter(newest_first)
     while len(found) < last - after and ceiling > after and (entry := next(entries, None)):
-        if isinstance(entry, Rewound):
-            ceiling = min(ceiling, entry.step)
-        elif isinstance(entry, Steps):
-            for record in entry.records:
+        if isinstance(entry, Steps | Rewound):
+            for record in entry.records or ():
                 if after < record.step <= ceiling:
                     found.setdefault(record.step, record)
+        if isinstance(entry, Rewound):
+            ceiling = min(ceiling, entry.step)
     return dict(sorted(found.items()))

@@ -7,21 +7,17 @@ restore may bring back an older log.
 from bisect import bisect_left
 from collections.abc import Iterable
 from contextlib import suppress
-from functools import partial
 from typing import NamedTuple
 
 from samebits.errors import Damaged, SamebitsError
 from samebits.store.checkpoints import (
     MANIFEST,
-    PENDING,
-    VOIDED,
     Manifest,
-    manifests_of,
-    read_manifest,
 )
 from samebits.store.entries import FOLDER_NAME, Checkpoint, RunState, Saved, checkpoint_folder
 from samebits.store.files import Store
 from samebits.store.hashed import decode_hashed
+from samebits.store.marks import is_copied, is_pending, is_voided
 from samebits.store.records import (
     FOLDER_ENTRIES,
     STATE_EVERY,
@@ -30,7 +26,6 @@ from samebits.store.records import (
     read_record,
     scan,
 )
-from samebits.store.shards import check_header, check_shard
 
 Stored = tuple[Checkpoint, Manifest]
 
@@ -59,20 +54,6 @@ def last_generation(store: Store) -> int:
     return max((folder.generation for folder in list_folders(store)), default=0)
 
 
-def is_pending(store: Store, folder: str) -> bool:
-    """Whether it is marked as never committed. A store that can't delete empties the mark."""
-    return bool(store.size(f"{folder}/{PENDING}"))
-
-
-def is_voided(store: Store, folder: str) -> bool:
-    return store.size(f"{folder}/{VOIDED}") is not None
-
-
-def is_marked_wrong(store: Store, folder: str) -> bool:
-    """The mark of a user's rewind is empty."""
-    return bool(store.size(f"{folder}/{VOIDED}"))
-
-
 def checkpoint_in(store: Store, folder: str) -> Stored:
     """What a folder's own manifest says, without the log's word for it."""
     name = f"{folder}/{MANIFEST}"
@@ -83,46 +64,18 @@ def checkpoint_in(store: Store, folder: str) -> Stored:
     return checkpoint, manifest
 
 
-def has_all_files(store: Store, checkpoint: Checkpoint) -> bool:
-    """Whether `has_own_files` holds for it, and for each checkpoint that it is built on."""
-    with suppress(Damaged):
-        chain = read_manifest(store, checkpoint).chain if checkpoint.is_increment else ()
-        return all(has_own_files(store, part) for part in (checkpoint, *chain))
-    return False
+def committed_checkpoints(
+    store: Store, folders: Iterable[Folder], state: RunState | None = None
+) -> list[Stored]:
+    """The checkpoints that some log committed in these folders, the last to be saved first.
 
-
-def has_own_files(store: Store, checkpoint: Checkpoint) -> bool:
-    """Whether its manifest is intact, and each shard has the right length and header."""
-    try:
-        store.each(lambda s: check_header(store, s), read_manifest(store, checkpoint).shards)
-    except Damaged:
-        return False
-    return True
-
-
-def is_whole(store: Store, checkpoint: Checkpoint) -> bool:
-    """`has_all_files`, and every block has its checksum."""
-    with suppress(Damaged):
-        parts = manifests_of(store, read_manifest(store, checkpoint))
-        return all(holds_its_blocks(store, part) for part in parts)
-    return False
-
-
-def holds_its_blocks(store: Store, manifest: Manifest) -> bool:
-    try:
-        store.each(partial(check_shard, store), manifest.shards)
-    except Damaged:
-        return False
-    return True
-
-
-def committed_checkpoints(store: Store, folders: Iterable[Folder]) -> list[Stored]:
-    """The checkpoints that some log committed in these folders, the last to be saved first."""
+    One that the log's `state` names is committed, whatever its mark says.
+    """
     found = []
     for folder in sorted(folders, key=_order_of_commits, reverse=True):
         with suppress(Damaged):
             stored = checkpoint_in(store, folder.name)
-            if not is_pending(store, folder.name):
+            if (state and stored[0] in state.with_files) or not is_pending(store, folder.name):
                 found.append(stored)
     return found
 
@@ -144,11 +97,16 @@ def is_past_the_log(state: RunState, saved: Folder | Checkpoint) -> bool:
     return is_last and saved.generation > state.outdated
 
 
-def saved_past_the_log(store: Store, state: RunState) -> list[Stored]:
-    """The run's checkpoints whose entries the log has lost, but for any voided since."""
+def all_past_the_log(store: Store, state: RunState) -> list[Stored]:
+    """The run's checkpoints whose entries the log has lost. A backup's may only be yet to come."""
     later = (folder for folder in list_folders(store) if is_past_the_log(state, folder))
-    found = committed_checkpoints(store, [f for f in later if not is_voided(store, f.name)])
+    found = committed_checkpoints(store, [f for f in later if not is_copied(store, f.name)])
     return [each for each in found if state.start and each[1].spec == state.start.spec]
+
+
+def saved_past_the_log(store: Store, state: RunState) -> list[Stored]:
+    """`all_past_the_log`, but for any that were voided since."""
+    return [each for each in all_past_the_log(store, state) if not is_voided(store, state, each[0])]
 
 
 def was_retired_here(store: Store, state: RunState, folder: Folder) -> bool:

@@ -18,7 +18,7 @@ from samebits.spec import Spec
 from samebits.store.checkpoints import Manifest
 from samebits.store.files import Buffer, Store
 from samebits.store.log import RunLog
-from samebits.store.shards import Blocks, Draft, Shard, check_header, check_shard, read_shard
+from samebits.store.shards import Blocks, Draft, Shard, check_shard, read_shard
 
 LEAST_SHARE = 0.1  # of the state. Less than that stays in each checkpoint's own folder.
 
@@ -113,7 +113,7 @@ class FrozenWeights:
 
     def completed(self, written: Sequence[Shard]) -> tuple[Shard, ...]:
         """The shards that a save has `written`, and the earlier ones that it relies on."""
-        self._store.each(self._require_there, self._stored)
+        self._store.each(self._require_sound, self._stored)
         shards = (*written, *self._stored)
         self._stored, self._are_written = [shard for shard in shards if shard.frozen], True
         return shards
@@ -135,8 +135,8 @@ class FrozenWeights:
         for shard, damage in damaged_frozen_shards(self._store, [base]).items():
             self._rebuilder.rebuild(shard, damage)
 
-    def _require_there(self, shard: Shard) -> None:
+    def _require_sound(self, shard: Shard) -> None:
         try:
-            check_header(self._store, shard)
+            check_shard(self._store, shard)
         except Damaged as damage:
             self._rebuilder.rebuild(shard, damage)

@@ -4,11 +4,26 @@ A backup has the checkpoints of its old head and of its new one, but not those i
 entries are first stored beside the log, and whoever next writes to the copy can add the rest.
 """
 
+from contextlib import suppress
+from functools import partial
+from itertools import filterfalse
+
 from msgspec import Struct
 
+from samebits.errors import Damaged
+from samebits.store.copying import copy_file, read_checked
+from samebits.store.entries import RunState
 from samebits.store.files import Store
 from samebits.store.hashed import decode_hashed, encode_hashed
-from samebits.store.records import FOLDER_ENTRIES, entry_name, last_index, taken_in
+from samebits.store.log import RunLog
+from samebits.store.records import (
+    FOLDER_ENTRIES,
+    entry_name,
+    last_index,
+    parse,
+    read_ahead,
+    read_record,
+)
 
 INCOMING = "log-incoming"
 _COMMIT = f"{INCOMING}/commit.json"
@@ -29,24 +44,61 @@ class _Commit(Struct, frozen=True):
     notes: dict[str, bytes]
 
 
-def copy_entries(source: Store, target: Store, entries: int, notes: list[str]) -> None:
-    """Copies those of the source's first `entries` that the target lacks.
+def is_prefix_of(copy: Store, source: Store) -> bool:
+    """Whether a copy's log begins the source's, by the last entry that both have intact."""
+    last = last_index(copy)
+    if last > last_index(source):
+        return False
+    for index in range(last, -1, -1):
+        if (ours := _hash_at(copy, index)) and (theirs := _hash_at(source, index)):
+            return ours == theirs
+    return False
 
-    The files named in `notes` tell of voids in those entries, so they are committed with them.
+
+def _hash_at(store: Store, index: int) -> str:
+    """An entry's hash, which the next entry has too. It is empty if neither is intact."""
+    with suppress(Damaged):
+        return read_record(store, index).hash
+    with suppress(Damaged):
+        return read_record(store, index + 1).previous
+    return ""
+
+
+def mend_entries(source: Store, target: Store) -> None:
+    """Gives a copy the source's entries in place of its own damaged or missing ones."""
+    slots = filterfalse(RunLog(source).state.is_lost, range(last_index(target) + 1))
+    for index, found in read_ahead(target, slots):
+        if isinstance(found, Damaged):
+            with suppress(Damaged):
+                copy_file(source, target, entry_name(index), partial(_check_entry, index))
+
+
+def _check_entry(index: int, store: Store, data: bytes | None) -> None:
+    parse(store, index, data)
+
+
+def copy_entries(source: Store, target: Store, state: RunState, notes: dict[str, bytes]) -> None:
+    """Copies the entries up to the source's `state` that the target lacks, if they are intact.
+
+    The files in `notes` tell of voids in those entries, so they are committed with them.
     """
+
+    def read(index: int) -> tuple[int, bytes] | None:
+        with suppress(Damaged):
+            return index, read_checked(source, entry_name(index), partial(_check_entry, index))
+        return None
+
     target.delete(INCOMING)
     after, parts = last_index(target), []
-    for first in range(0, entries, FOLDER_ENTRIES):
-        there = set(taken_in(target, f"{first // FOLDER_ENTRIES:06d}"))
-        slots = range(first, min(first + FOLDER_ENTRIES, entries))
-        read = ((index, source.read(entry_name(index))) for index in slots if index not in there)
-        if found := [(index, data) for index, data in read if data is not None]:
+    for first in range(after + 1, state.entries, FOLDER_ENTRIES):
+        slots = filterfalse(state.is_lost, range(first, min(first + FOLDER_ENTRIES, state.entries)))
+        if found := list(filter(None, source.ahead(read, slots))):
             part, hash = encode_hashed(_Part(found))
             target.create(_part_name(hash), [part])
             parts.append(hash)
     previous = target.read(entry_name(after)) if after >= 0 else None
-    noted = {name: data for name in notes if (data := source.read(name)) is not None}
-    target.create(_COMMIT, [encode_hashed(_Commit(after, previous, entries - 1, parts, noted))[0]])
+    commit = _Commit(after, previous, state.entries - 1, parts, notes)
+    target.create(_COMMIT, [encode_hashed(commit)[0]])
     finish_incoming(target)
 
 

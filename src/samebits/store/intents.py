@@ -1,8 +1,8 @@
 """Intents: copies of log entries that are stored beside the checkpoints before they are logged.
 
-Voids, rewinds, failed self-tests and disputes have them. So wherever its writer dies, no log from a
-backup can forget such an entry. An intent is deleted once another entry has won its slot, the
-entry's notes and marks are written, or the steps that it doubts are proven.
+Voids, rewinds, amendments, failed self-tests and disputes have them. So wherever its writer dies,
+no log from a backup can forget such an entry. An intent is deleted once another entry has won its
+slot, a note, a mark or a checkpoint has taken its place, or the steps that it doubts are proven.
 """
 
 from collections.abc import Iterator
@@ -13,7 +13,7 @@ import msgspec
 from msgspec import Struct
 
 from samebits.errors import Damaged, Refused, Unavailable
-from samebits.store.entries import Entry, Retired
+from samebits.store.entries import Amended, Entry, Retired, Rewound
 from samebits.store.files import Store, read_twice
 from samebits.store.folders import Folder
 from samebits.store.hashed import decode_hashed, encode_hashed
@@ -46,6 +46,12 @@ class Outcome(Enum):
 def evidence_in(entry: Entry) -> Retired | None:
     """The entry, if it tells of a failed self-test or a disputed step."""
     return entry if isinstance(entry, Retired) and (entry.failed or entry.disputed) else None
+
+
+def sets_amendments(entry: Entry) -> bool:
+    """Whether it is an amendment, or a recovery of the history that the user chose."""
+    is_chosen = isinstance(entry, Rewound) and bool(entry.adopted and entry.outdated)
+    return is_chosen or isinstance(entry, Amended)
 
 
 def intent_name(head: str) -> str:

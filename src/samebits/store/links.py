@@ -12,7 +12,7 @@ from samebits.errors import Full, Refused
 from samebits.store.directory import MOUNTED, mount_at
 from samebits.store.files import Store
 from samebits.store.folders import list_folders
-from samebits.store.records import entry_name
+from samebits.store.records import has_log
 
 OWNER = "checkpoints/.owner"
 UNLINKED = "cluster/unlinked"
@@ -51,11 +51,11 @@ def is_unclaimed(store: Store) -> bool:
     return os.path.islink(store.path("checkpoints")) and store.size(OWNER) is None
 
 
-def claim_checkpoints(store: Store) -> frozenset[str]:
-    """Refuses a linked folder that another run writes to. Returns the folders not to be swept."""
+def require_own_link(store: Store) -> _Owner | None:
+    """Refuses a linked folder that another run writes to. Returns its note, if it is a link."""
     link = store.path("checkpoints")
     if not os.path.islink(link):
-        return frozenset()
+        return None
     run, target = os.path.realpath(store.url), os.path.realpath(link)
     try:
         owner = msgspec.json.decode(store.read(OWNER) or b"", type=_Owner)
@@ -68,6 +68,14 @@ def claim_checkpoints(store: Store) -> frozenset[str]:
             f"delete the other's. Give this one its own: `rm {place} && cp -a "
             f"{shlex.quote(target)} {place}`."
         )
+    return owner
+
+
+def claim_checkpoints(store: Store) -> frozenset[str]:
+    """Makes a linked folder this run's, if no other's. Returns the folders not to be swept."""
+    if (owner := require_own_link(store)) is None:
+        return frozenset()
+    run = os.path.realpath(store.url)
     found, inode = owner.found, _inode(store)
     if owner.inode != inode:
         folders = list_folders(store)
@@ -91,5 +99,4 @@ def _inode(store: Store) -> int:
 
 
 def _writes_to(run: str, target: str) -> bool:
-    has_log = os.path.exists(os.path.join(run, entry_name(0)))
-    return has_log and os.path.realpath(os.path.join(run, "checkpoints")) == target
+    return has_log(Path(run)) and os.path.realpath(os.path.join(run, "checkpoints")) == target

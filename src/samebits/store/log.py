@@ -39,12 +39,13 @@ from samebits.store.entries import (
     logged_steps,
 )
 from samebits.store.files import Store, open_store
-from samebits.store.folders import is_pending, list_folders
-from samebits.store.holes import missing_entries
+from samebits.store.folders import list_folders
+from samebits.store.holes import close_hole_of_a_restore, missing_entries, set_aside
 from samebits.store.intents import (
     Outcome,
 )
 from samebits.store.links import claim_checkpoints, note_mount, note_own_folder
+from samebits.store.marks import is_pending
 from samebits.store.records import (
     STATE_EVERY,
     Flaw,
@@ -52,6 +53,7 @@ from samebits.store.records import (
     election_slots,
     entry_name,
     follow,
+    has_entry,
     last_index,
     parse,
     parse_or_read_again,
@@ -141,6 +143,11 @@ class RunLog:
             if intent:
                 finish_intents(self.store, Outcome.OVERTAKEN)
             return False
+        if self._was_swapped():
+            if has_entry(self.store, record.index, record.hash):
+                set_aside(self.store, record)
+            self._read_tail()
+            return False
         match entry:
             case Saved(checkpoint=saved) | Start(origin=Checkpoint() as saved):
                 self._unmark(f"{saved.folder}/{PENDING}")
@@ -149,6 +156,13 @@ class RunLog:
         if isinstance(entry, Rewound) and (intent or voided or entry.fault):
             notes_after_entry(self.store, self.state, voided, intent)
         return True
+
+    def _was_swapped(self) -> bool:
+        """Whether a folder was renamed into the run's place since the look at the last entry."""
+        store = self.store
+        if store.backend.remote or head_is_stored(store, self.state, self.head, durable=True):
+            return False
+        return store.appeared(entry_name(self.state.entries + 1)) is None
 
     def _unmark(self, name: str) -> None:
         """A store that can't delete can still train, and only one save waits to find that out."""
@@ -159,9 +173,13 @@ class RunLog:
                 self._deletes = False
         if not self._deletes:
             self.store.replace(name, b"")
+        if not self.store.backend.remote:  # The mark must not come back with the power.
+            self.store.settled(name)
 
     def _require_whole(self) -> None:
         if missing := missing_entries(self.store, self.state):
+            if self._written:
+                close_hole_of_a_restore(self.store, self.state, missing)
             with with_advice_on_damage(self.store):
                 name = self.store.path(entry_name(missing[0]))
                 raise Damaged(f"The log entry {name} is missing.")
@@ -286,6 +304,11 @@ class RunLog:
         if self.state.lost:
             records = backwards_with_lost_rewinds(records)
         return logged_steps((record.entry for record in records), step, self.state.step)
+
+    def digest_of(self, step: int) -> str | None:
+        """The digest of a committed step, unless its record is lost."""
+        record = self.steps_after(step - 1).get(step)
+        return record.digest if record else None
 
     def newest_first(self) -> Iterator[Record]:
         return self.records(range(self.state.entries - 1, -1, -1))

@@ -18,10 +18,11 @@ from samebits.store.entries import (
     Steps,
 )
 from samebits.store.faults import Fault
-from samebits.store.folders import checkpoint_in, is_marked_wrong, list_folders
+from samebits.store.folders import checkpoint_in, list_folders
 from samebits.store.intents import Outcome
 from samebits.store.log import RunLog
 from samebits.store.lost_evidence import unlogged_evidence
+from samebits.store.marks import is_marked_wrong
 from samebits.store.unproven import why_unproven
 from samebits.store.void_notes import has_fault, lost_faults, noted_faults
 

@@ -1,6 +1,6 @@
 """How an entry is stored: numbered, hashed, chained to the one before, and found again."""
 
-import os
+import glob
 import re
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Mapping
@@ -13,7 +13,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from samebits.errors import Damaged, Unavailable
-from samebits.store.entries import ELECTIONS_KEPT, Entry, Illegal, Lost, Number, RunState
+from samebits.store.entries import ELECTIONS_KEPT, Entry, Illegal, Lost, Number, RunState, Steps
 from samebits.store.faults import Checks
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store
 from samebits.store.hashed import decode_hashed
@@ -64,7 +64,7 @@ def entry_name(index: int) -> str:
 
 def has_log(folder: Path) -> bool:
     """Whether a run has begun in a folder, which may hold other things too."""
-    return os.path.exists(folder / entry_name(0))
+    return any(glob.iglob(f"{glob.escape(str(folder))}/log/{'[0-9]' * 6}/{'[0-9]' * 9}.json"))
 
 
 def last_index(store: Store) -> int:
@@ -133,6 +133,26 @@ def parse_or_read_again(store: Store, index: int, data: bytes | None) -> Record:
 
 def read_record(store: Store, index: int) -> Record:
     return parse_or_read_again(store, index, store.read(entry_name(index)))
+
+
+def has_entry(store: Store, index: int, hash: str) -> bool:
+    """Whether the log has an intact entry with this hash in that slot."""
+    with suppress(Damaged):
+        return read_record(store, index).hash == hash
+    return False
+
+
+def head_of(store: Store, state: RunState) -> str | None:
+    """The hash of the entry that led to `state`, unless the store now holds another log."""
+    index = state.entries - 1
+    if (data := store.read(entry_name(index))) is None:
+        return None
+    last = parse_or_read_again(store, index, data)
+    if last.state is None and isinstance(steps := last.entry, Steps):
+        leads = steps.generation == state.generation and steps.records[-1].step == state.position
+    else:
+        leads = last.state == state
+    return last.hash if leads else None
 
 
 def election_slots(store: Store, state: RunState) -> Iterator[int]:

@@ -6,45 +6,63 @@ Readers never change the log, and a start only finishes an intent or a backup th
 
 import shlex
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from samebits.errors import Damaged
-from samebits.store.checkpoints import MANIFEST, VOIDED, Manifest, amendments_hash
+from samebits.store.checkpoints import MANIFEST, Manifest, amendments_hash
 from samebits.store.enclosures import restore_enclosed
 from samebits.store.entries import Checkpoint, RunState
 from samebits.store.files import Store
-from samebits.store.folders import has_all_files, saved_past_the_log
+from samebits.store.folders import saved_past_the_log
 from samebits.store.incoming import finish_incoming
 from samebits.store.intents import Outcome, read_intents
-from samebits.store.links import claim_checkpoints
+from samebits.store.links import require_own_link
 from samebits.store.log import RunLog
+from samebits.store.lost_amendments import lost_amendments
 from samebits.store.lost_evidence import unlogged_evidence
+from samebits.store.marks import is_voided
 from samebits.store.self_description import intact_description
+from samebits.store.settling import durable_log
+from samebits.store.soundness import Depth, FileCheck
 from samebits.store.splices import splice_in
 from samebits.store.unproven import why_unproven
 from samebits.store.void_notes import finish_intents, lost_faults, notes_after_entry
+
+Doubts = Callable[[Store, RunState], Iterator[str]]
 
 _LOOKS = 3
 _INTENT_LOOKS, _LOOK_SECONDS = 30, 0.1
 
 
 def require_consistent(store: Store) -> None:
-    """Refuses to go on from a log that the files beside it show to be outdated."""
+    """Finishes what earlier writers left undone, and then calls `require_current`."""
     finish_incoming(store)
+    finish_intents(store, *Outcome)
+    try:
+        log = durable_log(store)
+    except Damaged:  # The job's start reports that.
+        return
+    restore_enclosed(store, log.state)
+    if log.state.checks.faults:  # Their writers may have had no time or room for notes.
+        notes_after_entry(store, log.state)
+    require_current(store)
+
+
+def require_current(store: Store, find: Doubts | None = None) -> None:
+    """Refuses a log that the files beside it show to be outdated. It never writes.
+
+    `find` looks for only some of the `doubts`.
+    """
     for _ in range(_LOOKS):
-        finish_intents(store, *Outcome)
         try:
             log = RunLog(store)
-        except Damaged:  # The job's start reports that.
+        except Damaged:  # Whoever opens the log reports that.
             return
-        restore_enclosed(store, log.state)
-        if log.state.checks.faults:  # Their writers may have had no time or room for notes.
-            notes_after_entry(store, log.state)
-        if not log.state.start or not (doubt := next(doubts(store, log.state), None)):
+        if not log.state.start or not (doubt := next((find or doubts)(store, log.state), None)):
             return
         # A live job saves past any log that was just read, and has passed this check itself.
         if RunLog(store).head == log.head:
-            claim_checkpoints(store)  # They may be another run's, and that has its own advice.
+            require_own_link(store)  # Another run's checkpoints have their own advice.
             raise outdated_log(store, doubt)
 
 
@@ -57,16 +75,14 @@ def doubts(store: Store, state: RunState) -> Iterator[str]:
     if (index := splice_in(store, state)) is not None:
         yield f"has two histories: entry {index} doesn't follow the one before it."
     yield from _lost_voids(store, state, newest_with_a_manifest(store, state), state.step)
-    later = saved_past_the_log(store, state)
+    yield from lost_amendments(store, state)
+    later, files = saved_past_the_log(store, state), FileCheck(store, Depth.HEADERS)
     for checkpoint, manifest in later:
-        if _may_lack_an_amendment(store, state, manifest):
-            lacks = "lacks" if manifest.run or manifest.amendments else "may lack"
-            yield f"{lacks} an amendment that the checkpoint of step {checkpoint.step} has."
         if (description := intact_description(store, manifest)) and description.state.fed:
             yield f"lacks the checkpoint of step {checkpoint.step}, which a feed may not repeat."
-    if later and not (state.latest and has_all_files(store, state.latest)):
+    if later and not (state.latest and files.is_whole(state.latest)):
         for checkpoint, _ in later:
-            if has_all_files(store, checkpoint):
+            if files.is_whole(checkpoint):
                 yield f"ends before the checkpoint of step {checkpoint.step}, and its last is gone."
 
 
@@ -115,9 +131,9 @@ def newest_with_a_manifest(store: Store, state: RunState) -> Checkpoint | None:
     return next((each for each in kept if MANIFEST in store.files(each.folder)), None)
 
 
-def _is_given_up(store: Store, checkpoint: Checkpoint) -> bool:
+def _is_given_up(store: Store, state: RunState, checkpoint: Checkpoint) -> bool:
     unmarked = (each.name for lost in read_intents(store, Outcome.LOST) for each in lost.folders)
-    return checkpoint.folder in unmarked or VOIDED in store.files(checkpoint.folder)
+    return checkpoint.folder in unmarked or is_voided(store, state, checkpoint)
 
 
 def _lost_voids(
@@ -128,14 +144,5 @@ def _lost_voids(
             yield f"lacks a void of the steps after {fault.kept}: {fault.text}"
     if evidence := unlogged_evidence(store, Outcome.LOST):
         yield f"lacks the evidence that {evidence}."
-    if checkpoint and _is_given_up(store, checkpoint):
+    if checkpoint and _is_given_up(store, state, checkpoint):
         yield f"lacks a rewind that gave up the checkpoint of step {checkpoint.step}."
-
-
-def _may_lack_an_amendment(store: Store, state: RunState, manifest: Manifest) -> bool:
-    if description := intact_description(store, manifest):
-        logged = {(a.after, a.spec) for a in (*state.amendments, *state.all_amendments)}
-        return any((a.after, a.spec) not in logged for a in description.state.amendments)
-    if manifest.amendments is None:  # An amendment begins only with a generation.
-        return manifest.generation != state.generation
-    return manifest.amendments != amendments_hash(state, manifest.step)

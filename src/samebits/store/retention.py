@@ -7,7 +7,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from samebits.config import Checkpoints
-from samebits.store.entries import Checkpoint, Retention, RunState
+from samebits.store.entries import Checkpoint, Retention, RunState, settled
 from samebits.store.unproven import unproven_steps
 
 SHORTEST_INTERVAL = 1.0
@@ -110,6 +110,13 @@ def kept_for_good(state: RunState) -> set[Checkpoint]:
     pinned = (by_step[step] for step in _pinned(state) if step in by_step)
     origin = (c for c in state.checkpoints if c == state.origin)
     return {*earliest.values(), *pinned, *origin, *state.boundaries}
+
+
+def is_owed_a_full_save(state: RunState, checkpoint: Checkpoint | None) -> bool:
+    """Whether it is an increment that would be kept for good, and its whole chain with it."""
+    if checkpoint is None or not checkpoint.is_increment:
+        return False
+    return checkpoint in kept_for_good(settled(state))
 
 
 def fallbacks(state: RunState) -> set[Checkpoint]:

@@ -12,7 +12,7 @@ from samebits.store.checkpoints import Manifest
 from samebits.store.entries import RunState
 from samebits.store.files import Store, read_twice
 from samebits.store.hashed import decode_hashed
-from samebits.store.records import read_record
+from samebits.store.records import has_entry
 
 RUN_FILE = "run.json"
 
@@ -28,9 +28,7 @@ class SelfDescription(Struct, frozen=True):
     files: dict[str, bytes]
 
     def is_in_the_log(self, store: Store) -> bool:
-        with suppress(Damaged):
-            return read_record(store, self.state.entries - 1).hash == self.head
-        return False
+        return has_entry(store, self.state.entries - 1, self.head)
 
 
 def description_name(manifest: Manifest) -> str:
@@ -51,8 +49,12 @@ def read_description(store: Store, manifest: Manifest) -> SelfDescription | None
     """
     if manifest.run is None:
         return None
+    return decode_description(store, manifest, store.read(description_name(manifest)))
+
+
+def decode_description(store: Store, manifest: Manifest, data: bytes | None) -> SelfDescription:
     name = description_name(manifest)
-    description, hash = decode_hashed(store.read(name), SelfDescription, store.path(name))
+    description, hash = decode_hashed(data, SelfDescription, store.path(name))
     if hash != manifest.run:
         raise Damaged(f"{store.path(name)} is not the one that its manifest names.")
     return description

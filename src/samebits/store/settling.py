@@ -9,6 +9,7 @@ import warnings
 from contextlib import suppress
 
 from samebits.errors import Damaged, Rejected
+from samebits.store.appending import head_is_stored
 from samebits.store.entries import Ended, Entry, Retired, Rewound, RunState
 from samebits.store.files import Store
 from samebits.store.log import RunLog, no_run
@@ -31,6 +32,14 @@ def settled_log(store: Store) -> RunLog:
                 return RunLog(store, last)
         if _lasts(store, last, log.head):
             return log
+
+
+def durable_log(store: Store) -> RunLog:
+    """The log, for a writer. It settles a last entry whose own writer died before it could."""
+    log = RunLog(store)
+    while not (is_settled(log) or head_is_stored(store, log.state, log.head)):
+        log = RunLog(store)
+    return log
 
 
 def settled_survey(store: Store, head: str | None = None) -> list[Record | Flaw]:

@@ -193,6 +193,18 @@ def check_shard(store: Store, shard: Shard) -> None:
     read_shard(store, shard, {block.id: [bytearray(block.size)] for block in shard.blocks})
 
 
+def check_bytes(shard: Shard, store: Store, data: bytes | None) -> None:
+    """`check_shard` for a file that has been read from the `store` already."""
+    if data is None:
+        raise _damaged(store, shard, "is missing")
+    if len(data) != shard.size or not data.startswith(shard.header):
+        raise _damaged(store, shard, "is damaged: its length or its header doesn't match")
+    for offset, block in located(shard):
+        stored = memoryview(data)[offset : offset + block.stored_size]
+        if not block.is_intact([stored[: block.size], stored[block.size :]]):
+            raise _damaged(store, shard, f"is damaged: block {block.id} fails its checksum")
+
+
 def located(shard: Shard) -> list[tuple[int, StoredBlock]]:
     """Each block of a shard, after its offset in the file."""
     blocks = shard.blocks

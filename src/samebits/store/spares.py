@@ -7,8 +7,10 @@ from msgspec import Struct
 
 from samebits.errors import Damaged
 from samebits.store.entries import Checkpoint, RunState
-from samebits.store.folders import checkpoint_in, has_all_files, is_voided, unkept_folders
+from samebits.store.folders import checkpoint_in, unkept_folders
 from samebits.store.log import RunLog
+from samebits.store.marks import is_voided
+from samebits.store.soundness import Depth, FileCheck
 
 
 class Spares(Struct, frozen=True):
@@ -37,7 +39,8 @@ def find_spares(log: RunLog, before: int = 2**48) -> Spares:
     )
     logged = log.steps_after(found[0].step - 1) if found else {}
     same = (c for c in found if c.step in logged and logged[c.step].digest == c.digest)
-    proven = [c for c in same if not is_voided(store, c.folder) and has_all_files(store, c)]
+    files = FileCheck(store, Depth.HEADERS)
+    proven = [c for c in same if not is_voided(store, state, c) and files.is_whole(c)]
     return Spares(
         tuple(c for c in proven if c.step < before),
         next((c.step for c in proven if before <= c.step < state.step), 0),

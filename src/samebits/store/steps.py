@@ -18,6 +18,8 @@ def committed(records: Iterable[Record]) -> list[StepRecord]:
             for step in record.entry.records:
                 steps.setdefault(step.step, step)
         drop_voided(steps, record)
+        if isinstance(record.entry, Rewound):
+            steps |= {step.step: step for step in record.entry.records or ()}
     return [steps[number] for number in sorted(steps)]
 
 

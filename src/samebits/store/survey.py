@@ -12,7 +12,7 @@ from samebits.store.entries import (
     RunState,
 )
 from samebits.store.files import Store
-from samebits.store.folders import has_all_files
+from samebits.store.incoming import finish_incoming
 from samebits.store.intents import (
     Outcome,
 )
@@ -24,6 +24,7 @@ from samebits.store.records import (
     scan,
 )
 from samebits.store.rules import fold
+from samebits.store.soundness import Depth, FileCheck
 from samebits.store.void_notes import (
     finish_intents,
 )
@@ -57,6 +58,7 @@ def skip_damage(store: Store) -> tuple[Flaw, ...]:
 
     The run goes on from the last state that is certain. Steps after it are done again.
     """
+    finish_incoming(store)
     finish_intents(store, Outcome.PENDING)
     found = survey(store)
     entries = found[-1].index + 1
@@ -70,7 +72,8 @@ def skip_damage(store: Store) -> tuple[Flaw, ...]:
     unknown = sum(flaw.count for flaw in flaws if flaw.index >= state.entries)
     state = replace(state, entries=entries, generation=state.generation + unknown)
     if unknown:  # They may also have retired checkpoints.
-        gone = [c for c in state.checkpoints if c != state.origin and not has_all_files(store, c)]
+        files = FileCheck(store, Depth.HEADERS)
+        gone = [c for c in state.checkpoints if c != state.origin and not files.is_whole(c)]
         kept = tuple(c for c in state.checkpoints if c not in gone)
         state = replace(state, checkpoints=kept, damaged=(*state.damaged, *gone))
     gaps = tuple(Lost(flaw.index, flaw.previous, flaw.count) for flaw in flaws)

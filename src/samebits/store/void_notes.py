@@ -6,6 +6,7 @@ follow the log's entry, and until they are written its intent stands in for them
 
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 
 from blake3 import blake3
@@ -13,12 +14,13 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from samebits.errors import Damaged, Full, Refused, SamebitsError, Unavailable
+from samebits.store.chains import kept_folders
 from samebits.store.checkpoints import MANIFEST, VOIDED
 from samebits.store.directory import mount_at
 from samebits.store.entries import Checkpoint, Descent, Rewound, RunState
 from samebits.store.faults import Fault, share_cores
 from samebits.store.files import Store
-from samebits.store.folders import Folder, list_folders, saved_past_the_log
+from samebits.store.folders import Folder, checkpoint_in, list_folders, saved_past_the_log
 from samebits.store.hashed import decode_hashed, encode_hashed
 from samebits.store.intents import (
     Intent,
@@ -31,9 +33,11 @@ from samebits.store.intents import (
     outcome_of,
     read_intent,
     read_intents,
+    sets_amendments,
 )
 from samebits.store.links import claim_checkpoints, is_unclaimed
-from samebits.store.records import Record, election_slots, entry_name, read_ahead
+from samebits.store.marks import RewindMark, as_rewind_mark
+from samebits.store.records import Record, election_slots, entry_name, head_of, read_ahead
 from samebits.store.self_description import intact_description
 
 NOTES = "checkpoints/.voids"
@@ -63,11 +67,21 @@ class _Note(Struct, frozen=True):
 def notes_before_entry(store: Store, record: Record) -> tuple[list[Folder], Intent | None]:
     """Writes the record's intent, if it needs one. Also returns the folders that it gives up."""
     entry = record.entry
-    if isinstance(entry, Rewound) and not (entry.adopted or entry.repeats):
-        # Listed before the run can save anew.
-        voided = [folder for folder in list_folders(store) if folder.step > entry.step]
-        return voided, _write_intent(store, record, voided)
-    return [], _write_intent(store, record, []) if evidence_in(entry) else None
+    if isinstance(entry, Rewound) and not entry.repeats:
+        voided = _given_up(store, entry)  # Listed before the run can save anew.
+        if voided or not entry.adopted:
+            return voided, _write_intent(store, record, voided)
+    needs_one = sets_amendments(entry) or evidence_in(entry)
+    return [], _write_intent(store, record, []) if needs_one else None
+
+
+def _given_up(store: Store, entry: Rewound) -> list[Folder]:
+    """A recovery gives up what it voids, and if the user chose its step, all later folders too."""
+    if not (new := entry.adopted):
+        return [folder for folder in list_folders(store) if folder.step > entry.step]
+    voided = {each.folder for each in new.voided} - kept_folders(new)
+    folders = list_folders(store)
+    return [f for f in folders if f.name in voided or (entry.outdated and f.step > new.saved)]
 
 
 def notes_after_entry(
@@ -76,7 +90,8 @@ def notes_after_entry(
     """Writes notes and marks in place of the intent. The entry counts even if that fails."""
     with suppress(Refused, Unavailable):
         own = _own_folders(store, voided)
-        if own is not None and mark_voided(store, own, state) and intent:
+        is_marked = own is not None and mark_voided(store, own, state)
+        if is_marked and intent and not sets_amendments(intent.record.entry):
             delete_intent(store, intent)
 
 
@@ -133,6 +148,8 @@ def finish_intent(store: Store, intent: Intent) -> bool:
         notes = list(_notes_of([intent]))
         if not mark_voided(store, own, record.state, notes):
             return False
+        if sets_amendments(record.entry):  # `lost_amendments` says when that may go.
+            return True
     delete_intent(store, intent)
     return True
 
@@ -154,12 +171,30 @@ def mark_voided(
     """Writes these notes, or the missing ones, and marks the folders. Returns whether it could."""
     store = store.with_patience(min(store.patience, _MARK_PATIENCE))
 
+    @cache
+    def head() -> str:
+        with suppress(Damaged):
+            return head_of(store, state) or ""
+        return ""
+
+    def mark_for(folder: Folder) -> bytes:
+        fault = next((f for f in state.checks.faults if folder.place in f.checkpoints), None)
+        if fault:  # A copy may skip hidden files.
+            return store.read(f"{NOTES}/{_name(fault)}") or b""
+        with suppress(Damaged):
+            checkpoint, _ = checkpoint_in(store, folder.name)
+            return encode_hashed(RewindMark(checkpoint.manifest, state.entries, head()))[0]
+        return b""
+
     def mark(folder: Folder) -> None:
-        files = store.files(folder.name)  # One request, since a rewind may hold the job's lease.
-        if MANIFEST in files and VOIDED not in files:
-            fault = next((f for f in state.checks.faults if folder.place in f.checkpoints), None)
-            note = fault and store.read(f"{NOTES}/{_name(fault)}")  # A copy may skip hidden files.
-            store.create(f"{folder.name}/{VOIDED}", [note or b""])
+        name, files = f"{folder.name}/{VOIDED}", store.files(folder.name)
+        if MANIFEST not in files:
+            return
+        if VOIDED not in files:
+            store.create(name, [mark_for(folder)])
+        elif as_rewind_mark(store.read(name)):  # That rewind may have been undone since.
+            store.delete(name)
+            store.create(name, [mark_for(folder)])
 
     is_noted = False
     with suppress(SamebitsError):
@@ -170,6 +205,17 @@ def mark_voided(
         store.each(mark, folders)
         return is_noted
     return False
+
+
+def sound_notes(store: Store, but: Store) -> dict[str, bytes]:
+    """The intact notes' files, by name, `but` for those that another store has."""
+    notes = {}
+    for name in sorted(set(store.files(NOTES)).difference(but.files(NOTES))):
+        with suppress(Damaged):
+            data = store.read(f"{NOTES}/{name}") or b""
+            decode_hashed(data, _Note, name)
+            notes[f"{NOTES}/{name}"] = data
+    return notes
 
 
 def lost_faults(store: Store, state: RunState, needed: Checkpoint | None = None) -> list[Fault]:

@@ -10,7 +10,7 @@ from samebits.cluster.protocol.election import Election
 from samebits.cluster.protocol.failure_policy import FailurePolicy
 from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
-from samebits.store import RunLog, Steps, checkpoints, commit, fold, rules
+from samebits.store import RunLog, Steps, checkpoints, commit, fold, rules, sweep
 from tests.cluster.simulation.promises import Broken
 from tests.cluster.simulation.schedules import make_world, run
 
@@ -107,7 +107,7 @@ def delete_whatever_is_not_committed(patch):
     def unknown(state, step, generation, is_increment):
         return all((c.step, c.generation) != (step, generation) for c in state.checkpoints)
 
-    patch(commit, "is_garbage", unknown)
+    patch(sweep, "is_garbage", unknown)
 
 
 def resume_from_the_oldest_checkpoint(patch):

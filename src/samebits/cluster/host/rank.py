@@ -220,6 +220,8 @@ class Rank:
         self._report(Ready(plan.generation, loading))
         tracer.after(plan.step)
         last_saved = plan.step
+        if plan.saves_at_once:
+            self._save(worker, plan.step, last=False)
         if plan.saves_sums:
             self._increments = self._record_sums(worker)
 

@@ -14,13 +14,14 @@ from samebits.cluster.protocol.requests import Reply, Request
 from samebits.errors import Damaged, Full, SamebitsError, Unavailable
 from samebits.results.times import Times
 from samebits.store import Entry, Generation, RunLog, RunState, Store
-from samebits.store.commit import Incomplete, ShardLost, collect_garbage, write_manifest
+from samebits.store.commit import Incomplete, ShardLost, write_manifest
 from samebits.store.downtime import times_at
 from samebits.store.folders import last_generation
 from samebits.store.held_out import HeldOut, with_held_out
 from samebits.store.lease import read_lease, write_lease
 from samebits.store.records import entry_name
 from samebits.store.spares import find_spares
+from samebits.store.sweep import collect_garbage
 
 PROOFS = "cluster/proofs"
 

@@ -24,6 +24,7 @@ class ChainTracker(CommitTracker):
         self._full_bytes, self._full_at = full_bytes, now
         self._summed: dict[int, dict[str, m.Written]] = {}
         self._asked_for_interim = self._is_amended = False
+        self._is_broken = False  # if the store has lost a file of the chain
         self._full_step = plan.step  # of the last full save that the ranks may have begun
         self.saves_overlap = False  # whether that one began before the last was committed
         self.increment_seconds = 0.0  # that the last one took to write
@@ -52,7 +53,9 @@ class ChainTracker(CommitTracker):
     @property
     def stops_in_full(self) -> bool:
         """A stop needs no full save, unless stops have kept cutting those short."""
-        return self._is_amended or (len(self.chain) > 2 * LONG_CHAIN and not self.is_hurried)
+        if self._is_amended or self._is_broken:
+            return True
+        return len(self.chain) > 2 * LONG_CHAIN and not self.is_hurried
 
     @property
     def is_writing_in_full(self) -> bool:
@@ -62,9 +65,17 @@ class ChainTracker(CommitTracker):
         """The checkpoint at which one begins is kept for good, so it had better be a full one."""
         self._is_amended = state.is_amended_before(self.last_step)
 
+    def begin_new_chain(self) -> bool:
+        """Holds all increments back for a full save. False if the ranks have stopped already."""
+        self._is_broken = True
+        return self._awaits_a_base()
+
     def ask_for_save(self, now: float) -> bool:
         if self.saving_since or not self.ready or not self.chain:
             return False
+        if self._is_broken:
+            self._order_save(now)
+            return True
         is_affordable = self._is_affordable()
         if (is_affordable or self.plan.saving.seconds) and super().ask_for_save(now):
             return True
@@ -76,14 +87,16 @@ class ChainTracker(CommitTracker):
         return self._asked_for_interim
 
     def is_interim(self, parts: list[m.Written]) -> bool:
-        is_due = self.plan.saves_at(parts[0].step) or self._is_amended
+        step = parts[0].step
+        is_due = step == self.plan.step or self.plan.saves_at(step) or self._is_amended
         return self._asked_for_interim and not is_due
 
     def whole_checkpoint(self) -> list[m.Written]:
         """An increment goes before a full save, and so before its twin. It waits for its base."""
         step = min(self._summed, default=0)
         parts = self._summed.get(step, {})
-        if self.chain and step <= self.committed and self._is_whole(parts) and not self._gave_up:
+        has_base = self.chain and not (self._awaits_a_base() or self._gave_up)
+        if has_base and step <= self.committed and self._is_whole(parts):
             return [parts[name] for name in self.workers]
         return super().whole_checkpoint()
 
@@ -100,6 +113,9 @@ class ChainTracker(CommitTracker):
         stopped = self.stopped  # The last increment may have overtaken this save.
         super().on_saved(parts, now)
         self.stopped |= stopped
+        if self._is_broken:
+            self._summed = {step: each for step, each in self._summed.items() if step > self.saved}
+            self._is_broken = False
         self.saved_at, self._full_at, self._asked_for_interim = saved_at, now, False
 
     def _on_written(self, host: str, report: m.Written, now: float) -> None:
@@ -120,6 +136,10 @@ class ChainTracker(CommitTracker):
     def _drop_saves(self) -> None:
         super()._drop_saves()
         self._summed = {}
+
+    def _awaits_a_base(self) -> bool:
+        reports = (report for parts in self._summed.values() for report in parts.values())
+        return self._is_broken and not any(report.last for report in reports)
 
     def _is_affordable(self) -> bool:
         """Whether the chain and another full save are within their steps' share of bytes."""

@@ -58,7 +58,7 @@ class CommitTracker:
         self.last_step = plan.until
         self.whole_step = self.committed = self.saved = plan.step
         self.steps: list[StepRecord] = []  # whole, but not in the log yet
-        self.digests: dict[int, str] = {}
+        self.digests = {plan.step: plan.checkpoint.digest} if plan.checkpoint else {}
         self.failure: m.Failure | None = None
         self.difference: str | None = None  # of the step after `whole_step`
         self.stopping = False

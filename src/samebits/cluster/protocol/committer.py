@@ -14,6 +14,7 @@ from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.monitor import GenerationMonitor
 from samebits.cluster.protocol.recheck_tracker import RecheckTracker
+from samebits.errors import Unavailable
 from samebits.store.chains import shortest_chain
 from samebits.store.checkpoints import Manifest
 from samebits.store.entries import Retired, Steps
@@ -93,6 +94,7 @@ class Committer:
         lost = partial(self._on_lost_save, step)
         if isinstance(tracker, ChainTracker) and isinstance(parts[0], m.Summed):
             manifest = replace(manifest, chain=tracker.chain)
+            lost = partial(self._on_lost_increment, tracker, step)
         elif isinstance(tracker, ChainTracker):
             manifest = replace(manifest, interim=tracker.is_interim(parts))
         if isinstance(tracker, RecheckTracker):
@@ -111,6 +113,14 @@ class Committer:
         self._policy.on_saved(tracker.workers)
         news = m.Committed(tracker.plan.generation, tracker.orders, saved=announced)
         self._membership.tell_all(news)
+
+    def _on_lost_increment(self, tracker: ChainTracker, step: int, failure: m.Failure) -> None:
+        """The ranks still have the whole state, so a full save makes up for any lost file."""
+        is_lost = failure.exit_code == Unavailable.exit_code
+        if is_lost and self.monitor.running and tracker.begin_new_chain():
+            self._membership.tell_all(m.Notice(f"{failure.text} A full save follows."))
+        else:
+            self._on_lost_save(step, failure)
 
     def _on_lost_save(self, step: int, failure: m.Failure) -> None:
         self.monitor.on_lost_save(step, failure)

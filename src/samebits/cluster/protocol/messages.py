@@ -95,6 +95,7 @@ class GenerationPlan(Struct, frozen=True):
     amendments: tuple[Amended, ...] = ()  # those that its steps have
     chain: tuple[Checkpoint, ...] = ()  # the parts to load `checkpoint` from, if the log has them
     saves_sums: bool = False
+    saves_at_once: bool = False  # if `checkpoint` is an increment that would be kept for good
     kept_leaves: LeafPermit | None = None
     donors: tuple[str, ...] = ()  # leavers that only stay to hand over their state
 

@@ -17,7 +17,7 @@ from samebits.errors import Diverged, Refused
 from samebits.layout.layout import NO_SEAT, StageLayout
 from samebits.store.chains import shortest_chain
 from samebits.store.entries import Checkpoint, Generation, Host, Quarantined, RunState
-from samebits.store.retention import in_force, retention_for, streaks_after
+from samebits.store.retention import in_force, is_owed_a_full_save, retention_for, streaks_after
 from samebits.store.unproven import with_authors
 
 MOST_UNSEATED = 1 / 8  # of the working hosts. The others' links carry that much more.
@@ -191,6 +191,7 @@ def next_generation(
         amendments=state.amendments_through(step),
         chain=shortest_chain(state, checkpoint, damaged) if checkpoint else (),
         saves_sums=bool(setup.full_bytes) and saving.saves_sums,
+        saves_at_once=is_owed_a_full_save(state, checkpoint),
     )
     checked = plan.workers if settings.cluster.spot_checks else []
     named = tuple(

@@ -119,6 +119,7 @@ class Referee:
             checkpoint=recheck.checkpoint,
             chain=(),
             saves_sums=False,
+            saves_at_once=False,
             until=until,
             cause=recheck.cause,
             turns=self._log.state.checks.turns_in_use(recheck.start),

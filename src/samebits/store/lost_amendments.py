@@ -1,0 +1,92 @@
+"""Amendments that a restored log lacks.
+
+Each checkpoint describes the amendments that the run had. Until one has followed an amendment,
+its entry's intent stays beside the checkpoints.
+"""
+
+from collections.abc import Iterator
+from contextlib import suppress
+
+from samebits.errors import Damaged
+from samebits.store.checkpoints import Manifest, amendments_hash
+from samebits.store.entries import Amended, RunState
+from samebits.store.files import Store
+from samebits.store.folders import all_past_the_log
+from samebits.store.intents import Intent, Outcome, delete_intent, read_intents
+from samebits.store.log import RunLog
+from samebits.store.marks import is_voided
+from samebits.store.records import Record, scan
+from samebits.store.self_description import intact_description
+
+
+def lost_amendments(store: Store, state: RunState) -> Iterator[str]:
+    """What shows that the log lacks one. A rewind keeps amendments, so what it voided counts."""
+    for checkpoint, manifest in all_past_the_log(store, state):
+        where = f"an amendment that the checkpoint of step {checkpoint.step} has."
+        if description := intact_description(store, manifest):
+            if _lacks(store, state, description.state) and not description.is_in_the_log(store):
+                yield f"lacks {where}"
+        elif manifest.amendments:
+            if manifest.amendments != amendments_hash(state, manifest.step):
+                yield f"lacks {where}"
+        elif not (_accounts_for(store, state, manifest) or is_voided(store, state, checkpoint)):
+            yield f"may lack {where}"
+    for _, then in amendment_intents(store, Outcome.LOST):
+        if _lacks(store, state, then):
+            yield f"lacks an amendment, or its undoing, that was logged at step {then.step}."
+
+
+def newest_witness(store: Store, state: RunState) -> RunState | None:
+    """The run's latest state past the log's end, if the log lacks its amendments."""
+    past = (intact_description(store, manifest) for _, manifest in all_past_the_log(store, state))
+    states = [each.state for each in past if each and not each.is_in_the_log(store)]
+    states += [then for _, then in amendment_intents(store, Outcome.LOST)]
+    newest = max(states, key=lambda each: (each.generation, each.entries), default=None)
+    return newest if newest and _lacks(store, state, newest) else None
+
+
+def _lacks(store: Store, state: RunState, witness: RunState) -> bool:
+    """Whether the log has other amendments than a state past its end, unless amended since."""
+    if state.all_amendments == witness.all_amendments:
+        return False
+    return not (any(amendment_intents(store, Outcome.LOGGED)) and has_had(store, state, witness))
+
+
+def has_had(store: Store, state: RunState, other: RunState) -> bool:
+    """Whether the log that ends in `state` has, or once had, all of another state's amendments."""
+    theirs = other.all_amendments
+
+    def has_them(then: RunState | None) -> bool:
+        return then is not None and then.all_amendments[: len(theirs)] == theirs
+
+    if has_them(state):
+        return True
+    found = scan(store, state.entries, state.lost, packed=True) if state.amendments else ()
+    return any(has_them(each.state) for each in found if isinstance(each, Record))
+
+
+def amendment_intents(store: Store, *outcomes: Outcome) -> Iterator[tuple[Intent, RunState]]:
+    """The intents of amendments with these outcomes, each with the state after its entry."""
+    for intent in read_intents(store, *outcomes):
+        if isinstance(intent.record.entry, Amended) and intent.record.state:
+            yield intent, intent.record.state
+
+
+def delete_described_amendments(store: Store, state: RunState) -> None:
+    """Deletes the intents of the amendments that the last checkpoint describes."""
+    if state.latest and (state.amendments or state.outdated):
+        for intent, then in amendment_intents(store, Outcome.LOGGED, Outcome.LOST):
+            if then.generation < state.latest.generation:
+                delete_intent(store, intent)
+
+
+def _accounts_for(store: Store, state: RunState, manifest: Manifest) -> bool:
+    """Whether the log knows how the state in a checkpoint with no description came about."""
+    if manifest.generation == state.generation:  # An amendment begins only with a generation.
+        return True
+    for fault in state.checks.faults:
+        if fault.kept < manifest.step <= fault.last and manifest.generation <= fault.ended:
+            return True
+    with suppress(Damaged):
+        return RunLog(store, state.entries).digest_of(manifest.step) == manifest.digest
+    return False

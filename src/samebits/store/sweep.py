@@ -1,0 +1,185 @@
+"""Deletes checkpoints: only those that the log has given up, and that no remaining one needs."""
+
+import os
+from collections.abc import Collection, Iterator, Sequence
+from contextlib import suppress
+from functools import cached_property, partial
+from itertools import compress
+
+from msgspec import Struct
+
+from samebits.errors import Damaged, SamebitsError, Unavailable
+from samebits.store.chains import kept_folders
+from samebits.store.checkpoints import COPIED, MANIFEST, PENDING, VOIDED
+from samebits.store.entries import Checkpoint, RunState
+from samebits.store.files import Store
+from samebits.store.folders import (
+    Folder,
+    checkpoint_in,
+    entry_that_saved,
+    list_folders,
+    was_retired_here,
+)
+from samebits.store.hashed import decode_hashed, encode_hashed
+from samebits.store.intents import Outcome
+from samebits.store.links import claim_checkpoints
+from samebits.store.log import RunLog
+from samebits.store.lost_amendments import delete_described_amendments
+from samebits.store.lost_evidence import delete_settled_evidence
+from samebits.store.marks import is_pending, is_voided
+from samebits.store.records import head_of, pack_folders
+from samebits.store.retention import is_garbage
+from samebits.store.soundness import Depth, FileCheck
+from samebits.store.void_notes import finish_intents, mark_voided
+
+SWEPT = "cluster/swept"
+
+
+class _Swept(Struct, frozen=True):
+    """All that a log of so many `entries` had given up was deleted, but for the `left` folders."""
+
+    entries: int
+    head: str
+    left: list[str]
+
+
+def collect_garbage(store: Store, state: RunState, retired: Collection[str] | None = None) -> None:
+    """Deletes the remains of failed saves, and the folders that were just `retired`.
+
+    With None it deletes all that the log has ever retired, unless it was deleted once before.
+
+    That the log doesn't name a folder proves nothing, since the log may be the older of the two.
+    This also packs the log, which is the other chore that no commit should wait for.
+    """
+    shared, judge = claim_checkpoints(store), _Judge(store, state, retired)
+    folders = list_folders(store)
+    unkept = [each for each in folders if is_garbage(state, *each) and each.name not in shared]
+    garbage = list(compress(unkept, store.each(judge.is_known_garbage, unkept)))
+    with store.pinned() as ours:
+        # A folder that was restored since has another log, which may keep what `state` has retired.
+        if not (head := head_of(ours, state)):
+            return
+        if deleted := delete_unneeded(ours, state, garbage, folders):
+            judge.note(ours, head, [each for each in unkept if each not in deleted])
+        if retired is None:  # A writer may have died between an entry and its marks.
+            ours.each(partial(_clear_marks, ours, state), state.with_files)
+            finish_intents(ours, Outcome.LOGGED, Outcome.OVERTAKEN)
+            delete_settled_evidence(ours, state)
+        delete_described_amendments(ours, state)
+        # A rewind's writer may have been killed, or found the disk full, before its note and marks.
+        # Notes cost one listing, so every collection writes them.
+        unmarked = _unmarked(ours, state) if retired is None else ()
+        mark_voided(ours, [each for each in unmarked if each.name not in shared], state)
+    pack_folders(store, state.entries)
+
+
+def delete_unneeded(
+    store: Store, state: RunState, garbage: Sequence[Folder], folders: Sequence[Folder]
+) -> list[Folder]:
+    """Deletes the `garbage`, but for what the other `folders` are built on. Returns what went.
+
+    The log accounts for the chains of its kept and voided increments, and this for all others.
+    """
+    if not garbage:
+        return []
+    logged = {each.folder for each in (*state.checkpoints, *state.voided, *state.needed)}
+    needed: set[str] = set()
+    for folder in set(folders).difference(garbage):
+        if folder.is_increment and folder.name not in logged:
+            needed.update(_chain_of(store, state, folder, folders))
+    unneeded = [each for each in garbage if each.name not in needed]
+    store.each(partial(_delete, store), unneeded)
+    return unneeded
+
+
+def _chain_of(
+    store: Store, state: RunState, increment: Folder, folders: Sequence[Folder]
+) -> list[str]:
+    """The folders that an increment is built on. Without its manifest, all that it may be."""
+    with suppress(Damaged):
+        return [part.folder for part in checkpoint_in(store, increment.name)[1].chain]
+    base = next((each.base for each in state.damaged if each.folder == increment.name), None)
+    return [each.name for each in folders if base and base[0] <= each.step < increment.step]
+
+
+def _delete(store: Store, folder: Folder) -> None:
+    if not os.path.islink(store.path(folder.name)):  # What a link leads to is not the run's.
+        store.delete(f"{folder.name}/{MANIFEST}")  # First, so that the rest never looks whole.
+    store.delete(folder.name)
+
+
+def _clear_marks(store: Store, state: RunState, checkpoint: Checkpoint) -> None:
+    """Deletes the marks that the log outranks."""
+    for mark in {PENDING, COPIED, VOIDED}.intersection(store.files(checkpoint.folder)):
+        is_kept = checkpoint in state.checkpoints
+        if mark != VOIDED or (is_kept and not is_voided(store, state, checkpoint)):
+            store.delete(f"{checkpoint.folder}/{mark}")
+
+
+def _unmarked(store: Store, state: RunState) -> Iterator[Folder]:
+    """The folders of voided checkpoints that lack a mark. One may hold another history's by now."""
+    kept = kept_folders(state) if state.voided else set()
+    for voided in state.voided:
+        with suppress(SamebitsError):
+            if voided.folder in kept or is_voided(store, state, voided):
+                continue
+            if checkpoint_in(store, voided.folder)[0] == voided:
+                yield Folder(*voided.place, voided.is_increment)
+
+
+class _Judge:
+    """Tells which of the folders that the log doesn't keep may be deleted."""
+
+    def __init__(self, store: Store, state: RunState, retired: Collection[str] | None) -> None:
+        self._store, self._state, self._retired = store, state, retired
+
+    def is_known_garbage(self, folder: Folder) -> bool:
+        with suppress(Unavailable):  # An old entry that can't be read costs only this space.
+            return self._may_delete(folder)
+        return False
+
+    def note(self, ours: Store, head: str, remaining: Sequence[Folder]) -> None:
+        """Records that this sweep is done, where hosts train. A backup has no `cluster/`."""
+        ours = ours.with_patience(0)
+        with suppress(SamebitsError):  # The next sweep's record covers this one.
+            if ours.list(os.path.dirname(SWEPT)):
+                left = [each.name for each in remaining if not self._has_come_back(each)]
+                ours.replace(SWEPT, encode_hashed(_Swept(self._state.entries, head, left))[0])
+
+    def _may_delete(self, folder: Folder) -> bool:
+        store, state = self._store, self._state
+        if state.checks.discarded(*folder.place) or folder.name in (self._retired or ()):
+            return True
+        files = store.files(folder.name)
+        if not files and store.backend.remote:  # MinIO goes on listing some that have gone.
+            return True
+        in_part = MANIFEST not in files and store.size(f"{folder.name}/{MANIFEST}") is None
+        failed = in_part or (PENDING in files and is_pending(store, folder.name))
+        if self._retired is not None:
+            return failed and not entry_that_saved(store, state, folder)
+        if self._has_come_back(folder):
+            return failed and not entry_that_saved(store, state, folder)
+        if in_part or not entry_that_saved(store, state, folder):
+            return failed
+        is_replaced = folder.step <= state.saved and self._has_newest
+        return is_replaced and was_retired_here(store, state, folder)
+
+    def _has_come_back(self, folder: Folder) -> bool:
+        """Whether it was gone after the last sweep. If it was committed, it is being restored."""
+        if self._last_sweep is None:
+            return False
+        then, left = self._last_sweep
+        return is_garbage(then, *folder) and folder.name not in left
+
+    @cached_property
+    def _last_sweep(self) -> tuple[RunState, list[str]] | None:
+        with suppress(Damaged):
+            swept, _ = decode_hashed(self._store.read(SWEPT), _Swept, SWEPT)
+            if (then := RunLog(self._store, swept.entries)).head == swept.head:
+                return then.state, swept.left
+        return None
+
+    @cached_property
+    def _has_newest(self) -> bool:
+        latest = self._state.latest
+        return latest is not None and FileCheck(self._store, Depth.HEADERS).is_whole(latest)

@@ -1,0 +1,110 @@
+"""No file goes while an increment is built on it, and none is confirmed without its chain."""
+
+import shutil
+from functools import partial
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+import samebits
+from samebits.store import Rewound, RunLog, Saved, read_manifest, write_manifest
+from samebits.store.commit import ShardLost
+from samebits.store.contents import CheckpointReader
+from tests.frozen import format4
+from tests.store.test_restores import kept, spoil, state_of
+from tests.store.test_sweep import cut_log
+from tests.store.writer import flip
+
+
+@pytest.fixture
+def run(tmp_path):
+    """It has full checkpoints of steps 1 and 2, and then increments of steps 15, 34 and 52."""
+    return shutil.copytree(format4.STORED / "increments", tmp_path / "run")
+
+
+def train(run, until):
+    samebits.train_reference(format4.job("increments"), run, until=until)
+
+
+def require_readable(run, checkpoint):
+    log = RunLog.open(run)
+    CheckpointReader(log.store, log.spec_after(()), checkpoint).check()
+
+
+@pytest.mark.parametrize("file", ["*.shard", "manifest.json"])
+@pytest.mark.parametrize("step", [2, 34])
+@pytest.mark.parametrize("harm", [Path.unlink, partial(flip, offset=100)])
+def test_no_increment_is_committed_on_a_chain_that_lacks_a_file(run, step, file, harm):
+    log = RunLog.open(run)
+    manifest = read_manifest(log.store, log.state.latest)
+    harm(max((run / log.checkpoint(step).folder).glob(file)))
+    with pytest.raises(ShardLost, match=log.checkpoint(step).folder):
+        write_manifest(log.store, manifest)
+
+
+@pytest.mark.parametrize("file", ["*.shard", "manifest.json"])
+def test_an_increment_that_was_set_aside_keeps_its_chain(run, tmp_path, file):
+    last = state_of(run).latest
+    samebits.backup(run, copy := tmp_path / "copy")
+    (lost := max((run / last.folder).glob(file))).unlink()
+    assert samebits.recover(run).step == 34
+    train(run, 35)
+    samebits.backup(run, copy)
+    require_readable(copy, last)
+    shutil.copy(copy / lost.relative_to(run), lost)
+    assert samebits.recover(run).step == 52 and samebits.verify(run).ok
+
+
+def test_so_does_one_that_a_recovery_passed_over(run):
+    log = RunLog.open(run)
+    last = log.state.latest
+    cut_log(log.store, next(each.index for each in log.history() if each.entry == Saved(last)))
+    samebits.recover(run, 34)
+    train(run, 35)
+    samebits.prune(run, [2])
+    require_readable(run, last)
+
+
+def test_an_undone_rewind_leaves_no_mark_on_the_chain(run):
+    before = kept(run)
+    samebits.rewind(run, 0)
+    samebits.recover(run, 52)
+    assert kept(run) == before and not list(run.glob("checkpoints/*/voided"))
+
+
+def test_verify_names_each_damaged_increment(run):
+    for step in 15, 52:
+        spoil(run, step)
+    problems = " ".join(samebits.verify(run).problems)
+    assert "step-000000015" in problems and "step-000000052" in problems
+
+
+def test_verify_reads_an_increment_from_its_own_base(run, tmp_path):
+    """The full save of step 15 came late, so only the increment of step 52 is built on it."""
+    log = RunLog.open(run)
+    *_, first, second, last = log.state.checkpoints
+    manifest = read_manifest(log.store, last)
+    other = shutil.copytree(run, tmp_path / "other")
+    samebits.rewind(other, 2)
+    train(other, 15)
+    twin = state_of(other).latest
+    shutil.copytree(other / twin.folder, run / twin.folder)
+    (run / last.folder / "manifest.json").unlink()
+    moved = write_manifest(log.store, replace(manifest, chain=(twin, second)))
+    state = replace(log.state, live=False, generation=twin.generation, outdated=twin.generation)
+    state = replace(state, checkpoints=(*state.checkpoints[:3], twin, second, moved))
+    assert log.append(Rewound(state.step, adopted=state)) and samebits.verify(run).ok
+    flip(max((run / first.folder).glob("*.shard")), 100)
+    assert samebits.verify(run).checkpoints == (1, 2, 15, 52)
+
+
+@pytest.mark.parametrize("hosts", [0, 2])
+def test_an_increment_that_would_be_kept_for_good_is_saved_in_full(run, hosts):
+    samebits.amend(run, {"optimizer.lr": 0.01})
+    if hosts:
+        samebits.train(format4.job("increments"), run, ranks=hosts, hosts=hosts, until=54)
+    else:
+        train(run, 54)
+    assert 52 in [each.step for each in state_of(run).full_checkpoints]
+    assert not list(run.glob("checkpoints/*-sums")) and samebits.verify(run).ok

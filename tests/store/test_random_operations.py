@@ -1,0 +1,190 @@
+"""Random sequences of an operator's commands, with kills and damage, against a plain model."""
+
+import itertools
+import random
+import shutil
+from contextlib import suppress
+
+import pytest
+
+import samebits
+from samebits.errors import Damaged, Refused
+from samebits.store import RunLog
+from samebits.store.directory import Directory
+from tests.frozen import format4
+from tests.store.test_random_restores import digests
+from tests.store.test_restores import kept, replace_folder, state_of
+from tests.store.writer import flip
+
+SAVING = {"checkpoint.every": 2, "checkpoint.keep": 2}
+FIRST_RATE = 0.1
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+
+class Killed(BaseException):
+    pass
+
+
+def train(run, until):
+    samebits.train_reference(format4.job("increments"), run, until=until, overrides=SAVING)
+
+
+def as_advised(run, command):
+    """Runs a command, and again after `recover` if it asks for that."""
+    try:
+        return command()
+    except Damaged as refusal:
+        assert "samebits recover" in str(refusal)
+    samebits.recover(run)
+    return command()
+
+
+def rate_of(rates, step):
+    return next((rate for first, rate in reversed(rates) if first <= step), FIRST_RATE)
+
+
+class Operator:
+    """Works on a run that begins with a chain of increments, and notes what was confirmed.
+
+    `rates` has each amendment's first step and learning rate. `pins` are the steps of `--until`.
+    """
+
+    def __init__(self, folder, choose):
+        self.folder, self.choose, self.copy = folder, choose, folder / "copy"
+        self.run = shutil.copytree(format4.STORED / "increments", folder / "run")
+        self.saved, self.rates, self.pins = state_of(self.run).saved, [], {2}
+        self.before_rewind = self.backed_up = None
+        self.logs = []
+
+    def act(self):
+        self.logs.append(self.folder / f"moment-{len(self.logs)}")
+        shutil.copytree(self.run / "log", self.logs[-1] / "log")
+        actions = [self.train, self.train, self.amend, self.amend, self.rewind, self.undo]
+        actions += [self.undo, self.back_up, self.back_up, self.prune, self.restore, self.damage]
+        action = self.choose.choice(actions)
+        print(action.__name__, self.saved, self.rates, self.pins)
+        action()
+        self.check(self.run, self.saved, self.rates, self.pins)
+
+    def check(self, run, saved, rates, pins):
+        log = RunLog.open(run)
+        assert log.state.saved == saved and pins <= set(kept(run))
+        for step in {first + offset for first, _ in rates for offset in (-1, 0)} | {1, 900}:
+            spec = log.spec_after(log.state.amendments_before(step))
+            assert spec.optimizer.lr == rate_of(rates, step)
+        assert samebits.verify(run).problems == ()
+
+    def with_a_kill(self, command):
+        """Half of the commands are first killed at one of their writes, and then given again."""
+        writes, allowed = itertools.count(), int(self.choose.expovariate(1 / 8))
+
+        def mortal(write):
+            def call(directory, name, *rest):
+                if next(writes) >= allowed:
+                    raise Killed
+                return write(directory, name, *rest)
+
+            return call
+
+        if self.choose.random() < 0.5:
+            with pytest.MonkeyPatch.context() as patch, suppress(Killed):
+                for method in "create", "delete":
+                    patch.setattr(Directory, method, mortal(getattr(Directory, method)))
+                return command()
+        return command()
+
+    def train(self):
+        until = self.saved + self.choose.randint(1, 4)
+        self.with_a_kill(lambda: train(self.run, until))
+        self.saved, self.pins = until, self.pins | {until}
+        if self.before_rewind and until >= self.before_rewind[0]:  # Its step now names this trial.
+            self.before_rewind = None
+
+    def amend(self):
+        first, rate = self.saved + self.choose.randint(1, 3), self.choose.choice([0.01, 0.02, 0.03])
+
+        def command():
+            try:
+                samebits.amend(self.run, {"optimizer.lr": rate}, step=first, withdraw=True)
+            except Refused as refusal:
+                assert "would change nothing" in str(refusal)
+
+        self.with_a_kill(command)
+        self.rates = [*(each for each in self.rates if each[0] < first), (first, rate)]
+
+    def rewind(self):
+        step = self.choose.choice(kept(self.run))
+        self.with_a_kill(lambda: samebits.rewind(self.run, step))
+        self.before_rewind = (self.saved, self.rates, self.pins) if step < self.saved else None
+        self.saved, self.pins = step, {pin for pin in self.pins if pin <= step}
+
+    def undo(self):
+        if not self.before_rewind:
+            return
+        (step, rates, pins), self.before_rewind = self.before_rewind, None
+        self.with_a_kill(lambda: samebits.recover(self.run, step))
+        steps = range(1, step + 1)
+        parting = next((n for n in steps if rate_of(rates, n) != rate_of(self.rates, n)), None)
+        self.pins = pins | {pin for pin in self.pins if parting is None or pin < parting}
+        self.saved, self.rates = step, rates if parting else self.rates
+
+    def prune(self):
+        step = self.choose.choice(kept(self.run))
+        with suppress(Refused):
+            self.with_a_kill(lambda: samebits.prune(self.run, [step]))
+        if step not in kept(self.run):
+            self.pins, self.before_rewind = self.pins - {step}, None
+
+    def back_up(self):
+        assert self.with_a_kill(lambda: samebits.backup(self.run, self.copy)).ok
+        self.backed_up = self.saved, self.rates, self.pins
+        self.check(self.copy, *self.backed_up)
+
+    def restore(self):
+        """An older log may cost steps, but no amendment."""
+        replace_folder(self.choose.choice(self.logs), self.run, "log")
+        self.saved = self.with_a_kill(lambda: samebits.recover(self.run)).step
+        self.pins, self.before_rewind = {pin for pin in self.pins if pin <= self.saved}, None
+        self.logs, self.folder = [], self.folder / "restored"
+        self.copy, self.backed_up = self.folder / "copy", None
+
+    def damage(self):
+        """One file rots, in the run or in its backup, and the other has it."""
+        self.back_up()
+        patterns = "checkpoints/step-*/*", "specs/*", "log/*/*"
+        files = sorted(self.copy.glob(self.choose.choice(patterns)))
+        names = {each.folder for each in state_of(self.run).checkpoints}
+        paths = (file.relative_to(self.copy) for file in files)
+        name = self.choose.choice(
+            [path for path in paths if path.parts[0] != "checkpoints" or str(path.parent) in names]
+        )
+        if self.choose.random() < 0.5 or name.parts[0] == "log":
+            flip(self.copy / name, 90)
+            self.back_up()
+        else:
+            flip(self.run / name, 90)
+            self.back_up()
+            shutil.copy(self.copy / name, self.run / name)
+
+
+def require_right_bits(run, saved, rates, fresh):
+    """Compares with a new run that is given the model's amendments, and nothing else."""
+    as_advised(run, lambda: train(run, saved + 4))
+    assert state_of(run).saved == saved + 4
+    train(fresh, 1)
+    for first, rate in rates:
+        with suppress(Refused):
+            samebits.amend(fresh, {"optimizer.lr": rate}, step=first)
+    samebits.train_reference(format4.job("increments"), fresh, until=saved + 4)
+    assert digests(run).items() <= digests(fresh).items()
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_the_run_and_its_backup_keep_all_that_was_confirmed(seed, tmp_path):
+    operator = Operator(tmp_path, random.Random(seed))
+    for _ in range(14):
+        operator.act()
+    require_right_bits(operator.run, operator.saved, operator.rates, tmp_path / "fresh")
+    if operator.backed_up:
+        require_right_bits(operator.copy, *operator.backed_up[:2], tmp_path / "fresh-copy")
