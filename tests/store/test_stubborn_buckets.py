@@ -31,7 +31,7 @@ def test_a_rewind_marks_its_checkpoints_after_a_passing_fault(s3_url, bucket, mo
 
     monkeypatch.setattr(bucket, "create", flaky)
     assert RunLog.open(s3_url).append(Rewound(1))
-    assert as_rewind_mark(log.store.read(failed[0])).head == log.head
+    assert as_rewind_mark(log.store.read(failed[0])).head == RunLog.open(s3_url).head
 
 
 def test_a_prune_waits_for_a_request_as_long_as_the_hosts_do(s3_url, bucket, monkeypatch):

@@ -69,6 +69,8 @@ class Directory:
         with self._hidden(path, 0o666) as (hidden, file):
             _transfer(os.pwritev, file, 0, [memoryview(data)])
             os.close(os.dup(file))  # Makes NFS send the bytes before the new name can be seen.
+            if name.endswith(".shard"):
+                os.fsync(file)
             os.replace(hidden, path)
 
     def read(self, name: str, most: int) -> bytes | None:

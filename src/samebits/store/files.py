@@ -198,7 +198,9 @@ class Store:
 
         MinIO lists what is left of an interrupted PUT as a folder with the file's name.
         """
-        return sorted(self._look("list", folder, lambda: self.backend.list(folder, False), []))
+        with suppress(_Unreadable):  # A checkpoint whose folder is damaged has lost its files.
+            return sorted(self._look("list", folder, lambda: self.backend.list(folder, False), []))
+        return []
 
     def list(self, folder: str) -> list[str]:
         """The names of the files and folders directly in `folder`, sorted."""
@@ -283,7 +285,8 @@ class Store:
         self, kind: Kind, name: str, attempt: Callable[[], object], error: OSError, problem: str
     ) -> Exception:
         """What a failure is that has outlasted all patience: the file's own, or the store's."""
-        if kind == "read" and error.errno in BAD_MEDIUM and self._fails_alone(name, attempt):
+        may_be_lost = kind == "read" or (kind == "list" and self._is_a_checkpoints_folder(name))
+        if may_be_lost and error.errno in BAD_MEDIUM and self._fails_alone(name, attempt):
             return _Unreadable(f"{problem} Other files can be read, so this one is damaged.")
         if kind == "read" and error.errno in DENIED and self._fails_alone(name, attempt):
             return Refused(f"{problem} Other files can be read, so check its owner and mode.")
@@ -291,6 +294,9 @@ class Store:
             f"{problem} Gave up after {self.patience:g} s. Nothing saved is lost: "
             "once the store works and has space, run the same command again."
         )
+
+    def _is_a_checkpoints_folder(self, name: str) -> bool:
+        return name.startswith("checkpoints/step-") and not self.backend.remote
 
     def _fails_alone(self, name: str, attempt: Callable[[], object]) -> bool:
         # A host gives up sooner and asks again, and must not end its job for a passing fault.

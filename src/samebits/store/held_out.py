@@ -13,10 +13,12 @@ from samebits.data.recorded import Move
 from samebits.data.table import held_out_files
 from samebits.errors import Damaged, Refused
 from samebits.spec import vocab_of
+from samebits.store.checkpoints import read_manifest
 from samebits.store.description import read_by_hash, write_by_hash
 from samebits.store.entries import Checkpoint, Generation
 from samebits.store.files import Store
 from samebits.store.log import RunLog
+from samebits.store.self_description import read_description
 
 
 class HeldOut(Struct, frozen=True):
@@ -63,10 +65,18 @@ def held_out_in(store: Store, generation: Generation | None) -> HeldOut | None:
 def held_out_at(log: RunLog, sources: Table, checkpoint: Checkpoint) -> HeldOut:
     """What was measured at a checkpoint's step, which had these `sources`."""
     own = next((each for each in _generations(log) if each.number == checkpoint.generation), None)
-    held_out = held_out_for(log, sources, own)
+    held_out = held_out_for(log, sources, _described_generation(log.store, checkpoint) or own)
     amended = as_amended(log, held_out, sources) if held_out.own else held_out
     # Only what hosts brought has a fingerprint, by which a reader refuses changed files.
     return amended if amended is not held_out and _is_there(log, held_out) else held_out
+
+
+def _described_generation(store: Store, checkpoint: Checkpoint) -> Generation | None:
+    """The generation that saved it. A restored log may lack that, or have another of its number."""
+    with suppress(Damaged):
+        if description := read_description(store, read_manifest(store, checkpoint)):
+            return description.state.current
+    return None
 
 
 def held_out_for(

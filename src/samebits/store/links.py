@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from samebits.errors import Full, Refused
+from samebits.errors import Full, Refused, Unavailable
 from samebits.store.directory import MOUNTED, mount_at
 from samebits.store.files import Store
 from samebits.store.folders import list_folders
@@ -33,7 +33,8 @@ def note_own_folder(store: Store, generation: int) -> None:
     """What a run saves there stays its own if the folder is moved and linked later."""
     is_plain = os.path.isdir(store.url) and not os.path.islink(store.path("checkpoints"))
     if is_plain and _first_own(store) is None:
-        store.replace(f"{UNLINKED}/{_inode(store)}", b"%d" % generation)
+        with suppress(Unavailable):  # Without the note, it only deletes less.
+            store.with_patience(0).replace(f"{UNLINKED}/{_inode(store)}", b"%d" % generation)
 
 
 def note_mount(store: Store) -> None:
@@ -90,8 +91,10 @@ def claim_checkpoints(store: Store) -> frozenset[str]:
 
 def _first_own(store: Store) -> int | None:
     """The generation of that note. A copy of the run has another inode, and so none."""
-    note = store.read(f"{UNLINKED}/{_inode(store)}") or b""
-    return int(note) if note.isdigit() else None
+    with suppress(Unavailable):
+        note = store.with_patience(0).read(f"{UNLINKED}/{_inode(store)}") or b""
+        return int(note) if note.isdigit() else None
+    return None
 
 
 def _inode(store: Store) -> int:

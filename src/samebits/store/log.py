@@ -119,7 +119,7 @@ class RunLog:
 
         If this raises `Unavailable`, the entry may be stored. Appending it again is safe.
         """
-        wrote_the_head = self.head == self._written
+        wrote_the_head, head_file = self.head == self._written, self._head_file()
         if not head_is_stored(self.store, self.state, self.head, durable=wrote_the_head):
             self._read_tail()
             return False
@@ -143,7 +143,7 @@ class RunLog:
             if intent:
                 finish_intents(self.store, Outcome.OVERTAKEN)
             return False
-        if self._was_swapped():
+        if self._head_file() != head_file and self._was_swapped():
             if has_entry(self.store, record.index, record.hash):
                 set_aside(self.store, record)
             self._read_tail()
@@ -157,10 +157,17 @@ class RunLog:
             notes_after_entry(self.store, self.state, voided, intent)
         return True
 
+    def _head_file(self) -> tuple[int, int] | None:
+        """What tells the file of the last entry from a copy of it, if the store is a directory."""
+        with suppress(OSError):
+            status = os.stat(self.store.path(entry_name(self.state.entries - 1)))
+            return status.st_ino, status.st_ctime_ns
+        return None
+
     def _was_swapped(self) -> bool:
         """Whether a folder was renamed into the run's place since the look at the last entry."""
         store = self.store
-        if store.backend.remote or head_is_stored(store, self.state, self.head, durable=True):
+        if head_is_stored(store, self.state, self.head, durable=True):
             return False
         return store.appeared(entry_name(self.state.entries + 1)) is None
 

@@ -9,10 +9,10 @@ from contextlib import suppress
 
 from samebits.errors import Damaged
 from samebits.store.checkpoints import Manifest, amendments_hash
-from samebits.store.entries import Amended, RunState
+from samebits.store.entries import RunState
 from samebits.store.files import Store
 from samebits.store.folders import all_past_the_log
-from samebits.store.intents import Intent, Outcome, delete_intent, read_intents
+from samebits.store.intents import Intent, Outcome, delete_intent, read_intents, sets_amendments
 from samebits.store.log import RunLog
 from samebits.store.marks import is_voided
 from samebits.store.records import Record, scan
@@ -68,7 +68,7 @@ def has_had(store: Store, state: RunState, other: RunState) -> bool:
 def amendment_intents(store: Store, *outcomes: Outcome) -> Iterator[tuple[Intent, RunState]]:
     """The intents of amendments with these outcomes, each with the state after its entry."""
     for intent in read_intents(store, *outcomes):
-        if isinstance(intent.record.entry, Amended) and intent.record.state:
+        if sets_amendments(intent.record.entry) and intent.record.state:
             yield intent, intent.record.state
 
 

@@ -162,6 +162,7 @@ class Draft:
             data = bytes(self.data)
             if store.size(shard.name) != shard.size or store.read(shard.name, shard.size) != data:
                 store.replace(shard.name, data)  # atomically, since others may be reading it
+            store.settled(shard.name)
         elif not is_new:
             # It should be this rank's own, after a lost reply.
             if store.size(shard.name) is None:

@@ -134,7 +134,7 @@ class _Judge:
         self._store, self._state, self._retired = store, state, retired
 
     def is_known_garbage(self, folder: Folder) -> bool:
-        with suppress(Unavailable):  # An old entry that can't be read costs only this space.
+        with suppress(Unavailable, Damaged):  # What can't be read costs only this space.
             return self._may_delete(folder)
         return False
 

@@ -89,19 +89,18 @@ def notes_after_entry(
 ) -> None:
     """Writes notes and marks in place of the intent. The entry counts even if that fails."""
     with suppress(Refused, Unavailable):
-        own = _own_folders(store, voided)
-        is_marked = own is not None and mark_voided(store, own, state)
+        is_marked = _may_write_notes(store) and mark_voided(store, voided, state)
         if is_marked and intent and not sets_amendments(intent.record.entry):
             delete_intent(store, intent)
 
 
-def _own_folders(store: Store, folders: Iterable[Folder]) -> list[Folder] | None:
-    """The `folders` that this run may mark, or None if it may write nothing beside them."""
+def _may_write_notes(store: Store) -> bool:
+    """Whether `checkpoints/` is this run's. A mark deletes nothing, so any folder may get one."""
     with suppress(Refused):
         if not is_unclaimed(store):
-            shared = claim_checkpoints(store)
-            return [folder for folder in folders if folder.name not in shared]
-    return None
+            claim_checkpoints(store)
+            return True
+    return False
 
 
 def _write_intent(store: Store, record: Record, folders: Sequence[Folder]) -> Intent | None:
@@ -111,12 +110,12 @@ def _write_intent(store: Store, record: Record, folders: Sequence[Folder]) -> In
     the log, since the finding would then end with the job. The entry is its only record until a
     later start or collection of garbage can write the note.
     """
-    if (own := _own_folders(store, folders)) is None or not record.state:
+    if not (_may_write_notes(store) and record.state):
         return None
     if is_taken(store, record.index):  # A deposed writer may have listed its successor's folders.
         return None
     notes = tuple(encode_hashed(note)[0] for note in _missing_notes(store, record.state))
-    intent = Intent(record, tuple(own), notes)
+    intent = Intent(record, tuple(folders), notes)
     has_own_disk = not store.backend.remote and mount_at(Path(store.url, "checkpoints"))
     if has_own_disk:
         store = store.with_patience(min(store.patience, _MARK_PATIENCE))
@@ -132,7 +131,7 @@ def finish_intent(store: Store, intent: Intent) -> bool:
     The record names that writer, who so takes the entry for its own.
     """
     record = intent.record
-    if (own := _own_folders(store, intent.folders)) is None or not record.state:
+    if not (_may_write_notes(store) and record.state):
         return True
     slot, successor = entry_name(record.index), entry_name(record.index + 1)
     if outcome_of(store, intent) is Outcome.PENDING:
@@ -146,7 +145,7 @@ def finish_intent(store: Store, intent: Intent) -> bool:
         if evidence_in(record.entry):  # `lost_evidence` says when that may go.
             return True
         notes = list(_notes_of([intent]))
-        if not mark_voided(store, own, record.state, notes):
+        if not mark_voided(store, intent.folders, record.state, notes):
             return False
         if sets_amendments(record.entry):  # `lost_amendments` says when that may go.
             return True
