@@ -168,6 +168,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Every step a checkpoint](every-step-a-checkpoint.md)
 - [Frozen weights, stored once](frozen-weights-once.md)
 - [Intents: a void is stored beside the checkpoints before it is logged](intents.md)
+- [One answer to what a checkpoint needs](what-a-checkpoint-needs.md)
 - [Auditing a model that no host holds](state-on-disk.md)
 
 ## Data and everyday use

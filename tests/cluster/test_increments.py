@@ -134,7 +134,9 @@ def test_a_chain_goes_forward_across_an_amendment_with_each_steps_own_spec(run):
     run.train(2, 2, **SUMS)
     with_increments(run, 1)
     run.stop()
-    samebits.amend(run.url, overrides=["optimizer.lr=0.02", "optimizer.weight_decay=0.5"])
+    change = "optimizer.lr=0.02", "optimizer.weight_decay=0.5"
+    samebits.amend(run.url, overrides=change)
+    run.overrides += change
     run.arm("shard")  # The amendment's full save would end the chain.
     launcher = run.train(1, 2, **SUMS)
     run.caught("shard")

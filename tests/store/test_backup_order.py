@@ -63,3 +63,13 @@ def test_its_repair_asks_for_that_release(monkeypatch):
     (added,) = set(Path("run/specs").iterdir()) - before
     added.unlink()
     assert "the release that" in samebits.verify("run").problems[0]
+
+
+def test_a_recovered_checkpoint_is_scored_on_the_held_out_files_that_it_had():
+    configure('kind = "text", files = "a.txt", held_out = "b.txt"')
+    train(2)
+    train(4, {"data.held_out": "c.txt"})
+    before = samebits.evaluate("run", ranks=1).loss
+    shutil.rmtree("run/log")
+    samebits.recover("run")
+    assert samebits.evaluate("run", ranks=1).loss == before

@@ -16,6 +16,7 @@ from samebits.data.formats import find_anywhere
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.store import Store, open_store, probe
 from samebits.store.directory import Directory
+from samebits.store.shards import Draft
 from tests.store.servers import Minio
 from tests.store.writer import Writer, load, spied
 
@@ -306,3 +307,19 @@ def test_a_request_that_fails_only_after_all_its_patience_is_still_tried_again(
         return "done"
 
     assert open_store(tmp_path, patience=15).retry("write", "a shard", slow_upload) == "done"
+
+
+@pytest.mark.parametrize("change", ["a deleted mark", "a rebuilt shard"])
+def test_a_directory_syncs(tmp_path, monkeypatch, change):
+    store, synced = open_store(tmp_path), []
+    draft = Draft([(0, [b"weights"])])
+    shard = tmp_path / draft.write_frozen(store).name
+    store.create("checkpoints/frozen/voided", [b""])
+    shard.write_bytes(b"rotten")
+    monkeypatch.setattr(os, "fsync", lambda file: synced.append(os.fstat(file).st_ino))
+    if change == "a deleted mark":
+        store.delete("checkpoints/frozen/voided")
+    else:
+        draft.write_frozen(store)
+        assert synced[-2] == shard.stat().st_ino and len(synced) == 4
+    assert synced[-1:] == [shard.parent.stat().st_ino]

@@ -1,5 +1,6 @@
 """`recover` judges every folder afresh, and the log outranks a folder's marks."""
 
+import errno
 import shutil
 
 import pytest
@@ -12,11 +13,12 @@ from tests.store.test_restores import (  # noqa: F401
     job,
     kept,
     prepare,
+    recovered,
     replace_folder,
     run,
     state_of,
 )
-from tests.store.writer import Writer, flip
+from tests.store.writer import Writer, flip, spied
 
 # ruff: noqa: F811
 
@@ -72,3 +74,25 @@ def test_a_manifest_that_a_deposed_leader_wrote_late_stops_no_start(run):
     stray.parent.mkdir()
     stray.write_bytes(manifest)
     assert require_consistent(open_store(run)) is None
+
+
+def test_a_checkpoint_whose_folder_cannot_be_listed_is_only_damaged(prepare, run):
+    def on_a_bad_sector(method, name, call):
+        if name.startswith(folder):
+            raise OSError(errno.EUCLEAN, "Structure needs cleaning")
+        return call()
+
+    prepare(run, 4)
+    folder = state_of(run).latest.folder
+    assert require_consistent(spied(open_store(run), on_a_bad_sector, patience=0)) is None
+
+
+def test_a_run_that_has_moved_marks_what_it_rewinds_behind_its_link(prepare, run, tmp_path):
+    for folder in "old", "disk":
+        (tmp_path / folder).mkdir()
+    (tmp_path / "old/checkpoints").symlink_to(tmp_path / "disk")
+    prepare(tmp_path / "old", 4)
+    shutil.copytree(backup := (tmp_path / "old").rename(tmp_path / "backup"), run, symlinks=True)
+    samebits.rewind(run, 2)
+    replace_folder(backup, run, "log")
+    assert recovered(run, prepare, "lacks a rewind").step == 2

@@ -84,3 +84,14 @@ def test_a_fork_replays_through_a_parent_that_has_lost_its_head(
     prepare(fork, 3)
     restore(backup, run)
     assert samebits.replay(fork, 1, job=job, plain=True).equal == 3
+
+
+@pytest.mark.filterwarnings("ignore:A skipped entry")
+def test_nor_does_a_skipped_entry_revive_what_it_withdrew(prepare, run, backup):
+    samebits.amend(run, {"optimizer.lr": 0.5}, step=5)
+    samebits.amend(run, withdraw=True)
+    amendments = state_of(run).amendments
+    max(run.glob("log/*/*.json")).write_bytes(b"rotten")
+    samebits.skip_damaged(run)
+    recovered(run, prepare, "amendment")
+    assert state_of(run).amendments == amendments

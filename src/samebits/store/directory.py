@@ -106,6 +106,8 @@ class Directory:
                     shutil.rmtree(path)
                 else:
                     path.unlink()
+                if top in ("checkpoints", "log", "log-incoming"):  # A mark's absence counts too.
+                    _sync(path.parent)
                 return
 
     @contextmanager

@@ -255,6 +255,8 @@ class Store:
                     began, silences, asked = math.inf, 0, time.monotonic()
                 began = min(began, time.monotonic())
                 deadline = began + self.patience
+                if error.errno == errno.EUCLEAN:  # The file system has found damage, which lasts.
+                    deadline = min(deadline, began + _FIRST_PATIENCE)
                 problem = f"Can't {kind} {name} in the store {self.url}: {error.strerror or error}."
                 first_deadline = min(deadline, began + _FIRST_PATIENCE)
                 if error.errno in _WRONG_PATH or (

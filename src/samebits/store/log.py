@@ -180,8 +180,6 @@ class RunLog:
                 self._deletes = False
         if not self._deletes:
             self.store.replace(name, b"")
-        if not self.store.backend.remote:  # The mark must not come back with the power.
-            self.store.settled(name)
 
     def _require_whole(self) -> None:
         if missing := missing_entries(self.store, self.state):

@@ -56,7 +56,10 @@ def _witnesses(backend: Backend, name: str, hasty: bool) -> list[str]:
 def _in_other_checkpoints(backend: Backend, name: str) -> list[str]:
     own, alike = os.path.basename(name), []
     for folder in sorted(backend.list("checkpoints", True))[-_MOST_FOLDERS:]:
-        files = sorted(backend.list(f"checkpoints/{folder}", False))
+        try:
+            files = sorted(backend.list(f"checkpoints/{folder}", False))
+        except OSError:  # The damage may be in that folder itself.
+            continue
         files = [file for file in files if Path(file).suffix == Path(own).suffix]
         alike += [f"checkpoints/{folder}/{file}" for file in files if file in (own, files[0])]
     return [file for file in alike if file != name]
