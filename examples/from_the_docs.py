@@ -722,12 +722,15 @@ def cap(name):
     return 2 ** (31 - (len(uses[name]) * L).bit_length())
 
 
-def integer_sum(name, q):
+def integer_sum(name, q, step):
     q = q.reshape(-1, *[1] * (weight[name].ndim - 1))
+    terms = len(uses[name]) * L
+    r = words((train.seed, "offsets", step), 1 + terms)
+    p = (np.argsort(r[1:], kind="stable") + (int(r[0]) + 0.5) * 2**-32) / terms
     total = 0
     for u, leaves in enumerate(uses[name]):
         for leaf, x in enumerate(leaves):
-            t = fma(x, 1 / q, f32(((leaf + 0.5) / L + u * 0.618033988749895) % 1 - 0.5))
+            t = fma(x, 1 / q, f32(p[u * L + leaf] - 0.5))
             total = total + np.rint(np.clip(t, -cap(name), cap(name))).astype(int)
     return f32(total) * q
 
@@ -756,15 +759,26 @@ def first_quanta(quanta):
         quanta[name][:] = bound(size * 2**-13)
 
 
-def next_quanta(quanta, gradient, step):
-    for name, size in sizes(gradient).items():
-        last = quanta[name][:, -1]
-        quanta[name][:, 0] = last
-        rows = abs(gradient[name]).reshape(len(last), -1)
-        wanted = rowsum(rows)[:, 0] * f32(0.25 / rows.shape[1] / math.sqrt(L * len(uses[name])))
-        wanted = np.maximum(wanted, last * f32(0.25))
-        wanted = np.minimum(wanted, last * (2 if step > 1 else 32))
-        last[:] = np.clip(wanted, bound(size * 8 / cap(name)), f32(2**100))
+def next_quanta(name, arrays, grad, scale, step):
+    last = arrays[-1][:, -1]
+    arrays[-1][:, 0] = last
+    rows = abs(grad).reshape(len(last), -1)
+    peak, total = float(rows.max()), rowsum(rows)[:, 0]
+    if not peak or is_counted(name):
+        return
+    root = math.sqrt(L * len(uses[name]))
+    unit = float(bound(1 / (scale * root)))
+    if is_hidden(name):
+        largest, smallest = abs(arrays[1]).max(1), f32(np.inf)
+    else:
+        v = arrays[2].reshape(rows.shape)
+        largest, smallest = np.sqrt(v.max(1)), np.sqrt(v.min(1))
+    wanted = np.minimum(total * f32(0.25 / rows.shape[1] / root), smallest * f32(unit * 2))
+    rest = (total == 0) * bound(peak * 2**-8)
+    held = np.maximum(largest * f32(unit * 1024 / cap(name)), rest)
+    wanted = np.max([wanted, np.minimum(last, held), last * f32(0.25)], 0)
+    wanted = np.minimum(wanted, last * (2 if step > 1 else 32))
+    last[:] = np.clip(wanted, bound(peak * 8 / cap(name)), f32(2**100))
 
 
 # step.md: the state, and a whole step.
@@ -797,9 +811,7 @@ def summed_gradients(state, step):
     quanta = {name: arrays[-1] for name, arrays in state.items()}
     if step == 1:
         first_quanta(quanta)
-    gradient = {name: integer_sum(name, quanta[name][:, 0]) for name in state}
-    next_quanta(quanta, gradient, step)
-    return gradient
+    return {name: integer_sum(name, quanta[name][:, 0], step) for name in state}
 
 
 def update(name, arrays, grad, scale, step):
@@ -816,6 +828,8 @@ def update(name, arrays, grad, scale, step):
         next_, later = arrays[-3:-1]
         next_[:] = later
         later[:] = w + (w - before)
+    if train.gradients == "integer":
+        next_quanta(name, arrays, grad, scale, step)
 
 
 def main():

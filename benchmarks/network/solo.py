@@ -93,13 +93,13 @@ def _on_a_rank(
 
     forward, backward = crossing(stage.segment.start.values), crossing(stage.segment.end.gradients)
     replica.start_stealing()
-    sums.begin_step(copy.quanta)
+    sums.begin_step(1, copy.quanta)
     times: list[tuple[float, float]] = []
     while all_agree(len(times), len(times) < 2 or sum(map(sum, times[1:])) < seconds):
         leaf, began = len(times) % job.spec.leaves(1), time.perf_counter()
         program = replica.forward(1, Span(leaf, leaf + 1), forward)
         turned = time.perf_counter()
-        sums.begin_leaf(leaf, job.spec.leaves(1), is_last=bool, kept=0)
+        sums.begin_leaf(leaf, is_last=bool, kept=0)
         replica.backward(program, 1, Span(leaf, leaf + 1), sums, backward)
         times.append((turned - began, time.perf_counter() - turned))
     return times[1:]

@@ -41,7 +41,7 @@ for each in copy.weights.values():
 for each in copy.quanta.values():
     each.fill(2.0**-4)
 sums = IntegerAccumulator(job.spec, layout, 0, memory, memory.integers, Stopwatch(Timeline()))
-sums.begin_step(copy.quanta)
+sums.begin_step(1, copy.quanta)
 segments = [Cuts(graph).between(*pair) for pair in pairwise(SegmentCosts(job.spec, 1).cuts)]
 arena = np.zeros(6 << 30, "u1")
 arena = arena[-arena.ctypes.data % 4096 :]
@@ -58,7 +58,7 @@ for _ in range(ROUNDS):
         values, gradients = crossing(segment.start.values), crossing(segment.end.gradients)
         batch, began = job.batch(1, Span(0, 1)), time.thread_time()
         program.forward(batch, 1, 0, None, values)
-        sums.begin_leaf(0, graph.leaves, bool, 0)
+        sums.begin_leaf(0, bool, 0)
         program.backward(sums, gradients)
         times[program].append(time.thread_time() - began)
 for segment, program in zip(segments, programs, strict=True):

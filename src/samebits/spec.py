@@ -89,6 +89,7 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     amends: str = ""  # the hash of the run's first spec, if this one took its place
     use_offsets: bool = False  # whether integer sums round a parameter's uses each in its own way
     median_quanta: bool = False  # whether their first quanta withstand an outlier in step 1
+    unbiased_sums: bool = False  # whether each step draws their offsets, and zeros keep quanta
     fed: dict[str, Field] = {}  # the fields of a feed, whose rows the log names step by step
 
     def __post_init__(self) -> None:

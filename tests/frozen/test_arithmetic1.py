@@ -10,6 +10,7 @@ from functools import partial
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 import samebits
 from samebits.arithmetic import kernels
@@ -34,6 +35,11 @@ def stored_spec(name):
 
 def stored_lines(name):
     return (HERE / "arithmetic1" / f"{name}.txt").read_text().splitlines()
+
+
+def with_fixed_offsets(job):
+    """With the integer sums of release 0.5.0, which a new run doesn't get."""
+    return job.with_spec(replace(job.spec, unbiased_sums=False))
 
 
 def line(record):

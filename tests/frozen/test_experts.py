@@ -7,7 +7,7 @@ from samebits.job import Job
 from samebits.reference.trainer import Reference
 from samebits.spec import Spec
 from tests.frozen.experts import NAMES, STEPS, STORED, job
-from tests.frozen.test_arithmetic1 import each_instruction_set, line  # noqa: F401
+from tests.frozen.test_arithmetic1 import each_instruction_set, line, with_fixed_offsets  # noqa: F401
 
 
 def stored_spec(name):
@@ -35,7 +35,7 @@ def test_so_does_the_plain_interpreter(name):
 
 @pytest.mark.parametrize("name", NAMES)
 def test_the_same_code_still_trains_equally_on_ranks(name, tmp_path):
-    samebits.train(job(name), tmp_path, ranks=4, tp=2, hosts=2)
+    samebits.train(with_fixed_offsets(job(name)), tmp_path, ranks=4, tp=2, hosts=2)
     assert list(map(line, samebits.committed_steps(tmp_path))) == stored_lines(name)
 
 

@@ -9,7 +9,7 @@ from samebits.reference.trainer import Reference
 from samebits.spec import Spec
 from tests.arithmetic.machine import INSTRUCTION_SETS
 from tests.frozen.recurrences import STEPS, STORED, TRAINING, job
-from tests.frozen.test_arithmetic1 import line
+from tests.frozen.test_arithmetic1 import line, with_fixed_offsets
 
 
 def stored_lines(name):
@@ -31,5 +31,5 @@ def test_a_stored_spec_gives_its_stored_steps(name, isa):
 
 @pytest.mark.parametrize("name", TRAINING)
 def test_the_same_code_still_trains_equally_on_ranks(name, tmp_path):
-    samebits.train(job(name), tmp_path, ranks=4, tp=2, hosts=2)
+    samebits.train(with_fixed_offsets(job(name)), tmp_path, ranks=4, tp=2, hosts=2)
     assert list(map(line, samebits.committed_steps(tmp_path))) == stored_lines(name)

@@ -56,16 +56,14 @@ def test_a_spec_without_a_shared_parameter_has_no_new_key():
     assert b"use_offsets" not in looped(1, 4).spec.encode() + looped(2, 4, "fp32").spec.encode()
 
 
-def test_a_fork_of_an_earlier_run_has_the_steps_that_the_run_had(tmp_path):
+def test_a_fork_of_an_earlier_run_gets_the_rules_of_a_new_one(tmp_path):
     run = shutil.copytree(third_release.STORED / "integer", tmp_path / "run")
     config, keys = third_release.INPUTS / "mixture.toml", third_release.SPECS["integer"]
     _, changes = samebits.fork(run, config, tmp_path / "fork", overrides=keys)
-    assert not changes
-    digests = []
-    for each in (run, tmp_path / "fork"):
-        samebits.train_reference(config, each, until=23, overrides=keys)
-        digests.append(samebits.committed_steps(each)[-1].digest)
-    assert digests[0] == digests[1]
+    rules = [line.partition(":")[0] for line in changes]
+    assert rules == ["median_quanta", "unbiased_sums", "use_offsets"]
+    samebits.train_reference(config, tmp_path / "fork", until=23, overrides=keys)
+    assert RunLog.open(tmp_path / "fork").spec_after(()).unbiased_sums
 
 
 def test_an_amendment_of_an_earlier_run_keeps_its_rule(tmp_path):

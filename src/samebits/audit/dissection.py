@@ -121,11 +121,10 @@ class Dissection:
         if not self.graph.integer_sums:
             sums = self.sums(visit)
             return sums, self._by_parameter(sums.by_use)
-        leaves = self.rows // self.graph.leaf_rows
         if self.step == 1:
             for name, quantum in first_quanta(self.job.spec, self._run_leaf).items():
                 self._quanta[name].fill(quantum)
-        integers = IntegerSums(self.job.spec, self._quanta, leaves)
+        integers = IntegerSums(self.job.spec, self._quanta, self.step)
 
         def add(number: int, leaf: Leaf, by_use: list[Array]) -> None:
             visit(number, leaf, by_use)

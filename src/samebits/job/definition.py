@@ -140,6 +140,7 @@ class Job:
             self._spec,
             use_offsets=self._spec.shares_integer_sums,
             median_quanta=self.graph.integer_sums,
+            unbiased_sums=self.graph.integer_sums,
         )
         self.hold_out(held_out_sets or {})
         self._require_sound_inputs()

@@ -21,6 +21,7 @@ from samebits.system import machine
 from samebits.trained_model.model import Trained
 
 _TOLERANCE = 3e-3  # of each gradient
+_RULES = ("use_offsets", "median_quanta", "unbiased_sums")  # which a new run gets by default
 _WAY_ON = (
     "If you edited the model, undo that, or fork the run. After an upgrade, the same code may be "
     "traced differently, and samebits can't tell that from an edit here. The run keeps its bits if "
@@ -41,7 +42,7 @@ def resuming(job: Job, stored: Spec, log: RunLog) -> Job:
             job = as_stored
     if job.moved_branch and not _has_the_model(job.spec, stored) and job.spec.train == stored.train:
         raise Refused(job.moved_branch)
-    rules = {"use_offsets": stored.use_offsets, "median_quanta": stored.median_quanta}
+    rules = {key: getattr(stored, key) for key in _RULES}
     return job.with_spec(replace(job.spec, start=stored.start, amends=stored.amends, **rules))
 
 
@@ -100,12 +101,3 @@ def require_same_model(stored: Spec, own: Spec) -> None:
             what = "another model" if own.model != stored.model else "other starting weights"
         found = "; ".join(differences(stored, own))
         raise Refused(f"The run has {what} than this job: {found}. {_WAY_ON}")
-
-
-def forking(job: Job, parent: Spec) -> Job:
-    """`job` with its parent's rules for integer sums, which decide a step's bits."""
-    if parent.shares_integer_sums and not parent.use_offsets:
-        job = job.with_spec(replace(job.spec, use_offsets=False))
-    if parent.graph.integer_sums and not parent.median_quanta:
-        job = job.with_spec(replace(job.spec, median_quanta=False))
-    return job

@@ -136,7 +136,7 @@ def decide(
     mean = loss if count else None  # A mean of nothing is not a perfect 0.
     fraction = schedules.fraction(spec.schedule, spec.train.steps, step)
     applies = step not in spec.train.skip
-    floors = quanta.floors(spec.graph, peaks) if peaks and applies and count else {}
+    floors = quanta.floors(spec, peaks) if peaks and applies and count else {}
     uses = quanta.uses_apart(spec) if floors else {}
     return Decision(step, mean, _single(norm), applies, scale, fraction, floors, uses)
 
@@ -175,11 +175,12 @@ def update(
             np.subtract(master, ahead[1], out=ahead[1])
             np.add(master, ahead[1], out=ahead[1])
     if has_quanta(spec, info):
-        coming, step = arrays[-1], decision.step
+        coming = arrays[-1]
         coming[:, 0] = coming[:, -1]
         if floor := decision.floors.get(info.name):
-            terms = spec.leaves(step) * decision.uses[info.name]
-            coming[:, -1] = quanta.following(spec, coming[:, -1], gradient, floor, terms, step)
+            summed = quanta.Summed(decision.step, decision.uses[info.name], floor, decision.scale)
+            moments = arrays[1 : 1 + rule_for(spec, info).moments]
+            coming[:, -1] = quanta.following(spec, coming[:, -1], gradient, moments, summed)
 
 
 def update_alone(

@@ -8,13 +8,14 @@ row's last gradient, and is never so fine that a leaf near the parameter's peak 
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import islice
 from statistics import median_low
+from typing import NamedTuple
 
 import numpy as np
 
-from samebits.arithmetic import kernels
+from samebits.arithmetic import kernels, random
 from samebits.arithmetic.floats import F32, Array
 from samebits.graph.graph import Graph
 from samebits.spec import Spec
@@ -28,6 +29,9 @@ _MOST_FALL = F32(0.25)  # or a sum that happens to cancel would leave the next n
 _HEADROOM = 8  # a leaf may be this many times the peak of the whole last gradient
 _WAKING = 2.0**-6  # a parameter whose gradient is zero expects this part of the model's peak
 _FIRST = 2.0**-13  # of a leaf's peak, before any row's size is known
+_RESTING = 2.0**-8  # of the parameter's peak: a row of zeros falls no further
+_ROOM = 1024  # times the largest term that a row's moments remember, since those fade
+_COARSEST = 2  # times the smallest. That weight then moves at about 85% of its pace.
 _MEASURED = 3  # leaves, of which one may be an outlier
 _GOLDEN = 0.618033988749895
 _LEAST, _MOST = 2.0**-100, 2.0**100
@@ -39,7 +43,7 @@ Peaks = Mapping[str, float]  # the largest magnitude in each parameter's gradien
 def caps(graph: Graph) -> dict[str, int]:
     """The most quanta that a leaf may add to a value, so that no sum can overflow an int32."""
     uses = Counter(use.parameter for use in graph.uses)
-    return {name: 2**31 >> (graph.leaves * count).bit_length() for name, count in uses.items()}
+    return {name: _cap(graph, count) for name, count in uses.items()}
 
 
 def uses_apart(spec: Spec) -> dict[str, int]:
@@ -49,21 +53,40 @@ def uses_apart(spec: Spec) -> dict[str, int]:
 
 
 class Offsets:
-    """What a term adds before it rounds. Terms that agree would otherwise all err the same way.
+    """What a step's terms add before they round. Terms that agree would otherwise err the same way.
 
-    One use's leaves have offsets evenly spaced from -0.5 to 0.5. Each further use of the parameter
-    turns them on by the golden ratio, which spreads any run of one leaf's uses nearly as evenly.
+    A parameter's offsets are evenly spaced from -0.5 to 0.5, so they cancel. Each step shuffles and
+    shifts them, so each term's own is uniform: it rounds without bias, whichever others are zero.
     """
 
-    def __init__(self, spec: Spec) -> None:
+    def __init__(self, spec: Spec, step: int) -> None:
         earlier = Counter[str]()
-        self._turns = []
+        self._uses = []
         for use in spec.graph.uses:
-            self._turns.append(earlier[use.parameter] * _GOLDEN if spec.use_offsets else 0.0)
+            self._uses.append((use.parameter, earlier[use.parameter]))
             earlier[use.parameter] += 1
+        places = _drawn_places if spec.unbiased_sums else _fixed_places
+        by_count = {uses: places(spec, step, uses) for uses in set(earlier.values())}
+        self._places = {name: by_count[uses] for name, uses in earlier.items()}
 
-    def of(self, use: int, leaf: int, leaves: int) -> float:
-        return ((leaf + 0.5) / leaves + self._turns[use]) % 1 - 0.5
+    def of(self, use: int, leaf: int) -> float:
+        name, number = self._uses[use]
+        return float(self._places[name][number, leaf]) - 0.5
+
+
+def _drawn_places(spec: Spec, step: int, uses: int) -> Array:
+    """A number from 0 to 1 for each use of a parameter and each leaf."""
+    terms = uses * spec.leaves(step)
+    words = random.words(spec.train.seed, "offsets", step, 0, 1 + terms)
+    shift = (int(words[0]) + 0.5) * 2.0**-32
+    return (np.argsort(words[1:], kind="stable").reshape(uses, -1) + shift) / terms
+
+
+def _fixed_places(spec: Spec, step: int, uses: int) -> Array:
+    """Those of a run of release 0.5.0 or earlier, which are the same in every step."""
+    leaves = spec.leaves(step)
+    turns = np.arange(uses)[:, None] * (_GOLDEN if spec.use_offsets else 0.0)
+    return np.asarray(((np.arange(leaves) + 0.5) / leaves + turns) % 1)
 
 
 def too_many_terms(graph: Graph) -> str | None:
@@ -113,30 +136,73 @@ def first(spec: Spec, by_leaf: Iterable[Peaks]) -> dict[str, float]:
     return quanta | dict.fromkeys(spec.graph.router_biases, 1.0)  # so that counts stay exact
 
 
-def floors(graph: Graph, peaks: Peaks) -> dict[str, float]:
-    """Each parameter's finest quantum after a step. After sums of all zeros, it's the least.
+def floors(spec: Spec, peaks: Peaks) -> dict[str, float]:
+    """Each parameter's finest quantum after a step. One without a floor keeps its quanta.
 
-    Routers' biases have none, and so keep their quanta.
+    Routers' biases have none. Nor has a gradient of zeros, which says nothing of the next one.
     """
+    graph = spec.graph
     sizes = _expected(graph, peaks)
-    floors = {x: _bounded(sizes.get(x, 0) * _HEADROOM / cap) for x, cap in caps(graph).items()}
-    return {name: floor for name, floor in floors.items() if name not in graph.router_biases}
+    return {
+        name: _bounded(sizes.get(name, 0) * _HEADROOM / cap)
+        for name, cap in caps(graph).items()
+        if name not in graph.router_biases and (peaks.get(name) or not spec.unbiased_sums)
+    }
+
+
+class Summed(NamedTuple):
+    """What a step's decision says of one parameter's sums."""
+
+    step: int
+    uses: int
+    floor: float
+    scale: float  # by which the optimizer multiplied them
 
 
 def following(
-    spec: Spec, last: Array, gradient: Array, floor: float, terms: int, step: int
+    spec: Spec, last: Array, gradient: Array, moments: Sequence[Array], summed: Summed
 ) -> Array:
-    """The quanta that come after the `last` ones, for these rows of a step's gradient."""
+    """The quanta after the `last` ones, from these rows' gradient and their updated `moments`."""
     rows = np.abs(gradient).reshape(len(gradient), -1)
-    wanted = np.empty(len(rows), F32)
-    kernels.row_sums(wanted, rows)
-    wanted *= F32(_FRACTION / rows.shape[1] / math.sqrt(terms))
+    totals = np.empty(len(rows), F32)
+    kernels.row_sums(totals, rows)
+    root = math.sqrt(spec.leaves(summed.step) * summed.uses)
+    wanted = totals * F32(_FRACTION / rows.shape[1] / root)
+    if spec.unbiased_sums:
+        cap = _cap(spec.graph, summed.uses)
+        to_a_term = _bounded(1 / max(abs(summed.scale) * root, _LEAST))
+        finest, coarsest = _of_use(moments, to_a_term, cap)
+        peak = summed.floor * cap / _HEADROOM
+        resting = np.where(totals == 0, F32(_bounded(peak * _RESTING)), F32(0))
+        wanted = np.minimum(wanted, coarsest)
+        wanted = np.maximum(wanted, np.minimum(last, np.maximum(finest, resting)))
     wanted = np.maximum(wanted, last * _MOST_FALL)
-    if step > 1:
+    if summed.step > 1:
         wanted = np.minimum(wanted, last * _MOST_RISE)
     elif spec.median_quanta:
         wanted = np.minimum(wanted, last * _FIRST_RISE)
-    return np.clip(wanted, F32(floor), F32(_MOST))
+    return np.asarray(np.clip(wanted, F32(summed.floor), F32(_MOST)))
+
+
+@np.errstate(over="ignore")
+def _of_use(moments: Sequence[Array], to_a_term: float, cap: int) -> tuple[Array, Array]:
+    """The finest and the coarsest quantum that serve each row's optimizer.
+
+    A gradient that the moments remember may come again, and needs room. AdamW scales each weight
+    by itself, so it needs the smallest too.
+    """
+    moment = moments[-1].reshape(len(moments[-1]), -1)
+    if len(moments) == 1:  # a velocity
+        largest = np.abs(moment).max(1)
+        smallest = np.full_like(largest, np.inf)
+    else:
+        largest = np.sqrt(moment.max(1))
+        smallest = np.sqrt(moment.min(1))
+    return largest * F32(to_a_term * _ROOM / cap), smallest * F32(to_a_term * _COARSEST)
+
+
+def _cap(graph: Graph, uses: int) -> int:
+    return 2**31 >> (graph.leaves * uses).bit_length()
 
 
 def _expected(graph: Graph, peaks: Peaks) -> dict[str, float]:

@@ -29,21 +29,21 @@ def first_quanta(spec: Spec, run_leaf: Callable[[int, Take], object]) -> dict[st
 
 
 class IntegerSums:
-    """The integer sums of a batch of so many `leaves`. `sizes` has each parameter row's quantum."""
+    """The integer sums of a step's batch. `sizes` has each parameter row's quantum."""
 
     def __init__(
-        self, spec: Spec, sizes: Mapping[str, Floats], leaves: int, zeros: Zeros = in_memory
+        self, spec: Spec, sizes: Mapping[str, Floats], step: int, zeros: Zeros = in_memory
     ) -> None:
         self._graph = graph = spec.graph
-        self._sizes, self._leaves = sizes, leaves
-        self._caps, self._offsets = quanta.caps(graph), quanta.Offsets(spec)
+        self._sizes = sizes
+        self._caps, self._offsets = quanta.caps(graph), quanta.Offsets(spec, step)
         shapes = {info.name: info.shape for info in graph.parameters}
         self._sums = zeros({name: shapes[name] for name in self._caps}, np.int32)
         self._flags = {name: np.zeros(shapes[name][0], np.int32) for name in self._caps}
 
     def add(self, leaf: int, use: int, gradient: Floats) -> None:
         name = self._graph.uses[use].parameter
-        offset = np.array([self._offsets.of(use, leaf, self._leaves)], np.float32)
+        offset = np.array([self._offsets.of(use, leaf)], np.float32)
         total, x = (each.reshape(len(each), -1) for each in (self._sums[name], gradient))
         flags, cap = self._flags[name], self._caps[name]
         kernels.add_rounded(total, flags, x, self._sizes[name], offset, cap, False)

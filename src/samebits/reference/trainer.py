@@ -216,7 +216,7 @@ class Reference:
             for name, quantum in first.items():
                 self.arrays[name][-1].fill(quantum)
         sizes = {use.parameter: self.arrays[use.parameter][-1][:, 0] for use in self.graph.uses}
-        sums = IntegerSums(self.spec, sizes, leaves, self._zeros)
+        sums = IntegerSums(self.spec, sizes, step, self._zeros)
         losses = {}
         targets = 0
         for leaf in range(leaves):

@@ -149,7 +149,7 @@ class IntegerCompute(ABC):
         kept, accumulator = self._kept.terms(step, leaf), self._accumulator
         position = self._memory.integers.progress.done(self._mesh.rank)
         self._note(ledger.Began(leaf, position, kept, inputs))
-        accumulator.begin_leaf(leaf, self._spec.leaves(step), is_last, offers.from_bytes(kept))
+        accumulator.begin_leaf(leaf, is_last, offers.from_bytes(kept))
         result = self._replica.backward(program, step, Span(leaf, leaf + 1), accumulator, crossing)
         self._note(ledger.Passed(leaf, _for_the_record(result), self._replica.clock.seconds()))
         return result
@@ -184,7 +184,7 @@ class IntegerCompute(ABC):
 
     def _compute_step(self, step: int) -> Totals:
         self._mesh.timeline.since("step wait", self._idle_since)
-        self._accumulator.begin_step(self._memory.copies[self._memory.turn_of(step)].quanta)
+        self._accumulator.begin_step(step, self._memory.copies[self._memory.turn_of(step)].quanta)
         self._note(ledger.Opened(step, self._kept.sources(step)))
         part = self._replica.finish(step, self._run_passes(step))
         flags = self._accumulator.end_step()

@@ -30,7 +30,8 @@ class IntegerAccumulator:
         memory: IntegerMemory,
         clock: Stopwatch,
     ) -> None:
-        graph, self._offsets = spec.graph, quanta.Offsets(spec)
+        self._spec = spec
+        graph = spec.graph
         self._uses, self._caps, self._clock = graph.uses, quanta.caps(graph), clock
         self._sums, tp_rank = memory.sums[rank], rank % layout.tp
         self._written, self._read = memory.written[tp_rank], memory.read[tp_rank]
@@ -47,22 +48,24 @@ class IntegerAccumulator:
         self._rank, self._progress = rank, memory.progress
         self._steps = 0
 
-    def begin_step(self, quanta: Mapping[str, Array]) -> None:
+    def begin_step(self, step: int, sizes: Mapping[str, Array]) -> None:
+        """`sizes` has each parameter row's quantum."""
         self._steps += 1
-        self._quanta, self._leaves = quanta, 0
+        self._quanta, self._leaves = sizes, 0
+        self._offsets = quanta.Offsets(self._spec, step)
         self._touched: set[str] = set()
         self._unfinished = self._own_buckets.start  # the first such bucket
         for flags in self._flags.values():
             flags.fill(0)
 
-    def begin_leaf(self, leaf: int, leaves: int, is_last: Callable[[], bool], kept: int) -> None:
+    def begin_leaf(self, leaf: int, is_last: Callable[[], bool], kept: int) -> None:
         """`is_last` is asked as late as possible, since its answer may come from another host.
 
         `kept` has a bit for each use that an earlier generation has added for this leaf.
         """
         self._kept = kept
         self._leaves += 1
-        self._offset_of = partial(self._offsets.of, leaf=leaf, leaves=leaves)
+        self._offset_of = partial(self._offsets.of, leaf=leaf)
         self._is_last = is_last
 
     def dense(self, use: int, writer: Writer) -> None:
