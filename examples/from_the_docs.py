@@ -336,10 +336,12 @@ def router(x, name):
     """Each token's experts and their weights. It is never in int8."""
     scores, bias = f"{name}.scores.weight", f"{name}.bias"
     logits = product(x, weight[scores].T, in_int8=False)
-    e = exp(logits - top(logits), -38)
+    e = exp(logits - top(logits))
     p = e * (1 / rowsum(e))
     chosen = np.argsort(-(p + weight.get(bias, 0)), -1, "stable")[..., : experts.choices]
     taken = np.take_along_axis(p, chosen, -1)
+    if experts.normalize and rowsum(taken).min() < 2**-24:
+        sys.exit("This program lacks the router's rule for chosen probabilities under 2^-24.")
     w = taken / rowsum(taken) if experts.normalize else taken
     c = f32([np.bincount(row, minlength=experts.count) for row in chosen.reshape(train.batch, -1)])
     load = (c * experts.count / rowsum(c)).repeat(data.seq, 0).reshape(p.shape)

@@ -16,6 +16,7 @@ import samebits
 from samebits.arithmetic import kernels
 from samebits.graph.ops import OPS
 from samebits.job import Job
+from samebits.job.resuming import by_the_first_rules
 from samebits.reference.trainer import Reference
 from samebits.spec import Spec, differences
 from tests.arithmetic.machine import INSTRUCTION_SETS
@@ -67,7 +68,7 @@ def test_a_stored_spec_gives_its_stored_steps(name, each_instruction_set):
 
 @pytest.mark.parametrize("name", JOBS)
 def test_the_same_code_still_traces_to_the_stored_spec_and_trains_equally(name, tmp_path):
-    job, stored = JOBS[name](), stored_spec(name)
+    job, stored = by_the_first_rules(JOBS[name]()), stored_spec(name)
     if name in RETRACED:
         assert job.spec.hash[:16] == RETRACED[name]
     else:

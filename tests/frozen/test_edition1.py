@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 import samebits
+from samebits.job.resuming import by_the_first_rules
 from tests.frozen.edition1 import CHANGED, DATA, REFUSED, job_of, steps_of
 
 STORED = Path(__file__).parent / "first_release"
@@ -31,7 +32,7 @@ def run(tmp_path):
 
 @pytest.mark.parametrize(("hash", "expression"), TRACES, ids=[each for _, each in TRACES])
 def test_code_traces_as_in_the_second_release(hash, expression):
-    assert job_of(expression).spec.hash[:16] == hash
+    assert by_the_first_rules(job_of(expression)).spec.hash[:16] == hash
 
 
 @pytest.mark.parametrize("expression", [*REFUSED, SAME])

@@ -121,7 +121,12 @@ def test_models_of_transformers(kind):
 
 @pytest.mark.parametrize("precision", ["fp32", "bf16"])
 @pytest.mark.parametrize(
-    "keys", [{"balancing_loss": 0.1, "shared_ffn": 16}, {"bias_rate": 0.01, "normalize": False}]
+    "keys",
+    [
+        {"balancing_loss": 0.1, "shared_ffn": 16},
+        {"bias_rate": 0.01, "normalize": False},
+        {"bias_rate": 0.01},
+    ],
 )
 def test_experts_with_their_loads_and_metrics(precision, keys):
     batch, experts = chats(128, [50, 60], 0.9), ExpertsConfig(count=4, choices=2, ffn=32, **keys)
@@ -129,13 +134,11 @@ def test_experts_with_their_loads_and_metrics(precision, keys):
     assert assert_same_bits(graph, batch, tp=2) == Extent(64, 32)
 
 
-def test_a_router_that_counts_padding_or_may_divide_by_zero_gets_whole_rows():
+def test_a_router_that_counts_padding_gets_whole_rows():
     batch, model = chats(128, [5, 9]), Small()
     model.router = nn.Router(8, 4, 1, balancing_loss=0.1)
-    model.middle = lambda x, _: x * model.router(x).weights
-    assert skippable(harness.trace(model, batch)) is None
-    biased = llama(experts=ExpertsConfig(count=4, choices=2, ffn=32, bias_rate=0.01))
-    assert skippable(harness.trace(biased, batch)) is None
+    model.middle = lambda x, batch: x * model.router(x, batch["inputs"] >= 0).weights
+    assert len(skippable(harness.trace(model, batch)).masks) == 2  # A pass has the tokens of both.
 
 
 def test_a_metric_keeps_the_tokens_of_its_own_mask():

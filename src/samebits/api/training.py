@@ -31,7 +31,7 @@ from samebits.job.data_finder import eras_of, memo_of
 from samebits.job.feeding import require_a_function, require_a_whole_model
 from samebits.job.infinities import require_no_nan_from_infinities
 from samebits.job.padding import require_plain_rows
-from samebits.job.resuming import require_same_model, resuming
+from samebits.job.resuming import has_only_newer_rules, kept_flaws, require_same_model, resuming
 from samebits.models import Weights
 from samebits.planning.pipelines import check_stages
 from samebits.reference.imports import require_as_in_pytorch
@@ -261,10 +261,13 @@ def job_for(
     if jobs_era is None:
         require_same_model(eras[0].spec, resumed.spec)
         return resumed
-    if resumed.graph != job.graph and on_event:
+    is_retraced = resumed.graph != job.graph and not has_only_newer_rules(job, resumed.graph)
+    if is_retraced and on_event:
         on_event(Notice(_RETRACED))
-    elif resumed.graph != job.graph:
+    elif is_retraced:
         warnings.warn(_RETRACED, stacklevel=2)
+    if on_event and (flaws := kept_flaws(resumed.spec, job.graph)):
+        on_event(Notice(flaws))
     if (since := log.state.amendments[len(jobs_era.amendments) :]) and on_event:
         changes = " ".join(each.describe() for each in since)
         on_event(Notice(f"This host follows the amendments since its config. {changes}"))

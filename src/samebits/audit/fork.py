@@ -21,7 +21,7 @@ from samebits.cluster.protocol.terms import not_default
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.job.callers_rows import with_the_runs_rows
 from samebits.job.padding import require_plain_rows
-from samebits.job.resuming import resuming
+from samebits.job.resuming import forking, resuming
 from samebits.optim.optimizer import Floats
 from samebits.reference.imports import require_as_in_pytorch
 from samebits.spec import Spec, differences
@@ -89,7 +89,7 @@ def fork(
     amendments = state.amendments_before(checkpoint.step)
     old = source.spec_after(amendments)
     job, settings = jobs.resolve(job, overrides, partial(source.sources, amendments))
-    job = with_the_runs_rows(job, [source])
+    job = forking(with_the_runs_rows(job, [source]), old)
     new = job.spec
     if misfit := next(misfits(old, new), None):
         raise Refused(f"The checkpoint's state doesn't fit the new spec: {misfit}.")

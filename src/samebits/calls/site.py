@@ -18,8 +18,9 @@ class Site(NamedTuple):
     type: Type
     types: list[Type]
     inputs: list[View]
-    format: Format  # of its products, if it is a linear layer
+    format: Format  # of its products, if it is a linear layer, or of attention's backward
     exact_peaks: bool  # see `Graph.has_exact_peaks`
+    softmax_floor: float
 
     @property
     def label(self) -> str:

@@ -84,7 +84,7 @@ def computes(part: BuiltIn, trained: Trained, index: int | None) -> bool:
     if "documents" in fields_behind(graph, last):
         fields["documents"] = graph.fields["documents"]
     try:
-        plain = nn.trace(part.model, fields, trained.train)
+        plain = nn.trace(part.model, fields, trained.train, rules=trained.graph.rules)
     except Refused:
         return False
     plain = adapted_like(graph, trained.lora, plain, part.prefix)

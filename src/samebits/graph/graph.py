@@ -3,15 +3,16 @@
 import math
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta
 from msgspec.structs import replace
 
+from samebits.arithmetic.floats import EXP_FLOOR, SOFTMAX_FLOOR
 from samebits.arithmetic.precision import PRECISIONS, Format
 from samebits.config import Count, GradientsName, PrecisionName, is_name
 from samebits.errors import Refused
-from samebits.graph import ops
+from samebits.graph import ops, roles
 from samebits.graph.nodes import (
     MAX_CONSTANT_BYTES,
     Constant,
@@ -26,9 +27,12 @@ from samebits.graph.nodes import (
 )
 from samebits.graph.ops.base import Op, require
 from samebits.graph.ops.experts import Settings as ExpertSettings
+from samebits.graph.origins import raw_padding
+from samebits.graph.roles import LINEAR as LINEAR
+from samebits.graph.roles import PRODUCTS as PRODUCTS
 
-LINEAR = ("linear", "row_linear")
-PRODUCTS = (*LINEAR, "matmul")
+Rules = Literal[1, 2]
+NEWEST_RULES: Rules = 2
 
 
 class Graph(Data, frozen=True, dict=True):
@@ -37,6 +41,8 @@ class Graph(Data, frozen=True, dict=True):
     The summed loss is the sum of node `loss`, and the number of targets is the count of true
     elements in node `mask`. Node `output` is what the model predicts, if its loss says so. The
     loss reads none of the nodes that only `metrics` need.
+
+    Its `rules` give a softmax's range and the layers' roles. The canonical order defines them.
     """
 
     batch: Count
@@ -53,6 +59,7 @@ class Graph(Data, frozen=True, dict=True):
     output: int | None
     gradients: GradientsName = "fp32"
     metrics: tuple[Metric, ...] = ()
+    rules: Rules = 1
 
     def __post_init__(self) -> None:
         # A graph may come from a store, so nothing in it is taken on trust.
@@ -87,13 +94,16 @@ class Graph(Data, frozen=True, dict=True):
         precision = PRECISIONS[self.precision]
         if source in self._split_routers_read and precision.linear is Format.INT8:
             return Format.BF16
-        return precision.output if source in self._output_layers_read else precision.linear
+        format = precision.output if source in self._output_layers_read else precision.linear
+        return self._unless_raw(format, source)
 
     def layer_format(self, index: int) -> Format:
-        """The format of node `index`'s products, if it is a linear layer or one of experts."""
+        """The format of node `index`'s products: a layer's, or those of attention's backward."""
         node, precision = self.nodes[index], PRECISIONS[self.precision]
         if node.op == "expert_linear":
-            return precision.linear
+            return self._unless_raw(precision.linear, node.inputs[0])
+        if node.op == "attention":
+            return self._unless_raw(precision.attention_backward, *node.inputs)
         shared = self.linear_format(node.inputs[0])
         return Format.BF16 if index in self.routers and shared is Format.INT8 else shared
 
@@ -104,17 +114,7 @@ class Graph(Data, frozen=True, dict=True):
 
     @cached_property
     def routers(self) -> frozenset[int]:
-        """Each linear layer from whose result experts are chosen, with no product in between."""
-        layers: set[int] = set()
-        choosing: set[int] = set()
-        for index, node in reversed(list(enumerate(self.nodes))):
-            if index in choosing and node.op in LINEAR:
-                layers.add(index)
-            elif node.op == "expert_linear":
-                choosing.add(node.inputs[2])
-            elif index in choosing and node.op != "matmul":
-                choosing.update(node.inputs)
-        return frozenset(layers)
+        return roles.routers(self.nodes, self.rules)
 
     @cached_property
     def expert_weights(self) -> dict[str, ExpertSettings]:
@@ -149,16 +149,45 @@ class Graph(Data, frozen=True, dict=True):
 
     @cached_property
     def output_layers(self) -> frozenset[int]:
-        """Each linear layer on whose result no other linear layer depends."""
-        layers: set[int] = set()
-        feed_a_layer: set[int] = set()
-        for index, node in reversed(list(enumerate(self.nodes))):
-            linear = node.op in LINEAR
-            if linear and index not in feed_a_layer:
-                layers.add(index)
-            if linear or index in feed_a_layer:
-                feed_a_layer.update(node.inputs)
-        return frozenset(layers)
+        return roles.output_layers(self.nodes, self.types, self.rules)
+
+    @cached_property
+    def last_linear_layers(self) -> frozenset[int]:
+        """The output layers, and the last linear layer before any head that isn't one."""
+        return roles.output_layers(self.nodes, self.types, rules=1)
+
+    @cached_property
+    def vectors(self) -> frozenset[str]:
+        """The parameters that get no weight decay by default."""
+        plain = frozenset(info.name for info in self.parameters if len(info.shape) < 2)
+        stacked = roles.stacked_vectors(self.nodes, self.types) if self.rules > 1 else ()
+        return plain.union(stacked)
+
+    @cached_property
+    def _never_quantized(self) -> frozenset[int]:
+        """In int8, tokens share a scale in backward. Huge padding would leave the others none."""
+        is_int8 = PRECISIONS[self.precision].linear is Format.INT8
+        return raw_padding(self.nodes, self.types) if is_int8 and self.rules > 1 else frozenset()
+
+    def _unless_raw(self, format: Format, *sources: int) -> Format:
+        is_raw = format is Format.INT8 and not self._never_quantized.isdisjoint(sources)
+        return Format.BF16 if is_raw else format
+
+    @property
+    def softmax_floor(self) -> float:
+        return EXP_FLOOR if self.rules > 1 else SOFTMAX_FLOOR
+
+    def with_rules(self, rules: Rules) -> "Graph":
+        """Under these rules. If they change nothing, it keeps the spec that it had before them."""
+        first, wanted = (self if x == self.rules else replace(self, rules=x) for x in (1, rules))
+        return first if first._by_its_rules() == wanted._by_its_rules() else wanted
+
+    def _by_its_rules(self) -> object:
+        nodes = list(enumerate(self.nodes))
+        layers = (i for i, node in nodes if node.op in (*LINEAR, "expert_linear", "attention"))
+        floors = [self.softmax_floor for _, node in nodes if node.op == "softmax"]
+        formats = list(map(self.layer_format, layers))
+        return floors, formats, self.routers, self.output_layers, self.vectors
 
     @cached_property
     def by_inputs(self) -> set[str]:

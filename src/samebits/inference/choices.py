@@ -125,7 +125,7 @@ def _outputs(graph: Graph) -> list[int]:
     """The graph's own output, its cross-entropies' logits and its last layers, if they train."""
     own = [] if graph.output is None or has_frozen_output(graph) else [graph.output]
     learning = learning_nodes(graph.nodes, graph.types, graph.loss)
-    layers = [_layers_result(graph, i) for i in learning if i in graph.output_layers]
+    layers = [_layers_result(graph, i) for i in learning if i in graph.last_linear_layers]
     found: dict[int, int] = {}
     for index in (*own, *_logits(graph), *layers):
         if graph.types[index].batch:

@@ -71,6 +71,12 @@ class OtherBatches:
         small = (rows for rows in (leaf, 2 * leaf) if rows < batch and self._holds(rows))
         return next(small, batch), self._most
 
+    @cached_property
+    def by_the_first_rules(self) -> Graph:
+        """The graph that the model had in releases up to 0.5.0, but for its routers' balancing."""
+        with warnings.catch_warnings(action="ignore"):
+            return nn.trace(self._model, self._fields, self._train, self._thawed, rules=1)
+
     def _holds(self, rows: int, far: bool = False) -> bool:
         model, train = self._model, replace(self._train, batch=rows, ramp=())
         try:

@@ -9,10 +9,12 @@ from samebits.arithmetic.floats import Array
 from samebits.arithmetic.machine import using_threads
 from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
+from samebits.graph.graph import NEWEST_RULES, Graph
 from samebits.job import comparison
 from samebits.job.definition import Job
-from samebits.job.script import is_only_upgraded
+from samebits.job.script import SCRIPT, is_only_upgraded
 from samebits.models.arrays import FromArrays
+from samebits.models.lora import adapted, with_adapters
 from samebits.runtime.weights import copy_bytes
 from samebits.spec import Spec, differences
 from samebits.store import RunLog
@@ -22,6 +24,8 @@ from samebits.trained_model.model import Trained
 
 _TOLERANCE = 3e-3  # of each gradient
 _RULES = ("use_offsets", "median_quanta", "unbiased_sums")  # which a new run gets by default
+_BALANCED = "train/balancing_loss"
+_LOADS = {_BALANCED, "train/busiest_expert", "train/idle_experts"}
 _WAY_ON = (
     "If you edited the model, undo that, or fork the run. After an upgrade, the same code may be "
     "traced differently, and samebits can't tell that from an edit here. The run keeps its bits if "
@@ -36,14 +40,36 @@ def resuming(job: Job, stored: Spec, log: RunLog) -> Job:
     It takes the `stored` graph if only an upgrade has given it another. A config's hash proves
     that. A script can also change a library, so its two graphs must compute the same too.
     """
+    if has_only_newer_rules(job, stored.graph):
+        job = job.with_spec(replace(job.spec, graph=stored.graph))
     if not _has_the_model(job.spec, stored) and is_only_upgraded(log.sources(), job.sources):
         as_stored = _with_the_stored_graph(job, stored, log)
-        if "data" in job.sources or _compute_the_same(job, as_stored):
+        is_fifth = log.sources()[SCRIPT]["versions"].get("samebits") == "0.5.0"
+        if "data" in job.sources or _compute_the_same(job, as_stored, is_fifth):
             job = as_stored
     if job.moved_branch and not _has_the_model(job.spec, stored) and job.spec.train == stored.train:
         raise Refused(job.moved_branch)
     rules = {key: getattr(stored, key) for key in _RULES}
     return job.with_spec(replace(job.spec, start=stored.start, amends=stored.amends, **rules))
+
+
+def has_only_newer_rules(job: Job, stored: Graph) -> bool:
+    """Whether a job's model traces to another graph than the `stored` one for that cause alone."""
+    return job.graph != stored and stored.rules == 1 and by_the_first_rules(job).graph == stored
+
+
+def by_the_first_rules(job: Job) -> Job:
+    """`job` with its model traced by a graph's first rules, if it has one that can be."""
+    if job.other_batches is None:
+        return job
+    try:
+        graph = job.other_batches.by_the_first_rules
+    except Refused:
+        return job
+    if lora := job.spec.lora:
+        trained = [info.name for info in job.graph.parameters if info.trainable]
+        graph = with_adapters(graph, lora, adapted(job.graph), trained)
+    return job.with_spec(replace(job.spec, graph=graph))
 
 
 def _has_the_model(own: Spec, stored: Spec) -> bool:
@@ -63,7 +89,7 @@ def _with_the_stored_graph(job: Job, stored: Spec, log: RunLog) -> Job:
     return job
 
 
-def _compute_the_same(own: Job, stored: Job) -> bool:
+def _compute_the_same(own: Job, stored: Job, is_fifth: bool) -> bool:
     """Whether a few rows give one loss, output and gradient, within rounding, before step 1."""
     if own.graph == stored.graph:
         return True
@@ -73,10 +99,25 @@ def _compute_the_same(own: Job, stored: Job) -> bool:
     order = own.spec.order(own.data, Span(0, comparison.ROWS_SEARCHED + rows))
     batch = comparison.rows_with_a_target(own.graph, own.data.read, order, rows)
     first, second = (_results(job, batch) for job in (own, stored))
+    if is_fifth:
+        names = _as_in_the_fifth_release(own.spec, first, second)
+        first, second = ({x: each[x] for x in each if x in names} for each in (first, second))
     shapes = [{name: x.shape for name, x in each.items()} for each in (first, second)]
     if shapes[0] != shapes[1] or not np.isfinite(first["loss"]):
         return False
     return comparison.difference(_TOLERANCE, first, second, first) is None
+
+
+def _as_in_the_fifth_release(
+    spec: Spec, first: comparison.Results, second: comparison.Results
+) -> set[str]:
+    """The results that can be compared. 0.5.0 balanced other tokens, and adapted other layers."""
+    names = first.keys() | second.keys()
+    gradients = {name for name in names if name.startswith(comparison.GRADIENT)}
+    if any(node.op == "add_gradient" for node in spec.graph.nodes) or _BALANCED in names:
+        return names - gradients - _LOADS
+    unshared = gradients & (first.keys() ^ second.keys()) if spec.lora else set()
+    return names - unshared - _LOADS
 
 
 def _results(job: Job, batch: Mapping[str, Array]) -> comparison.Results:
@@ -89,6 +130,34 @@ def _results(job: Job, batch: Mapping[str, Array]) -> comparison.Results:
             both_sides = comparison.sketch(found[name].T)
             found[name] = both_sides + both_sides.T
     return {name: x for name, x in found.items() if not name.startswith(comparison.CHOICES)}
+
+
+def forking(job: Job, parent: Spec) -> Job:
+    """`job` with its parent's rules, if those decided which parameters have Muon's moments."""
+    earlier = job.graph.with_rules(min(job.graph.rules, parent.graph.rules))
+    if parent.optimizer.kind == "muon" and earlier.hidden_matrices != job.graph.hidden_matrices:
+        return job.with_spec(replace(job.spec, graph=earlier))
+    return job
+
+
+def kept_flaws(stored: Spec, retraced: Graph) -> str | None:
+    """What to tell the user of a run that keeps arithmetic which a later release has mended."""
+    graph, mended = stored.graph, stored.graph.with_rules(NEWEST_RULES)
+    trained = [{x.name for x in each.parameters if x.trainable} for each in (graph, retraced)]
+    balances = any(node.op == "add_gradient" for node in retraced.nodes)
+    exposed = {
+        "integer sums that can be biased": graph.integer_sums and not stored.unbiased_sums,
+        "a softmax that gives 0 under 3e-17, or layers' earlier roles": mended.rules > graph.rules,
+        "an earlier form of its routers": balances and retraced.nodes != graph.nodes,
+        "LoRA on other layers than its patterns now mean": stored.lora and trained[0] != trained[1],
+    }
+    if not (flaws := [flaw for flaw, applies in exposed.items() if applies]):
+        return None
+    return (
+        f"For its bits' sake, this run keeps what has since been mended: {'; '.join(flaws)}. "
+        "For the mended forms, fork it, or start a new run from its weights. Only a new run can "
+        "change which layers have Muon or adapters."
+    )
 
 
 def require_same_model(stored: Spec, own: Spec) -> None:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from samebits import nn
 from samebits.config import Count, Decay, Positive, Section
 from samebits.errors import Refused
-from samebits.graph.graph import LINEAR, Graph, needed_nodes, parameter_type
+from samebits.graph.graph import LINEAR, PRODUCTS, Graph, needed_nodes, parameter_type
 from samebits.graph.nodes import Init, Node, ParameterInfo
 from samebits.graph.ops.experts import Settings as ExpertSettings
 from samebits.nn.rebuilding import rebuilt
@@ -60,8 +60,8 @@ def adapted(graph: Graph) -> list[str]:
 
 def networks(graph: Graph) -> Iterator[set[str]]:
     """The parameters behind each output layer."""
-    for index in graph.output_layers:
-        yield {graph.types[i].parameter for i in needed_nodes(graph.nodes, [index])} - {""}
+    for index in graph.last_linear_layers:
+        yield _parameters_behind(graph, index)
 
 
 def _teachers(graph: Graph) -> set[str]:
@@ -96,7 +96,7 @@ def chosen(
 ) -> tuple[list[str], list[str]]:
     """The weights to adapt, and the parameters to train in full, which the `new` are among."""
     linear, every = _linear_weights(graph), [info.name for info in graph.parameters]
-    full = _matching("train", lora.train, every, other_names)
+    full = _matching(graph, "train", lora.train, every, other_names)
     full += [name for name in every if name in new]
     # A metric that reads a weight gets the frozen one, and must not change what trains.
     nodes = [graph.nodes[index] for index in needed_nodes(graph.nodes, [graph.loss, graph.mask])]
@@ -106,7 +106,7 @@ def chosen(
             readers[graph.types[source].parameter].add(node.op)
     tied = {name for name in linear if readers[name].difference(_LAYERS)}
     if lora.layers:
-        weights = _matching("layers", lora.layers, linear, other_names)
+        weights = _matching(graph, "layers", lora.layers, linear, other_names)
     else:
         hidden = _linear_weights(graph, without=graph.output_layers | graph.routers)
         weights = [name for name in hidden if name not in {*tied, *full}]
@@ -123,7 +123,7 @@ def chosen(
             raise Refused(f"{layer_of(name)} has an adapter already.")
     if not weights:
         raise Refused("The model has no hidden linear layer to adapt. Name some in lora.layers.")
-    return weights, full
+    return weights, [*full, *_biases_of_routers(graph, {*weights, *full})]
 
 
 def with_adapters(
@@ -163,12 +163,11 @@ def _adapter(tape: Tape, layer: Node, lora: LoRA, stream: str) -> nn.Tensor:
     if lora.dropout:
         x = record("dropout", x, floats=(lora.dropout,), name=stream)
     if layer.op == "expert_linear":  # Each expert has its own pair, and both are split.
-        settings, chosen = ExpertSettings(*layer.ints), nn.Tensor(tape, layer.inputs[2])
-        experts, summed = settings.experts, bool(settings.summed)
+        experts, chosen = ExpertSettings(*layer.ints).experts, nn.Tensor(tape, layer.inputs[2])
         a = factor(down, (experts * lora.rank, inputs), True, 1 / math.sqrt(inputs))
         x = nn.expert_linear(x, a, chosen, experts) * (lora.alpha / lora.rank)
         b = factor(up, (outputs, lora.rank), True, 0.0)
-        return nn.expert_linear(x, b, chosen, experts, summed=summed, parts=settings.parts)
+        return record("expert_linear", x, b, chosen, ints=layer.ints)
     shape = (inputs, lora.rank) if by_rows else (lora.rank, inputs)
     x = record(layer.op, x, factor(down, shape, by_rows, 1 / math.sqrt(inputs)))
     x = x * (lora.alpha / lora.rank)
@@ -181,18 +180,61 @@ def _linear_weights(graph: Graph, without: Collection[int] = ()) -> list[str]:
     return list(dict.fromkeys(graph.nodes[node.inputs[1]].name for node in layers))
 
 
-def _matching(
-    key: str, patterns: Sequence[str], names: Sequence[str], other_names: Mapping[str, str]
-) -> list[str]:
-    def fits(name: str, pattern: str) -> bool:
-        both = name, other_names.get(name, name)
-        return any(fnmatchcase(f".{n}", f"*.{pattern}") for n in (*both, *map(layer_of, both)))
+def _biases_of_routers(graph: Graph, trained: Collection[str]) -> Iterator[str]:
+    """The biases that `bias_rate` is to move, since their routers' weights are `trained`."""
+    for node in graph.nodes:
+        if node.op == "add_gradient" and node.floats:
+            behind = reversed(needed_nodes(graph.nodes, [node.inputs[2]]))
+            router = next(graph.nodes[i] for i in behind if graph.nodes[i].op in PRODUCTS)
+            if not _parameters_behind(graph, router.inputs[1]).isdisjoint(trained):
+                yield from _parameters_behind(graph, graph.nodes[node.inputs[1]].inputs[1])
 
-    for pattern in patterns:
-        if not any(fits(name, pattern) for name in names):
-            ends = dict.fromkeys(layer_of(other_names.get(n, n)).split(".")[-1] for n in names)
-            raise Refused(
-                f"lora.{key}: {pattern!r} matches no layer. "
-                f"Their names end in {', '.join(list(ends)[:12])}."
-            )
-    return [name for name in names if any(fits(name, pattern) for pattern in patterns)]
+
+def _parameters_behind(graph: Graph, index: int) -> set[str]:
+    return {graph.types[i].parameter for i in needed_nodes(graph.nodes, [index])} - {""}
+
+
+def _spellings(graph: Graph, parameter: str, name: str, with_holders: bool) -> list[str]:
+    """What a pattern may call a parameter that has this `name` in samebits or in its source."""
+    found = [name, layer_of(name)]
+    if parameter in graph.expert_weights:  # Published files have these two apart.
+        found += [name.replace("gate_up", part) for part in ("gate", "up")]
+    if with_holders:
+        found += [name[:at] for at, letter in enumerate(name) if letter == "."]
+    return found
+
+
+def _matching(
+    graph: Graph,
+    key: str,
+    patterns: Sequence[str],
+    names: Sequence[str],
+    other_names: Mapping[str, str],
+) -> list[str]:
+    """The `names` that the patterns mean, in our naming or in the source's.
+
+    A pattern that means something else in each is read in the one that has all the patterns. So
+    `gate` is an MLP's layer beside `up`, and a router beside `q_proj`.
+    """
+
+    def by_pattern(renamed: Mapping[str, str]) -> list[set[str]]:
+        spelled = {x: _spellings(graph, x, renamed.get(x, x), key == "train") for x in names}
+        return [
+            {x for x in names if any(fnmatchcase(f".{way}", f"*.{pattern}") for way in spelled[x])}
+            for pattern in patterns
+        ]
+
+    ours, theirs = by_pattern({}), by_pattern(other_names)
+    either = [x | y for x, y in zip(ours, theirs, strict=True)]
+    if not all(either):
+        ends = dict.fromkeys(layer_of(other_names.get(n, n)).split(".")[-1] for n in names)
+        raise Refused(
+            f"lora.{key}: {patterns[either.index(set())]!r} matches no layer. "
+            f"Their names end in {', '.join(list(ends)[:12])}."
+        )
+    namings = (theirs, ours) if key == "train" else (ours, theirs)
+    found: set[str] = set()
+    for at, preferred in enumerate(next(filter(all, namings), namings[0])):
+        is_ambiguous = either[at] not in (ours[at], theirs[at])
+        found |= preferred if is_ambiguous else either[at]
+    return [name for name in names if name in found]

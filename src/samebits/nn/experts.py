@@ -6,12 +6,15 @@ from typing import NamedTuple
 
 from samebits.graph.nodes import Init
 from samebits.graph.ops.base import require
-from samebits.nn.balancing import Loads
+from samebits.nn import tape
+from samebits.nn.balancing import Options, to_be_balanced
 from samebits.nn.functional import swiglu
 from samebits.nn.indexing import take_along_dim, topk
 from samebits.nn.modules import Linear, Module
 from samebits.nn.parameter import Parameter, uniform
-from samebits.nn.tensor import Operand, Tensor, as_tensor, record
+from samebits.nn.tensor import Operand, Tensor, as_tensor, record, where
+
+_LEAST_TOTAL = 2.0**-24  # of the chosen probabilities, for a router to divide by it
 
 
 def expert_linear(
@@ -22,15 +25,17 @@ def expert_linear(
     *,
     summed: bool = False,
     parts: int = 1,
+    interleaved: int = 1,
 ) -> Tensor:
     """A linear layer in which each token goes through the experts that it has `chosen`.
 
     `weight` is split, and holds each expert's [outputs, inputs] in turn. `chosen` is integers of
     shape [..., choices], and `x` is [..., inputs], or [..., choices, inputs]. The result is
     [..., choices, outputs], or if `summed`, [..., outputs]. Where each expert's rows fuse several
-    layers, such as a gate and an up projection, `parts` tells Muon how many.
+    layers, such as a gate and an up projection, `parts` tells Muon how many. If their rows take
+    turns, `interleaved` does.
     """
-    ints = experts, summed, parts
+    ints = (experts, summed, parts) + ((interleaved,) if interleaved != 1 else ())
     return record("expert_linear", as_tensor(x).float(), weight, chosen, ints=ints)
 
 
@@ -74,22 +79,27 @@ class Router(Module):
         self.choices, self.normalize = choices, normalize
 
     def forward(self, x: Tensor, counted: Tensor | None = None) -> Routing:
-        """`counted` is the loss's mask, if it has one. Only its tokens count as a load."""
-        probabilities = self.scores(x).softmax(-1)
+        """Only the `counted` tokens are a load. By default, they are those that the loss reads."""
+        scores = self.scores(x)
+        probabilities = scores.softmax(-1)
         biased = probabilities if self.bias is None else probabilities + self.bias.detach()[0]
         chosen = topk(biased, self.choices)[1]
         weights = take_along_dim(probabilities, chosen, -1)
         if self.normalize:
-            weights = weights / weights.sum(-1, keepdim=True)
+            weights = self._normalized(weights, scores, chosen)
         learning = (each.type.learns for each in (probabilities, self.bias) if each is not None)
         if x.type.batch and any(learning):  # A teacher's router stays out of the log.
-            loads = Loads(chosen, probabilities.size(-1), counted)
-            loads.log()
-            if self.balancing_loss:
-                weights = loads.with_loss(weights, probabilities, self.balancing_loss)
-            if self.bias is not None:
-                weights = loads.with_counts_for(weights, self.bias, self.bias_rate)
+            options = Options(self.balancing_loss, self.bias, self.bias_rate)
+            weights = to_be_balanced(weights, chosen, probabilities, counted, options)
         return Routing(chosen, weights, probabilities)
+
+    def _normalized(self, weights: Tensor, scores: Tensor, chosen: Tensor) -> Tensor:
+        total = weights.sum(-1, keepdim=True)
+        if self.bias is None or tape.current().rules == 1:
+            return weights / total
+        # A bias can choose experts whose probabilities are all too small for a float32.
+        among_the_chosen = take_along_dim(scores, chosen, -1).softmax(-1)
+        return where(total < _LEAST_TOTAL, among_the_chosen, weights / total.clamp(_LEAST_TOTAL))
 
 
 class Experts(Module):

@@ -311,7 +311,16 @@ def binary_cross_entropy_with_logits(
 ) -> Loss:
     _require_prediction("binary_cross_entropy_with_logits", logits, target, mask)
     target = target if mask is None else where(mask, target, 0.0)
-    return _predicting(logits, Loss((1.0 - target) * logits + softplus(-logits), mask))
+    return _predicting(logits, Loss(logistic_losses(logits, target), mask))
+
+
+def logistic_losses(logits: Tensor, target: Tensor, gain: Operand | None = None) -> Tensor:
+    """Each element's binary cross-entropy. `gain` is `1 + (pos_weight - 1) * target`."""
+    if tape.current().rules == 1:  # Its two terms cancel for a logit far under 0.
+        first, second = (1.0 - target) * logits, softplus(-logits)
+        return first + (second if gain is None else as_tensor(gain) * second)
+    positive = target if gain is None else target + (as_tensor(gain) - 1.0)
+    return (1.0 - target) * softplus(logits) + positive * softplus(-logits)
 
 
 def mse_loss(prediction: Tensor, target: Tensor, mask: Tensor | None = None) -> Loss:

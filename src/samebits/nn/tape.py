@@ -3,15 +3,19 @@
 from collections.abc import Container, Iterator, Mapping
 from contextlib import contextmanager
 from contextvars import ContextVar
+from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from samebits.errors import Refused
-from samebits.graph.graph import needed_nodes
+from samebits.graph.graph import NEWEST_RULES, Rules, needed_nodes
 from samebits.graph.nodes import MAX_CONSTANT_BYTES, Constant, Metric, Node, ParameterInfo, Type
 from samebits.graph.ops import OPS
 from samebits.graph.ops.elementwise import Elementwise
 from samebits.nn import ambient
+
+if TYPE_CHECKING:
+    from samebits.nn.balancing import Routed
 
 REMEMBERS = (
     "The model's forward keeps something from the weights or rows of an earlier call, such as a "
@@ -25,7 +29,10 @@ MARKED, ONLY, SEVERAL = "marked", "only", "one of several"
 
 
 class Tape:
-    def __init__(self, names: Mapping[int, str], thawed: Container[str] = ()) -> None:
+    def __init__(
+        self, names: Mapping[int, str], thawed: Container[str] = (), rules: Rules = NEWEST_RULES
+    ) -> None:
+        self.rules = rules
         self.thawed = thawed  # what LoRA trains: it is traced as if it trained, even if frozen
         self.names = names  # of the model's modules and parameters, by id()
         self.nodes: list[Node] = []
@@ -38,6 +45,7 @@ class Tape:
         self.choice = MARKED  # how that output was chosen, if there is one
         self.predictions: list[tuple[int, int]] = []  # each built-in loss's operand and values
         self.metrics: list[Metric] = []
+        self.routers: dict[int, Routed] = {}  # by the node that awaits each one's balancing
         self.overwritten: dict[int, object] = {}  # what `+=` and its like changed, by id()
         self._streams = 0
 

@@ -13,7 +13,9 @@ from samebits.config import Train
 from samebits.errors import Refused
 from samebits.graph.expressions import before_layout
 from samebits.graph.graph import (
+    NEWEST_RULES,
     Graph,
+    Rules,
     degrees_of,
     input_type,
     learning_nodes,
@@ -23,6 +25,7 @@ from samebits.graph.graph import (
 from samebits.graph.nodes import Field, Node
 from samebits.graph.ops import OPS
 from samebits.graph.ops.base import require
+from samebits.nn.balancing import balanced
 from samebits.nn.containers import Snapshot, contents
 from samebits.nn.functional import constant, gather
 from samebits.nn.loss import Loss, WeightedLoss
@@ -47,17 +50,26 @@ class _Batch(dict[str, Tensor]):
 
 
 def trace(
-    model: Module, fields: Mapping[str, Field], train: Train, thawed: Container[str] = ()
+    model: Module,
+    fields: Mapping[str, Field],
+    train: Train,
+    thawed: Container[str] = (),
+    rules: Rules = NEWEST_RULES,
 ) -> Graph:
     """The graph of `model(batch)`, where the batch has `train.batch` rows of each field.
 
     The `thawed` parameters are traced as if they trained, which their model can't tell.
+    A stored run's model is traced again by that run's `rules`.
     """
-    return trace_with_choice(model, fields, train, thawed)[0]
+    return trace_with_choice(model, fields, train, thawed, rules)[0]
 
 
 def trace_with_choice(
-    model: Module, fields: Mapping[str, Field], train: Train, thawed: Container[str] = ()
+    model: Module,
+    fields: Mapping[str, Field],
+    train: Train,
+    thawed: Container[str] = (),
+    rules: Rules = NEWEST_RULES,
 ) -> tuple[Graph, str]:
     """The graph, and how its output was chosen: `MARKED`, the `ONLY` one, or one of `SEVERAL`."""
     require(
@@ -77,7 +89,8 @@ def trace_with_choice(
         )
     modules = [model, *(part for _, part in model.named_parts() if isinstance(part, Module))]
     with _leaving_no_tensors(modules):
-        return _watched(model, modules, fields, train, thawed)
+        graph, choice = _watched(model, modules, fields, train, thawed, rules)
+    return graph.with_rules(rules), choice
 
 
 def _watched(
@@ -86,11 +99,13 @@ def _watched(
     fields: Mapping[str, Field],
     train: Train,
     thawed: Container[str],
+    rules: Rules,
 ) -> tuple[Graph, str]:
     """The graph of a first pass, if later passes show that it can stand for every step."""
     watch = Watch([(type(module).__name__, module) for module in modules])
-    tape = Tape(_names_in(model), thawed)
-    loss, mask = watch.run(partial(_forward, model, fields, train.batch, tape))
+    tape = Tape(_names_in(model), thawed, rules)
+    results = watch.run(partial(_forward, model, fields, train.batch, tape))
+    tape, loss, mask = balanced(tape, *results)
     graph = _graph_of(tape, loss, mask, fields, train)
     choice = (
         tape.choice if tape.output is not None else _choice_among(tape, _outputs(tape, loss, mask))
@@ -100,12 +115,13 @@ def _watched(
     later: list[Graph | None] = []  # None for a pass that used cached tensors
 
     def another_pass() -> None:
-        tape = LaterTape(_names_in(model), thawed)
+        tape = LaterTape(_names_in(model), thawed, rules)
         try:
-            loss, mask = _forward(model, fields, train.batch, tape)
+            results = _forward(model, fields, train.batch, tape)
         except Refused as error:
             raise Refused(f"forward can't be traced a second time. {error}") from error
-        later.append(None if tape.uses_a_cache else _graph_of(tape, loss, mask, fields, train))
+        is_whole = not tape.uses_a_cache
+        later.append(_graph_of(*balanced(tape, *results), fields, train) if is_whole else None)
 
     watch.require_pure(another_pass)
     if later == [None]:
@@ -209,8 +225,10 @@ def _names_in(model: Module) -> dict[int, str]:
     return {id(part): name for name, part in model.named_parts()}
 
 
-def _forward(model: Module, fields: Mapping[str, Field], rows: int, tape: Tape) -> tuple[int, int]:
-    """Records one forward pass, and gives the nodes of its losses and its mask."""
+def _forward(
+    model: Module, fields: Mapping[str, Field], rows: int, tape: Tape
+) -> tuple[int, int, int | None]:
+    """Records one forward pass, and gives the nodes of its losses, its mask and any divisor."""
     with tape.recording():
         batch = _Batch()
         for name in sorted(fields):
@@ -218,14 +236,16 @@ def _forward(model: Module, fields: Mapping[str, Field], rows: int, tape: Tape) 
             batch[name] = Tensor(tape, index)
         result = model(batch)
         loss, mask = (x.node(tape) for x in _masked(result))
+        divisor = None if result.mask is None else mask
         if isinstance(result, WeightedLoss):
+            divisor = result.weights.node(tape)
             taken = any(each.name == _WEIGHTS for each in tape.metrics)
             require(not taken, f"The log has {_WEIGHTS} already. Rename the metric.")
             metric(_WEIGHTS, result.weights)
             tape.metrics[-1] = replace(tape.metrics[-1], floor=float(result.least))
             if result.flaw:
                 raise Refused(result.flaw)
-    return loss, mask
+    return loss, mask, divisor
 
 
 def _masked(loss: object) -> tuple[Tensor, Tensor]:

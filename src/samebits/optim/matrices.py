@@ -2,16 +2,22 @@
 
 from typing import NamedTuple
 
+from samebits.arithmetic.floats import Array
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo, Shape
 
 
 class Matrix(NamedTuple):
-    """The rows of a parameter from `start` on."""
+    """The rows of a parameter from `start` on. They may be of several `interleaved` layers."""
 
     parameter: str
     start: int
     shape: Shape
+    interleaved: int = 1
+
+    def layers(self, values: Array) -> list[Array]:
+        """Views of its `values`, each of which is orthogonalized alone."""
+        return [values[first :: self.interleaved] for first in range(self.interleaved)]
 
     @property
     def rows(self) -> slice:
@@ -27,12 +33,18 @@ def count(graph: Graph, info: ParameterInfo) -> int:
     return settings.experts * settings.parts if settings else 1
 
 
+def _interleaved(graph: Graph, info: ParameterInfo) -> int:
+    settings = graph.expert_weights.get(info.name)
+    return settings.interleaved if settings else 1
+
+
 def longer_side(graph: Graph, info: ParameterInfo) -> int:
     """The longer side of each of a parameter's matrices, without padding."""
-    return max(info.rows // count(graph, info), info.shape[1])
+    return max(info.rows // count(graph, info) // _interleaved(graph, info), info.shape[1])
 
 
 def matrices_of(graph: Graph, info: ParameterInfo) -> list[Matrix]:
     rows, columns = info.shape
     each = rows // count(graph, info)
-    return [Matrix(info.name, start, (each, columns)) for start in range(0, rows, each)]
+    layers = _interleaved(graph, info)
+    return [Matrix(info.name, start, (each, columns), layers) for start in range(0, rows, each)]

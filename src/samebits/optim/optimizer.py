@@ -95,7 +95,7 @@ def weight_decay(spec: Spec, info: ParameterInfo) -> float:
     for group in spec.optimizer.groups:
         if group.weight_decay is not None and fnmatchcase(info.name, group.match):
             return group.weight_decay
-    return (len(info.shape) > 1 and spec.optimizer.weight_decay) or 0.0
+    return (info.name not in spec.graph.vectors and spec.optimizer.weight_decay) or 0.0
 
 
 def peak_rate(spec: Spec, info: ParameterInfo) -> float:
@@ -192,7 +192,8 @@ def update_alone(
         orthogonalized = np.empty(info.shape, kernels.BF16)
         direction(spec, decision, orthogonalized, arrays[1], gradient)
         for matrix in matrices.matrices_of(spec.graph, info):
-            muon.orthogonalize(orthogonalized[matrix.rows])
+            for layer in matrix.layers(orthogonalized[matrix.rows]):
+                muon.orthogonalize(layer)
     update(spec, info, decision, arrays, gradient, orthogonalized)
 
 

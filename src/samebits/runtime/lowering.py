@@ -136,7 +136,7 @@ class Lowering:
         types = [self.graph.types[i] for i in node.inputs]
         format = self.graph.layer_format(index)
         exact_peaks = self.graph.has_exact_peaks(node.inputs[0], format)
-        site = Site(index, node, kind, types, inputs, format, exact_peaks)
+        site = Site(index, node, kind, types, inputs, format, exact_peaks, self.graph.softmax_floor)
         with b.in_common(self._is_unsplit(index, *node.inputs)):
             chunked = b.passes.chunk_loss and chunk_loss.lower(
                 b, self.graph, site, self._values, self._backwards, self._recompute

@@ -30,7 +30,7 @@ class _Product(NamedTuple):
 
 
 def expert_linear(b: Builder, site: Site) -> Lowered:
-    experts, summed, _ = Settings(*site.node.ints)
+    experts, summed, *_ = Settings(*site.node.ints)
     chosen = b.rows(site.inputs[2])
     name = site.types[1].parameter
     x = _operand(b, site.inputs[0], site.format, by_token=not by_choice(site.types))

@@ -156,7 +156,7 @@ class Trained:
                 "to keep apart. Give it data without documents, or prepare it without --pack."
             )
         if self.captured_for and {"inputs", "targets"} <= fields.keys() and not unread:
-            graph = self.captured_for(fields, train)
+            graph = self.captured_for(fields, train).with_rules(self.graph.rules)
             if _stored(graph) == _stored(self.graph):
                 return graph
         if (model := self.model()) is None:
@@ -167,7 +167,8 @@ class Trained:
                 f"{self.name} holds a user's own model or one from PyTorch, which runs only as it "
                 f"was trained: {how}."
             )
-        return adapted_like(self.graph, self.lora, nn.trace(model, fields, train))
+        plain = nn.trace(model, fields, train, rules=self.graph.rules)
+        return adapted_like(self.graph, self.lora, plain)
 
     def architecture(self) -> tuple[str, models.LanguageModel] | None:
         """The Llama or GPT-2 whose logits it computes, and the prefix of that one's parameters."""
@@ -194,8 +195,9 @@ class Trained:
             return None
         prefix, model = part["prefix"], build(part["model"])
         fields = {"targets": self.graph.fields["inputs"]} | self.graph.fields
+        read = {name: field for name, field in fields.items() if name in _READ}
         try:
-            plain = nn.trace(model, {k: v for k, v in fields.items() if k in _READ}, self.train)
+            plain = nn.trace(model, read, self.train, rules=self.graph.rules)
         except Refused:
             return None
         plain = adapted_like(self.graph, self.lora, plain, prefix)
@@ -303,7 +305,7 @@ def _built_in(spec: Spec) -> Table | None:
     if spec.model is None:
         return None
     try:
-        plain = nn.trace(build(spec.model), spec.graph.fields, spec.train)
+        plain = nn.trace(build(spec.model), spec.graph.fields, spec.train, rules=spec.graph.rules)
     except Refused:
         return None
     graph = adapted_like(spec.graph, spec.lora, plain)

@@ -246,9 +246,8 @@ class WholeMatrices:
         phases = [
             (matrix.name, phase)
             for matrix in memory.queues[queue]
-            for phase in newton_schulz.phases(
-                memory.matrices[matrix.name], memory.scratch[queue], height
-            )
+            for layer in matrix.layers(memory.matrices[matrix.name])
+            for phase in newton_schulz.phases(layer, memory.scratch[queue], height)
         ]
         total = sum(phase.flops for _, phase in phases)
         for name, phase in phases:

@@ -170,9 +170,9 @@ def test_an_import_takes_the_balancing_loss_of_each_row(tmp_path):
     require_as_in_pytorch(job)
     trainer = Reference(job)
     _, targets, gradients = trainer.gradients(1)
-    output = module(input_ids=ids, output_router_logits=True)
-    loss = torch.nn.functional.cross_entropy(output.logits[0, :-1], ids[0, 1:])
-    (loss + output.aux_loss * 0.9 * modules.LENGTH / targets).backward()
+    output = module(input_ids=ids[:, :-1], output_router_logits=True)  # The last has no target.
+    loss = torch.nn.functional.cross_entropy(output.logits[0], ids[0, 1:])
+    (loss + output.aux_loss * 0.9).backward()
     name = "model.layers.0.mlp.gate.weight"
     np.testing.assert_allclose(
         gradients[name] / targets, module.get_parameter(name).grad, atol=1e-5

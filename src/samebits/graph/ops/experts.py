@@ -14,6 +14,7 @@ class Settings(NamedTuple):
     experts: int
     summed: int  # 1 if a token's results are added up
     parts: int  # the layers that are fused in each expert's rows, which Muon takes one by one
+    interleaved: int = 1  # the same, for layers whose rows take turns. A 1 is not stored.
 
 
 def by_choice(types: Sequence[Type]) -> bool:
@@ -34,7 +35,8 @@ class ExpertLinear(Op):
         return [None, types[1].split, None]
 
     def infer(self, node: Node, types: Sequence[Type]) -> Type:
-        (x, weight, chosen), (experts, summed, parts) = types, Settings(*node.ints)
+        (x, weight, chosen), (experts, summed, parts, interleaved) = types, Settings(*node.ints)
+        parts *= max(interleaved, 0)
         require_dtype("The input of experts", "float32", x)
         require_dtype("The chosen experts", "int32", chosen)
         require(

@@ -8,6 +8,7 @@ from typing import Any
 from samebits import nn
 from samebits.graph.ops.base import require
 from samebits.models.pytorch.calls import Call
+from samebits.nn.functional import logistic_losses
 from samebits.nn.tensor import as_tensor
 
 Rule = Callable[[Call], Any]
@@ -93,7 +94,7 @@ def _binary_cross_entropy(c: Call) -> Any:
 
 def _binary_cross_entropy_with_logits(c: Call) -> Any:
     gain = 1.0 if c["pos_weight"] is None else (c["pos_weight"] - 1.0) * c[1] + 1.0
-    values = (1.0 - c[1]) * c[0] + gain * nn.softplus(-c[0])
+    values = logistic_losses(c[0], c[1], gain)
     return values if c["weight"] is None else values * c["weight"]
 
 

@@ -8,10 +8,9 @@ from samebits.models.places import SourceRows
 from samebits.models.pytorch.calls import MIXES_ROWS, Call, in_order
 from samebits.models.pytorch.scope import Scope
 from samebits.models.pytorch.values import Value
-from samebits.nn.balancing import Loads
+from samebits.nn.balancing import Options, to_be_balanced
 
 _PRODUCTS = ("dense", "linear", "matmul", "addmm", "einsum")
-_IGNORED = -100
 
 
 def places_of_experts(calls: Sequence[Call]) -> dict[str, SourceRows]:
@@ -41,19 +40,9 @@ def _balanced(s: Scope, c: Call, x: nn.Tensor, chosen: nn.Tensor) -> nn.Tensor:
     if scores is None or scores.shape != (*chosen.shape[:-1], experts) or not scores.type.learns:
         require(not c["router_bias"], "bias_rate needs a router with one score for each expert.")
         return x
-    tokens = chosen.shape[:-1]
-    masks = [s.batch[name] for name in ("mask", "labels") if name in s.batch]
-    counted = next((x if x.dtype == "bool" else x != _IGNORED for x in masks), None)
-    by_token = "targets" in s.batch if counted is None else counted.shape == tokens
-    loads = Loads(chosen, experts, counted if by_token else None)
-    loads.log()
-    if s.balancing_loss:
-        require(by_token, "balancing_loss needs data with a target or a label for each token.")
-        x = loads.with_loss(x, scores.softmax(-1), s.balancing_loss)
-    if bias := c["router_bias"]:
-        require(by_token, "bias_rate needs data with a target or a label for each token.")
-        x = loads.with_counts_for(x, s.parameters[bias], s.bias_rate)
-    return x
+    bias = s.parameters[c["router_bias"]] if c["router_bias"] else None
+    options = Options(s.balancing_loss, bias, s.bias_rate)
+    return to_be_balanced(x, chosen, scores.softmax(-1), None, options)
 
 
 def expert_linear(s: Scope, c: Call) -> Value:
@@ -69,6 +58,7 @@ def expert_linear(s: Scope, c: Call) -> Value:
         choices,
         weight.shape[0],
         summed=c["summed"],
-        parts=c["parts"],
+        parts=1 if c["interleaved"] else c["parts"],
+        interleaved=c["parts"] if c["interleaved"] else 1,
     )
     return Value.of(result, range(len(c.shape)), c, x.outer)

@@ -18,13 +18,13 @@ _CHOSEN = "_experts_implementation_internal"  # The property would change the su
 # It has only a shape, since nothing but an export ever calls it.
 _LIBRARY = torch.library.Library(_NAME, "FRAGMENT")
 _LIBRARY.define(
-    "expert_linear(Tensor x, Tensor weight, Tensor chosen, bool transposed, bool summed, int parts)"
-    " -> Tensor"
+    "expert_linear(Tensor x, Tensor weight, Tensor chosen, bool transposed, bool summed, int parts,"
+    " bool interleaved) -> Tensor"
 )
 expert_linear = torch.ops.samebits.expert_linear
 
 
-def _result(x: Any, weight: Any, chosen: Any, transposed: bool, summed: bool, parts: int) -> Any:
+def _result(x: Any, weight: Any, chosen: Any, transposed: bool, summed: bool, *_: int) -> Any:
     tokens = chosen.shape[:-1] if summed else chosen.shape
     return x.new_empty(*tokens, weight.shape[2 if transposed else 1])
 
@@ -36,15 +36,16 @@ def _forward(experts: Any, x: Any, chosen: Any, weights: Any) -> Any:
     """What the decorator `use_experts_implementation` says that an experts module computes."""
     gated, weights = getattr(experts, "has_gate", True), weights.unsqueeze(-1)
     first = "gate_up_proj" if gated else "up_proj"
+    interleaved = not getattr(experts, "is_concatenated", True)
 
     def linear(name: str, x: Any, summed: bool = False, parts: int = 1) -> Any:
         weight = getattr(experts, name)
-        return expert_linear(x, weight, chosen, experts.is_transposed, summed, parts)
+        return expert_linear(x, weight, chosen, experts.is_transposed, summed, parts, interleaved)
 
     def bias(name: str) -> Any:
         return torch.nn.functional.embedding(chosen, getattr(experts, f"{name}_bias"))
 
-    hidden = linear(first, x, parts=2 if gated and getattr(experts, "is_concatenated", True) else 1)
+    hidden = linear(first, x, parts=2 if gated else 1)
     hidden = hidden + bias(first) if experts.has_bias else hidden
     hidden = experts._apply_gate(hidden) if gated else experts.act_fn(hidden)
     if getattr(experts, "has_post_expert_norm", False):

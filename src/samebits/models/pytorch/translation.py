@@ -54,7 +54,7 @@ class Translation:
                         output = self._mark_output(scope, call)
                     scope.made[call] = self._translated(scope, call)
         on.layer = ""
-        if scope.balancing_loss and all(node.op != "add_gradient" for node in on.nodes):
+        if scope.balancing_loss and not on.routers:
             raise Refused("balancing_loss is set, but the module trains no router of experts.")
         total = scope.made.get(self._calls[-1])
         if not isinstance(total, BatchTotal) or total.is_count:

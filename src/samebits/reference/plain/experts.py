@@ -9,7 +9,7 @@ from samebits.reference.plain.rule import Context, Gradient, Result, indices
 
 
 def expert_linear(c: Context, x: Array, weight: Array, chosen: Array) -> Result:
-    experts, summed, _ = Settings(*c.node.ints)
+    experts, summed, *_ = Settings(*c.node.ints)
     chosen = matrix(indices(c, chosen, experts))
     matrices, format = np.split(weight, experts), c.precision.linear
     routes = [np.flatnonzero(chosen == expert) for expert in range(experts)]

@@ -197,12 +197,15 @@ class Leaf:
             start = kind.size // graph.batch * first_row
         types = [graph.types[source] for source in node.inputs]
         precision = PRECISIONS[graph.precision]
-        if node.inputs:
+        if node.op == "attention":
+            precision = replace(precision, attention_backward=graph.layer_format(index))
+        elif node.inputs:
             precision = replace(precision, linear=graph.layer_format(index))
         if node.unrounded:
             precision = replace(precision, matmul=Format.FP32)
         exact_peaks = graph.has_exact_peaks(node.inputs[0], precision.linear)
-        return Context(node, shape, start, types, graph.grain, precision, exact_peaks, seed, step)
+        settings = graph.grain, precision, exact_peaks, graph.softmax_floor
+        return Context(node, shape, start, types, *settings, seed, step)
 
     def _add_readers(self, index: int, terms: Sequence[Array | ColumnTerm]) -> Array:
         """`terms` has the last reader's first. Column-parallel layers go ahead of them all."""

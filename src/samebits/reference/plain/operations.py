@@ -145,7 +145,7 @@ def max_(c: Context, x: Array) -> Result:
 
 
 def softmax(c: Context, x: Array) -> Result:
-    y = by_rows(kernels.softmax, x.shape, matrix(x))
+    y = by_rows(kernels.softmax, x.shape, matrix(x), c.softmax_floor)
     return y, lambda dy: [y * (dy - row_sums(dy, y))]
 
 

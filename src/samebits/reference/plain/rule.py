@@ -22,6 +22,7 @@ class Context(NamedTuple):
     grain: int
     precision: Precision
     exact_peaks: bool  # see `Graph.has_exact_peaks`
+    softmax_floor: float
     seed: int
     step: int | None  # None in evaluation, which has no dropout
 

@@ -105,7 +105,7 @@ class _Heads:
                 dy.operand(self.format),
                 *operands,
                 scale,
-                **options | {"operands": b.precision.attention_backward},
+                **options | {"operands": site.format},
                 **({"dsinks": dsinks[0].reshape(*q.shape[:3]).written} if sinks else {}),
             )
             dq, dk, dv = (x.reshape(-1, *x.shape[2:]) for x in each)

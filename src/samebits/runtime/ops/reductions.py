@@ -53,7 +53,7 @@ def max_(b: Builder, site: Site) -> Lowered:
 def softmax(b: Builder, site: Site) -> Lowered:
     shape, x = b.shape(site.type), b.rows(site.inputs[0])
     out = b.new(x.shape)
-    b.rowwise(kernels.softmax, out.written, x)
+    b.rowwise(kernels.softmax, out.written, x, floor=site.softmax_floor)
 
     def backward(dy: View) -> list[Gradient]:
         dy = b.rows(dy)

@@ -1,0 +1,70 @@
+"""What each layer and parameter is for. Weight decay, Muon, LoRA and int8 all go by these.
+
+`rules` are those of a `Graph`: 1 for runs of release 0.5.0 or earlier.
+"""
+
+from collections.abc import Sequence
+
+from samebits.graph.nodes import Node, Type
+
+LINEAR = ("linear", "row_linear")
+PRODUCTS = (*LINEAR, "matmul")
+
+
+def routers(nodes: Sequence[Node], rules: int) -> frozenset[int]:
+    """Each linear layer from whose result experts are chosen, with no product in between.
+
+    A layer that also feeds such a product is no router. It only scales the scores, as in a cosine.
+    """
+    layers = set()
+    for chosen in {node.inputs[2] for node in nodes if node.op == "expert_linear"}:
+        choosing = {chosen}
+        feed_a_product: set[int] = set()
+        for index in range(chosen, -1, -1):
+            node = nodes[index]
+            is_hidden = index in feed_a_product and rules > 1
+            if is_hidden or (index in choosing and node.op in PRODUCTS):
+                feed_a_product.update(node.inputs)
+                if node.op in LINEAR and not is_hidden:
+                    layers.add(index)
+            elif index in choosing and node.op != "expert_linear":
+                choosing.update(node.inputs)
+    return frozenset(layers)
+
+
+def output_layers(nodes: Sequence[Node], types: Sequence[Type], rules: int) -> frozenset[int]:
+    """Each linear layer on whose result no other layer depends.
+
+    Experts are layers too, and so is a product with weights, such as `x @ embed.weight.T`.
+    """
+    weights: set[int] = set()  # parameters, and what is computed from them without the batch
+    for index, (node, kind) in enumerate(zip(nodes, types, strict=True)):
+        if kind.parameter or not (kind.batch or weights.isdisjoint(node.inputs)):
+            weights.add(index)
+    layers = set()
+    feed_a_layer: set[int] = set()
+    for index, node in reversed(list(enumerate(nodes))):
+        if node.op in LINEAR and index not in feed_a_layer:
+            layers.add(index)
+        has_weights = node.op in ("matmul", "expert_linear") and not weights.isdisjoint(node.inputs)
+        if node.op in LINEAR or index in feed_a_layer or (has_weights and rules > 1):
+            feed_a_layer.update(node.inputs)
+    return frozenset(layers)
+
+
+def stacked_vectors(nodes: Sequence[Node], types: Sequence[Type]) -> frozenset[str]:
+    """The biases and norms' gains that have several axes, as with a row for each expert or head.
+
+    They are named as such, and are no product's weights.
+    """
+    in_products: set[int] = set()
+    for index, node in reversed(list(enumerate(nodes))):
+        if index in in_products or node.op in (*PRODUCTS, "expert_linear", "causal_conv"):
+            in_products.update(i for i in node.inputs if not types[i].batch)
+    matrices = {types[index].parameter for index in in_products}
+    names = {kind.parameter for kind in types if kind.parameter and len(kind.shape) > 1}
+    return frozenset(filter(_is_named_as_a_vector, names - matrices))
+
+
+def _is_named_as_a_vector(name: str) -> bool:
+    return name.endswith("bias") or "norm" in name.removesuffix(".weight").split(".")[-1].lower()
