@@ -187,6 +187,18 @@ def test_a_signal_to_a_callbacks_fork_ends_only_that(training, caller):
     training.reach(training.state.step + 50)
 
 
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
+@pytest.mark.parametrize("caller", ["alone", "with threads"])
+def test_a_signal_saves_after_a_callback_has_unset_the_wakeup_socket(training, caller, number):
+    script = CALLER.format(action="import signal; signal.set_wakeup_fd(-1); print(flush=True)")
+    line = [sys.executable, "-c", script, training.run, caller]
+    process = training.adopt(line, cwd=jobs.ROOT, stdout=subprocess.PIPE)
+    assert [process.stdout.readline() for _ in range(2)] == [b"here\n", b"\n"]
+    process.send_signal(number)
+    process.wait(PATIENCE)
+    assert training.saved_all()
+
+
 def test_the_reference_saves_before_a_callbacks_exception_goes_on(training):
     with pytest.raises(ZeroDivisionError):
         job = jobs.small_job(train__steps=10**6)

@@ -122,6 +122,8 @@ def install(traps):
 
     def batch(job, step, leaves):
         time.sleep(PAUSE)
+        if (traps / f"bad rows in step {step}").exists():
+            fail("raise", "batch")
         if (traps / "crash").exists() and leaves.lo == 0:
             os._exit(9)
         return "batch"
@@ -186,6 +188,14 @@ def install(traps):
         while (traps / "use outboxes").exists() and sums._step_in_outbox > sums.agreed:
             time.sleep(0.001)
 
+    def hold_until_abandoned(worker, step, flags, *_):
+        write_note("Step", step)
+        if (trap := traps / "hold until abandoned").exists() and worker.rank == 0:
+            write_note("Held", step)
+            while trap.exists() and not flags() & STOP:
+                time.sleep(0.01)
+        return "step"
+
     def at_a_term(place):
         """In the midst of some backward pass."""
         return lambda progress, rank: progress.done(rank) % 97 == 50 and place
@@ -197,7 +207,7 @@ def install(traps):
     # An interim save comes after so many seconds, in effect. So it comes only if a test asks.
     chain_tracker.LONG_CHAIN = 2 if (traps / "interim saves").exists() else 10**9
     slow_down_last_weights(traps / "slow weights")
-    hook(Worker, "step", lambda _, step, *__: write_note("Step", step) or "step")
+    hook(Worker, "step", hold_until_abandoned)
     hook(held_out, "whole_leaves", lambda *_: "held-out batch")
     hook(Ledger, "note", count_leaves)
     hook(LeafKeeper, "seal", flip_weights_read)

@@ -1,9 +1,13 @@
 """`prune` and `readmit` on a job of real processes, which must redo no step for them."""
 
+import re
+
 import numpy as np
+import pytest
 
 import samebits
 from samebits.system import machine
+from tests.cluster.test_increments import DELAYED
 from tests.cluster.test_voiding import MACHINES, OFTEN, bad_host, wrong_steps
 
 RARE_SAVES = "--set=checkpoint.every=1000000"
@@ -33,6 +37,25 @@ def test_a_joiner_without_the_amended_data_is_refused_before_the_job_stops(run, 
     assert str(new) in run.join(1).ends_with(2)
     moved.rename(new)
     assert run.goes_on(1).generation == generation
+
+
+@pytest.mark.parametrize("overrides", [(), DELAYED], ids=["tree", "saved sums and a delay"])
+def test_an_amendment_of_the_step_under_way_redoes_none(run, overrides):
+    run.overrides = overrides
+    run.train(2, 2, RARE_SAVES, *["--set=checkpoint.sums=true"] * bool(overrides))
+    run.wait(lambda: run.state.step > 3, "some steps")
+    run.trap("notes").touch()
+    run.trap("hold until abandoned").touch()
+    notes = run.trap("notes")
+    held = run.wait(lambda: re.search(r"Held (\d+) ", notes.read_text()), "a step to be held")
+    step = int(held[1])
+    run.wait(lambda: run.state.step == step - 1, "the step before")
+    samebits.amend(run.url, {"checkpoint.keep": 3}, step=step)
+    run.wait(lambda: run.state.generation > 1, "the next generation")
+    run.trap("hold until abandoned").unlink()
+    run.wait(lambda: run.state.step > step, "more steps")
+    run.stop()
+    assert run.redid_nothing() and samebits.verify(run.url).ok
 
 
 def test_a_readmitted_host_joins_with_a_save(run):

@@ -52,6 +52,13 @@ def test_stages_follow_unequal_hosts_that_come_and_go(run, overrides):
     run.stop()
 
 
+def test_the_step_before_a_bad_row_is_logged_before_the_job_ends(run):
+    run.overrides = DELAYED
+    run.trap("bad rows in step 4").touch()
+    assert "planted in batch" in run.train(3, 3, layout__stages=3).ends_with(1)
+    assert run.state.step == 3
+
+
 def test_survivors_keep_their_stages_and_joiners_go_to_their_zones(run):
     run.overrides, zones = DELAYED, {}
 

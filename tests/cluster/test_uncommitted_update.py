@@ -18,9 +18,9 @@ from tests.cluster import hooked
 
 apply_next = hooked.GoingForward.apply_next
 
-def count_and_apply(forward, matrices, totals):
+def count_and_apply(forward, matrices, *others):
     Path(sys.argv[1], f"orthogonalized.{len(matrices._memory.parameters)}").touch()
-    apply_next(forward, matrices, totals)
+    apply_next(forward, matrices, *others)
 
 hooked.GoingForward.apply_next = count_and_apply
 hooked.install(Path(sys.argv[1]))
@@ -45,10 +45,10 @@ def test_only_the_lost_homes_matrices_are_orthogonalized_again(run, stages):
     rank = int(Path(f"/proc/{caught}/comm").read_text().removeprefix("sb-rank-"))
 
     def is_past_the_held_sums():
-        """The log can also be two steps past its checkpoint just because a commit is late."""
+        """The log can also be past its checkpoint just because a commit is late."""
         state = run.state
         shard = f"checkpoints/step-{state.saved + 1:09d}-*-sums/rank-{rank:05d}-*.shard"
-        return state.step >= state.saved + 2 and not any(Path(run.url).glob(shard))
+        return state.step > state.saved and not any(Path(run.url).glob(shard))
 
     run.wait(is_past_the_held_sums, "updates past the commit")
     kill(*(agent_of(host.name) for host in hosts if caught in ranks_of(agent_of(host.name))))

@@ -6,6 +6,7 @@ import subprocess
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
+import samebits
 from tests.cluster.real import agent_of
 from tests.promises.bad import environment, illness
 from tests.promises.recorder import SAMEBITS
@@ -39,12 +40,13 @@ class Fleet(Storm):
             return re.findall(r"slowed the job down, so .+? left out for ([\d.]+) s", text)
 
         term, *_ = self._until(terms, "the slow host to be left out")
+        longest = max(record.seconds for record in samebits.committed_steps(self.url))
+        assert float(term) <= max(4 * self.timeout, 20 * longest + 1), "its first term is too long"
         self._later(float(term), lambda: None)
-        self._progress_without(client)
-        file.unlink()
         self._idle(self.random.uniform(0, 3))
         self._ended([self._strike(SIGKILL, "")])
-        self._progress(lambda hosts: True)
+        self._progress_without(client)
+        file.unlink()
 
     def _silence_the_leader(self):
         """The leader stays silent until the others have saved new steps. Then it comes back."""

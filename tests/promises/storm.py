@@ -568,7 +568,7 @@ class Storm(Recorder):
         folder = f"checkpoints/step-{last['step']:09}-gen-{last['generation']:06}"
         folder += "-sums" * ("base" in last)
         store = open_store(self.url)
-        loaded = sorted(set(store.list(folder)) - {"run.json"})
+        loaded = sorted(set(store.list(folder)) - {"run.json", "pending"})
         name = f"{folder}/{self._choice(loaded).rpartition('/')[2]}"
         self._spoil(name, "damage", checkpoint=last)
 

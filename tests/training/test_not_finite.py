@@ -1,8 +1,11 @@
+from unittest.mock import patch
+
 import numpy as np
 import pytest
 
 import samebits
 from samebits import nn
+from samebits.arithmetic import kernels
 from samebits.training.totals import TRIAL
 from tests.training.harness import layout_of, on_workers
 
@@ -53,3 +56,15 @@ def test_in_a_trial_the_ranks_go_on_past_a_step_that_isnt_finite():
     assert skipped_steps(TRIAL) == [1, 1]
     with pytest.raises(samebits.NonFinite):
         skipped_steps(0)
+
+
+def test_a_step_that_is_not_finite_tests_the_kernels_again():
+    def run(worker):
+        worker.initialize()
+        with patch.object(kernels, "adamw", lambda weight, *_, **__: weight.fill(np.nan)):
+            worker.step(1)
+            worker.step(2)
+
+    job = samebits.Job(Two(), rows(), samebits.Train(steps=4, batch=4, non_finite="skip"))
+    with pytest.raises(samebits.Diverged, match="self-test got wrong bits in optimizers"):
+        on_workers(job, layout_of([1]), run)

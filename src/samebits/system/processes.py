@@ -177,8 +177,10 @@ def signals_passed_on(children: Sequence[Child], handlers: Handlers) -> Iterator
         if relay.code is None:
             with suppress(ChildProcessError):  # the caller's program ignores SIGCHLD
                 relay.poll()
-        if relay.code is None:
-            relay.signal(signal.SIGCONT)
+        # An event loop in a callback may have taken the wake-up socket's place.
+        signal.set_wakeup_fd(wakeup := signal.set_wakeup_fd(-1), warn_on_full_buffer=False)
+        if relay.code is None and wakeup == relay.sock.fileno() and number == signal.SIGINT:
+            relay.signal(signal.SIGCONT)  # A second SIGINT would mean to quit at once.
         else:
             ask_to_stop(children, passed_as[number])
         handlers[number]()

@@ -32,6 +32,7 @@ ROOM_A_NAME = 128  # and the name's own
 ROOM_A_LEAF = 32  # for integer sums, whose losses come one by one
 
 SAVE, STOP, TRIAL = 1, 2, 4  # the leader's orders, as flags in a step's totals
+ABANDON = 32  # likewise. The two between are `IncrementWriter`'s.
 
 
 class Balancing(msgspec.Struct, frozen=True, array_like=True):

@@ -46,10 +46,14 @@ from samebits.training.spawn import RankProcess
 from samebits.training.spot_checks.checks import SpotChecks
 from samebits.training.spot_checks.tally import Tally
 from samebits.training.state_loader import Reader, StateLoader, require_digest
-from samebits.training.totals import TRIAL, Totals, TotalsAllReduce, named
+from samebits.training.totals import ABANDON, TRIAL, Totals, TotalsAllReduce, named
 from samebits.zero.all_gather import WeightAllGather
 from samebits.zero.sharded_optimizer import ShardedOptimizer
 from samebits.zero.whole_matrices import WholeMatrices
+
+
+class StepAbandoned(Exception):
+    """Raised on every rank at the leader's order, before a step has changed any state."""
 
 
 class Worker:
@@ -215,6 +219,8 @@ class Worker:
         with self._span("totals"):
             total = compute.all_reduce(step, ours)
         checked = self._checks.conclude(step, total.checks, self._third_opinion)
+        if total.flags & ABANDON and not (checked and checked.difference):
+            raise StepAbandoned
         decision = self._decide(step, total)
         if recorder := self.optimizer.recorder:
             recorder.add_decision(decision)
@@ -367,7 +373,11 @@ class Worker:
             spec = replace(spec, train=replace(spec.train, non_finite="skip"))
         divisor = metrics.divisor(spec.graph, total.sums, total.count)
         if total.exact_sum is None or not math.isfinite(total.loss + divisor):
-            # If a corrupted weight is the cause, some rank must report that instead.
+            # If a corrupted weight or a bad core is the cause, some rank must report that instead.
+            # After an update that spoiled the weights, no spot check would see another.
+            self._checks.work_on(None)
+            selftest.check()
+            self._checks.work_on(step)
             self.optimizer.check_all(self._memory.turn_of(step))
             self._totals.all_reduce(Totals(f"the check after step {step}", self.rank))
         try:

@@ -4,9 +4,12 @@ import pytest
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.terms import PROTOCOL
+from samebits.config import Checkpoints
 from tests.cluster.simulation import amendments, commands
 from tests.cluster.simulation.amendments import amend
+from tests.cluster.simulation.chains import with_sums
 from tests.cluster.simulation.scenes import TIMEOUT, last_hosts
+from tests.cluster.simulation.schedules import kill_rank
 from tests.cluster.simulation.world import Host, World
 
 
@@ -48,6 +51,27 @@ def test_an_amendment_is_seen_during_a_step_that_nothing_showed_to_be_slow(commi
     amend(world, ahead=1)
     world.run(3)
     assert world.promises.step == committed and all(host.ranks.orders.stop for host in hosts)
+
+
+@pytest.mark.xfail(strict=True, reason="The ranks no longer have the state before that step.")
+def test_an_amendment_of_a_step_that_is_applied_but_not_committed_redoes_none():
+    world = World(steps=10**6, checkpoint=Checkpoints(every=1000))
+    (host,) = world.launch(1)
+    world.run(100, lambda: host.ranks and host.ranks.step == 10)
+    amend(world, ahead=0)
+    assert world.run(200, lambda: 12 in world.promises.digests)
+    assert not world.promises.redone
+
+
+def test_hosts_keep_their_leaves_while_an_amendment_is_far_off():
+    world = with_sums(World(steps=10**6))
+    world.launch(2)
+    world.run(5)
+    amend(world, ahead=1000)
+    world.run(10)
+    kill_rank(world, world.leader)
+    world.run(3)
+    assert world.leader.ranks.plan.kept_leaves
 
 
 def test_looking_for_amendments_does_not_hold_off_the_watchdog():

@@ -6,7 +6,7 @@ import pytest
 
 from samebits.cluster.protocol import kept_leaves
 from samebits.cluster.protocol.messages import LeafPermit
-from samebits.store import Generation, Retired, RunState, Saved, Steps
+from samebits.store import Amended, Generation, Retired, RunState, Saved, Steps
 from samebits.store.faults import Checks, Suspect
 from tests.cluster.simulation.chains import KINDS, run
 from tests.cluster.simulation.ranks import Ranks
@@ -33,7 +33,9 @@ def starts_of(kind, monkeypatch):
 def check(entries, last, new, first_kept):
     places = {x.number: at for at, x in enumerate(entries) if isinstance(x, Generation)}
     between = entries[places[last.generation] + 1 : places[new.generation]]
-    for entry in between:  # so there was no void, rewind, amendment or other generation
+    for entry in between:  # so there was no void, rewind, near amendment or other generation
+        if isinstance(entry, Amended) and (entry.after or 0) > first_kept:
+            continue
         assert isinstance(entry, Steps | Saved | Retired), entry
         if isinstance(entry, Retired):
             assert not (entry.failed or entry.disputed), entry

@@ -51,8 +51,8 @@ from samebits.training.kept_leaves.exchange import KeptLeafDiffers
 from samebits.training.loop import StepPart, is_scored, take_steps
 from samebits.training.spawn import RankProcess, fork_rank
 from samebits.training.state_loader import WrongDigest
-from samebits.training.totals import SAVE, STOP, TRIAL
-from samebits.training.worker import Worker
+from samebits.training.totals import ABANDON, SAVE, STOP, TRIAL
+from samebits.training.worker import StepAbandoned, Worker
 from samebits.transport.addresses import Address
 from samebits.transport.key_pairs import KeyPair
 from samebits.transport.mesh import Mesh, PeerLost, RankKeys
@@ -69,12 +69,13 @@ class Stopping(msgspec.Struct, frozen=True):
 class SharedOrders:
     """The leader's latest orders, in memory that the fork server shares with its ranks."""
 
-    LIMIT, SAVE, STOP, TRIAL, OUTAGES, UPLOADS, REACHED = range(7)
+    LIMIT, SAVE, STOP, TRIAL, OUTAGES, UPLOADS, REACHED, ABANDON = range(8)
 
     def __init__(self) -> None:
-        self._counters = Counters(7)
+        self._counters = Counters(8)
 
     def post(self, orders: Orders) -> None:
+        self._counters.set(self.ABANDON, orders.abandon)
         self._counters.set(self.SAVE, orders.save)
         self._counters.set(self.STOP, orders.stop)
         self._counters.set(self.TRIAL, orders.trial)
@@ -105,7 +106,8 @@ class SharedOrders:
         stop = STOP if self._counters.get(self.STOP) else 0  # first, as it is posted after a save
         save = SAVE if self._counters.get(self.SAVE) > last_saved else 0
         trial = TRIAL if self._counters.get(self.TRIAL) else 0
-        return save | stop | trial
+        abandon = ABANDON if self._counters.get(self.ABANDON) else 0
+        return save | stop | trial | abandon
 
 
 class RankContext(msgspec.Struct, frozen=True):
@@ -133,7 +135,7 @@ class Rank:
 
     def __init__(self, context: RankContext, rank: int, listener: int) -> None:
         self._context, self._rank, self._listener = context, rank, listener
-        self._step = context.plan.step
+        self._step = self._last_saved = context.plan.step
         self._writer: threading.Thread | None = None
         self._increments: IncrementWriter | None = None
         self._saves = 0
@@ -219,9 +221,20 @@ class Rank:
             worker.take_kept_leaves()
         self._report(Ready(plan.generation, loading))
         tracer.after(plan.step)
-        last_saved = plan.step
         if plan.saves_at_once:
             self._save(worker, plan.step, last=False)
+        try:
+            self._take_steps(worker, tracer, computing)
+        except StepAbandoned:
+            worker.compute.halt()
+            self._report(Stopping())
+            tracer.finish()
+            if self._last_saved < self._step:
+                self._save(worker, self._step, last=True)
+
+    def _take_steps(self, worker: Worker, tracer: Tracer, computing: float) -> None:
+        """`computing` is zero unless the first step's passes ran during the load."""
+        context, plan, span = self._context, self._context.plan, self._span
         if plan.saves_sums:
             self._increments = self._record_sums(worker)
 
@@ -236,7 +249,7 @@ class Rank:
                     self._increments.wait_for_saves(context.orders.wait_until_saved)
                 context.orders.wait_for(step)
                 flags = self._increments.flags(step, context.orders.reached())
-            flags |= context.orders.flags(last_saved)
+            flags |= context.orders.flags(self._last_saved)
             is_at_risk = is_scored(context.job, plan.evaluation, step + 1) and not self._increments
             if is_at_risk and passes.is_long(seconds) and not flags & TRIAL:
                 flags |= SAVE
@@ -264,11 +277,11 @@ class Rank:
                     record, seconds=max(record.seconds, *record.compute)
                 )
             stepped = Stepped(plan.generation, record, part.partial_digest, part.spot_checks)
-            self._report(self._with_waits(stepped, process.mesh))
+            self._report(self._with_waits(stepped, worker.mesh))
             flags = part.flags
             if is_scored(context.job, plan.evaluation, step):
                 passes.on_pass(time.perf_counter() - self._stepped_at)
-                flags |= worker.all_flags(context.orders.flags(last_saved))
+                flags |= worker.all_flags(context.orders.flags(self._last_saved))
             last = step == plan.until or bool(flags & STOP)
             tracer.after(step)
             if last:
@@ -282,7 +295,7 @@ class Rank:
                     self._increments.after_step(step, flags, in_full, last)
             if in_full:
                 self._save(worker, step, last)
-                last_saved = step
+                self._last_saved = step
             if last:
                 break
         worker.close()
@@ -311,7 +324,8 @@ class Rank:
         """Whether no later step's passes may run during this one."""
         context, plan = self._context, self._context.plan
         ends = step == plan.until and bool(context.layout.stages or context.job.spec.fed)
-        return ends or is_scored(context.job, plan.evaluation, step)
+        is_lone = step == plan.lone_step and bool(context.layout.stages)
+        return ends or is_lone or is_scored(context.job, plan.evaluation, step)
 
     def _begin_early(self, worker: Worker) -> float:
         """Begin the first step, if hosts have kept its weights. Returns by when, or else zero."""

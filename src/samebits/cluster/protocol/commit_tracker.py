@@ -63,6 +63,7 @@ class CommitTracker:
         self.difference: str | None = None  # of the step after `whole_step`
         self.stopping = False
         self.stopped = False
+        self.abandoning = False  # whether an amendment rules out the step after `whole_step`
         self.halting = False  # whether the stop is to come in mid-step
         self.awaiting_weights: set[str] = set()  # hosts
         self.stalls = self._stalls_timed = 0  # how often a step was overdue
@@ -147,7 +148,14 @@ class CommitTracker:
         limit = self.committed + (0 if self.halting else RUN_AHEAD)
         if every := self.plan.saving.every:  # At most two checkpoints wait for their manifests.
             limit = min(limit, (self.saved // every + 3) * every - 1)
-        return m.Orders(limit, self._save, self.stopping, self.stalls, uploads=self._uploads)
+        return m.Orders(
+            limit,
+            self._save,
+            self.stopping,
+            self.stalls,
+            uploads=self._uploads,
+            abandon=self.abandoning,
+        )
 
     def add(self, host: str, report: m.Progress, now: float) -> None:
         if report.generation != self.plan.generation or self.failure:

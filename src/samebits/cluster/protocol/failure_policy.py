@@ -134,6 +134,11 @@ class FailurePolicy:
         proven = {host.name for host in hosts if first_name(host.name) in firsts}
         return list(dict.fromkeys(map(self._turned, lineups(hosts, held, proven, needed))))
 
+    def has_failed_at(self, step: int) -> bool:
+        """Whether ranks have raised or crashed while `step` was the log's last."""
+        cases = (case for (way, _), case in self._cases.items() if way in ("error", "crashed"))
+        return any(case.step == step for case in cases)
+
     def move_round(self) -> None:
         """Give every host another place in the next lineup."""
         self._turn += 1

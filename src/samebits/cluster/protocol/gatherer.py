@@ -268,6 +268,8 @@ class Gatherer:
         else:
             plan = replace(plan, kept_leaves=kept_leaves.permit_for(plan, state, pongs))
         plan = replace(plan, donors=tuple(sorted(self.donors)))
+        if self._policy.has_failed_at(state.step):
+            plan = replace(plan, lone_step=state.step + 1)
         begin = m.Begin(plan, self._admission.given(state), amended_settings(state, checkpoint))
 
         def begin_with(past: tuple[dict[int, StepRecord], Times]) -> None:

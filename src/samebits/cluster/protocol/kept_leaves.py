@@ -20,7 +20,9 @@ def permit_for(
     plan: m.GenerationPlan, state: RunState, pongs: Iterable[m.Pong]
 ) -> m.LeafPermit | None:
     """`state` is the log's before the plan. A void, a rewind or a recovery leaves it not live."""
-    if not (plan.saves_sums and plan.checkpoint and state.live) or state.unfollowed:
+    if not (plan.saves_sums and plan.checkpoint and state.live):
+        return None
+    if state.is_amended_before(state.step + 2):  # With a delay, two steps are open.
         return None
     if evidence(state) or any(not host.confirmed for host in state.checks.suspects):
         return None

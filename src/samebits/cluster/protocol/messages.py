@@ -97,6 +97,7 @@ class GenerationPlan(Struct, frozen=True):
     saves_sums: bool = False
     saves_at_once: bool = False  # if `checkpoint` is an increment that would be kept for good
     kept_leaves: LeafPermit | None = None
+    lone_step: int = 0  # during which no pass of the next runs, since one of those may fail
     donors: tuple[str, ...] = ()  # leavers that only stay to hand over their state
 
     @property
@@ -135,6 +136,7 @@ class Orders(Struct, frozen=True):
     While `outages` grows, the leader can't reach the store either, so ranks go on waiting for it.
     Ranks that save sums are told which step the committed checkpoints have `reached`.
     A host may write a save once its `upload_ticket` is below `uploads`.
+    With `abandon`, ranks don't apply the step under way, but save the one before and stop.
     """
 
     limit: int
@@ -145,6 +147,7 @@ class Orders(Struct, frozen=True):
     outages: int = 0
     reached: int = 0
     uploads: int = 0
+    abandon: bool = False
 
 
 HALT = (0, Orders(0))  # the generation and orders of a ping between generations

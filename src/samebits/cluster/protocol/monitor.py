@@ -83,6 +83,7 @@ class GenerationMonitor:
         tracker.time_kept.on_hosts(members, self._planned, notices, self._context.now)
         if leavers:
             self._timing.on_leaving(leavers, min(members[name].deadline for name in leavers))
+        self._abandon_if_amended(state)
         is_over = tracker.stopped or tracker.halting
         if (
             (is_over and not self._timing.stays_on())
@@ -157,6 +158,16 @@ class GenerationMonitor:
         members = self._membership.members
         needed = {*self.tracker.workers, self._context.name}
         return [name for name in members if members[name].pong.leaving and name in needed]
+
+    def _abandon_if_amended(self, state: RunState) -> None:
+        """Until its update, ranks that are in an amended step still have the state before it."""
+        tracker = self.tracker
+        if isinstance(tracker, RecheckTracker) or state.may_commit(tracker.whole_step + 1):
+            return
+        tracker.stopped |= tracker.saved == tracker.whole_step
+        if not tracker.abandoning:
+            self._cause, tracker.stopping, tracker.abandoning = AMENDED, True, True
+            self._membership.ping(*self.heartbeat)
 
     def _gives_up_the_load(self, leavers: list[str]) -> bool:
         """A leaver ends a load at once. But if others did too, none might ever be finished."""
