@@ -10,4 +10,4 @@
 
 **Test:** `test_a_long_held_out_pass_follows_a_save_and_outlasts_the_watchdog_and_ctrl_c` in `tests/cluster/test_moving.py`.
 
-**Cost:** One more checkpoint for each long pass, which counts towards `checkpoint.keep`.
+**Cost:** An interim checkpoint for each long pass.

@@ -18,6 +18,7 @@ from tests.cluster.simulation.scenes import (
     pick,
     recovery_time,
     roles,
+    sabotage_at,
     training,
 )
 from tests.cluster.simulation.schedules import ILLNESSES
@@ -129,6 +130,14 @@ def test_ranks_that_are_killed_before_every_save_save_earlier():
     world.launch(1)
     world.finish(200)
     assert world.hosts[0].result.reason == "finished"
+
+
+def test_early_saves_push_out_no_other_checkpoint():
+    world = training(4, checkpoint=Checkpoints(every=40, keep=2))
+    world.excuses.add(SamebitsError)
+    sabotage_at(world, 110, "killed")
+    world.finish(600)
+    assert [each.step for each in world.promises.kept][:2] == [40, 80]
 
 
 def test_bad_work_on_neighbouring_hosts_ends_all_of_them():

@@ -24,6 +24,7 @@ from tests.cluster.simulation.scenes import (
 from tests.cluster.simulation.world import Host, World
 
 PASS_SECONDS = 300
+NO_HANDOVER = pytest.mark.xfail(strict=True, reason="Its state is read from the store.")
 
 
 class SteadyRanks(Ranks):
@@ -234,8 +235,9 @@ def test_ctrl_c_works_through_no_notice():
 
 
 @roles
-def test_a_leaver_hands_over_its_state_before_it_goes(role):
-    world = with_sums(World(steps=ENDLESS))
+@pytest.mark.parametrize("sums", [True, pytest.param(False, marks=NO_HANDOVER)])
+def test_a_leaver_hands_over_its_state_before_it_goes(role, sums):
+    world = with_sums(World(steps=ENDLESS)) if sums else World(steps=ENDLESS)
     world.launch(3, remote=True)
     reach(world, 10)
     leaver = pick(world, role)

@@ -105,6 +105,13 @@ def test_a_host_with_a_slow_link_is_left_out_unless_all_have_one(way):
     assert last_hosts(world) == names(world.hosts[: 4 if way == "all" else 3])
 
 
+@pytest.mark.xfail(strict=True, reason="Nothing shows which end of a lone link is slow.")
+def test_so_is_one_in_a_stage_of_two_hosts():
+    world = timed_job(in_two_stages)
+    world.waits = lambda host: {"usual_transfer": 0.8 * STEP * (host in world.hosts[2:])}
+    assert world.run(10 * STEP, lambda: len(last_hosts(world)) == 3)
+
+
 def test_a_host_whose_uploads_hold_up_training_is_left_out():
     world = training(4, checkpoint=Checkpoints(every=2))
     slow = pick(world, "member")

@@ -83,6 +83,7 @@ class CommitTracker:
         self._step_seconds: deque[float] = deque(maxlen=STEPS_TIMED)
         self._save = 0
         self._gave_up = False
+        self._is_timed = False  # whether the clock has asked for the save under way
         self._uploads = SHARDS_A_JOB  # Each host that has written lets the next one begin.
         self._reports: Counter[str] = Counter()
         self.loaded: set[str] = set()
@@ -220,7 +221,12 @@ class CommitTracker:
         ):
             return False
         self._order_save(now)
+        self._is_timed = True
         return True
+
+    def is_interim(self, parts: list[m.Written]) -> bool:
+        """Whether the job made this save for itself. It must not push out one that a user set."""
+        return not (self._is_timed or parts[0].last or self.plan.saves_at(parts[0].step))
 
     def whole_checkpoint(self) -> list[m.Written]:
         """The parts of the first checkpoint that is whole and of a committed step, if any."""
@@ -260,7 +266,9 @@ class CommitTracker:
 
     def on_saved(self, parts: list[m.Written], now: float) -> None:
         self.saved, self.stopped = parts[0].step, parts[0].last
-        self.saved_at = self.moved_at = now
+        if not self.is_interim(parts):
+            self.saved_at = now
+        self.moved_at, self._is_timed = now, False
         self._written = {s: written for s, written in self._written.items() if s > self.saved}
         self.saving_since = now if self._written else None
         self.digests = {s: digest for s, digest in self.digests.items() if s > self.saved}

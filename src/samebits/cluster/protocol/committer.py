@@ -95,7 +95,7 @@ class Committer:
         if isinstance(tracker, ChainTracker) and isinstance(parts[0], m.Summed):
             manifest = replace(manifest, chain=tracker.chain)
             lost = partial(self._on_lost_increment, tracker, step)
-        elif isinstance(tracker, ChainTracker):
+        elif not isinstance(tracker, RecheckTracker):
             manifest = replace(manifest, interim=tracker.is_interim(parts))
         if isinstance(tracker, RecheckTracker):
             agreed = tracker.proven_through(step)
