@@ -9,6 +9,7 @@ import math
 import time
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 
 from msgspec import UNSET
@@ -107,6 +108,7 @@ class Worker:
             spec, layout, memory, mesh, self._replica, self.optimizer, self._totals
         )
         self._snapshot: Snapshot | None = None
+        self.held_up: Callable[[], AbstractContextManager[None]] = nullcontext  # by a save
         self._step = 0  # the last that is applied
         self._allowed = 0  # the last whose passes may begin
         self._holds_masters = False  # in a working copy, in place of the weights that a step reads
@@ -447,6 +449,6 @@ class Worker:
     def _detach_snapshot(self) -> None:
         """Before the state changes, a save that is under way copies what it has yet to write."""
         if self._snapshot:
-            with self._span("save wait"):
+            with self._span("save wait"), self.held_up():
                 self._snapshot.detach()
             self._snapshot = None

@@ -90,6 +90,22 @@ def test_a_slow_host_is_left_out_in_any_layout(layout, work):
     assert world.run(60 * STEP, lambda: last_hosts(world) == names(world.hosts[:3]))
 
 
+def test_a_host_whose_stage_is_the_largest_by_far_stays():
+    world = timed_job(lambda hosts: in_two_stages(hosts, last=1))
+    world.work[world.hosts[3].name] = 36, 8 * STEP, 0.0
+    world.hosts[1].kill()
+    world.run(200 * STEP)
+    assert not any(each.quarantined for each in world.promises.generations)
+
+
+def test_a_host_that_is_late_for_a_save_is_not_taken_for_slow():
+    world = timed_job()
+    world.work[world.hosts[3].name] = 12, STEP, 2 * STEP
+    world.waits = lambda host: {"save_wait": 2 * STEP * (host is world.hosts[3])}
+    world.run(60 * STEP)
+    assert len(world.promises.generations) == 1
+
+
 @pytest.mark.parametrize("way", ["in", "out", "all"])
 def test_a_host_with_a_slow_link_is_left_out_unless_all_have_one(way):
     world = timed_job()

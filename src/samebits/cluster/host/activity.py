@@ -1,5 +1,6 @@
 """Counts what a host's ranks get done between their reports, for the leader's watchdog."""
 
+import time
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
 
@@ -17,6 +18,7 @@ class ActivityCounters:
     def __init__(self, generation: int) -> None:
         self._generation = generation
         self._counters = Counters(6)
+        self.held_up_seconds = 0.0  # of this process, until it resets them
         self._written = [0, 0]
         self._waited = [0.0, 0.0]
 
@@ -37,7 +39,9 @@ class ActivityCounters:
     def held_up(self) -> Iterator[None]:
         """While training waits for a save."""
         self._counters.add(_HELD_UP)
+        began = time.perf_counter()
         yield
+        self.held_up_seconds += time.perf_counter() - began
         self._counters.add(_HELD_UP, -1)
 
     def sample(self) -> Activity:

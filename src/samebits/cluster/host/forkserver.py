@@ -289,6 +289,7 @@ def merge(reports: Sequence[Report]) -> Report:
         return msgspec.structs.replace(
             first,
             partial_digest=digest.add_encoded(one.partial_digest for one in steps).tobytes(),
+            save_wait=max(one.save_wait for one in steps),
             since_ready=min(one.since_ready for one in steps),
         )
     if isinstance(first, Written):

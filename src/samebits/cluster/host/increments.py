@@ -90,7 +90,8 @@ class IncrementWriter:
         blocks = self._recorder.take()
         if step != plan.until and not plan.begins_chain_at(step):
             if len(self._writers) == MOST_OPEN:
-                self._writers[0].join()
+                with self._activity.held_up():
+                    self._writers[0].join()
             self._is_last = Future()
             write = partial(self._write, blocks, step, self._is_last, self.thread)
             self._writers.append(processes.in_background(write, self._on_error))

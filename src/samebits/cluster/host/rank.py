@@ -201,6 +201,7 @@ class Rank:
             worker = Worker(
                 context.job, context.layout, context.memory, process, *checks, self._make_rows
             )
+            worker.held_up = context.activity.held_up
             owned = (block for block, _ in worker.optimizer.blocks())
             self._frozen = FrozenWeights(context.store, worker.job.spec, worker.job.weights, owned)
         loading, computing = None, self._begin_early(worker)
@@ -306,10 +307,13 @@ class Rank:
         for peer, seconds in mesh.take_transfer_times():
             host = layout.host_of(peer)
             by_host[host] = max(by_host[host], seconds)
+        activity = self._context.activity
+        save_wait, activity.held_up_seconds = activity.held_up_seconds, 0.0
         slowest = sorted(by_host, key=by_host.__getitem__)[-SENDERS_NAMED:]
         return msgspec.structs.replace(
             stepped,
             since_ready=time.perf_counter() - self._ready_at,
+            save_wait=save_wait,
             usual_transfer=median_low(by_host.values() or [0.0]),
             slowest_senders={host: by_host[host] for host in slowest},
         )

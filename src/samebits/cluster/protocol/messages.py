@@ -177,6 +177,7 @@ class Stepped(Struct, frozen=True, tag=True):
     spot_checks: Round | None = None
     awaits_weights: bool = False
     since_ready: float = 0.0
+    save_wait: float = 0.0  # seconds of the step in which a rank waited for a save
     usual_transfer: float = 0.0
     slowest_senders: dict[int, float] = {}
 
