@@ -8,6 +8,7 @@ from samebits.reference.trainer import Reference
 from samebits.spec import Spec
 from tests.arithmetic.machine import INSTRUCTION_SETS
 from tests.frozen.sinks import STORED, TRAINING, job, steps_of
+from tests.frozen.test_arithmetic1 import with_fixed_offsets
 
 
 @pytest.mark.parametrize("isa", INSTRUCTION_SETS)
@@ -23,4 +24,5 @@ def test_a_stored_spec_gives_its_stored_steps(name, isa):
 
 @pytest.mark.parametrize("name", TRAINING)
 def test_the_same_code_gives_them_in_the_plain_interpreter(name):
-    assert steps_of(Reference(job(name), plain=True)) == (STORED / f"{name}.txt").read_text()
+    trainer = Reference(with_fixed_offsets(job(name)), plain=True)
+    assert steps_of(trainer) == (STORED / f"{name}.txt").read_text()
