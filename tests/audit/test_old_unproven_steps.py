@@ -12,7 +12,7 @@ from samebits.cluster.protocol.search import next_recheck
 from samebits.cluster.protocol.self_tests import entry_for
 from samebits.cluster.protocol.wrong_hosts import void_for_finding
 from samebits.reference.trainer import Reference
-from samebits.store import RunLog, self_tests, unproven
+from samebits.store import RunLog, authors, self_tests
 from samebits.store.faults import STEPS_REMEMBERED, Suspect
 from samebits.store.unproven import unproven_steps
 
@@ -73,7 +73,7 @@ def test_old_sound_steps_pass_after_a_recheck(train_on):
 
 
 def test_a_machine_that_the_log_no_longer_names_still_answers_for_its_steps(train_on, monkeypatch):
-    monkeypatch.setattr(unproven, "MOST_STAYS", 1)
+    monkeypatch.setattr(authors, "MOST_STAYS", 1)
     train_on("first", 2)
     train_on("bad", 4, wrongly=True)
     train_on("good", STEPS_REMEMBERED + 8)
@@ -86,8 +86,8 @@ def test_a_machine_that_the_log_no_longer_names_still_answers_for_its_steps(trai
 
 
 def test_evidence_against_no_machine_casts_doubt_on_unnamed_ones_too(train_on, monkeypatch):
-    monkeypatch.setattr(unproven, "MOST_STAYS", 1)
-    for module in unproven, self_tests:
+    monkeypatch.setattr(authors, "MOST_STAYS", 1)
+    for module in authors, self_tests:
         monkeypatch.setattr(module, "STEPS_REMEMBERED", 2)
     for machine, until in ("first", 2), ("second", 4), ("third", 8), ("third", 10):
         log = RunLog.open(train_on(machine, until))
@@ -103,7 +103,7 @@ def test_old_steps_that_release_0_4_0_logged_may_be_any_machines(train_on, monke
     assert unproven_after_a_failed_self_test(train_on("good"), "bad") == {1, 2, 3, 4}
 
 
-def test_a_rechecks_own_save_does_not_shorten_the_pass_that_must_repeat_it(train_on):
+def test_a_recheck_goes_back_before_its_own_save_for_steps_that_are_still_unproven(train_on):
     for machine, until in ("bad", 4), ("good", 5), ("bad", 6):
         run = train_on(machine, until)
     assert unproven_after_a_failed_self_test(run, "bad") == {1, 2, 3, 4, 6}

@@ -90,10 +90,10 @@ def held_directions(config):
 def old_authors(_):
     """The log moves all but its newest authors to the filter, as after a week of spot hosts."""
     from samebits.cluster.protocol import placement
-    from samebits.store import unproven
+    from samebits.store import authors
 
-    limits = vars(unproven) | {"MOST_STAYS": 1, "STEPS_REMEMBERED": 0}
-    placement.with_authors = FunctionType(unproven.with_authors.__code__, limits)
+    limits = vars(authors) | {"MOST_STAYS": 1, "STEPS_REMEMBERED": 0}
+    placement.with_authors = FunctionType(authors.with_authors.__code__, limits)
 
 
 def forgotten_hosts(_):

@@ -4,6 +4,7 @@ import signal
 import socket
 import time
 from collections.abc import Callable
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -15,6 +16,7 @@ from samebits.cluster.host.launch import (
     ECHO_SECONDS,
 )
 from samebits.cluster.protocol import search, self_tests
+from samebits.cluster.protocol.juries import Turns, machines_in
 from samebits.cluster.protocol.terms import (
     amended_settings,
     not_default,
@@ -31,8 +33,9 @@ from samebits.reference.feeding import rows_provider
 from samebits.reference.trainer import Reference
 from samebits.results.record import StepRecord, redo_difference
 from samebits.spec import Spec, differences
+from samebits.store.authors import with_authors
 from samebits.store.commit import write_manifest
-from samebits.store.faults import Suspect, hostname_of
+from samebits.store.faults import Gap, Suspect, hostname_of
 from samebits.store.fed_rows import LoggedRows
 from samebits.store.folders import last_generation
 from samebits.store.frozen import FrozenWeights
@@ -40,8 +43,15 @@ from samebits.store.heartbeat import Heartbeat
 from samebits.store.held_out import with_held_out
 from samebits.store.rechecks import Agreement, Dispute
 from samebits.store.retention import is_owed_a_full_save
-from samebits.store.spares import Spares, best_first, find_spares, has_lost_all, none_whole
-from samebits.store.unproven import unproven_steps, with_authors
+from samebits.store.spares import (
+    Spares,
+    best_first,
+    find_spares,
+    has_lost_all,
+    none_whole,
+    set_aside_for_rechecks,
+)
+from samebits.store.unproven import unproven_steps
 from samebits.system import machine
 from samebits.training.loop import StepPart, take_steps
 
@@ -92,10 +102,11 @@ class ReferenceGeneration:
         (self.reference, self._frozen), self._checkpoint = self._resume()
         self._settings = with_given(self._unamended, amended_settings(state, self._checkpoint))
         self._pending: list[StepRecord] = []
+        self._put_off: list[Gap] = []  # unproven steps that it found no way to recheck
 
     @property
     def has_unproven_steps(self) -> bool:
-        return bool(unproven_steps(self._log.state))
+        return bool(unproven_steps(self._log.state, self._put_off))
 
     def train(self, until: int, stop: StopRequest, tell: OnEvent, heartbeat: Heartbeat) -> None:
         """Takes the steps up to `until`, or to the next amendment, and tells what is committed."""
@@ -187,11 +198,14 @@ class ReferenceGeneration:
     def _search(self, stop: StopRequest, tell: OnEvent) -> None:
         """Rechecks the unproven steps. One machine can't void a step, so a difference ends it."""
         log, damaged = self._log, set(self._damaged)
-        while not stop.asked and (recheck := search.next_recheck(log.state, damaged)):
+        mended = set_aside_for_rechecks(log) if self.has_unproven_steps else ()
+        while recheck := search.next_recheck(log.state, damaged, self._put_off, mended):
+            if stop.asked:
+                return
             obstacle = recheck.obstacle
             try:
                 if not obstacle:
-                    self._require_of_this_machine(recheck.require_another_machine)
+                    self._require_of_this_machine(partial(recheck.juries, turns=Turns()))
                     tell(events.Notice(f"Going back {recheck.cause}."))
                     self._recheck(recheck, stop)
             except Damaged:
@@ -203,13 +217,11 @@ class ReferenceGeneration:
                     raise
                 obstacle = str(error)
             if obstacle:
-                entry, text = recheck.given_up(obstacle, log.state)
-                if not entry:
-                    raise Diverged(text)
-                self._append(entry)
+                steps, text = recheck.put_off(obstacle, log.state)
+                self._put_off.append(steps)
                 tell(events.Notice(text))
 
-    def _require_of_this_machine(self, rule: Callable[[list[str], store.RunState], None]) -> None:
+    def _require_of_this_machine(self, rule: Callable[[list[str], store.RunState], object]) -> None:
         """Logs the run's ending if `rule` refuses this machine."""
         try:
             rule([_hostname()], self._log.state)
@@ -232,17 +244,18 @@ class ReferenceGeneration:
                 self._judge(comparison.agreement, step, difference)
             elif stop.asked or time.monotonic() >= save_at:
                 progress = write_manifest(log.store, self._write_shards(trial, frozen, record))
-                self._append(store.Retired((), rechecked=progress, agreed=comparison.agreement))
+                self._append(comparison.progress(progress))
                 store.collect_garbage(log.store, log.state, ())
                 return
 
     def _judge(self, agreed: Agreement | None, step: int, difference: str | None) -> None:
         """Logs how a redo went, and raises `Diverged` if it differed."""
         places = ((f"reference-{self._number}", _hostname()),)
-        redo = Dispute(step, difference or "", places, agreed=not difference)
-        entry, failure, differed = search.judge(self._log.state, agreed, redo)
-        if entry:
-            self._append(entry)
+        redo = Dispute(step, difference or "", places)
+        jury, turns = machines_in([_hostname()]), Turns()
+        turns.note(step, jury)
+        entry, failure, differed = search.judge(self._log.state, agreed, redo, jury, turns)
+        self._append(entry)
         if failure:
             ending = failure.text, failure.exit_code, differed
             self._append(store.Ended(self._number, "failed", *ending))

@@ -10,6 +10,7 @@ from samebits.store import (
     RunLog,
     open_store,
 )
+from samebits.store.unproven import suspected_hostnames
 from samebits.text import printable
 
 
@@ -27,7 +28,7 @@ def readmit(run: Run, hosts: Iterable[str]) -> tuple[str, ...]:
             for s in suspects
             for name in (s.name, s.hostname.removesuffix("/"), s.hostname)
         }
-        for hostname in sorted(run_log.state.rechecks.doubted):
+        for hostname in sorted(suspected_hostnames(run_log.state)):
             known |= {hostname.removesuffix("/"): hostname, hostname: hostname}
         if unknown := [name for name in wanted if name not in known]:
             out = ", ".join(dict.fromkeys(known.values()))

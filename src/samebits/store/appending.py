@@ -13,6 +13,7 @@ from samebits.store.entries import (
     RunState,
     Steps,
 )
+from samebits.store.evidence import with_rechecks
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store
 from samebits.store.hashed import encode_hashed
 from samebits.store.records import (
@@ -47,6 +48,7 @@ def record_for(
     store: Store, state: RunState, head: str, writer: str, entry: Entry, states_until: int = 0
 ) -> Record:
     index = state.entries
+    entry = with_rechecks(entry, state)
     after = fold(state, entry)
     is_bare = isinstance(entry, Steps) and index % STATE_EVERY and index >= states_until
     carried = None if is_bare else after

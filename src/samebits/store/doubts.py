@@ -15,11 +15,12 @@ from samebits.store.faults import Count, share_cores
 STEPS_TO_LIFT_DOUBT = 20  # that a machine must compute, and rechecks must prove
 
 
-class Doubt(Struct, frozen=True):
+class Doubt(Struct, frozen=True, omit_defaults=True):
     """Some machines gave one of two results for `step`, which have this `difference`.
 
     `owed` has, by hostname, how many right steps each has yet to show. Those that it trains later
     than step `after` are unproven. The doubt is `firm` once that result can't be found right.
+    With `alone`, one machine has given that result in a redo of its own.
     """
 
     step: Count
@@ -27,12 +28,13 @@ class Doubt(Struct, frozen=True):
     owed: dict[str, Count]
     after: Count
     firm: bool = False
+    alone: bool = False
 
     def names_any(self, hostnames: Iterable[str]) -> bool:
         return any(share_cores(one, other) for one in hostnames for other in self.owed)
 
     def after_right_steps(self, counts: Mapping[str, int]) -> "Doubt":
-        """Each hostname has shown so many more."""
+        """The doubt once each hostname has computed this many more steps that proved right."""
         owed = {}
         for hostname, steps in self.owed.items():
             shown = max((n for name, n in counts.items() if share_cores(name, hostname)), default=0)

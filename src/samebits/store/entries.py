@@ -208,6 +208,9 @@ class Retired(Struct, frozen=True, tag="retired"):
     It also retires the suspicion of the `readmitted` hostnames, keeps the `pinned` steps, and
     records a `failed` self-test. Of a redo, it records the steps that `agreed` with the log, the
     one that is `disputed`, and the `rechecked` checkpoint from which a recheck can go on.
+    Sweeps have passed on the `swept` hostnames, whose spot checks had differed.
+
+    An entry that bears on unproven steps has the state's new `rechecks`. See `store.evidence`.
     """
 
     checkpoints: tuple[Checkpoint, ...]
@@ -218,6 +221,8 @@ class Retired(Struct, frozen=True, tag="retired"):
     rechecked: Checkpoint | None = None
     agreed: Agreement | None = None
     disputed: Dispute | None = None
+    swept: tuple[str, ...] = ()
+    rechecks: Rechecks | UnsetType = UNSET
 
 
 class Ended(Struct, frozen=True, tag="ended"):
@@ -256,6 +261,7 @@ class Rewound(Struct, frozen=True, tag="rewound"):
     adopted: "RunState | None" = None
     outdated: Number = 0  # by a user's rewind, which may be unable to mark those folders
     reopens_voids: bool = True  # that the run had trained past. A user's rewind no longer does.
+    rechecks: Rechecks | UnsetType = UNSET  # as in `Retired`
 
 
 class Amended(Struct, frozen=True, tag="amended"):

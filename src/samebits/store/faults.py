@@ -122,10 +122,10 @@ class Fault(Struct, frozen=True):
         command = f"`samebits readmit RUN {names}`"
         if any(host.confirmed for host in self.hosts):
             return f"That host is left out until you run {command}."
-        needed = "hosts"
-        if len(self.machines) > 1:
-            is_split = len(self.hosts) > len(self.machines)
-            needed = "machines" if is_split else "hosts on two machines or more"
+        if len(self.machines) == 1:
+            return f"Go on with another machine, or after {command}."
+        is_split = len(self.hosts) > len(self.machines)
+        needed = "machines" if is_split else "hosts on two machines or more"
         return f"Go on with at least three {needed}, or on other machines, or after {command}."
 
 

@@ -4,8 +4,6 @@ It holds every rule about what may follow what. Writers fold an entry before the
 readers fold it again, so a history that breaks a rule can neither be written nor believed.
 """
 
-from functools import partial
-
 from msgspec.structs import replace
 
 from samebits.store.chains import chain_of, with_needed
@@ -26,8 +24,8 @@ from samebits.store.entries import (
     settled,
 )
 from samebits.store.faults import Fault
+from samebits.store.old_rechecks import derived_rechecks
 from samebits.store.self_tests import FailedTest
-from samebits.store.unproven import right_steps
 
 
 def fold(state: RunState, entry: Entry) -> RunState:
@@ -53,8 +51,8 @@ def _fold(state: RunState, entry: Entry) -> RunState:
             return _save(state, entry.checkpoint)
         case Retired():
             damaged = state.damaged + (entry.checkpoints if entry.damage else ())
-            checks = state.checks.after_readmitting(entry.readmitted)
-            state = replace(state, rechecks=state.rechecks.after_readmitting(entry.readmitted))
+            checks = state.checks.after_readmitting(entry.readmitted + entry.swept)
+            state = replace(state, rechecks=entry.rechecks or derived_rechecks(state, entry))
             state = _pin(state, entry.pinned)
             if entry.failed:
                 state = _note_failure(state, entry.failed)
@@ -73,9 +71,7 @@ def _fold(state: RunState, entry: Entry) -> RunState:
             if not entry.reopens_voids:
                 checks = checks.with_same_open_voids(state.step, entry.step)
             tests = state.self_tests.after_rewind(entry.step)
-            accused = entry.fault.hosts if entry.fault else ()
-            rechecks = state.rechecks.after_rewind(entry.step, entry.fault)
-            rechecks = rechecks.after_accusing(accused)
+            rechecks = entry.rechecks or derived_rechecks(state, entry)
             state = settled(_rewind(settled(state) if entry.settles else state, entry))
             state = replace(state, lost=state.lost + entry.lost, checks=checks)
             state = replace(state, self_tests=tests, rechecks=rechecks, rechecked=None)
@@ -163,7 +159,6 @@ def _note_failure(state: RunState, test: FailedTest) -> RunState:
     """A recheck begins again, unless this machine has only failed once more."""
     known = {(each.host.hostname, each.step) for each in state.self_tests.failed}
     rechecked = state.rechecked if (test.host.hostname, test.step) in known else None
-    state = replace(state, rechecks=state.rechecks.after_accusing([test.host]))
     return replace(state, self_tests=state.self_tests.after_failure(test), rechecked=rechecked)
 
 
@@ -175,14 +170,9 @@ def _note_recheck(state: RunState, entry: Retired) -> RunState:
         _require(
             max(agreed.last, agreed.proven) <= state.step, f"step {agreed.last} is not committed"
         )
-        if agreed.proven and state.current:
-            agreed = replace(agreed, machines=state.current.workers)
-        rechecks = state.rechecks.after_right_steps(partial(right_steps, state, agreed))
-        state = replace(state, rechecks=rechecks.after_agreement(agreed))
     if disputed := entry.disputed:
         has_begun = disputed.step <= state.step + 1
         _require(has_begun or disputed.repeated, f"step {disputed.step} is not committed")
-        state = replace(state, rechecks=state.rechecks.after_dispute(disputed, state.step))
     return state
 
 

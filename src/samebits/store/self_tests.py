@@ -21,6 +21,10 @@ class FailedTest(Struct, frozen=True):
     text: str
     guessed: bool = False
 
+    @property
+    def cause(self) -> str:
+        return f"{self.host.hostname} failed a self-test"
+
 
 class SelfTests(Struct, frozen=True, omit_defaults=True):
     """`saved` has the recent steps that each machine computed for a checkpoint, cleared or not.

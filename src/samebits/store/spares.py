@@ -47,6 +47,13 @@ def find_spares(log: RunLog, before: int = 2**48) -> Spares:
     )
 
 
+def set_aside_for_rechecks(log: RunLog) -> tuple[Checkpoint, ...]:
+    """The run's own full checkpoints that were set aside as damaged. A user may have mended one."""
+    found = [c for c in log.state.damaged if not c.is_increment and c.step <= log.state.step]
+    logged = log.steps_after(min(c.step for c in found) - 1) if found else {}
+    return tuple(c for c in found if c.step in logged and logged[c.step].digest == c.digest)
+
+
 def has_lost_all(state: RunState) -> bool:
     """Whether skipping damaged entries has left the log no checkpoint. A spare then saves time."""
     return bool(state.damaged and state.step and not state.checkpoints)

@@ -170,7 +170,8 @@ def test_a_fault_that_began_just_after_a_checkpoint_does_not_strand_the_run(spot
 
 def test_a_bad_replacement_does_not_end_the_search():
     world, kept = waiting_for_a_host_after_an_old_fault()
-    assert caught(world, Host(world, joining=True)).kept == kept
+    assert kept in world.promises.wrong_steps
+    assert caught(world, Host(world, joining=True)).kept == kept - 1  # The other two decide.
     Host(world, joining=True)
     world.run(10 * TIMEOUT)
     assert not world.promises.wrong_steps
@@ -190,7 +191,7 @@ def test_a_second_try_writes_no_checkpoints_that_nothing_would_commit():
 
 @pytest.mark.parametrize(
     ("doubted", "swept"),
-    [(("a/0", "a/1"), ("a", "b", "c")), (("a",), ("a/0", "a/1", "a/2"))],
+    [(("a/0", "a/1"), ("a", "b", "c")), (("a",), ("a/0", "a/1", "b"))],
 )
 def test_a_sweep_lifts_a_doubt_whether_a_machine_is_one_host_or_several(doubted, swept):
     def host_on(hostname):

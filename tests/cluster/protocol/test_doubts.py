@@ -77,11 +77,13 @@ evidences = pytest.mark.parametrize(
 def test_none_of_its_wrong_steps_ever_passes_though_spot_checks_clear_them(evidence):
     world, address = after_others_trained_on(evidence)
     err_unseen(world, Host(world, address=address, joining=True), 0)
+    wrong = set()
     for _ in range(100):
         world.run(0.5)
+        wrong.update(world.promises.wrong_steps)
         assert not wrong_steps_that_pass(world)
-    assert len(world.promises.wrong_steps) > SWEEP
-    assert "several results" in state_of(world).ending.cause
+    assert len(wrong) > SWEEP
+    assert address in world.promises.barred and not world.promises.wrong_steps
 
 
 @evidences
@@ -104,8 +106,8 @@ def test_hosts_recheck_such_steps_before_they_say_that_they_are_done():
     hosts = [Host(world, address=each, joining=True, until=until) for each in (address, "a", "b")]
     err_unseen(world, hosts[0], 0)
     world.finish(10 * TIMEOUT)
-    assert "several results" in hosts[1].result.text
-    assert world.promises.wrong_steps and not wrong_steps_that_pass(world)
+    assert address in world.promises.barred and hosts[1].result.saved == until
+    assert passes(world) and not world.promises.wrong_steps
 
 
 def test_a_recheck_lifts_the_doubt_from_a_machine_that_errs_no_more():
@@ -164,24 +166,18 @@ def test_a_barred_machines_cleared_steps_are_unproven_until_another_has_rechecke
     assert passes(world) and not world.promises.wrong_steps
 
 
-@pytest.mark.parametrize("can_use_three", [True, False])
-def test_hosts_try_other_orders_for_a_third_judge_before_the_job_ends(can_use_three):
-    def place(hosts, resizing):
-        has_three = can_use_three and len(world.promises.generations) == known + 4
-        return {}, (1, 1, int(has_three))[: len(hosts)]
-
+def test_a_job_ends_and_voids_nothing_if_every_jury_has_its_own_result():
     def err_in_the_first_place(ranks, step):
         if ranks.index == 0:
             ranks.blocks = {id: x ^ ranks.plan.generation for id, x in ranks.blocks.items()}
             ranks.erred[step] = 0
 
     world, _ = stopped_by_a_bar()
-    world.place, world.sabotage = place, err_in_the_first_place
-    known, hosts = len(world.promises.generations), world.launch(3, joining=True)
-    world.wrong |= {host.address: None for host in hosts}
+    world.sabotage = err_in_the_first_place
+    hosts = world.launch(3, joining=True)
     world.excuses.add(Diverged)
-    assert world.run(10 * TIMEOUT, lambda: world.promises.faults[1:] or hosts[0].result)
-    assert world.promises.faults[1:] if can_use_three else "several results" in hosts[0].result.text
+    world.finish(10 * TIMEOUT)
+    assert "several results" in hosts[0].result.text and not world.promises.faults[1:]
 
 
 def test_a_machine_in_doubt_trains_where_a_third_host_can_name_it():

@@ -206,14 +206,16 @@ def test_other_machines_void_its_wrong_steps_though_no_host_passed(spot_checks, 
 @pytest.mark.parametrize("successor", [False, True])
 def test_one_machine_builds_nothing_on_them(spot_checks, successor):
     world = failed_alone(spot_checks, True, successor)
+    last = RunLog(world.store).state.step
+    others = world.launch(1, joining=True)
     for step in 30, 25:  # The first rewind is too short.
-        last = RunLog(world.store).state.step
-        others = world.launch(1, joining=True)
         world.finish(4 * TIMEOUT)
         ((kind, text),) = errors(others)
         assert kind is Diverged and "Step 26 was redone" in text
         assert RunLog(world.store).state.step == last
         assert RunLog(world.store).append(Rewound(step, settles=True, reopens_voids=False))
+        last = step
+        others = [Host(world, address=others[0].address, joining=True)] if step == 30 else []
     world.launch(1, joining=True)
     assert world.run(10 * TIMEOUT, lambda: world.promises.step > 200)
     assert goes_on_undisturbed(world, TIMEOUT) and not world.promises.wrong_steps
@@ -373,14 +375,16 @@ def test_a_bar_leaves_the_steps_from_before_the_spot_checks_to_be_rechecked():
     assert goes_on_undisturbed(world, TIMEOUT)
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="No fault is logged.")
-def test_a_host_that_passes_its_retry_and_errs_in_its_own_recheck_is_barred():
+def test_a_host_that_passes_its_retry_and_errs_is_barred_and_ends_no_job():
     world = failed_alone(0.01, spoils=False)
     world.settings = replace(world.settings, cluster=Cluster(min_hosts=3))
     bad = Host(world, address=world.hosts[0].address, joining=True)
     world.wrong[bad.address] = SWEEP  # in no kind of piece
     world.launch(3, joining=True)
-    require_barred(world, bad)
+    world.run(4 * TIMEOUT)
+    assert world.promises.barred == {bad.address} and bad.name not in last_hosts(world)
+    assert all(fault.kept >= 39 for fault in world.promises.faults)  # Its own steps were sound.
+    assert goes_on_undisturbed(world, 10 * TIMEOUT) and not world.promises.wrong_steps
 
 
 def test_a_spot_check_in_a_recheck_voids_no_step_of_other_hosts():

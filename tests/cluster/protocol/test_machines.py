@@ -37,11 +37,11 @@ def count_hosts_for_machines(patch):
 
 
 def take_any_hosts_for_witnesses(patch):
-    patch(search, "has_a_witness", lambda state, hosts: True)
+    patch(search, "_is_confirmed", lambda state, redo: True)
 
 
 def suspect_no_machine(patch):
-    patch(search, "suspected_for", lambda state, first, last: set())
+    patch(search.Recheck, "juries", lambda self, names, *_: [search.machines_in(names)])
 
 
 def go_back_no_further(patch):

@@ -36,18 +36,14 @@ def test_later_sweeps_do_not_clear_a_machine_that_lost_part_of_its_model(before,
 
 
 @pytest.mark.parametrize(
-    ("names", "is_recheck", "places", "may_move"),
+    ("names", "places", "may_move"),
     [
-        ("bc", False, (1, 2), True),
-        ("axcy", False, (0, None, 2, None), True),
-        ("bca", False, (0, 1, 2), False),
-        ("bc", True, (0, 1), False),
-        ("abcx", True, (0, 1, 2, None), False),
+        ("bc", (1, 2), True),
+        ("axcy", (0, None, 2, None), True),
+        ("bca", (0, 1, 2), False),
     ],
 )
-def test_work_stays_with_the_places_if_hosts_move_round_or_recheck(
-    names, is_recheck, places, may_move
-):
+def test_work_stays_with_the_places_if_hosts_move_round(names, places, may_move):
     last = generation(RunState(), [(0, [0]), (9, [1, 2])])
-    resize = resize_of(last, [Peer(name, "", (1,)) for name in names], is_recheck)
+    resize = resize_of(last, [Peer(name, "", (1,)) for name in names])
     assert (resize.places, resize.may_move) == (places, may_move)

@@ -10,6 +10,7 @@ from samebits.cluster.protocol.agent import Agent
 from samebits.config import Cluster
 from samebits.errors import Damaged, NonFinite, Refused, SamebitsError, Unavailable
 from samebits.store import Ended, Retired, RunLog
+from samebits.store.unproven import unproven_steps
 from tests.cluster.simulation import schedules
 from tests.cluster.simulation.scenes import (
     ENDLESS,
@@ -168,17 +169,21 @@ def test_a_host_that_spoils_a_total_of_all_ranks_is_found_by_halving(role, kind,
             failure = m.Failure("The total is wrong.", error.exit_code)
             trouble = m.Trouble(ranks.plan.generation, kind, failure, ranks.step)
             ranks.host.deliver(replace(trouble, shared=kind == "damaged"))
+            if ranks.host is bad and kind == "error":
+                ranks.erred[step] = None
         return hit
 
-    world.sabotage = spoil
+    def is_out():
+        return (left_out(world) or world.promises.barred) and last_hosts(world) == others
+
+    world.sabotage, bad.excused = spoil, kind == "error"  # A barred host of `train` ends.
     others = names(world.hosts) - {bad.name}
-    assert world.run(40 * TIMEOUT, lambda: left_out(world) and last_hosts(world) == others)
-    if kind == "error" and role != "joiner":  # A spoiled redo has put all hosts in doubt.
-        generations, known = world.promises.generations, len(world.promises.generations)
-        assert world.run(2 * TIMEOUT, lambda: len(generations) == known + 3)
-        assert [each.cause.startswith("to recheck") for each in generations[known:]] == [1, 1, 0]
-        assert all(names(each.hosts) == others for each in generations[known:])
-        assert RunLog(world.store).state.rechecks.doubted == {bad.address}
+    assert world.run(40 * TIMEOUT, is_out)
+    if kind == "error" and role != "joiner":  # It has spoiled a redo, so juries have named it.
+        assert world.promises.barred == {bad.address}
+        assert world.run(2 * TIMEOUT, lambda: not unproven_steps(RunLog(world.store).state))
+        assert world.run(TIMEOUT, lambda: "to recheck" not in world.promises.generations[-1].cause)
+        assert not RunLog(world.store).state.rechecks.doubted and not left_out(world)
     assert goes_on_undisturbed(world, 2 * TIMEOUT)
 
 

@@ -1,4 +1,4 @@
-"""Both passes of a recheck with a suspect start at the same step."""
+"""A recheck's own saves don't keep it from ending."""
 
 import pytest
 
@@ -11,7 +11,7 @@ from tests.cluster.simulation.world import Host, World
 
 
 @pytest.mark.parametrize("write_seconds", [1, 2, 4])
-def test_two_passes_settle_a_doubt_however_slow_their_saves_are(write_seconds):
+def test_one_pass_without_the_machine_settles_a_doubt_however_slow_its_saves_are(write_seconds):
     def train_on(steps):
         known, goal = len(world.promises.generations), world.promises.step + steps
 
@@ -36,4 +36,4 @@ def test_two_passes_settle_a_doubt_however_slow_their_saves_are(write_seconds):
     world.write_seconds = write_seconds
     train_on(5 * SWEEP)
     Host(world, address=bad.address, joining=True)
-    assert len(train_on(6 * SWEEP)) == 2
+    assert len(train_on(6 * SWEEP)) == 1

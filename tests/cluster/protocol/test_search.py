@@ -5,15 +5,13 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from samebits.cluster.protocol import gatherer
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol import search as rules
 from samebits.cluster.protocol.colocation import machines_of
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged, Refused
-from samebits.store import Amended, Generation, Retired, Rewound, RunLog
+from samebits.store import Amended, Generation, Retired, Rewound, RunLog, unproven
 from samebits.store.faults import Fault, Suspect
-from samebits.store.rechecks import Dispute
 from samebits.store.unproven import why_unproven
 from tests.cluster.protocol.test_after_a_void import kill_all, waiting_for_a_host
 from tests.cluster.protocol.test_voiding import run_to
@@ -56,11 +54,12 @@ def has_rechecked_under_an_old_spec(world):
 
 
 def give_up_at_an_amendment(patch):
-    def next_recheck(state, damaged):
-        recheck = rules.next_recheck(state, damaged)
+    def next_recheck(state, *more):
+        recheck = real(state, *more)
         return None if recheck and recheck.may_lack_its_data(state) else recheck
 
-    patch(gatherer, "next_recheck", next_recheck)
+    real = rules.next_recheck
+    patch(rules, "next_recheck", next_recheck)
 
 
 def take_skipped_steps_for_proof(patch):
@@ -69,11 +68,11 @@ def take_skipped_steps_for_proof(patch):
 
 
 def recheck_nothing(patch):
-    patch(rules, "unproven_steps", lambda state: set())
+    patch(unproven, "suspicions", lambda state: [])
 
 
 def trust_any_redo(patch):
-    patch(rules, "_after", lambda before, redo: replace(redo, confirmed=True))
+    patch(rules, "_is_confirmed", lambda state, redo: True)
 
 
 @pytest.mark.parametrize(
@@ -92,7 +91,7 @@ def test_a_planted_bug_is_found(plant, finding, monkeypatch):
             search.run(search.make_world(seed))
 
 
-def test_redos_that_keep_differing_end_though_another_host_is_idle_in_each():
+def test_two_machines_that_err_alike_void_no_step_that_a_third_has_proven():
     def err(ranks, step):
         if ranks.host in bad:
             ranks.blocks = {id: value ^ 4 for id, value in ranks.blocks.items()}
@@ -104,8 +103,9 @@ def test_redos_that_keep_differing_end_though_another_host_is_idle_in_each():
     hosts = world.launch(4, joining=True)
     bad, world.sabotage = hosts[1:3], err
     world.excuses.add(Diverged)
-    world.finish(10 * TIMEOUT)
-    assert "several results" in hosts[0].result.text and world.promises.faults == [fault]
+    world.run(10 * TIMEOUT)
+    assert all(each.kept >= fault.kept for each in world.promises.faults)
+    assert {host.address for host in bad} & world.promises.barred
 
 
 def err_unseen(world, host, after):
@@ -120,16 +120,14 @@ def err_unseen(world, host, after):
     world.excuses.add(Diverged)
 
 
-def test_a_second_host_that_no_check_finds_ends_the_job_and_voids_nothing():
+def test_a_second_host_that_no_check_finds_is_barred_and_costs_no_sound_step():
     world, fault = waiting_for_a_host()
-    err_unseen(world, Host(world, joining=True), 0)
-    world.finish(10 * TIMEOUT)
-    ((kind, text),) = errors(world.hosts)
-    assert kind is Diverged and "several results" in text
+    err_unseen(world, bad := Host(world, joining=True), 0)
+    assert world.run(10 * TIMEOUT, lambda: bad.address in world.promises.barred)
     world.launch(3, joining=True)
     world.run(2 * TIMEOUT)
-    assert world.promises.faults == [fault] and goes_on_undisturbed(world, TIMEOUT)
-    assert not world.promises.wrong_steps
+    assert all(each.kept == fault.kept for each in world.promises.faults)
+    assert goes_on_undisturbed(world, TIMEOUT) and not world.promises.wrong_steps
 
 
 def test_other_machines_search_on_after_two_hosts_could_not_tell_which_was_wrong():
@@ -261,29 +259,25 @@ def test_nor_can_two_machines_that_were_both_in_doubt():
     doubted, world.wrong = list(world.hosts), {"nowhere": 0}
     readmit(world, *doubted)
     hosts = [Host(world, address=each.address, joining=True) for each in doubted]
+    err_unseen(world, hosts[0], 25)
     world.finish(10 * TIMEOUT)
-    assert len(world.promises.faults) == 1 and "other than" in hosts[0].result.text
+    assert len(world.promises.faults) == 1 and "two machines" in hosts[0].result.text
 
 
 @pytest.mark.parametrize("hosts", [1, 2], ids=["no witness", "two results"])
 def test_a_search_that_stops_in_doubt_leaves_no_step_cleared(hosts):
     world, fault = stopped_by_a_bar()
     assert RunLog(world.store).state.checks.is_checked(fault.kept)
-    err_unseen(world, world.launch(hosts, joining=True)[0], 0)
+
+    def err(ranks, step):
+        ranks.blocks = {id: x ^ (4 << bad.index(ranks.host)) for id, x in ranks.blocks.items()}
+
+    bad, world.sabotage = world.launch(hosts, joining=True), err
+    world.excuses.add(Diverged)
     world.finish(10 * TIMEOUT)
     state = RunLog(world.store).state
     assert state.ending.exit_code == Diverged.exit_code and state.step == fault.kept
     assert state.checks.unchecked(0, state.step) == ((1, state.step),)
-
-
-def test_a_host_that_was_started_again_in_its_old_place_repeats_no_redo():
-    def have_moved(*redos):
-        places = (tuple((name, name[0]) for name in redo.split()) for redo in redos)
-        return rules.all_have_moved(*(Dispute(9, "", each) for each in places))
-
-    assert have_moved("a1 b1 c1", "b1 c1 a2") and have_moved("a1 a2", "a2 a1")
-    assert not have_moved("a1 b1 c1", "a2 c1 b1")
-    assert not have_moved("a1 a2 b1 b2", "a2 a1 b2 b1")
 
 
 def test_a_rare_fault_is_traced_to_its_first_error():
@@ -314,7 +308,8 @@ def test_a_host_in_doubt_does_not_train_where_too_few_hosts_get_ranks():
     hosts = [Host(world, address=each.address, joining=True) for each in doubted]
     Host(world, joining=True)
     world.run(4 * TIMEOUT)
-    assert len(world.promises.generations) == 1 and "2 of the 3 hosts" in notices(hosts[0])
+    workers = {name for each in world.promises.generations[1:] for name in each.workers}
+    assert workers.isdisjoint(host.address for host in hosts)
     readmit(world, *doubted)
     world.run(4 * TIMEOUT)
     assert goes_on_undisturbed(world, TIMEOUT)

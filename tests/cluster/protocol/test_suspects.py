@@ -48,9 +48,9 @@ def test_it_waits_for_another_machine_though_no_checkpoint_or_spot_check_names_i
 
 
 @pytest.mark.parametrize("partner", ["old", "new"])
-def test_it_proves_nothing_from_its_old_place_beside_another_machine(partner):
+def test_it_proves_nothing_beside_another_machine(partner):
     world = disputed_by_a_sound_machine("bad", "old")
     again, _ = on_machine(world, "bad"), on_machine(world, partner)
     world.run(10 * TIMEOUT)
     assert 1 in unproven_steps(RunLog(world.store).state)
-    assert "repeat it in other places" in notices(again) and "was redone" in again.result.text
+    assert "was redone" in again.result.text

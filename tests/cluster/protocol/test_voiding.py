@@ -90,7 +90,7 @@ def test_a_redo_that_differs_voids_no_step_from_before_the_spot_checks():
     run_to(world, 105)
     bad = replace_with_a_bad_host(world)
     assert world.promises.barred == {bad.address}
-    assert [fault.kept for fault in world.promises.faults] == [100]
+    assert [fault.kept for fault in world.promises.faults] == [105]
 
 
 def test_a_redo_that_differs_near_one_hosts_last_step_does_not_end_the_job():

@@ -22,6 +22,7 @@ from samebits.errors import Diverged
 from samebits.results.spot_checks import Difference, Kind, Result, Round
 from samebits.store import Retired, RunLog, RunState
 from samebits.store.rules import fold
+from samebits.store.unproven import unproven_steps
 from tests.cluster.simulation import schedules
 from tests.cluster.simulation.promises import Promises, require
 from tests.cluster.simulation.ranks import Ranks
@@ -113,6 +114,7 @@ class Witnessed(Promises):
         if entry.agreed:
             first, *others = set(map(machine, self._peers(len(self.generations))))
             proven = set(range(entry.agreed.first, entry.agreed.proven + 1))
+            proven -= unproven_steps(self.state)
             is_own = any(first in self.authors[step] for step in proven - self.sound)
             is_alone = first in self.contradicted and not others
             require(not (is_own and is_alone), "a machine proved its own wrong step")

@@ -82,6 +82,12 @@ class Promises:
     def wrong_steps(self):
         return [step for step, digest in self.digests.items() if digest != self.reference(step)[1]]
 
+    @property
+    def faulty(self):
+        """The hostnames that are set to err, or have erred in a way that no spot check sees."""
+        ranks = (each for hosts in self.world.generations.values() for each in hosts.values())
+        return {*self.world.wrong, *(x.plan.hosts[x.index].hostname for x in ranks if x.erred)}
+
     def on_create(self, name):
         if not name.startswith("log/"):
             return
@@ -116,7 +122,7 @@ class Promises:
     def _on_void(self, fault):
         self.faults.append(fault)
         confirmed = {host.hostname for host in fault.hosts if host.confirmed}
-        require(confirmed <= self.world.wrong.keys(), "a sound host was barred")
+        require(confirmed <= self.faulty, "a sound host was barred")
         self.barred |= confirmed
         if fault.hosts and len(self.world.wrong) == 1:
             require(not self.wrong_steps, "a wrong step outlasted its void")

@@ -66,7 +66,7 @@ class Searching(Promises):
     def _on_void(self, fault):
         self.faults.append(fault)
         confirmed = {host.hostname for host in fault.hosts if host.confirmed}
-        require(confirmed <= self.world.wrong.keys(), "a sound host was barred")
+        require(confirmed <= self.faulty, "a sound host was barred")
         self.barred |= confirmed
         if self.is_searching and not (fault.hosts or self.standing or fault.step in self.spoiled):
             require(False, "it went back for a second host's fault")

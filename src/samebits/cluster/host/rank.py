@@ -197,7 +197,8 @@ class Rank:
         tracer = Tracer(timeline, context.store, plan, context.host, self._rank, self._fail)
         timeline.since("fork", context.began)
         with span("set up"):
-            checks = context.cluster.spot_checks, plan.turns, machines_of(plan.hosts)
+            share = context.cluster.spot_checks if plan.spot_checks else 0.0
+            checks = share, plan.turns, machines_of(plan.hosts)
             worker = Worker(
                 context.job, context.layout, context.memory, process, *checks, self._make_rows
             )

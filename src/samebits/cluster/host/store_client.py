@@ -20,8 +20,8 @@ from samebits.store.folders import last_generation
 from samebits.store.held_out import HeldOut, with_held_out
 from samebits.store.lease import read_lease, write_lease
 from samebits.store.records import entry_name
-from samebits.store.spares import find_spares
 from samebits.store.sweep import collect_garbage
+from samebits.store.spares import find_spares, set_aside_for_rechecks
 
 PROOFS = "cluster/proofs"
 
@@ -84,6 +84,8 @@ class StoreClient:
             case requests.ReadPast():
                 savers: tuple[str, ...] = self._hint(self._savers, ())
                 return last_generation(self._store), savers
+            case requests.FindMended():
+                return set_aside_for_rechecks(self._log)
             case requests.FindSpares(before):
                 return find_spares(self._log, before)
             case requests.StartRun():

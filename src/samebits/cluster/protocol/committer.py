@@ -98,8 +98,8 @@ class Committer:
         elif not isinstance(tracker, RecheckTracker):
             manifest = replace(manifest, interim=tracker.is_interim(parts))
         if isinstance(tracker, RecheckTracker):
-            agreed = tracker.proven_through(step)
-            self._log.keep_recheck(manifest, agreed, partial(self._on_saved, parts, None), lost)
+            progress, saved = tracker.comparison.progress, partial(self._on_saved, parts, None)
+            self._log.keep_recheck(manifest, progress, saved, lost)
         else:
             self._log.commit(manifest, partial(self._on_saved, parts, step), lost)
 

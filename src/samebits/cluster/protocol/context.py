@@ -13,6 +13,7 @@ from samebits.cluster.protocol.terms import PROTOCOL, flatten, with_given
 from samebits.config import Settings
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.store.entries import Amended, Checkpoint, RunState
+from samebits.store.faults import Gap
 from samebits.store.unproven import unproven_steps
 
 Event = (
@@ -81,6 +82,7 @@ class Setup(Struct, frozen=True):
     fed: bool = False
     has_delay: bool = False
     has_held_out: bool = False
+    put_off: tuple[Gap, ...] = ()  # unproven steps that its leader found no way to recheck
 
     @property
     def last_step(self) -> int:
@@ -99,7 +101,7 @@ class Setup(Struct, frozen=True):
         """The outcome for a host that is to train up to `until`, unless it should carry on."""
         saved = next((c.step for c in reversed(state.checkpoints) if c not in self.damaged), 0)
         steps = self.steps_in(state)
-        if saved >= min(until, steps) and not unproven_steps(state):
+        if saved >= min(until, steps) and not unproven_steps(state, self.put_off):
             return m.Outcome(state.step, saved, "finished" if saved >= steps else "until")
         return m.Outcome(state.step, saved, "stopped") if leaving else None
 

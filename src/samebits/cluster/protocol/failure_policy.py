@@ -270,6 +270,8 @@ class FailurePolicy:
             case.groups += 1
         case.witnesses.update(names)
         hosts = self._membership.members.keys() - self._left_out_in_doubt()
+        if all(name in self.quarantine for name in names):  # No other jury could be found.
+            hosts.difference_update(plan.sitting_out)
         hosts.update(plan.workers)  # One just lost has yet to agree.
         proven = self._proven & hosts
         trusted = not proven or not proven.isdisjoint(case.witnesses)

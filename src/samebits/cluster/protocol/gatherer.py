@@ -14,9 +14,9 @@ from samebits.cluster.protocol.failure_policy import FailurePolicy
 from samebits.cluster.protocol.handover import with_donors
 from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
-from samebits.cluster.protocol.placement import Placement, choose, next_generation
+from samebits.cluster.protocol.placement import Placement, choose, choose_jury, next_generation
 from samebits.cluster.protocol.referee import Referee
-from samebits.cluster.protocol.search import Recheck, next_recheck
+from samebits.cluster.protocol.search import Recheck
 from samebits.cluster.protocol.terms import amended_settings
 from samebits.errors import Diverged
 from samebits.results.record import StepRecord
@@ -148,9 +148,9 @@ class Gatherer:
 
     def _place(self, pongs: list[m.Pong], resizing: bool) -> None:
         context, state = self._context, self._log.state
-        recheck = next_recheck(state, self._policy.damaged)
+        recheck = self._referee.next_recheck()
         if recheck and recheck.obstacle:
-            self._referee.give_up(recheck, recheck.obstacle)
+            self._referee.on_obstacle(recheck)
             return
         checkpoint = recheck.checkpoint if recheck else self._policy.checkpoint(state)
         context.amendments = state.amendments_through(checkpoint.step if checkpoint else 0)
@@ -159,7 +159,10 @@ class Gatherer:
         lineups = self._policy.lineups([p.host for p in pongs if p.host.name not in self.donors])
         if not self.donors and (trusted := self._without_doubted(pongs)):
             lineups += self._policy.lineups(trusted)
-        choice = partial(choose, self._setup, state, lineups, lenient, recheck)
+        given = self._setup, state, lineups, lenient
+        choice = partial(choose, *given)
+        if recheck:
+            choice = partial(choose_jury, *given, recheck, self._referee.turns)
         setup, offered, donors = self._setup, [pong.host for pong in pongs], self.donors
 
         def place() -> Placement | m.Failure | None:

@@ -31,7 +31,7 @@ def with_donors(
     hosts = tuple(host for host in offered if host in placed.hosts or host.name in donors)
     stays = [host.name not in donors for host in hosts]
     with suppress(Refused):
-        layout, ranks = setup.place(hosts, resize_of(state.current, hosts, False))
+        layout, ranks = setup.place(hosts, resize_of(state.current, hosts))
         others = tuple(compress(hosts, stays)), tuple(compress(ranks, stays))
         is_alike = all(layout.get(key) == placed.layout.get(key) for key in _SHAPE)
         spans_hosts = any(used % layout.get("tp", 1) for used in ranks)

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 
 from samebits.cluster.protocol import messages as m
 from samebits.store.entries import RunState
-from samebits.store.unproven import evidence
+from samebits.store.unproven import has_new_evidence
 
 
 def spoils_sums(trouble: m.Trouble) -> bool:
@@ -24,7 +24,7 @@ def permit_for(
         return None
     if state.is_amended_before(state.step + 2):  # With a delay, two steps are open.
         return None
-    if evidence(state) or any(not host.confirmed for host in state.checks.suspects):
+    if has_new_evidence(state) or any(not host.confirmed for host in state.checks.suspects):
         return None
     workers = state.current.workers if state.current else ()
     if state.rechecks.owed_by(workers):

@@ -8,7 +8,6 @@ from samebits.cluster.protocol.context import Context, Then
 from samebits.store.checkpoints import Manifest
 from samebits.store.commit import commit_protocol, retired_between
 from samebits.store.entries import Checkpoint, Ended, Entry, Retired, RunState, Saved, Steps
-from samebits.store.rechecks import Agreement
 
 
 class LogWriter:
@@ -77,7 +76,11 @@ class LogWriter:
         proceed(None)
 
     def keep_recheck(
-        self, manifest: Manifest, agreed: Agreement, saved: Callable[[], None], lost: Then
+        self,
+        manifest: Manifest,
+        entry_for: Callable[[Checkpoint], Retired],
+        saved: Callable[[], None],
+        lost: Then,
     ) -> None:
         """`commit` for a recheck's progress, which never becomes one of the run's checkpoints."""
 
@@ -89,9 +92,7 @@ class LogWriter:
             if isinstance(result, m.Failure):
                 lost(result)
             else:
-                # A pass with a suspect proves nothing yet, and the next must start where it did.
-                progress = result if agreed.first <= agreed.last else None
-                self.append(Retired((), rechecked=progress, agreed=agreed), logged)
+                self.append(entry_for(result), logged)
 
         self.ask(requests.WriteManifest(manifest), written)
 

@@ -99,6 +99,8 @@ class GenerationPlan(Struct, frozen=True):
     kept_leaves: LeafPermit | None = None
     lone_step: int = 0  # during which no pass of the next runs, since one of those may fail
     donors: tuple[str, ...] = ()  # leavers that only stay to hand over their state
+    sitting_out: tuple[str, ...] = ()  # the hosts that must have no part in a recheck
+    spot_checks: bool = True  # unless a recheck has too few machines to say which one is wrong
 
     @property
     def step(self) -> int:

@@ -10,15 +10,17 @@ import msgspec
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Resize, Setup
+from samebits.cluster.protocol.juries import Jury, Turns, machines_in
 from samebits.cluster.protocol.search import Recheck, require_a_judge
 from samebits.cluster.protocol.terms import not_default
 from samebits.cluster.protocol.wrong_hosts import JUDGES, doubt_among, has_worked_before, in_doubt
 from samebits.errors import Diverged, Refused
 from samebits.layout.layout import NO_SEAT, StageLayout
+from samebits.store.authors import with_authors
 from samebits.store.chains import shortest_chain
 from samebits.store.entries import Checkpoint, Generation, Host, Quarantined, RunState
 from samebits.store.retention import in_force, is_owed_a_full_save, retention_for, streaks_after
-from samebits.store.unproven import with_authors
+from samebits.store.faults import machine_of
 
 MOST_UNSEATED = 1 / 8  # of the working hosts. The others' links carry that much more.
 
@@ -27,6 +29,7 @@ class Placement(NamedTuple):
     hosts: tuple[m.Peer, ...]
     layout: dict[str, Any]
     ranks: tuple[int, ...]
+    sitting_out: tuple[str, ...] = ()
 
 
 def choose(
@@ -34,19 +37,16 @@ def choose(
     state: RunState,
     lineups: Sequence[tuple[m.Peer, ...]],
     resizing: bool,
-    recheck: Recheck | None,
 ) -> Placement | m.Failure:
     """The first of `lineups` that can hold the job, or why the largest can't."""
     failures = {}
     for hosts in lineups:
         try:
-            resize = resize_of(state.current, hosts, bool(recheck)) if resizing else None
+            resize = resize_of(state.current, hosts) if resizing else None
             placed = Placement(hosts, *setup.place(hosts, resize))
             if resize and _lacks_a_third_judge(placed, state):
                 placed = _on_every_host(setup, placed)
-            _require_judges(placed, state, recheck)
-            if recheck:
-                return placed
+            _require_judges(placed, state)
             has_chain = (
                 bool(setup.full_bytes and state.latest) and setup.settings.checkpoint.saves_sums
             )
@@ -59,16 +59,59 @@ def choose(
     return failures[max(failures)]
 
 
-def resize_of(last: Generation | None, hosts: Sequence[m.Peer], is_recheck: bool) -> Resize:
+def choose_jury(
+    setup: Setup,
+    state: RunState,
+    lineups: Sequence[tuple[m.Peer, ...]],
+    resizing: bool,
+    recheck: Recheck,
+    turns: Turns,
+) -> Placement | m.Failure:
+    """`choose` for a recheck: the first jury that can hold the job, or why none can."""
+    failures = {}
+    for hosts in lineups:
+        hostnames = [host.hostname for host in hosts]
+        try:
+            juries = recheck.juries(hostnames, state, turns)
+        except Diverged as error:
+            failures[len(hosts)] = m.Failure.of(error)
+            continue
+        for jury in juries:
+            try:
+                return _place_jury(setup, state, hosts, jury, resizing)
+            except Refused as error:
+                failures[len(hosts)] = m.Failure.of(error)
+                if jury != (present := machines_in(hostnames)):
+                    lack = recheck.lack_of_a_jury(present, state)
+                    text = f"{lack} The job doesn't fit on fewer of these machines. {error}"
+                    failures[len(hosts)] = m.Failure(text, Diverged.exit_code)
+    return failures[max(failures)]
+
+
+def _place_jury(
+    setup: Setup, state: RunState, hosts: Sequence[m.Peer], jury: Jury, resizing: bool
+) -> Placement:
+    """The other hosts stay in the generation with no ranks, so that none is taken for a joiner."""
+    jurors = [host for host in hosts if machine_of(host.hostname) in jury]
+    others = [host for host in hosts if host not in jurors]
+    resize = resize_of(state.current, jurors) if resizing or others else None
+    layout, ranks = setup.place(jurors, resize)
+    idle = {"ranks": (0,) * len(others), "threads": (1,) * len(others)}
+    layout = layout | {key: (*layout[key], *idle[key]) for key in idle if key in layout}
+    names = tuple(host.name for host in others)
+    return Placement((*jurors, *others), layout, ranks + idle["ranks"], names)
+
+
+def resize_of(last: Generation | None, hosts: Sequence[m.Peer]) -> Resize:
     """Survivors go on with their own work, unless they must get each other's.
 
-    The failure policy moves the hosts round to tell a bad host from bad work, and a recheck takes a
-    host in another place to have had other work. So the work then stays with the places.
+    The failure policy moves the hosts round to tell a bad host from bad work. So the work then
+    stays with the places.
     """
     before = {host.name: place for place, host in enumerate(last.hosts if last else ())}
     places = tuple(before.get(host.name) for host in hosts)
     survivors = [place for place in places if place is not None]
-    by_place = is_recheck or survivors != sorted(survivors)
+    by_place = survivors != sorted(survivors)
     if by_place:
         places = tuple(place if place < len(before) else None for place in range(len(hosts)))
     return Resize(last.layout if last else {}, places, may_move=not by_place)
@@ -105,10 +148,7 @@ def _owners(seats: Sequence[int], ranks: Sequence[int]) -> dict[int, int]:
 
 
 def _seated(placed: Placement, resize: Resize | None) -> Placement:
-    """Gives each host its earlier place's seat, or else the lowest that was free.
-
-    A recheck has no seats, so that a host's place alone decides which blocks it owns.
-    """
+    """Gives each host its earlier place's seat, or else the lowest that was free."""
     before = resize.layout.get("seats", ()) if resize else ()
     kept = [NO_SEAT] * len(placed.hosts)
     if resize and before:
@@ -135,7 +175,7 @@ def _on_every_host(setup: Setup, placed: Placement) -> Placement:
     return placed
 
 
-def _require_judges(placed: Placement, state: RunState, recheck: Recheck | None) -> None:
+def _require_judges(placed: Placement, state: RunState) -> None:
     """A host with no ranks checks nothing."""
     workers = list(compress(placed.hosts, placed.ranks))
     if doubt := doubt_among(workers, state):
@@ -143,11 +183,7 @@ def _require_judges(placed: Placement, state: RunState, recheck: Recheck | None)
         if len(workers) < JUDGES:
             lack = f"Only {len(workers)} of the {len(placed.hosts)} hosts would get ranks."
         raise Diverged(f"{lack} {doubt.text} {doubt.advice}")
-    hostnames = [host.hostname for host in workers]
-    if recheck:
-        recheck.require_another_machine(hostnames, state)
-    else:
-        require_a_judge(hostnames, state)
+    require_a_judge([host.hostname for host in workers], state)
 
 
 def next_generation(
@@ -166,7 +202,7 @@ def next_generation(
 
     The `miscomputed` hostnames got a known answer wrong as the last generation started.
     """
-    hosts, layout, ranks = placed
+    hosts, layout, ranks, sitting_out = placed
     settings = setup.settings
     number = state.generation + skipped + 1
     step = checkpoint.step if checkpoint else 0
@@ -192,6 +228,8 @@ def next_generation(
         chain=shortest_chain(state, checkpoint, damaged) if checkpoint else (),
         saves_sums=bool(setup.full_bytes) and saving.saves_sums,
         saves_at_once=is_owed_a_full_save(state, checkpoint),
+        sitting_out=sitting_out,
+        spot_checks=not sitting_out or len(machines_in(workers)) >= JUDGES,
     )
     checked = plan.workers if settings.cluster.spot_checks else []
     named = tuple(

@@ -43,11 +43,6 @@ class RecheckTracker(CommitTracker):
         self._judge = judge
         self._can_name_a_host = can_name_a_host
         self._ruled_at = 0
-        self._suspects = recheck.suspects_among((h.hostname for h in plan.working_hosts), state)
-
-    def proven_through(self, step: int) -> Agreement:
-        """What a save of its progress proves, which is nothing if a suspect takes part."""
-        return self.comparison.agreement.through(0 if self._suspects else step)
 
     @property
     def is_saving(self) -> bool:

@@ -7,18 +7,21 @@ from msgspec.structs import replace
 
 from samebits.arithmetic.machine import ORACLE
 from samebits.cluster.protocol import messages as m
-from samebits.cluster.protocol import search, self_tests, wrong_hosts
+from samebits.cluster.protocol import requests, search, self_tests, wrong_hosts
 from samebits.cluster.protocol.commit_tracker import CommitTracker, History
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.ending import Ending
 from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
+from samebits.cluster.protocol.juries import Turns, machines_in
 from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.recheck_tracker import RecheckTracker
 from samebits.errors import Diverged, NonFinite, Refused
-from samebits.store.entries import Retired
+from samebits.store.entries import Checkpoint, Retired
+from samebits.store.faults import Gap
 from samebits.store.rechecks import Agreement, Dispute
 from samebits.store.spares import Spares
+from samebits.store.unproven import disputed_step
 
 
 class Referee:
@@ -41,8 +44,9 @@ class Referee:
         self._policy, self._ending = policy, ending
         self._halt, self._voided = halt, voided
         self._failures_heard: set[tuple[str, int]] = set()  # of self-tests: host and generation
-        self._witnesses_called = 0
-        self._last_redo: dict[Agreement | None, Dispute] = {}  # by the steps that it found equal
+        self.turns = Turns()
+        self._mended: tuple[Checkpoint, ...] | None = None  # until a recheck has lacked a start
+        self._put_off(())
 
     @property
     def _hosts(self) -> list[m.Peer]:
@@ -53,13 +57,16 @@ class Referee:
 
     def log_news(self, tracker: CommitTracker | None) -> bool:
         """Starts to log a wrong result that the log lacks. Returns whether there was one."""
-        state = self._log.state
+        state, needed = self._log.state, self._context.setup.settings.cluster.min_hosts
         pongs = [member.pong for member in self._membership.members.values()]
         finding = wrong_hosts.unrecorded(pongs, state)
         if tracker and not finding:
             finding = self_tests.witnessed(pongs, tracker.plan, tracker.loaded, state)
         if finding := finding or wrong_hosts.confirmed_difference(state):
             self._void(finding)
+        elif bar := wrong_hosts.singled_out(self._hosts, needed, state):
+            self._halt()
+            self._log.propose(bar, self._on_void, afresh=lambda: None)
         elif entry := search.unlogged_dispute(state):
             self._log.propose(entry, lambda: None, afresh=lambda: None)
         else:
@@ -91,8 +98,9 @@ class Referee:
 
     def _on_void(self) -> None:
         state, membership = self._log.state, self._membership
-        self._witnesses_called = 0
-        self._last_redo = {}
+        self.turns.heard.clear()
+        self._mended = None
+        self._put_off(())
         self._policy.spares = Spares()  # They may be of voided steps.
         self._log.collect_later()
         notice = wrong_hosts.notice_of(state.checks.faults[-1], state)
@@ -108,6 +116,10 @@ class Referee:
                     membership.remove(host.name, "computes wrongly")
 
     # The search.
+
+    def next_recheck(self) -> search.Recheck | None:
+        put_off, mended = self._context.setup.put_off, self._mended or ()
+        return search.next_recheck(self._log.state, self._policy.damaged, put_off, mended)
 
     def plan_for(self, recheck: search.Recheck, plan: m.GenerationPlan) -> m.GenerationPlan:
         """Spot checks may need steps past the recheck's last, as far as its spec goes."""
@@ -135,23 +147,34 @@ class Referee:
 
     def _has_spot_checks(self, plan: m.GenerationPlan) -> bool:
         checks = self._context.setup.settings.cluster.spot_checks
-        return bool(checks) and plan.layout.get("isa") != ORACLE
+        return bool(checks) and plan.spot_checks and plan.layout.get("isa") != ORACLE
 
     def _can_name_a_host(self, plan: m.GenerationPlan) -> bool:
         return self._has_spot_checks(plan) and len(plan.workers) >= wrong_hosts.JUDGES
 
-    def _may_get_a_third_judge(self, plan: m.GenerationPlan, dispute: Dispute) -> bool:
-        """Whether hosts with several results have an order left that may give three some ranks."""
-        has_idle_judges = len(plan.workers) < wrong_hosts.JUDGES <= len(plan.hosts)
-        has_turns = 0 < dispute.flips - search.MOST_FLIPS <= wrong_hosts.JUDGES
-        return has_idle_judges and has_turns and self._has_spot_checks(plan)
+    def on_obstacle(self, recheck: search.Recheck) -> None:
+        """Looks for another checkpoint to start from, before it gives the recheck up."""
 
-    def give_up(self, recheck: search.Recheck, reason: str) -> None:
-        entry, text = recheck.given_up(reason, self._log.state)
-        if entry:
-            self._log.append(entry, partial(self._membership.tell_all, m.Notice(text)))
+        def found(mended: tuple[Checkpoint, ...]) -> None:
+            self._mended = mended
+
+        if self._mended is None:
+            self._log.ask(requests.FindMended(), found)
         else:
-            self._ending.fail(m.Failure(text, Diverged.exit_code))
+            self._give_up(recheck, recheck.obstacle)
+
+    def _give_up(self, recheck: search.Recheck, reason: str) -> None:
+        """Only this leader gives it up. The steps stay unproven, and the next one tries again."""
+        try:
+            steps, text = recheck.put_off(reason, self._log.state)
+        except Diverged as error:
+            self._ending.fail(m.Failure.of(error))
+        else:
+            self._put_off((*self._context.setup.put_off, steps))
+            self._membership.tell_all(m.Notice(text))
+
+    def _put_off(self, steps: tuple[Gap, ...]) -> None:
+        self._context.setup = replace(self._context.setup, put_off=steps)
 
     def review(self, tracker: CommitTracker, verdict: Verdict) -> bool:
         """Acts on what an ended generation showed of committed steps. Returns whether it did."""
@@ -160,20 +183,19 @@ class Referee:
         if isinstance(tracker, RecheckTracker):
             if ruling := tracker.ruling:
                 # If the ranks were cut short, the spot checks may yet name a host.
-                self._act_on(ruling if tracker.stopped or end else search.Ruling(ruling.entry))
+                if ruling.failure and not (tracker.stopped or end):
+                    self.turns.heard.clear()
+                    ruling = search.Ruling(ruling.entry)
+                self._act_on(ruling)
                 return True
             if end and code == Refused.exit_code and tracker.recheck.may_lack_its_data(state):
-                self.give_up(tracker.recheck, end.text)
+                self._give_up(tracker.recheck, end.text)
                 return True
         if tracker.difference:
             self._act_on(self._judge(plan, None, tracker.whole_step + 1, tracker.difference))
-        elif code == NonFinite.exit_code and 0 < verdict.step <= state.step:
-            difference = search.not_finite(verdict.step)
-            self._act_on(search.stop(state, _redo_by(plan, verdict.step, difference)))
-        elif step := self._not_finite_redo(plan):
-            # The failure policy may get past it by leaving hosts out, so the log must know.
-            redo = _redo_by(plan, step, search.not_finite(step))
-            self._act_on(search.Ruling(search.dispute_entry(state, redo)))
+        elif step := self._not_finite_redo(plan, verdict):
+            self._policy.quarantine.acquit(plan.workers)  # Juries find which of them it was.
+            self._act_on(self._judge(plan, None, step, search.not_finite(step)))
         elif dispute := self._leaf_with_two_results(plan):
             self._act_on(search.Ruling(Retired((), disputed=dispute)))
         else:
@@ -193,51 +215,35 @@ class Referee:
                 return replace(redo, doubted=doubted, authors=plan.kept_leaves.hostnames)
         return None
 
-    def _not_finite_redo(self, plan: m.GenerationPlan) -> int:
+    def _not_finite_redo(self, plan: m.GenerationPlan, verdict: Verdict) -> int:
         """The committed step that a host of this generation found not to be finite, or 0."""
-        ours = self._troubles_in(plan)
-        steps = (each.step + 1 for each in ours if each.failure.exit_code == NonFinite.exit_code)
-        return min((step for step in steps if step <= self._log.state.step), default=0)
+        failures = [(each.step + 1, each.failure) for each in self._troubles_in(plan)]
+        failures += [(verdict.step, verdict.end)] if verdict.end else []
+        steps = (step for step, failure in failures if failure.exit_code == NonFinite.exit_code)
+        return min((step for step in steps if 0 < step <= self._log.state.step), default=0)
 
     def _judge(
         self, plan: m.GenerationPlan, agreed: Agreement | None, step: int, difference: str | None
     ) -> search.Ruling:
-        """Members that had no ranks may be witnesses, and each gets its turn."""
-        state, hostnames = self._log.state, [host.hostname for host in self._hosts]
-        has_turns = self._witnesses_called < len(hostnames)
-        can_call = has_turns and search.has_a_witness(state, hostnames)
+        jury = machines_in(x.hostname for x in plan.hosts if x.name not in plan.sitting_out)
+        if difference or disputed_step(self._log.state):
+            self.turns.note(step, jury)
+        present = machines_in(host.hostname for host in (*self._hosts, *plan.hosts))
         redo = _redo_by(plan, step, difference)
-        ruling = search.judge(state, agreed, redo, can_call, self._last_redo.get(agreed))
-        self._last_redo = {agreed: redo}
-        dispute = ruling.entry.disputed if ruling.entry else None
-        if dispute and self._may_get_a_third_judge(plan, dispute):
-            return search.Ruling(ruling.entry)
-        return ruling
+        return search.judge(self._log.state, agreed, redo, present, self.turns)
 
     def _act_on(self, ruling: search.Ruling) -> None:
-        if ruling.entry:
-            self._log.append(ruling.entry, partial(self._on_ruling, ruling))
-        else:
-            self._on_ruling(ruling)
+        self._log.append(ruling.entry, partial(self._on_ruling, ruling))
 
     def _on_ruling(self, ruling: search.Ruling) -> None:
         if ruling.failure:
             self._ending.fail(ruling.failure, ruling.differed)
             return
-        self._membership.tell_all(m.Notice(search.describe(ruling.entry)))
-        if not ruling.entry:
-            self._policy.move_round()
-            return
-        if not (dispute := ruling.entry.disputed):
-            self._witnesses_called = 0
-            return
-        self._policy.move_round()
-        if not search.has_a_witness(self._log.state, dispute.hostnames):
-            self._witnesses_called += 1
-            self._policy.quarantine.acquit(host.name for host in self._hosts)
+        self._membership.tell_all(m.Notice(search.describe(ruling.entry, self._log.state)))
+        if not disputed_step(self._log.state):
+            self.turns.heard.clear()
 
 
 def _redo_by(plan: m.GenerationPlan, step: int, difference: str | None) -> Dispute:
     places = tuple((host.name, host.hostname) for host in plan.working_hosts)
-    idle = tuple(host.name for host in plan.hosts if host.name not in plan.workers)
-    return Dispute(step, difference or "", places, idle, agreed=not difference)
+    return Dispute(step, difference or "", places)

@@ -65,6 +65,10 @@ class ReadPast(Request, frozen=True):
     """Answers with the highest generation that has a folder, and the last checkpoint's hosts."""
 
 
+class FindMended(Request, frozen=True):
+    """Answers with the checkpoints that were set aside, and that a recheck could start from."""
+
+
 class FindSpares(Request, frozen=True):
     """Answers with the `Spares` of the log as it was last read, `before` this step."""
 

@@ -14,8 +14,8 @@ from msgspec.structs import replace
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.wrong_hosts import has_worked_before
 from samebits.store.entries import Retired, RunState
+from samebits.store.evidence import state_after
 from samebits.store.faults import STEPS_REMEMBERED, Suspect
-from samebits.store.rules import fold
 from samebits.store.self_tests import FailedTest
 from samebits.store.unproven import unproven_steps
 
@@ -40,7 +40,7 @@ def entry_for(host: Suspect, generation: int, text: str, state: RunState) -> Ret
     if step or state.checks.against(host.name, host.hostname, confirmed=False):
         return Retired((), failed=FailedTest(host, generation, step, text))
     entry = Retired((), failed=FailedTest(host, generation, unnamed, text, guessed=True))
-    doubted = unproven_steps(fold(state, entry)) - unproven_steps(state)
+    doubted = unproven_steps(state_after(state, entry)) - unproven_steps(state)
     return entry if any(step <= state.saved for step in doubted) else None
 
 
@@ -55,7 +55,8 @@ def witnessed(
     """For a host that failed beside one that has now `passed`, unless it is trying again."""
     joined = [pong.first_generation for pong in pongs if pong.host.name in passed]
     for test in state.self_tests.failed:
-        is_back = any(test.host.means(host.name, host.hostname) for host in plan.working_hosts)
+        retrying = plan.working_hosts + [x for x in plan.hosts if x.name in plan.sitting_out]
+        is_back = any(test.host.means(host.name, host.hostname) for host in retrying)
         if test.guessed or (is_back and test.generation < plan.generation):
             continue
         has_witness = any(first <= test.generation for first in joined)

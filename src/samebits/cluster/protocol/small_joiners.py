@@ -48,7 +48,7 @@ def _would_use_any(
     names, fewest = [host.name for host in present], setup.settings.cluster.min_hosts
     for hosts in dict.fromkeys(map(tuple, lineups([*present, *joiners], (), names, fewest))):
         with suppress(Refused):
-            _, ranks = setup.place(hosts, resize_of(state.current, hosts, False))
+            _, ranks = setup.place(hosts, resize_of(state.current, hosts))
             usual = with_usual_memory([host.memory for host in hosts])
             return any(ranks[at] or at in usual for at, host in enumerate(hosts) if host in joiners)
     return False

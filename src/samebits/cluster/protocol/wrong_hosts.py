@@ -7,11 +7,15 @@ that its host computed since a full sweep last cleared that host.
 from collections.abc import Iterable, Sequence
 
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.juries import machines_in, wrong_results_of
 from samebits.cluster.protocol.membership import some
 from samebits.results.spot_checks import Difference
+from samebits.store.authors import steps_of
 from samebits.store.entries import Retired, Rewound, RunState, Steps
 from samebits.store.faults import Fault, Gap, Suspect, machine_of, share_cores
 from samebits.store.retention import kept_for_good
+from samebits.store.spans import between
+from samebits.store.suspicions import not_rechecked
 from samebits.text import count, step_range
 
 JUDGES = 3  # hosts that it takes to tell which is wrong
@@ -53,6 +57,32 @@ def confirmed_difference(state: RunState) -> m.Finding | None:
     return m.Finding(state.generation, dispute.step, (), dispute.difference)
 
 
+def singled_out(hosts: Sequence[m.Peer], needed: int, state: RunState) -> Rewound | None:
+    """The entry that bars a machine which was in two wrong results, and alone in one of them.
+
+    It voids the steps that await the machine's sweeps, from its first that no recheck has proved.
+    A job on two machines ends with it, if the other has fewer than the `needed` hosts.
+    """
+    counts = wrong_results_of(state)
+    for doubt in state.rechecks.doubts:
+        machines = machines_in(doubt.owed)
+        peers = [host for host in hosts if machine_of(host.hostname) in machines]
+        if peers and doubt.firm and doubt.alone and all(counts[each] > 1 for each in machines):
+            text = (
+                f"Host {peers[0].name} computes wrongly: its machine redid step {doubt.step} by"
+                " itself, and two computations without it had another result."
+            )
+            suspects = tuple(Suspect(peer.name, peer.hostname, True) for peer in peers)
+            finding = m.Finding(state.generation, doubt.step, suspects, text)
+            own = not_rechecked(steps_of(state, [peer.hostname for peer in peers]), state)
+            unswept = between(own, min([state.step, *_marks(finding, state)]) + 1, state.step)
+            kept = min((gap.first - 1 for gap in unswept), default=state.step)
+            others = [host.hostname for host in hosts if host not in peers]
+            stops = len(others) < needed and len(machines_in(others)) == 1
+            return _void(finding, kept, stops, state)
+    return None
+
+
 def suspect_of(peer: m.Peer, others: Iterable[m.Peer], *, confirmed: bool) -> Suspect:
     beside = tuple(other.name for other in others if other.hostname == peer.hostname)
     return Suspect(peer.name, peer.hostname, confirmed, beside)
@@ -78,18 +108,22 @@ def has_worked_before(hostname: str, step: int, state: RunState) -> bool:
     )
 
 
-def void_for_finding(finding: m.Finding, state: RunState) -> Rewound:
-    marks = [
+def _marks(finding: m.Finding, state: RunState) -> list[int]:
+    """The step after which each of its machines has work that awaits a sweep."""
+    return [
         mark
         for hostname, mark in state.checks.marks().items()
         if any(share_cores(hostname, host.hostname) for host in finding.hosts)
     ]
+
+
+def void_for_finding(finding: m.Finding, state: RunState) -> Rewound:
     sound = finding.step - 1
     loaded = state.current.checkpoint if state.current else None
     if loaded and finding.hosts and finding.generation == state.generation and not finding.at_start:
         sound = max(sound, loaded.step)  # A recheck's steps are older, and were not committed.
     stops = bool(finding.hosts) and not finding.hosts[0].confirmed
-    return _void(finding, min([sound, *marks]), stops, state)
+    return _void(finding, min([sound, *_marks(finding, state)]), stops, state)
 
 
 def _void(finding: m.Finding, kept: int, stops: bool, state: RunState) -> Rewound:
@@ -148,4 +182,4 @@ def lifted_doubts(steps: Steps, state: RunState) -> Retired | None:
     barred = {host.hostname for host in checks.suspects if host.confirmed}
     doubted = {host.hostname for host in checks.suspects} - barred
     lifted = [name for name in doubted if any(share_cores(name, other) for other in swept)]
-    return Retired((), readmitted=tuple(sorted(lifted))) if lifted else None
+    return Retired((), swept=tuple(sorted(lifted))) if lifted else None

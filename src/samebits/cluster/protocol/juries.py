@@ -1,0 +1,114 @@
+"""Which machines compute a recheck. They are its jury, and the job's other machines sit out.
+
+Rows move between hosts, so no order of the hosts keeps a machine from the work that it spoiled.
+Only leaving it out does. If all are suspects, they take turns to sit out.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Iterable, Iterator, Sequence
+
+from samebits.store.entries import RunState
+from samebits.store.faults import machine_of
+from samebits.store.rechecks import LOGGED
+from samebits.store.spans import between
+from samebits.store.suspicions import repaired_in
+from samebits.store.unproven import results_of, suspicions
+
+Jury = frozenset[str]  # of machines
+
+# Two passes, each on half of the machines, take as long as one pass on a quarter of them.
+SMALLEST_QUICK_SHARE = 1 / 4
+
+
+def machines_in(hostnames: Iterable[str]) -> Jury:
+    return frozenset(map(machine_of, hostnames))
+
+
+class Turns:
+    """One leader's memory of the juries that have redone disputed steps."""
+
+    def __init__(self) -> None:
+        self.heard: set[tuple[int, Jury]] = set()  # on the steps that are still disputed
+        self.counts = Counter[str]()
+
+    def note(self, step: int, jury: Jury) -> None:
+        self.heard.add((step, jury))
+        self.counts.update(jury)
+
+
+def suspects_for(state: RunState, first: int, last: int, *, readmitted: bool = False) -> list[str]:
+    """The machines that can't prove some of these steps, from the one with the earliest."""
+    gaps = (
+        gap
+        for each in suspicions(state)
+        for gap in between(each.steps, first, last)
+        if readmitted or gap.machine not in repaired_in(each)
+    )
+    ordered = sorted(gaps, key=lambda gap: (gap.first, gap.machine))
+    return list(dict.fromkeys(machine_of(gap.machine) for gap in ordered))
+
+
+def juries_for_steps(state: RunState, first: int, last: int, present: Jury) -> list[Jury]:
+    """The juries that would prove these steps for some suspect, the best first."""
+    juries: list[Jury] = []
+    for readmitted in True, False:  # A repair may have failed, so those sit out too if they can.
+        suspects = suspects_for(state, first, last, readmitted=readmitted)
+        shares = _shares([machine for machine in suspects if machine in present])
+        juries += _quick_first(map(present.difference, shares), present)
+    return list(dict.fromkeys(juries))
+
+
+def juries_for_dispute(state: RunState, step: int, present: Jury, turns: Turns) -> list[Jury]:
+    """The juries that have yet to redo a disputed step, and that could help to decide it."""
+    results = {
+        difference: list(map(machines_in, redos))
+        for difference, redos in results_of(state, step).items()
+    }
+    if len(present) == 1 and any(present <= authors for authors in results.get(LOGGED, ())):
+        return []
+    parties = Jury().union(*(redo for redos in results.values() for redo in redos))
+    behind = [Jury.intersection(*redos) for redos in results.values()]  # in every try of a result
+    # Of three juries with no machine in common, one bad machine leaves two to agree.
+    juries = [present - parties, *_thirds(present, turns)]
+    for machines in behind:
+        juries += [present.difference(share) for share in _shares(sorted(machines & present))]
+    useful = [jury for jury in juries if not all(machines <= jury for machines in behind)]
+    juries = _thirds(_repeat_offenders(state, present), turns) + _quick_first(useful, present)
+    return [jury for jury in dict.fromkeys(juries) if (step, jury) not in turns.heard]
+
+
+def wrong_results_of(state: RunState) -> Counter[str]:
+    """How many unexplained wrong results each machine has had a part in."""
+    firm = (doubt for doubt in state.rechecks.doubts if doubt.firm)
+    return Counter(machine for doubt in firm for machine in machines_in(doubt.owed))
+
+
+def _repeat_offenders(state: RunState, present: Jury) -> list[str]:
+    """The machines that most of the earlier wrong results had in common.
+
+    They redo the next disputed step in small juries, until the bad one has erred by itself.
+    """
+    counts = wrong_results_of(state)
+    most = max(counts[machine] for machine in present)
+    return [machine for machine in present if 0 < counts[machine] == most]
+
+
+def _thirds(machines: Collection[str], turns: Turns) -> list[Jury]:
+    """Up to three juries with no machine in common, from the one that has had the fewest turns."""
+    parts = (Jury(sorted(machines)[first::3]) for first in range(3))
+    return sorted(filter(None, parts), key=lambda jury: max(turns.counts[x] for x in jury))
+
+
+def _shares(machines: Sequence[str]) -> Iterator[Sequence[str]]:
+    """All of the machines, and then ever smaller parts, for a job that can't spare as many."""
+    yield machines
+    while len(machines) > 1:
+        half = (len(machines) + 1) // 2
+        yield machines[:half]
+        yield machines[half:]
+        machines = machines[:half]
+
+
+def _quick_first(juries: Iterable[Jury], present: Jury) -> list[Jury]:
+    found = dict.fromkeys(filter(None, juries))
+    return sorted(found, key=lambda jury: len(jury) < SMALLEST_QUICK_SHARE * len(present))

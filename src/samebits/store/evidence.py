@@ -1,0 +1,217 @@
+"""What each entry does to the run's unproven steps, and to its machines in doubt. No I/O.
+
+The evidence of a wrong result is a void, a failed self-test, or a step with two results. Its entry
+stores a `Suspicion`, with the steps that the same fault may have spoiled. One rule takes them out
+again: a result stands once no one machine has had a part in every computation that gave it.
+So neither a readmit, a rewind nor any later entry proves a step.
+
+The writer works this out, and the entry carries the outcome. So these rules can change without
+changing what a stored log adds up to.
+"""
+
+from collections import Counter
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from samebits.store.authors import authors_of, steps_of
+from samebits.store.doubts import STEPS_TO_LIFT_DOUBT, Doubt
+from samebits.store.entries import Entry, Retired, Rewound, RunState
+from samebits.store.faults import Gap, joined, machine_of, share_cores
+from samebits.store.old_rechecks import with_stored_suspicions
+from samebits.store.rechecks import ANY_MACHINE, LOGGED, Agreement, Dispute, Suspicion
+from samebits.store.rules import fold
+from samebits.store.self_tests import FailedTest
+from samebits.store.spans import between, last_step_of, steps_in, without
+from samebits.store.suspicions import (
+    after_agreement,
+    not_rechecked,
+    renewed,
+    suspicion_of,
+    suspicion_of_the_log,
+    two_results,
+    with_suspicions,
+)
+from samebits.store.unproven import (
+    open_voids,
+    results_of,
+    stays_in_doubt,
+    suspicions,
+    unproven_gaps,
+)
+
+
+def with_rechecks(entry: Entry, state: RunState) -> Entry:
+    """The entry as it is stored after `state`."""
+    match entry:
+        case Rewound(adopted=None):
+            return replace(entry, rechecks=_after_rewind(all_stored(state), entry).rechecks)
+        case Retired() if entry.readmitted or entry.failed or entry.agreed or entry.disputed:
+            state = _after_readmitting(all_stored(state), entry.readmitted)
+            if entry.failed:
+                state = _after_failed_test(state, entry.failed)
+            if entry.agreed:
+                state = _after_agreement(state, entry.agreed)
+            if entry.disputed:
+                state = _after_dispute(state, entry.disputed)
+            return replace(entry, rechecks=state.rechecks)
+    return entry
+
+
+def state_after(state: RunState, entry: Entry) -> RunState:
+    """The state that appending `entry` would give."""
+    return fold(state, with_rechecks(entry, state))
+
+
+def all_stored(state: RunState) -> RunState:
+    """The state with every unproven step in a stored suspicion, where it outlasts its cause."""
+    return _with(with_stored_suspicions(state), suspicions(state))
+
+
+def accused_authors(state: RunState, step: int) -> set[str]:
+    """The hostnames that computed `step`, and that a bar or a failed self-test points at."""
+    hosts = [*state.checks.suspects, *(host for void in open_voids(state) for host in void.hosts)]
+    accused = [host.hostname for host in hosts if host.confirmed]
+    accused += [test.host.hostname for test in state.self_tests.failed]
+    return {name for name in authors_of(state, step) if _is_among(name, accused)}
+
+
+def _after_readmitting(state: RunState, hostnames: tuple[str, ...]) -> RunState:
+    marked = []
+    for each in _stored(state):
+        named = {*each.suspects, *(gap.machine for gap in each.steps)}
+        repaired = {name for name in named if _is_among(name, hostnames)}
+        marked.append(replace(each, readmitted=tuple(sorted(repaired.union(each.readmitted)))))
+    return _with(replace(state, rechecks=state.rechecks.without_doubts_about(hostnames)), marked)
+
+
+def _after_failed_test(state: RunState, test: FailedTest) -> RunState:
+    """Unsaved steps may never be redone, so the machine's last saved one is rechecked too."""
+    new = suspicion_of(state, [test.host.hostname], test.cause)
+    saved = not_rechecked(last_step_of(steps_of(state, new.suspects), test.step), state)
+    if not (test.guessed or state.rechecks.owed_by(new.suspects)):  # It may pass its next test.
+        doubt = _firm_doubt(state, test.step, "It has failed a self-test.", new.suspects)
+        state = _with_doubts(state, [*state.rechecks.doubts, doubt])
+    return _plus(state, replace(new, steps=new.steps + saved))
+
+
+def _after_agreement(before: RunState, agreed: Agreement) -> RunState:
+    workers = before.current.workers if before.current else ()
+    agreed = replace(agreed, machines=workers, compared=max(agreed.compared, agreed.proven))
+    state = replace(before, rechecks=before.rechecks.plus_agreement(agreed))
+    state = _with(state, (after_agreement(each, agreed, state) for each in _stored(state)))
+    for step in sorted({each.disputed for each in _stored(state)} - {0}):
+        if not any(results_of(state, step).get(LOGGED, ())):
+            state = _decided(state, step, LOGGED if step <= agreed.compared else None)
+    proved = without(unproven_gaps(before), unproven_gaps(state))
+    return _after_right_steps(state, between(proved, agreed.first, agreed.proven))
+
+
+def _after_right_steps(state: RunState, proved: Iterable[Gap]) -> RunState:
+    """Newly proved steps count for the machines in doubt that trained or rechecked them."""
+    steps = steps_in(proved)
+    rechecked = [Gap(a.first, a.proven, x) for a in state.rechecks.agreements for x in a.machines]
+    doubts = []
+    for doubt in state.rechecks.doubts:
+        counts = Counter[str]()
+        for stay in joined(stays_in_doubt(state, doubt) + rechecked):
+            counts[stay.machine] += len(steps & steps_in([stay]))
+        doubts.append(doubt.after_right_steps(counts) if doubt.firm else doubt)
+    return _with_doubts(state, doubts)
+
+
+def _after_dispute(state: RunState, dispute: Dispute) -> RunState:
+    step, cause = dispute.step, two_results(dispute.step)
+    state = replace(state, rechecks=replace(state.rechecks, dispute=dispute))
+    doubt = dispute.doubt_about(dispute.doubted, state.step)
+    if dispute.repeated or not state.first_step < step <= state.step:
+        # The log has neither result, so nothing can decide between them.
+        suspects = [ANY_MACHINE] if dispute.repeated else dispute.doubted + dispute.authors
+        state = _plus(state, suspicion_of(state, suspects, cause))
+        return _with_doubts(state, [*state.rechecks.doubts, replace(doubt, firm=True)])
+    if LOGGED not in results_of(state, step):
+        authors = accused_authors(state, step) or authors_of(state, step)
+        state = _plus(state, suspicion_of_the_log(state, step, authors))
+    if dispute.doubted:
+        redo = suspicion_of(state, dispute.doubted, cause)
+        state = _plus(state, replace(redo, disputed=step, difference=dispute.difference))
+    doubt = replace(doubt, alone=_is_one_machine(dispute.doubted))
+    state = _with_doubts(state, [*state.rechecks.doubts, doubt])
+    return _decided(state, step, dispute.difference) if dispute.confirmed else state
+
+
+def _decided(state: RunState, step: int, right: str | None) -> RunState:
+    """The state once a dispute is over. `right` is the right result's difference, if it is known.
+
+    The machines behind every other result stay in doubt, and their steps stay unproven.
+    """
+    doubts = [doubt for doubt in state.rechecks.doubts if doubt.firm or doubt.step != step]
+    doubts += [
+        replace(doubt, firm=True, alone=doubt.alone and right is not None)
+        for doubt in state.rechecks.doubts
+        if not doubt.firm and doubt.step == step and doubt.difference != right
+    ]
+    if right != LOGGED and not accused_authors(state, step):
+        authors = authors_of(state, step) - {ANY_MACHINE}
+        text = right or f"Step {step} has had two results."
+        doubts.append(_firm_doubt(state, step, text, authors))
+        for repeaters in results_of(state, step).get(LOGGED, ()):
+            if right and repeaters < authors:  # They gave the wrong result again, by themselves.
+                doubt = _firm_doubt(state, step, text, repeaters)
+                doubts.append(replace(doubt, alone=_is_one_machine(repeaters)))
+    left = [
+        replace(each, disputed=0, difference=LOGGED) if each.disputed == step else each
+        for each in _stored(state)
+        if (each.disputed, each.difference) != (step, right)
+    ]
+    return _with_doubts(_with(state, left), doubts)
+
+
+def _firm_doubt(state: RunState, step: int, text: str, hostnames: Iterable[str]) -> Doubt:
+    owed = dict.fromkeys(sorted(hostnames), STEPS_TO_LIFT_DOUBT)
+    return Doubt(step, text, owed, state.step, firm=True)
+
+
+def _after_rewind(state: RunState, entry: Rewound) -> RunState:
+    """A rewind checks nothing, so a dispute outlasts its step as evidence against both sides."""
+    kept, fault, dispute = entry.step, entry.fault, state.rechecks.dispute
+    for step in sorted({each.disputed for each in _stored(state) if each.disputed > kept}):
+        state = _decided(state, step, None)
+    barred = [host.hostname for host in fault.hosts if host.confirmed] if fault else []
+    unexplained = (doubt for doubt in state.rechecks.doubts if not doubt.names_any(barred))
+    rechecks = state.rechecks.with_doubts(replace(d, after=min(d.after, kept)) for d in unexplained)
+    rechecks = rechecks.with_agreements(each.through(kept) for each in rechecks.agreements)
+    if dispute and dispute.step > kept:
+        rechecks = replace(rechecks, dispute=None)
+    state = fold(state, replace(entry, rechecks=rechecks))
+    state = _with(state, (renewed(each, state) for each in _stored(state)))
+    if fault and fault.hosts:
+        hostnames = [host.hostname for host in fault.hosts]
+        return _plus(state, suspicion_of(state, hostnames, fault.cause))
+    if fault and not (dispute and dispute.confirmed):  # A restored log has lost that dispute.
+        return _plus(state, suspicion_of(state, [ANY_MACHINE], fault.cause))
+    return state
+
+
+def _stored(state: RunState) -> tuple[Suspicion, ...]:
+    return state.rechecks.suspicions or ()
+
+
+def _with(state: RunState, stored: Iterable[Suspicion]) -> RunState:
+    return replace(state, rechecks=with_suspicions(state.rechecks, stored))
+
+
+def _plus(state: RunState, suspicion: Suspicion) -> RunState:
+    return _with(state, [*_stored(state), suspicion])
+
+
+def _with_doubts(state: RunState, doubts: Iterable[Doubt]) -> RunState:
+    return replace(state, rechecks=state.rechecks.with_doubts(doubts))
+
+
+def _is_among(hostname: str, others: Iterable[str]) -> bool:
+    return any(share_cores(hostname, other) for other in others)
+
+
+def _is_one_machine(hostnames: Iterable[str]) -> bool:
+    return len(set(map(machine_of, hostnames))) == 1
