@@ -12,8 +12,9 @@ from samebits.audit.facts import gather
 from samebits.audit.page import render
 from samebits.cluster.events import Notice, Saved
 from samebits.cluster.host.launch import News
+from samebits.cluster.protocol.juries import Turns
 from samebits.cluster.protocol.messages import Finding, Outcome
-from samebits.cluster.protocol.search import stop
+from samebits.cluster.protocol.search import judge
 from samebits.cluster.protocol.wrong_hosts import void_for_finding
 from samebits.store import Generation, Host, Record, RunLog, Steps, collect_garbage
 from samebits.store.faults import Passed, Suspect
@@ -235,7 +236,9 @@ def test_the_advised_replay_begins_at_the_first_step_that_nothing_has_checked(jo
     go_on(log, "ab", steps, cleared=9)
 
     def advice(step):
-        return stop(log.state, Dispute(step, "", ())).failure.text
+        (turns := Turns()).note(step, jury := frozenset("d"))
+        redo = Dispute(step, "It differs.", (("d-0", "d"),))
+        return judge(log.state, None, redo, jury, turns).failure.text
 
     assert "--from 3 --to 11`" in advice(11) and "--to 10" not in advice(11)
     assert "--from 1 --to 8`" in advice(8)  # Sweeps had passed it, so they prove nothing.

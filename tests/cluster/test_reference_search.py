@@ -102,6 +102,6 @@ def test_it_goes_on_unproven_if_the_data_from_before_an_amendment_is_gone(tmp_pa
     monkeypatch.setattr(reference_generation, "change_for", change_for)
     assert samebits.train_reference(job, tmp_path, on_event=events.append).reason == "finished"
     assert "It was not possible to recheck steps 1 to 2" in str(events)
-    assert "not possible to recheck" in samebits.verify(tmp_path).unproven[0]
+    assert "nothing has checked step 1" in samebits.verify(tmp_path).unproven[0]
     with pytest.raises(samebits.Refused, match="unproven"):
         samebits.load(tmp_path)

@@ -13,6 +13,7 @@ from samebits.arithmetic import selftest
 from samebits.reference.trainer import Reference
 from samebits.store import RunLog
 from samebits.store.faults import Gap
+from samebits.system import machine
 from tests import jobs
 from tests.cluster.test_reference_search import DELAYED
 
@@ -34,8 +35,13 @@ def test_they_are_kept_but_no_later_sweep_can_clear_them(tmp_path):
     done = subprocess.run(command, env=env, capture_output=True, text=True, check=False)
     assert done.returncode == samebits.Diverged.exit_code and "self-test" in done.stderr
     assert RunLog.open(tmp_path).state.saved == 2
+    mend(tmp_path)
     samebits.train(None, tmp_path, ranks=1, until=3)
     assert RunLog.open(tmp_path).state.checks.gaps == (Gap(1, 2),)
+
+
+def mend(run):
+    samebits.readmit(run, machine.name())
 
 
 def fail_in_the_reference(job, run):
@@ -86,6 +92,7 @@ def test_nothing_hides_the_steps_to_recheck(case, tmp_path):
         shutil.copytree(tmp_path / "log", run / "log")
         samebits.recover(run)
     fail_in_the_reference(job, run)
+    mend(run)
     with pytest.raises(samebits.Diverged, match=r"Step [23] was redone"):
         samebits.train_reference(job, run)
 
@@ -95,6 +102,7 @@ def test_nothing_builds_on_the_wrong_steps_of_a_reference_that_failed(train, tmp
     job = jobs.small_job()
     train_wrongly(job, tmp_path, until=3)
     fail_in_the_reference(job, tmp_path)
+    mend(tmp_path)
     for reason in "Step 2 was redone", "It takes another machine":
         with pytest.raises(samebits.Diverged, match=reason):
             train(job, tmp_path)
@@ -115,10 +123,20 @@ def test_a_bad_install_costs_the_reference_no_checkpoint(train, spec, tmp_path):
     samebits.amend(tmp_path, {"optimizer.lr": 0.0234})
     kept = RunLog.open(tmp_path).state.latest
     fail_in_the_reference(job, tmp_path)
+    mend(tmp_path)
     assert train(job, tmp_path, on_event=events.append).reason == "finished"
     assert "to recheck steps 2 to 3" in str(events)
     assert kept in RunLog.open(tmp_path).state.checkpoints
     assert samebits.verify(tmp_path).ok and samebits.replay(tmp_path).ok
+
+
+def test_passing_the_next_test_does_not_let_a_machine_prove_its_own_steps(tmp_path):
+    job = jobs.small_job()
+    train_wrongly(job, tmp_path, until=3)
+    fail_in_the_reference(job, tmp_path)
+    with pytest.raises(samebits.Diverged, match=r"It takes another machine.*samebits readmit"):
+        train_wrongly(job, tmp_path, until=3)
+    assert samebits.verify(tmp_path).unproven
 
 
 def test_a_failure_before_the_run_has_begun_writes_nothing(tmp_path):
@@ -130,6 +148,7 @@ def test_the_reference_keeps_the_progress_of_a_recheck_when_it_is_stopped(tmp_pa
     job, events = jobs.small_job(), []
     samebits.train_reference(job, tmp_path, until=3)
     fail_in_the_reference(job, tmp_path)
+    mend(tmp_path)
     stop_in_the_recheck(job, tmp_path)
     assert samebits.train(job, tmp_path, ranks=2, on_event=events.append).reason == "finished"
     assert "to recheck steps 2 to 3" in str(events)

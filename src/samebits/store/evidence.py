@@ -44,7 +44,10 @@ from samebits.store.unproven import (
 def with_rechecks(entry: Entry, state: RunState) -> Entry:
     """The entry as it is stored after `state`."""
     match entry:
-        case Rewound(adopted=None):
+        case Rewound(adopted=RunState() as adopted):
+            rechecks = _after_adopting(all_stored(state), entry, all_stored(adopted)).rechecks
+            return replace(entry, adopted=replace(adopted, rechecks=rechecks))
+        case Rewound():
             return replace(entry, rechecks=_after_rewind(all_stored(state), entry).rechecks)
         case Retired() if entry.readmitted or entry.failed or entry.agreed or entry.disputed:
             state = _after_readmitting(all_stored(state), entry.readmitted)
@@ -146,12 +149,14 @@ def _decided(state: RunState, step: int, right: str | None) -> RunState:
     The machines behind every other result stay in doubt, and their steps stay unproven.
     """
     doubts = [doubt for doubt in state.rechecks.doubts if doubt.firm or doubt.step != step]
-    doubts += [
-        replace(doubt, firm=True, alone=doubt.alone and right is not None)
-        for doubt in state.rechecks.doubts
-        if not doubt.firm and doubt.step == step and doubt.difference != right
-    ]
-    if right != LOGGED and not accused_authors(state, step):
+    is_explained = bool(accused_authors(state, step))
+    if right is not None or not is_explained:
+        doubts += [
+            replace(doubt, firm=True, alone=doubt.alone and right is not None)
+            for doubt in state.rechecks.doubts
+            if not doubt.firm and doubt.step == step and doubt.difference != right
+        ]
+    if right != LOGGED and not is_explained:
         authors = authors_of(state, step) - {ANY_MACHINE}
         text = right or f"Step {step} has had two results."
         doubts.append(_firm_doubt(state, step, text, authors))
@@ -193,12 +198,38 @@ def _after_rewind(state: RunState, entry: Rewound) -> RunState:
     return state
 
 
+def _after_adopting(state: RunState, entry: Rewound, adopted: RunState) -> RunState:
+    """The state that `recover` adopts, with the evidence that the log has gained since."""
+    own, found = _after_rewind(state, replace(entry, adopted=None, found=None)), entry.found
+    if not found:
+        return replace(adopted, rechecks=own.rechecks)
+    is_later = found.step > state.step and found.generation >= state.generation
+    if is_later and found not in state.voided:  # The checkpoint knows all that the log does.
+        return adopted
+    ours, theirs = own.rechecks, adopted.rechecks
+    doubts = (*theirs.doubts, *(doubt for doubt in ours.doubts if doubt not in theirs.doubts))
+    agreements = tuple(dict.fromkeys(theirs.agreements + ours.agreements))
+    accused = dict(Counter(theirs.accused) | Counter(ours.accused))
+    both = replace(theirs, doubts=doubts, agreements=agreements, accused=accused)
+    adopted = replace(adopted, rechecks=both)
+    since = [name for name, number in ours.accused.items() if number >= found.generation]
+    new = suspicion_of(adopted, since, f"a wrong result followed the save of step {found.step}")
+    carried = (renewed(each, adopted) for each in _stored(own))
+    return _with(adopted, [*_stored(adopted), new, *carried])
+
+
 def _stored(state: RunState) -> tuple[Suspicion, ...]:
     return state.rechecks.suspicions or ()
 
 
 def _with(state: RunState, stored: Iterable[Suspicion]) -> RunState:
-    return replace(state, rechecks=with_suspicions(state.rechecks, stored))
+    stored = list(stored)
+    accused = state.rechecks.accused.copy()
+    for each in stored:
+        names = () if each.disputed else each.suspects or (gap.machine for gap in each.steps)
+        accused.update(dict.fromkeys(names, state.generation))
+    rechecks = with_suspicions(state.rechecks, stored)
+    return replace(state, rechecks=replace(rechecks, accused=accused))
 
 
 def _plus(state: RunState, suspicion: Suspicion) -> RunState:

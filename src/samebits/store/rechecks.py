@@ -93,6 +93,8 @@ class Rechecks(Struct, frozen=True, omit_defaults=True):
 
     `doubts` are about machines, and `suspicions` about steps. Releases up to 0.5.0 stored no
     suspicions, and `old_rechecks` works them out. Only 0.5.0 set `given_up`.
+    `accused` has the last generation in which each hostname was suspected. It is for the states
+    that have left the run, by a fork or a rewind.
     """
 
     agreements: tuple[Agreement, ...] = ()
@@ -100,6 +102,7 @@ class Rechecks(Struct, frozen=True, omit_defaults=True):
     given_up: Count = 0
     doubts: tuple[Doubt, ...] = ()
     suspicions: tuple[Suspicion, ...] | None = None
+    accused: dict[str, Count] = {}
 
     @property
     def doubted(self) -> set[str]:

@@ -101,7 +101,7 @@ def _takes_back(entry: Entry) -> bool:
     """Whether an answer from before the entry could vouch for steps that it gives up or doubts."""
     match entry:
         case Retired():
-            return entry.failed is not None
+            return bool(entry.failed or entry.disputed)
         case Ended():
             return entry.outcome == "failed"
     return isinstance(entry, Rewound)
