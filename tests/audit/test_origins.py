@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 import samebits
 from samebits.store import RunLog
-from tests.audit.test_voids import go_on, job, log, void  # noqa: F401
+from tests.audit.test_voids import go_on, job, log, recheck, void  # noqa: F401
 
 
 @pytest.fixture
@@ -33,6 +33,7 @@ def test_a_fork_of_voided_steps_is_unproven_until_they_are_redone_alike(run, for
     for each in spoiled, second:
         (problem,) = samebits.verify(each).unproven
         assert "step 8" in problem and "Blame b" in problem
+    recheck(RunLog.open(run), "ac")
     go_on(RunLog.open(run), "ac", steps[4:8])
     assert samebits.verify(spoiled).ok and samebits.verify(sound).ok
 
@@ -40,6 +41,7 @@ def test_a_fork_of_voided_steps_is_unproven_until_they_are_redone_alike(run, for
 def test_verify_fails_a_fork_whose_origin_was_redone_otherwise(run, fork):
     steps, spoiled = samebits.committed_steps(run), fork(run, 8)
     void(RunLog.open(run), 11, "b")
+    recheck(RunLog.open(run), "ac")
     go_on(RunLog.open(run), "ac", [*steps[4:7], replace(steps[7], digest="0" * 64)])
     assert not samebits.verify(spoiled).ok
 

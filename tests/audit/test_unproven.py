@@ -93,7 +93,8 @@ def test_a_rewind_mends_the_run_but_vouches_for_nothing_that_it_gave_up(
     fork, prepare, job, run, digests, tmp_path
 ):
     samebits.rewind(run, 2)
-    assert samebits.verify(run).unproven and samebits.verify(fork).unproven
+    assert samebits.verify(run).ok  # Neither side of the dispute had a part in steps 1 and 2.
+    assert samebits.verify(fork).unproven
     with pytest.raises(samebits.Refused, match="step"):
         samebits.fork(run, job, tmp_path / "second", step=4)
     prepare(run)

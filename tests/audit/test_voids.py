@@ -16,10 +16,19 @@ from samebits.cluster.protocol.juries import Turns
 from samebits.cluster.protocol.messages import Finding, Outcome
 from samebits.cluster.protocol.search import judge
 from samebits.cluster.protocol.wrong_hosts import void_for_finding
-from samebits.store import Generation, Host, Record, RunLog, Steps, collect_garbage
+from samebits.store import (
+    Generation,
+    Host,
+    Record,
+    Retired,
+    RunLog,
+    Steps,
+    appending,
+    collect_garbage,
+)
 from samebits.store.faults import Passed, Suspect
 from samebits.store.hashed import encode_hashed
-from samebits.store.rechecks import Dispute
+from samebits.store.rechecks import Agreement, Dispute
 from samebits.store.records import entry_name
 from samebits.store.unproven import open_voids
 from tests import jobs
@@ -33,6 +42,13 @@ def go_on(log, hostnames, steps, cleared=None):
     number = log.state.generation + 1
     assert log.append(Generation(number, hosts[0].name, hosts, log.state.latest))
     assert log.append(Steps(number, tuple(steps), Passed(10, cleared)))
+
+
+def recheck(log, hostnames):
+    """A generation of these hosts finds every committed step right."""
+    number, last = log.state.generation + 1, log.state.step
+    assert log.append(Generation(number, "", (), log.state.latest, workers=tuple(hostnames)))
+    assert log.append(Retired((), agreed=Agreement(1, last, last)))
 
 
 def void(log, step, *hostnames):
@@ -107,13 +123,15 @@ def test_a_step_may_differ_from_its_voided_try(log):
     steps = log.steps()
     void(log, 11, "b")
     other = replace(steps[5], digest="0" * 64)
+    recheck(log, "acd")
     go_on(log, "acd", [steps[4], other])
     assert log.steps() == [*steps[:5], other] == list(log.steps_after(0).values())
     assert samebits.verify(log.store.url).ok
 
 
-def test_release_0_1_0_may_write_after_a_void_and_leave_no_damage(log):
+def test_release_0_1_0_may_write_after_a_void_and_leave_no_damage(log, monkeypatch):
     """It knows nothing of spot checks, and drops them from the state."""
+    monkeypatch.setattr(appending, "with_rechecks", lambda entry, state: entry)
     void(log, 11, "b")
     samebits.rewind(log.store.url, 4)
     log.store.delete("checkpoints/.voids")  # No release wrote notes while that one could follow.
@@ -275,10 +293,12 @@ def test_a_rewind_neither_reopens_a_void_nor_ends_one(log, has_passed_it):
     run, steps = log.store.url, log.steps()
     void(log, 11, "b")
     if has_passed_it:
+        recheck(log, "ac")
         go_on(log, "ac", steps[4:8])
     samebits.rewind(run, 3)
     assert samebits.verify(run).ok == has_passed_it
     go_on(RunLog.open(run), "ac", steps[2:3])
     assert len(open_voids(RunLog.open(run).state)) == (not has_passed_it)
     go_on(RunLog.open(run), "ac", steps[2:4])  # A new step, though before the void's.
-    assert samebits.verify(run).ok
+    assert not open_voids(RunLog.open(run).state)
+    assert samebits.verify(run).ok == has_passed_it  # Only a recheck proves a step.

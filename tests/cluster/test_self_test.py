@@ -107,10 +107,9 @@ def test_nothing_builds_on_the_wrong_steps_of_a_reference_that_failed(train, tmp
         with pytest.raises(samebits.Diverged, match=reason):
             train(job, tmp_path)
     monkeypatch.setenv("NODE_NAME", "another")
-    with pytest.raises(samebits.Diverged, match="Step 2 was redone"):
-        train(job, tmp_path)
-    samebits.rewind(tmp_path, 1)
-    assert train(job, tmp_path).reason == "finished" and samebits.replay(tmp_path).ok
+    events = []  # Its redo confirms the first, which had no machine in common with it.
+    assert train(job, tmp_path, on_event=events.append).reason == "finished"
+    assert "Steps 2 to 3 are voided" in str(events) and samebits.replay(tmp_path).ok
 
 
 @trainers

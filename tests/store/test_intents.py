@@ -6,6 +6,7 @@ import shutil
 from contextlib import suppress
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 import samebits
@@ -169,6 +170,10 @@ def test_a_start_beside_a_live_writer_fences_nobody(store, entry):
     assert not intent_names(store)
 
 
+def as_given(logged):
+    return [replace(entry, rechecks=UNSET) for entry in logged]
+
+
 @entries
 def test_no_other_command_takes_its_slot_in_a_restored_log(store, entry):
     slot = trained(store).log.state.entries
@@ -176,14 +181,14 @@ def test_no_other_command_takes_its_slot_in_a_restored_log(store, entry):
     cut_log(store, slot)
     log = RunLog(store)
     assert not log.append(Retired(()))
-    assert log.refresh() == [entry]
+    assert as_given(log.refresh()) == [entry]
 
 
 def test_a_second_intent_for_a_slot_yields_to_the_first(store):
     log = trained(store).log
     assert cut_short(store, REWIND, at_the_entry)
     assert not log.append(VOID)
-    assert log.refresh() == [REWIND] and traces(store) == [log.state.voided[0].folder]
+    assert as_given(log.refresh()) == [REWIND] and traces(store) == [log.state.voided[0].folder]
 
 
 @entries

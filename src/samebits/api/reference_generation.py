@@ -15,7 +15,7 @@ from samebits.cluster import events
 from samebits.cluster.host.launch import (
     ECHO_SECONDS,
 )
-from samebits.cluster.protocol import search, self_tests
+from samebits.cluster.protocol import search, self_tests, wrong_hosts
 from samebits.cluster.protocol.juries import Turns, machines_in
 from samebits.cluster.protocol.terms import (
     amended_settings,
@@ -61,7 +61,7 @@ _Trainer = tuple[Reference, FrozenWeights]
 
 
 class Overtaken(Exception):
-    """An amendment has changed a step that was computed already, or about to be."""
+    """An amendment or a void has changed a step that was computed already, or about to be."""
 
 
 class StopRequest:
@@ -135,7 +135,7 @@ class ReferenceGeneration:
             for part in take_steps(reference.job, steps, take_step, reference.evaluate, evaluation):
                 record, now = part.record, time.monotonic()
                 if record.step in logged and (text := redo_difference(record, logged[record.step])):
-                    self._judge(None, record.step, text)
+                    self._judge(None, record.step, text, tell)
                 self._pending.append(record)
                 final = stop.asked or record.step == last
                 overdue = now - saved_at >= (policy.seconds or _SAVE_SECONDS)
@@ -155,7 +155,7 @@ class ReferenceGeneration:
         except NonFinite as error:  # The steps just before it are the ones that will be looked at.
             self._commit()
             if (step := reference.steps + 1) in logged:
-                self._judge(None, step, search.not_finite(step))
+                self._judge(None, step, search.not_finite(step), tell)
             self._append(store.Ended(self._number, "failed", str(error), error.exit_code))
             raise
         finished = reference.steps == self.steps and not (self.amended or self.has_unproven_steps)
@@ -196,7 +196,7 @@ class ReferenceGeneration:
         return store.in_force(self._settings.checkpoint, retention)
 
     def _search(self, stop: StopRequest, tell: OnEvent) -> None:
-        """Rechecks the unproven steps. One machine can't void a step, so a difference ends it."""
+        """Rechecks unproven steps. A difference ends it, unless it confirms an earlier one."""
         log, damaged = self._log, set(self._damaged)
         mended = set_aside_for_rechecks(log) if self.has_unproven_steps else ()
         while recheck := search.next_recheck(log.state, damaged, self._put_off, mended):
@@ -207,7 +207,7 @@ class ReferenceGeneration:
                 if not obstacle:
                     self._require_of_this_machine(partial(recheck.juries, turns=Turns()))
                     tell(events.Notice(f"Going back {recheck.cause}."))
-                    self._recheck(recheck, stop)
+                    self._recheck(recheck, stop, tell)
             except Damaged:
                 if not recheck.checkpoint:
                     raise
@@ -229,7 +229,7 @@ class ReferenceGeneration:
             self._append(store.Ended(self._number, "failed", str(error), error.exit_code))
             raise
 
-    def _recheck(self, recheck: search.Recheck, stop: StopRequest) -> None:
+    def _recheck(self, recheck: search.Recheck, stop: StopRequest, tell: OnEvent) -> None:
         """Redoes a recheck's steps, up to its last one or to a save of its progress."""
         log = self._log
         trial, frozen = self._trainer_for(self._job_for(recheck.amendments), recheck.checkpoint)
@@ -241,14 +241,16 @@ class ReferenceGeneration:
             except NonFinite:
                 difference = search.not_finite(step)
             if difference or step == recheck.last:
-                self._judge(comparison.agreement, step, difference)
+                self._judge(comparison.agreement, step, difference, tell)
             elif stop.asked or time.monotonic() >= save_at:
                 progress = write_manifest(log.store, self._write_shards(trial, frozen, record))
                 self._append(comparison.progress(progress))
                 store.collect_garbage(log.store, log.state, ())
                 return
 
-    def _judge(self, agreed: Agreement | None, step: int, difference: str | None) -> None:
+    def _judge(
+        self, agreed: Agreement | None, step: int, difference: str | None, tell: OnEvent
+    ) -> None:
         """Logs how a redo went, and raises `Diverged` if it differed."""
         places = ((f"reference-{self._number}", _hostname()),)
         redo = Dispute(step, difference or "", places)
@@ -256,6 +258,12 @@ class ReferenceGeneration:
         turns.note(step, jury)
         entry, failure, differed = search.judge(self._log.state, agreed, redo, jury, turns)
         self._append(entry)
+        if finding := wrong_hosts.confirmed_difference(self._log.state):
+            self._append(void := wrong_hosts.void_for_finding(finding, self._log.state))
+            if ending := self._log.state.ending:
+                raise Diverged(ending.cause)
+            tell(events.Voided(void.reason, void.step, self._log.state.saved))
+            raise Overtaken
         if failure:
             ending = failure.text, failure.exit_code, differed
             self._append(store.Ended(self._number, "failed", *ending))

@@ -122,9 +122,7 @@ class Fault(Struct, frozen=True):
         command = f"`samebits readmit RUN {names}`"
         if any(host.confirmed for host in self.hosts):
             return f"That host is left out until you run {command}."
-        if len(self.machines) == 1:
-            return f"Go on with another machine, or after {command}."
-        is_split = len(self.hosts) > len(self.machines)
+        is_split = len(self.hosts) > len(self.machines) > 1
         needed = "machines" if is_split else "hosts on two machines or more"
         return f"Go on with at least three {needed}, or on other machines, or after {command}."
 
