@@ -260,8 +260,8 @@ class ReferenceGeneration:
         self._append(entry)
         if finding := wrong_hosts.confirmed_difference(self._log.state):
             self._append(void := wrong_hosts.void_for_finding(finding, self._log.state))
-            if ending := self._log.state.ending:
-                raise Diverged(ending.cause)
+            if ended := self._log.state.ending:
+                raise Diverged(ended.cause)
             tell(events.Voided(void.reason, void.step, self._log.state.saved))
             raise Overtaken
         if failure:

@@ -42,6 +42,7 @@ def take_any_hosts_for_witnesses(patch):
 
 def suspect_no_machine(patch):
     patch(search.Recheck, "juries", lambda self, names, *_: [search.machines_in(names)])
+    patch(search.Agreement, "was_without", lambda self, hostname: True)
 
 
 def go_back_no_further(patch):

@@ -56,7 +56,9 @@ def has_rechecked_under_an_old_spec(world):
 def give_up_at_an_amendment(patch):
     def next_recheck(state, *more):
         recheck = real(state, *more)
-        return None if recheck and recheck.may_lack_its_data(state) else recheck
+        if recheck and recheck.may_lack_its_data(state) and not rules.disputed_step(state):
+            return recheck._replace(obstacle="It is planted.")
+        return recheck
 
     real = rules.next_recheck
     patch(rules, "next_recheck", next_recheck)
