@@ -20,8 +20,8 @@ from samebits.store.folders import last_generation
 from samebits.store.held_out import HeldOut, with_held_out
 from samebits.store.lease import read_lease, write_lease
 from samebits.store.records import entry_name
-from samebits.store.sweep import collect_garbage
 from samebits.store.spares import find_spares, set_aside_for_rechecks
+from samebits.store.sweep import collect_garbage
 
 PROOFS = "cluster/proofs"
 

@@ -19,8 +19,8 @@ from samebits.layout.layout import NO_SEAT, StageLayout
 from samebits.store.authors import with_authors
 from samebits.store.chains import shortest_chain
 from samebits.store.entries import Checkpoint, Generation, Host, Quarantined, RunState
-from samebits.store.retention import in_force, is_owed_a_full_save, retention_for, streaks_after
 from samebits.store.faults import machine_of
+from samebits.store.retention import in_force, is_owed_a_full_save, retention_for, streaks_after
 
 MOST_UNSEATED = 1 / 8  # of the working hosts. The others' links carry that much more.
 
