@@ -45,18 +45,20 @@ class _Versioned(msgspec.Struct):
 
 
 class LastPhase(Section, frozen=True):
-    """The phase of a mixture that a step ended in: `since` and `taken` are as in a `Place`."""
+    """The phase of a mixture that a step ended in: the last three keys are as in a `Place`."""
 
     weights: tuple[tuple[str, int], ...]  # of the sources in use, by their fingerprints
     since: int
     taken: tuple[tuple[str, int], ...]
+    owed: tuple[tuple[str, int], ...] = ()
 
 
 class Place(Section, frozen=True):
     """The steps up to `step` have taken `rows` rows of the sample order.
 
     A mixture's next weights hold from position `since`, when its sources had given `taken` rows,
-    by their fingerprints. Datasets that are no longer in use keep their counts there too.
+    and were `owed` parts of rows, by their fingerprints. Datasets that are no longer in use keep
+    their counts in `taken` too.
     `tokens` corrects the count of tokens seen, for rows of another length. A fork that begins a
     new phase has the one that it `left`, so that it can still go on with that before its next step.
     """
@@ -67,6 +69,7 @@ class Place(Section, frozen=True):
     taken: tuple[tuple[str, int], ...] = ()
     tokens: int = 0
     left: LastPhase | None = None
+    owed: tuple[tuple[str, int], ...] = ()
 
 
 class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
@@ -91,6 +94,7 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     median_quanta: bool = False  # whether their first quanta withstand an outlier in step 1
     unbiased_sums: bool = False  # whether each step draws their offsets, and zeros keep quanta
     fed: dict[str, Field] = {}  # the fields of a feed, whose rows the log names step by step
+    carried_shares: bool = False  # whether a mixture's next phase makes up for the last's rounding
 
     def __post_init__(self) -> None:
         if self.train.delay and self.optimizer.kind != "muon":
@@ -176,9 +180,10 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
             if last and last.weights == _in_use(
                 self.mixture, whole_weights(self.mixture, step + 1)
             ):
-                place = Place(step, rows, last.since, last.taken)
+                place = Place(step, rows, last.since, last.taken, owed=last.owed)
             else:
-                place = Place(step, rows, rows, tuple(sorted(used.items())))
+                owed = self._of_own_sources(parent._owed_before(rows))
+                place = Place(step, rows, rows, tuple(sorted(used.items())), owed=owed)
         else:
             others = sorted((data, count) for data, count in used.items() if data != self.data)
             place = Place(step, used.get(self.data, 0), taken=tuple(others))
@@ -198,13 +203,24 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
             return None
         phase = self._phase_at(self.rows(step + 1).lo - 1)
         taken = tuple(sorted(self._taken_before(phase.first).items()))
-        return LastPhase(_in_use(self.mixture, phase.weights), phase.first, taken)
+        owed = self._of_own_sources(self._by_fingerprint(phase.owed))
+        return LastPhase(_in_use(self.mixture, phase.weights), phase.first, taken, owed)
+
+    def _owed_before(self, position: int) -> dict[str, int]:
+        if not (self.mixture and self.carried_shares):
+            return {}
+        return self._by_fingerprint(self._phase_at(position).owed_before(position))
+
+    def _by_fingerprint(self, counts: tuple[int, ...]) -> dict[str, int]:
+        return {share.data: count for share, count in zip(self.mixture, counts, strict=True)}
+
+    def _of_own_sources(self, owed: dict[str, int]) -> tuple[tuple[str, int], ...]:
+        return tuple(sorted((x.data, owed[x.data]) for x in self.mixture if owed.get(x.data)))
 
     def _taken_before(self, position: int) -> dict[str, int]:
         own = {self.data: position}
         if self.mixture:
-            counts = self._phase_at(position).taken_before(position)
-            own = {share.data: count for share, count in zip(self.mixture, counts, strict=True)}
+            own = self._by_fingerprint(self._phase_at(position).taken_before(position))
         return {data: count for data, count in (dict(self.start.taken) | own).items() if count}
 
     def _phase_at(self, position: int) -> MixturePhase:
@@ -215,12 +231,16 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         start = self.start
         taken = dict(self.start.taken)
         counts = tuple(taken.get(share.data, 0) for share in self.mixture)
-        phases = [MixturePhase(start.since, whole_weights(self.mixture, start.step + 1), counts)]
+        owed = tuple(dict(start.owed).get(share.data, 0) for share in self.mixture)
+        weights = whole_weights(self.mixture, start.step + 1)
+        phases = [MixturePhase(start.since, weights, counts, owed)]
         for step in sorted({step for share in self.mixture for step, _ in share.weights}):
             weights = whole_weights(self.mixture, step)
             if step > start.step and weights != phases[-1].weights:
                 first = self.rows(step).lo
-                phases.append(MixturePhase(first, weights, phases[-1].taken_before(first)))
+                if self.carried_shares:
+                    owed = phases[-1].owed_before(first)
+                phases.append(MixturePhase(first, weights, phases[-1].taken_before(first), owed))
         return phases
 
     def encode(self) -> bytes:

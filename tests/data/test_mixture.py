@@ -5,6 +5,7 @@ from fractions import Fraction
 import numpy as np
 import pytest
 from click.testing import CliRunner
+from msgspec.structs import replace
 
 import samebits
 from samebits import Arrays, Job, Mixture, Refused, Train, data, nn
@@ -50,28 +51,63 @@ def require_no_gap_or_repeat(rows):
         counts[name] += 1
 
 
-def documented(weights, p):
+def documented(weights, p, owed=None):
     names = sorted(weights)
     while len(names) > 1:
         left, right = names[: len(names) // 2], names[len(names) // 2 :]
         share = sum(Fraction(weights[n]) for n in left) / sum(Fraction(weights[n]) for n in names)
-        now, then = (math.floor(at * share + Fraction(1, 2)) for at in (p, p + 1))
+        own, both = (sum(owed[n] for n in part) if owed else 0 for part in (left, names))
+        now, then = (
+            min(max(math.floor(own + (at - both) * share + Fraction(1, 2)), 0), at)
+            for at in (p, p + 1)
+        )
         names, p = (left, now) if then > now else (right, p - now)
     return names[0], p
 
 
-def test_the_order_is_the_documented_one():
+@pytest.mark.parametrize("carried", [False, True])
+def test_the_order_is_the_documented_one(carried):
     phases = [
         (9, {"a": "0.1", "b": "0.7", "d": "0.2"}),
         (10, {"a": "0.1", "b": "0.7", "c": repr(1 / 3), "d": "0.2"}),
         (11, {"a": "0.1", "c": repr(1 / 3), "d": "0.2"}),
     ]
-    names = [documented(weights, p)[0] for steps, weights in phases for p in range(6 * steps)]
-    rows = drawn(job(), 1, 30)
+    names, owed = [], Counter()
+    for steps, weights in phases:
+        names += (own := [documented(weights, p, owed)[0] for p in range(6 * steps)])
+        for name, weight in weights.items() if carried else ():
+            due = len(own) * Fraction(weight) / sum(map(Fraction, weights.values()))
+            owed[name] += Fraction(math.floor(due * 2**32), 2**32) - own.count(name)
+    spec = replace(job().spec, carried_shares=carried)
+    rows = drawn(job(), 1, 30, spec)
     assert [name for name, _ in rows] == names
     require_no_gap_or_repeat(rows)
     assert Counter(names[:50]) == {"a": 5, "b": 35, "d": 10}
-    assert job().draft.epochs(job().data) == {n: names.count(n) / SIZES[n] for n in SIZES}
+    assert spec.epochs(job().data) == {n: names.count(n) / SIZES[n] for n in SIZES}
+
+
+@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("amended", [False, True])
+def test_each_source_gets_its_share_of_weights_that_change_at_every_step(seed, amended):
+    rng, batch = np.random.default_rng(seed), 1 + seed % 3
+    weights = rng.integers(0, 3, (200, 4)) * [1, 4, 20, 9] + [0, 0, 0, 1]
+    schedules = [list(enumerate(each, 1)) for each in weights.T.tolist()]
+
+    def with_weights(given):
+        mixture = Mixture(**{n: (SOURCES[n], x) for n, x in zip(SIZES, given, strict=True)})
+        return Job(Line(), mixture, Train(200, batch, seed=3))
+
+    scheduled = with_weights(schedules)
+    rows = drawn(scheduled, 1, 200)
+    if amended:
+        spec = scheduled.spec
+        for step in range(2, 40):
+            spec = with_weights(weights[step - 1].tolist()).spec.after(spec, step - 1)
+            assert drawn(scheduled, step, step, spec) == rows[(step - 1) * batch : step * batch]
+    require_no_gap_or_repeat(rows)
+    got = np.cumsum([[name == each for each in SIZES] for name, _ in rows], 0)[batch - 1 :: batch]
+    due = np.cumsum(batch * weights / weights.sum(1, keepdims=True), 0)
+    assert abs(got - due).max() < 2
 
 
 def test_any_position_is_found_directly_and_holds_its_sources_row():

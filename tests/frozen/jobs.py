@@ -148,7 +148,8 @@ def mixture():
     x = random.normal(7, "x", 0, 0, 300 * 7).reshape(300, 7)
     a, b, c = ({"x": part, "label": part[:, :3].argmax(-1)} for part in np.split(x, [13, 200]))
     data = Mixture(c=(c, 0.7), a=(a, [(1, 0.1), (200, 0)]), b=(b, [(50, 1 / 3), (120, 2)]))
-    return Job(Numbers(), data, Train(STEPS, 6, seed=7, leaf_rows=2), Optimizer(lr=5e-3))
+    job = Job(Numbers(), data, Train(STEPS, 6, seed=7, leaf_rows=2), Optimizer(lr=5e-3))
+    return job.with_spec(replace(job.spec, carried_shares=False))  # as up to release 0.5.0
 
 
 def muon():

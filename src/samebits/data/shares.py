@@ -1,9 +1,11 @@
 """Which source of a mixture stands at each position of the sample order, and which of its rows."""
 
 import math
+from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
 from fractions import Fraction
 from itertools import accumulate, pairwise
+from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -13,6 +15,7 @@ from samebits.config import Count, NonNegative, Section
 from samebits.data.dataset import Indices, sample_order
 
 Weights = tuple[tuple[Count, NonNegative], ...]  # a step, and the weight from that step on
+_ROW = 1 << 32  # in the units of what a source is owed
 
 
 class Share(Section, frozen=True):
@@ -24,7 +27,8 @@ class Share(Section, frozen=True):
     data: str
 
     def weight(self, step: int) -> float:
-        return next((weight for first, weight in reversed(self.weights) if first <= step), 0.0)
+        begun = bisect_right(self.weights, step, key=itemgetter(0))
+        return self.weights[begun - 1][1] if begun else 0.0
 
 
 def whole_weights(shares: Sequence[Share], step: int) -> tuple[int, ...]:
@@ -37,12 +41,13 @@ def whole_weights(shares: Sequence[Share], step: int) -> tuple[int, ...]:
 
 class MixturePhase(NamedTuple):
     """The positions from `first` on that have the same weights. Before it, each source had given
-    `taken` rows.
+    `taken` rows, and was `owed` what those fell short of its share.
     """
 
     first: int
     weights: tuple[int, ...]
     taken: tuple[int, ...]
+    owed: tuple[int, ...]
 
     def taken_before(self, position: int) -> tuple[int, ...]:
         """How many rows each source has given before a position."""
@@ -50,6 +55,15 @@ class MixturePhase(NamedTuple):
         for source, first, _ in self._assign(Span(position, position)):
             taken[source] += first
         return tuple(taken)
+
+    def owed_before(self, position: int) -> tuple[int, ...]:
+        """What each source is owed before a position. It is negative if the source is ahead."""
+        due, total = (position - self.first) * _ROW, sum(self.weights)
+        sources = zip(self.owed, self.weights, self.taken, self.taken_before(position), strict=True)
+        return tuple(
+            owed + due * weight // total - (now - before) * _ROW
+            for owed, weight, before, now in sources
+        )
 
     def rows(self, sizes: Sequence[int], seed: int, positions: Span) -> Indices:
         """The rows at these positions, numbered through sources of these sizes, end to end."""
@@ -73,14 +87,22 @@ class MixturePhase(NamedTuple):
                 yield sources[0], first, places
                 continue
             halves = sources[: len(sources) // 2], sources[len(sources) // 2 :]
-            part, rest = (sum(self.weights[source] for source in half) for half in halves)
-            # Of the first n positions, the left half has the nearest whole number to its share.
-            counts = range(first, first + len(places) + 1)
-            lefts = [(2 * n * part + part + rest) // (2 * (part + rest)) for n in counts]
+            lefts = self._lefts(halves, range(first, first + len(places) + 1))
             steps = list(zip(places, pairwise(lefts), strict=True))
             to_left = [place for place, (before, after) in steps if after != before]
             to_right = [place for place, (before, after) in steps if after == before]
             nodes += [(halves[0], lefts[0], to_left), (halves[1], first - lefts[0], to_right)]
+
+    def _lefts(self, halves: tuple[list[int], list[int]], counts: range) -> list[int]:
+        """For each n of `counts`, how many of two halves' first n positions the left one has.
+
+        That is what it is owed, and its share of what neither is owed, to the nearest row.
+        """
+        part, rest = (sum(self.weights[source] for source in half) for half in halves)
+        own, others = (sum(self.owed[source] for source in half) for half in halves)
+        unit = (part + rest) * _ROW
+        offset = own * rest - others * part + unit // 2
+        return [min(max((n * part * _ROW + offset) // unit, 0), n) for n in counts]
 
 
 def with_a_weight(shares: Iterable[Share]) -> set[str]:

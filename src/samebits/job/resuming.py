@@ -23,7 +23,8 @@ from samebits.system import machine
 from samebits.trained_model.model import Trained
 
 _TOLERANCE = 3e-3  # of each gradient
-_RULES = ("use_offsets", "median_quanta", "unbiased_sums")  # which a new run gets by default
+# The keys of a spec that a new run gets by default.
+_RULES = ("use_offsets", "median_quanta", "unbiased_sums", "carried_shares")
 _BALANCED = "train/balancing_loss"
 _LOADS = {_BALANCED, "train/busiest_expert", "train/idle_experts"}
 _WAY_ON = (
