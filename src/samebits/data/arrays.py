@@ -27,7 +27,9 @@ from samebits.graph.nodes import DTYPES, Field
 from samebits.userfiles import expanded
 
 Source = Dataset | Mapping[str, ArrayLike] | Indexable
-_SAMPLED = 16  # rows
+_SAMPLED = 16  # rows that each process compares before its first read
+_MOST_HASHED_ROWS, _MOST_HASHED_BYTES = 4096, 16 << 20  # of a class that states its fingerprint
+_BETWEEN_PROBES = 16  # rows with no hash, after which one with a hash is read again
 _VALUES_AT_ONCE = 1 << 22
 _MOST_FORMS = 1024  # choices of which arrays were mapped
 _MASKED = (
@@ -204,8 +206,8 @@ class _Mapped:
 class _MapStyle(Dataset):
     """A user's class. Every row is read once to be hashed, and checked when it is read again.
 
-    A class with a `fingerprint` string skips both, and answers for its own content. But it may
-    be another in a process that has unpickled it, so there a few rows are compared.
+    A large class with a `fingerprint` string answers for its own content, and only some of its
+    rows have hashes. A class may be another in any other process, so each first compares a few.
     """
 
     def __init__(self, items: OwnItems, name: str, is_callers: bool = False) -> None:
@@ -217,34 +219,44 @@ class _MapStyle(Dataset):
             pass
         self.fields = _fields_of(self._row(0, checked=False))
         self._hashes: NDArray[np.uint64] | None = None
-        self._when_pickled: str | None = None  # a `_sample`, until a read has compared it
+        self._some_hashes: dict[int, int] = {}  # by row, for the `_stated` fingerprint
+        self._stated: str | None = None
+        self._unchecked = 0  # rows that were read since the last probe
+        self._in_the_script: str | None = None  # a `_sample`
+        self._compared_in: int | None = os.getpid()
 
     def __getstate__(self) -> dict[str, Any]:
-        return vars(self) | {"_when_pickled": self._when_pickled or self._sample()}
+        sample = self._in_the_script or self._sample()
+        return vars(self) | {"_in_the_script": sample, "_compared_in": None}
 
     def __len__(self) -> int:
         return self._rows
 
     def read(self, indices: Indices) -> Batch:
-        when_pickled = self._when_pickled  # Another thread may be reading, and clear it.
-        if when_pickled and self._sample() != when_pickled:
+        is_new = self._in_the_script and self._compared_in != os.getpid()
+        if is_new and self._sample() != self._in_the_script:
             raise Refused(
                 f"The dataset {self._name} has other rows or another fingerprint in a rank than in "
                 "your script. Ranks import its module afresh, without what the script set on a "
-                "class or a module. Keep such settings in the object, as arguments of __init__. "
+                "class or a module. Keep such settings in the object, as arguments of __init__, "
+                "and in what its __getstate__ or __reduce__ returns. "
                 "A row must depend on nothing else but its index. "
                 + (_OTHER_THREADS if self.is_callers else _KEPT_VALUES)
             )
-        self._when_pickled = None
+        self._compared_in = os.getpid()
         with self._threads():
             rows = [self._checked_row(index) for index in indices.tolist()]
+            self._probe(indices)
         return {name: np.stack([row[name] for row in rows]) for name in self.fields}
 
     def as_the_callers(self) -> Dataset:
         return self if self.is_callers else _MapStyle(self._items, self._name, is_callers=True)
 
     def sample_of_stated(self) -> str | None:
-        return self._sample() if isinstance(self._items.fingerprint(), str) else None
+        if not isinstance(self._items.fingerprint(), str):
+            return None
+        self.seal()
+        return f"{self._sample()} {fingerprint_of(*self._some_hashes.values())}"
 
     def seal(self, memo: Memo | None = None) -> str:
         stated = self._items.fingerprint()
@@ -254,18 +266,36 @@ class _MapStyle(Dataset):
                 with self._threads():
                     self._hashes = np.fromiter(hashes, np.uint64, self._rows)
             stated = blake3(self._hashes.view(np.uint8).data).hexdigest()
+        elif stated != self._stated:
+            size = sum(np.empty(x.shape, x.dtype).nbytes for x in self.fields.values())
+            count = max(min(_MOST_HASHED_ROWS, _MOST_HASHED_BYTES // max(size, 1)), _SAMPLED)
+            self._some_hashes = self._spread_hashes(count)
+            self._in_the_script = self._sample()
+            self._stated = stated
         return fingerprint_of("items", self._rows, describe_fields(self.fields), stated)
+
+    def _probe(self, read: Indices) -> None:
+        """Now and then reads a row with a hash, in case this process has come to have others."""
+        hashed = self._some_hashes
+        for index in read.tolist() if hashed else ():
+            self._unchecked += index not in hashed
+            if self._unchecked >= _BETWEEN_PROBES:
+                self._unchecked = 0
+                self._checked_row(next(islice(hashed, index % len(hashed), None)))
 
     def _threads(self) -> AbstractContextManager[object]:
         return callers_threads() if self.is_callers else one_thread()
 
     def _sample(self) -> str:
         """A fingerprint of the stated one, and of rows from the first to the last."""
-        spread = {(self._rows - 1) * place // (_SAMPLED - 1) for place in range(_SAMPLED)}
         stated = self._items.fingerprint()
-        with self._threads():
-            hashes = [_hash_row(self._row(index)) for index in sorted(spread)]
+        hashes = self._spread_hashes(_SAMPLED).values()
         return fingerprint_of(stated if isinstance(stated, str) else "", *hashes)
+
+    def _spread_hashes(self, count: int) -> dict[int, int]:
+        spread = {(self._rows - 1) * place // (count - 1) for place in range(count)}
+        with self._threads():
+            return {index: _hash_row(self._row(index)) for index in sorted(spread)}
 
     def _row(self, index: int, checked: bool = True) -> Batch:
         row = self._items.get(index)
@@ -288,10 +318,12 @@ class _MapStyle(Dataset):
                 f"{self._name}[{index}] has {describe_fields(_fields_of(row))}, but row 0 has "
                 f"{describe_fields(self.fields)}. Pad rows to one shape, and mask the padding."
             )
-        if self._hashes is not None and _hash_row(row) != self._hashes[index]:
+        first = self._some_hashes.get(index) if self._hashes is None else self._hashes[index]
+        if first is not None and _hash_row(row) != first:
             raise Refused(
                 f"{self._name}[{index}] has changed since it was first read. A row must depend "
-                "on its index alone: seed any random augmentation with the index."
+                "on its index alone: seed any random augmentation with the index, and keep every "
+                "setting in the object, and in what its __getstate__ or __reduce__ returns."
             )
         return row
 

@@ -29,7 +29,8 @@ def checked_row_samples(data: Dataset, logs: Sequence[RunLog]) -> dict[str, str]
         fingerprint = source.seal()
         samples[fingerprint] = sample
         for log in dict.fromkeys(logs):
-            if log.sources().get(ROW_SAMPLES, {}).get(fingerprint, sample) != sample:
+            # Releases up to 0.5.0 recorded only the first of a sample's two hashes.
+            if not sample.startswith(log.sources().get(ROW_SAMPLES, {}).get(fingerprint, "")):
                 raise Refused(
                     f"The {f'source {name}' if name else 'dataset'} states the same fingerprint as "
                     f"when {log.store.url} began, but has other rows. {OTHER_ROWS_ADVICE}"

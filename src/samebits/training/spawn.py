@@ -17,6 +17,7 @@ from samebits.system.inherited import Inherited
 from samebits.system.limits import require_files
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, Tell
+from samebits.system.shared_maps import make_private, shared_maps
 from samebits.system.stacks import busy_stacks
 from samebits.transport.addresses import LOOPBACK, Address, address_of, listen
 from samebits.transport.mesh import Mesh, PeerLost
@@ -119,6 +120,7 @@ def _run_ranks(
 ) -> list[Result]:
     require_files(sum(ranks_per_host))
     hosts = [host for host, count in enumerate(ranks_per_host) for _ in range(count)]
+    scripts_maps = shared_maps()
     inherited = Inherited()
     memories = {host: prepare(host) for host in dict.fromkeys(hosts)}
     secret = os.urandom(32)
@@ -135,6 +137,7 @@ def _run_ranks(
             return Mesh(loop, rank, listeners[rank], addresses, secret, on_failure=on_failure)
 
         def run(process: RankProcess) -> None:
+            make_private(scripts_maps)
             process.tell(_Returned(work(hosts[rank], rank, memories[hosts[rank]], process)))
 
         def report_of(error: BaseException) -> _Raised:

@@ -1,0 +1,115 @@
+"""Every rank reads the rows that the script would, or is refused before it uses others."""
+
+import mmap
+import tempfile
+from multiprocessing.sharedctypes import RawArray
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits.data import as_dataset
+from samebits.system import processes, shared
+from samebits.system.shared_maps import make_private, shared_maps
+from tests.frozen.callers_rows import Line, digests
+
+BUFFER = mmap.mmap(-1, 8)
+
+
+class Stated:
+    fingerprint = "v1"
+
+    def __init__(self, rows, changed=()):
+        self.rows, self.changed = rows, changed
+
+    def __len__(self):
+        return self.rows
+
+    def __getitem__(self, index):
+        return {"x": [index / self.rows, float(index in self.changed)], "y": [0.5]}
+
+
+class Forgetful(Stated):
+    def __reduce__(self):
+        return Forgetful, (self.rows,)
+
+
+class Buffered(Stated):
+    """Keeps its last row in the buffer. Each process knows which it has put there."""
+
+    held = None
+
+    def __getitem__(self, index):
+        if Buffered.held is not None and BUFFER[0] != Buffered.held:
+            index = BUFFER[0]  # Another process has written there.
+        Buffered.held = BUFFER[0] = index
+        return super().__getitem__(index)
+
+
+def in_a_fork(work):
+    def main(parent):
+        try:
+            work()
+            parent.sendall(b"done")
+        except samebits.Refused as refusal:
+            parent.sendall(str(refusal).encode())
+
+    child = processes.fork("test", main)
+    with child.sock:
+        said = child.sock.recv(4096).decode()
+    child.end()
+    return said
+
+
+@pytest.mark.parametrize(("rows", "changed"), [(100, [3]), (10**6, range(10**6))])
+def test_a_fork_that_has_lost_a_setting_is_refused(rows, changed):
+    dataset = as_dataset(Forgetful(rows, changed))
+    dataset.seal()
+    assert "__getstate__" in in_a_fork(lambda: dataset.read(np.array([3])))
+
+
+def test_rows_of_a_large_class_are_compared_now_and_then():
+    dataset = as_dataset(items := Stated(10**6))
+    dataset.seal()
+    items.changed = range(10**6)
+    with pytest.raises(samebits.Refused, match="has changed"):
+        dataset.read(np.arange(1, 17))
+
+
+LARGE = pytest.mark.xfail(strict=True, reason="only 4,096 rows of a stated class are compared")
+
+
+@pytest.mark.parametrize("rows", [1000, pytest.param(10**6, marks=LARGE)])
+def test_a_restart_finds_one_changed_row(tmp_path, rows):
+    def job(*changed):
+        return samebits.Job(Line(), Stated(rows, changed), samebits.Train(2, 2))
+
+    samebits.train_reference(job(), tmp_path, until=1)
+    with pytest.raises(samebits.Refused, match="other rows"):
+        samebits.train_reference(job(3), tmp_path)
+
+
+def test_ranks_do_not_share_a_datasets_buffer(tmp_path):
+    job = samebits.Job(Line(), Buffered(200), samebits.Train(4, 4, leaf_rows=1))
+    samebits.train_reference(job, tmp_path / "one")
+    samebits.train(job, tmp_path / "run", ranks=2, tp=1)
+    assert digests(tmp_path / "run") == digests(tmp_path / "one")
+    assert samebits.replay(tmp_path / "run", job=job, ranks=2, tp=1).ok
+
+
+def test_a_fork_gets_its_own_copy_of_each_map_but_for_those_of_samebits():
+    with tempfile.TemporaryFile() as file:
+        file.truncate(8)
+        maps = mmap.mmap(-1, 8), mmap.mmap(file.fileno(), 8), RawArray("B", 8)
+    arrays = [*(np.frombuffer(each, np.uint8) for each in maps), shared.array(8, np.uint8)]
+    for each in arrays:
+        each[0] = 1
+
+    def write():
+        make_private(shared_maps())
+        total = sum(each[0] for each in arrays)
+        for each in arrays:
+            each[0] = total
+
+    assert in_a_fork(write) == "done"
+    assert [each[0] for each in arrays] == [1, 1, 1, 4]
