@@ -80,8 +80,9 @@ def read_text(path: Path, most_mib: int) -> str:
 class Output:
     """The files of one output. None takes its name until all are complete and on the disk."""
 
-    def __init__(self, stack: ExitStack) -> None:
+    def __init__(self, stack: ExitStack, overwrite: bool) -> None:
         self._stack = stack
+        self._overwrite = overwrite
         self._id = secrets.randbits(40)  # Two containers may have the same process id.
         self._files: dict[Path, BinaryIO] = {}
         self._outdated: list[Path] = []
@@ -112,7 +113,7 @@ class Output:
             file.flush()
             os.fsync(file.fileno())
         others = [path for path in dict.fromkeys([*self._files, *self._outdated]) if path != main]
-        if not others:
+        if self._overwrite and not others:
             self._hidden(main, "partial").replace(main)
             return
         with _turn_in(main.parent), _stops_deferred():
@@ -123,12 +124,15 @@ class Output:
         # Old and new files are never side by side, and the main one is there only with all of its
         # own. So not even a kill between two renames leaves what a reader would take for whole.
         earlier = [path for path in (main, *others) if path.is_symlink() or path.is_file()]
+        if earlier and not self._overwrite:
+            raise _written_meanwhile(earlier[0])
         moves = [(path, self._hidden(path, "old")) for path in earlier]
         moves += [(self._hidden(path, "partial"), path) for path in others if path in self._files]
         moves.append((self._hidden(main, "partial"), main))
+        move = Path.replace if self._overwrite else _move_to_a_free_name
         with ExitStack() as undo:
             for source, target in moves:
-                source.replace(target)
+                move(source, target)
                 undo.callback(target.replace, source)
             undo.pop_all()
         for path in earlier:
@@ -138,15 +142,35 @@ class Output:
         return path.with_name(f".{path.name}.{self._id}.{suffix}")
 
 
+def _move_to_a_free_name(source: Path, target: Path) -> None:
+    """A link fails if the name is taken, even by a host that doesn't see this one's locks."""
+    try:
+        os.link(source, target)
+    except OSError:  # Some file systems have no links.
+        if not os.path.lexists(target):
+            source.replace(target)
+        elif not target.samefile(source):  # NFS may send a request again that has succeeded.
+            raise _written_meanwhile(target) from None
+    _discard(source)
+
+
+def _written_meanwhile(path: Path) -> Refused:
+    return Refused(
+        f"{path} exists: another command wrote it while this one ran, and it stays as it is. "
+        "Choose another name, or pass --overwrite."
+    )
+
+
 @contextmanager
-def whole_output(main: Path) -> Iterator[Output]:
+def whole_output(main: Path, overwrite: bool = True) -> Iterator[Output]:
     """An output that replaces the earlier one at the block's end, or on any failure leaves it.
 
-    `main` is the file without which no reader takes the others.
+    `main` is the file without which no reader takes the others. Without `overwrite`, the output is
+    refused if any of its names is taken by then.
     """
     try:
         with ExitStack() as stack:
-            output = Output(stack)
+            output = Output(stack, overwrite)
             yield output
             output.commit(main)
     except OSError as error:

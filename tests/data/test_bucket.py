@@ -239,7 +239,7 @@ def test_a_wrong_name_or_key_is_refused(upload, monkeypatch):
 
 def test_a_run_trains_resumes_evaluates_and_replays_from_a_bucket(tmp_path, upload):
     np.save(tmp_path / "a.npy", TOKENS)
-    np.save(tmp_path / "b.npy", TOKENS[:999])
+    np.save(tmp_path / "b.npy", 255 - TOKENS[:999])
     url, config = upload(), tmp_path / "job.toml"
     config.write_text(
         'model = {kind = "llama", dim = 16, layers = 1, heads = 2, ffn = 32, vocab = 256}\n'

@@ -90,7 +90,7 @@ def test_a_prompt_ends_where_the_answer_begins(tmp_path):
         ([{"role": "user", "content": [{"type": "image"}]}], "neither a string"),
         ([{"role": "assistant", "content": "a", "weight": 0.5}], "must be 0 or 1"),
         ([{"role": "assistant", "tool_calls": "[{"}], "not valid JSON"),
-        ("plain", "the first document has messages"),
+        ("plain", "the first documents have messages"),
     ],
 )
 def test_a_bad_chat_is_named_or_skipped(tmp_path, chat, cause):

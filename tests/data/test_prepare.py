@@ -12,6 +12,7 @@ from click.testing import CliRunner
 from samebits import data
 from samebits.cli import main
 from samebits.data import documents, encoding
+from samebits.data.new_files import require_sound_files
 from samebits.data.prepare import prepare
 from samebits.errors import Refused
 from tests.data.tokenizers import TEXT, byte_level, sentence_piece
@@ -66,7 +67,7 @@ def test_prompts_and_padding_are_no_targets(tmp_path):
     assert counted == [b"cd\n", b"far to"]
     for files, cause in [(done.path, "no mask is set"), (tmp_path / "*.npy", "it is a mask")]:
         with pytest.raises(Refused, match=cause):
-            data.Tokens(files, seq=6, vocab=256)
+            require_sound_files([data.Tokens(files, seq=6, vocab=256)])
 
 
 def test_memory_does_not_grow_with_the_file(tmp_path):

@@ -10,8 +10,8 @@ import pytest
 import samebits
 from samebits import prepare
 from samebits.data import from_record, from_table
-from samebits.data.masks import mispaired_masks
 from samebits.data.messages import Chat, normalised
+from samebits.data.new_files import require_sound_files
 from samebits.data.tokenizer import load_tokenizer
 from samebits.errors import Refused
 from tests import needs
@@ -198,7 +198,7 @@ def test_another_files_mask_is_refused_but_to_a_stored_run(tmp_path, wrong):
     table = {"kind": "llama", "dim": 8, "layers": 1, "heads": 2, "ffn": 8, "vocab": 16}
     model = samebits.models.from_table(table, tmp_path)[0]
     with pytest.raises(Refused, match="belongs to other tokens"):
-        samebits.Job(model, data, samebits.Train(1, 2))
+        samebits.train_reference(samebits.Job(model, data, samebits.Train(1, 2)), tmp_path / "run")
 
 
 def test_a_mixtures_held_out_file_has_the_type_of_the_data_table(tmp_path):
@@ -231,9 +231,8 @@ def test_a_calls_arguments_are_kept_or_refused(key):
 def test_a_list_that_sorts_suffixed_masks_otherwise_is_refused(tmp_path):
     files = shards(tmp_path, "masks/part-{}_mask.npy")
     masks = sorted(map(str, tmp_path.glob("masks/*")))
-    assert "belongs to other" in mispaired_masks(
-        [samebits.Tokens(files, mask=masks, seq=12, vocab=16)]
-    )
+    with pytest.raises(Refused, match="belongs to other"):
+        require_sound_files([samebits.Tokens(files, mask=masks, seq=12, vocab=16)])
 
 
 def test_the_config_of_a_stored_run_is_spared_the_checks_of_new_data(tmp_path):

@@ -47,6 +47,23 @@ def test_a_loss_that_leaves_out_the_same_targets_needs_none(tmp_path, monkeypatc
     samebits.train_reference(job(data, Unmasked(ignore_index=ignored)), tmp_path)
 
 
+def test_a_metric_does_not_read_the_mask_for_the_loss(tmp_path):
+    class Measured(Unmasked):
+        def forward(self, batch):
+            nn.metric("same", batch["inputs"] == batch["targets"], batch["mask"])
+            return super().forward(batch)
+
+    with pytest.raises(Refused, match="field named mask"):
+        samebits.train_reference(job(DATA, Measured()), tmp_path)
+
+
+def test_the_mask_of_documents_first_tokens_must_be_read(tmp_path):
+    np.save(path := tmp_path / "t.npy", np.arange(99) % 3)
+    data = samebits.Tokens(path, seq=8, vocab=VOCAB, documents=1)
+    with pytest.raises(Refused, match="field named mask"):
+        samebits.train_reference(job(data), tmp_path / "run")
+
+
 def test_documents_must_be_read_if_the_model_attends(tmp_path):
     data = WHOLE | {"documents": MASK.astype(int)}
     with pytest.raises(Refused, match="field named documents"):

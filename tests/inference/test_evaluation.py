@@ -151,8 +151,9 @@ def test_packed_documents_stay_apart_whatever_the_run_trained_on(tmp_path, seq):
     train, kept = (
         samebits.Tokens(x.path, mask=x.mask, seq=seq, vocab=257) for x in (single, packed)
     )
+    job = samebits.Job(model, train, samebits.Train(steps=1, batch=2), held_out=kept)
     with pytest.raises(Refused, match="holds packed documents"):
-        samebits.Job(model, train, samebits.Train(steps=1, batch=2), held_out=kept)
+        samebits.train_reference(job, tmp_path / "other")
 
 
 def test_the_models_metrics_are_those_of_the_log_in_every_layout(tmp_path):

@@ -22,14 +22,12 @@ from samebits.data.held_out_leaks import (
     require_other_tokens,
     trained_held_out_rows,
 )
-from samebits.data.masks import mispaired_masks
 from samebits.data.memo import afresh, confirmed, memo_for
 from samebits.data.mixture import checked_weights, require_a_weight
 from samebits.data.recorded import RecordedSource, addressed, names_held_out_files, sources_of
 from samebits.data.shares import with_a_weight
 from samebits.data.table import as_a_mixture, files_of, held_out_files, tokenizes
 from samebits.data.tokenizer import BYTES
-from samebits.data.tokens import unread_boundaries
 from samebits.errors import Refused
 from samebits.job import Job
 from samebits.job.data_finder import DataFinder, Era, memo_of
@@ -69,12 +67,10 @@ def with_data(
     job.sources |= {key: {} for key in first_sets}
     job.hold_out({})
     _require_apart_from(measured, data)
-    given = [data] if held_out is None else [data, held_out]
-    flaw = unread_boundaries(data, given[1:]) or mispaired_masks(given)
-    if flaw := flaw or trained_held_out_rows(data, given[1:]):
+    if flaw := trained_held_out_rows(data, [] if held_out is None else [held_out]):
         raise Refused(flaw)
     read_whole = _seal(era, data, keys)
-    new = replace(job.seal(), weights=old.weights)
+    new = _with_carried_shares(replace(job.seal(), weights=old.weights), old)
     _require_same_held_out(measured, job, keys)
     fingerprints = era._replace(spec=new).fingerprints
     added = [name for each, name in fingerprints.items() if each not in era.fingerprints]
@@ -115,7 +111,12 @@ def _with_weights(new: Spec, sources: Table, keys: Table) -> tuple[Spec, Table]:
             )
     if "data" in sources:
         sources = sources | {"data": config.override(copy.deepcopy(sources["data"]), keys)}
-    return replace(new, mixture=mixture), sources
+    return _with_carried_shares(replace(new, mixture=mixture), new), sources
+
+
+def _with_carried_shares(new: Spec, old: Spec) -> Spec:
+    """Another mixture has other rows anyway, so it gets the order of a new run."""
+    return new if new.mixture == old.mixture else replace(new, carried_shares=bool(new.mixture))
 
 
 def _require_targets(era: Era, spec: Spec, after: int) -> None:

@@ -26,7 +26,6 @@ from samebits.data.corpus import (
 )
 from samebits.data.dataset import Dataset
 from samebits.data.documents import is_text
-from samebits.data.formats import require_bytes
 from samebits.data.held_out_leaks import (
     files_read,
     ranges_of,
@@ -37,11 +36,10 @@ from samebits.data.held_out_leaks import (
     trained_held_out_rows,
     trained_part,
 )
-from samebits.data.masks import mispaired_masks
-from samebits.data.recorded import RecordedSource
+from samebits.data.new_files import require_boundaries_read, require_sound_files
+from samebits.data.recorded import RecordedSource, sources_of
 from samebits.data.shares import with_a_weight
 from samebits.data.table import held_out_rows
-from samebits.data.tokens import unread_boundaries
 from samebits.errors import Refused, SamebitsError
 from samebits.job import Job
 from samebits.job.batches import BATCHES
@@ -61,17 +59,17 @@ def with_samples(job: Job, inherited: Container[str] = ()) -> Table:
     """The sources to record, by which `job`'s files are known wherever they are later.
 
     They also say which batches an amendment may set, when the model's code is no longer at hand.
-    Refused if they show that held-out rows are in a training file, or that one is empty, unless
-    its dataset's fingerprint is `inherited` from a run.
+    Refused if they show that held-out rows are in a training file, or if a file fails the
+    checks of new ones, unless its dataset's fingerprint is `inherited` from a run.
     """
     corpora = list(_corpora(job.spec, job.sources))
     files = [file for corpus in corpora for file in corpus.files]
-    new = {file for corpus in corpora if corpus.data not in inherited for file in corpus.files}
+    held_out = _held_out_sets_but(job, inherited)
+    sources = sources_of(job.data).values()
+    require_sound_files([*sources, *held_out], but=[x for x in sources if x.seal() in inherited])
+    require_boundaries_read(job.data, held_out)
     batches = {BATCHES: job.other_batches.span} if job.other_batches else {}
     samples = samples_of(files)
-    for path in job.data.paths:
-        if str(path) in new and not samples.get(str(path)):  # It is padding or nothing.
-            require_bytes(path)
     _require_split_off(job, _held_out_sets(job))
     require_no_copies(job.data, samples, _held_out_sets(job), _named_sets_files(job.sources))
     require_other_tokens(job.data, _held_out_sets(job))
@@ -82,7 +80,8 @@ def with_samples(job: Job, inherited: Container[str] = ()) -> Table:
 def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: bool) -> Table:
     """The sources to record for `job`, which takes over after `step` from a run with `sources`."""
     used = old.rows_used(step)
-    recorded = with_samples(job, {old.data, *(share.data for share in old.mixture), *used})
+    inherited = {old.data, *(share.data for share in old.mixture), *used}
+    recorded = with_samples(job, inherited | _held_out_fingerprints(sources))
     in_use = [each for each in _sampled(old, sources) if each.data in used]
     trained = _trained(old, sources, step)
     if job.spec.data != old.data:
@@ -192,8 +191,9 @@ def require_untrained(job: Job, eras: Sequence[Era]) -> None:
             raise Refused(
                 f"{min(seen)} is among the training files of later steps. Hold out other data."
             )
-    flaw = unread_boundaries(job.data, new) or mispaired_masks(new)
-    if flaw := flaw or trained_held_out_rows(job.data, new):
+    require_sound_files(new, but=[job.data])
+    require_boundaries_read(job.data, new)
+    if flaw := trained_held_out_rows(job.data, new):
         raise Refused(flaw)
     _require_split_off(job, new)
     require_other_tokens(job.data, new)

@@ -5,7 +5,7 @@ import io
 import sys
 import zlib
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, TextIO, cast
 
@@ -15,9 +15,11 @@ from samebits.data import columns, hub
 from samebits.data.bucket import File
 from samebits.data.json_records import Found, Lines, looks_like_json, records, text_in
 from samebits.data.messages import BESIDE, Chat, chat_in
+from samebits.data.signatures import other_than_text
 from samebits.errors import Refused
 from samebits.userfiles import opened
 
+_HEAD = 1024  # bytes that show a file's format
 _PASSAGE = 1 << 14
 _LONGEST_PASSAGE = 1 << 20
 _JSON_LINES = (".jsonl", ".ndjson", ".json")
@@ -87,6 +89,13 @@ def passages(
     return decoded(parts_of(paths, field, prompt))
 
 
+def has_field(path: Path, field: str) -> bool:
+    """Whether a file's first document can be read from this field. A pipe is not looked into."""
+    with suppress(Refused):
+        return not path.is_file() or isinstance(next(passages([path], field), None), Passage)
+    return False
+
+
 def parts_of(
     paths: Iterable[Path], field: str | None, prompt: str | None, new: bool = True
 ) -> Iterator[Part]:
@@ -120,9 +129,11 @@ def _passages(
     if new and path.suffix.lower() in _COMPRESSED and not cast(io.BufferedReader, file).peek(1):
         raise Refused(f"{path} has no bytes, unlike any whole archive. Copy it again.")
     with unpacked(file, path) as plain:
+        if new and (what := other_than_text(cast(io.BufferedReader, plain).peek(_HEAD))):
+            raise Refused(f"{path} is {what}.")
         if field or prompt or _suffix(path) in _JSON_LINES:
             text = io.TextIOWrapper(plain, "utf-8-sig", "surrogateescape")
-            yield from _fields(records(text, path), field, prompt)
+            yield from _fields(_with_an_object(records(text, path)), field, prompt)
             return
         try:
             text = io.TextIOWrapper(plain, "utf-8-sig")
@@ -130,6 +141,19 @@ def _passages(
         except UnicodeDecodeError as error:
             around = error.object[max(error.start - 20, 0) : error.end + 20]
             raise Refused(f"{path} is not UTF-8 text, near {around!r}. Save it as UTF-8.") from None
+
+
+def _with_an_object(found: Iterable[Found | Lines]) -> Iterator[Found | Lines]:
+    """Refuses a file with lines but no JSON object, whose count of bad lines would mean nothing."""
+    has_one, first_problem = False, None
+    for each in found:
+        for _, record in () if has_one else each.records() if isinstance(each, Lines) else [each]:
+            if has_one := isinstance(record, dict):
+                break
+            first_problem = first_problem or record
+        yield each
+    if first_problem and not has_one:
+        raise Refused(f"{first_problem} The file has no JSON object. Mend it, or leave it out.")
 
 
 @contextmanager

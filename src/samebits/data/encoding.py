@@ -1,5 +1,6 @@
 """Turns passages into tokens, and says which of them are targets."""
 
+import statistics
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from pathlib import Path
@@ -62,8 +63,12 @@ def _piece(passage: Passage, tokens: NDArray[Any], targets: NDArray[np.bool_]) -
     return TokenPiece(tokens, targets, firsts, passage.last, chat, passage.bytes_read)
 
 
+class OtherKind(Refused):
+    """A text among chats, or a chat among texts."""
+
+
 class _PassageGroup(NamedTuple):
-    """The first document of all says whether all are `chats`."""
+    """Most documents of the first group say whether all are `chats`."""
 
     parts: list[Part]
     chats: bool | None
@@ -72,8 +77,8 @@ class _PassageGroup(NamedTuple):
         for found in decoded(self.parts):
             if isinstance(found, Passage) and isinstance(found.text, Chat) != self.chats:
                 kinds = ("text", "messages") if self.chats else ("messages", "text")
-                problem = "has {}, but the first document has {}. Prepare them apart."
-                found = Refused(f"{found.where} {problem.format(*kinds)}")
+                problem = "has {}, but the first documents have {}. Prepare them apart."
+                found = OtherKind(f"{found.where} {problem.format(*kinds)}")
             yield found
 
 
@@ -128,18 +133,21 @@ def _groups(parts: Iterable[Part]) -> Iterator[_PassageGroup]:
     group: list[Part] = []
     size, chats = 0, None
     for part in parts:
-        if chats is None:
-            good = (found for found in decoded([part]) if isinstance(found, Passage))
-            chats = next((isinstance(found.text, Chat) for found in good), None)
         if isinstance(part, Undecoded):
             size += len(part.lines.text)
         elif isinstance(part, Passage):
             size += len(str(part.text)) + len(part.prompt)
         group.append(part)
         if (size := size + 64) >= _GROUP:
+            chats = _are_chats(group) if chats is None else chats
             yield _PassageGroup(group, chats)
             group, size = [], 0
-    yield _PassageGroup(group, chats)
+    yield _PassageGroup(group, _are_chats(group) if chats is None else chats)
+
+
+def _are_chats(parts: list[Part]) -> bool | None:
+    kinds = [isinstance(each.text, Chat) for each in decoded(parts) if isinstance(each, Passage)]
+    return statistics.mode(kinds) if kinds else None
 
 
 class _Encoder(NamedTuple):

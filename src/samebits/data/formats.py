@@ -7,7 +7,7 @@ import re
 import struct
 import threading
 import tokenize
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple, TypeVar
@@ -20,6 +20,7 @@ from samebits.data.bucket import File, Remote, opened, size_of
 from samebits.data.chunks import Extent
 from samebits.data.documents import is_text, require_no_table
 from samebits.data.patterns import matching_on_disk
+from samebits.data.signatures import other_format
 from samebits.errors import Refused
 
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
@@ -32,29 +33,21 @@ _LLMC_HEADER = 1024
 _MEGATRON_MAGIC = b"MMIDIDX\0\0"
 _MEGATRON_HEADER = struct.Struct("<9sQBQQ")
 _MEGATRON_TYPES = {1: "u1", 2: "i1", 3: "<i2", 4: "<i4", 5: "<i8", 8: "<u2"}
-_NOT_TOKENS = {
-    b"PK\x03\x04": "a zip or .npz archive. Save the array with numpy.save",
-    b"\x1f\x8b\x08": "compressed with gzip. Unpack it first",
-    b"\x28\xb5\x2f\xfd": "compressed with zstd. Unpack it first",
-    b"\xfd7zXZ\0": "compressed with xz. Unpack it first",
-    **{b"BZh%d1AY&SY" % n: "compressed with bzip2. Unpack it first" for n in range(1, 10)},
-    b"PAR1": "a Parquet file. Run samebits prepare on it",
-    b"ARROW1": "an Arrow file. Run samebits prepare on it",
-    b"\x89HDF\r\n": "an HDF5 file. Save the array with numpy.save",
-    b"SQLite format 3": "a database. Save its text as JSON Lines",
-    b"version https://git-lfs": "a Git LFS pointer. Fetch the file with git lfs pull",
-}
 _NOT_TOKEN_SUFFIXES = (".pkl", ".pickle", ".pt", ".safetensors", ".tar", ".tfrecord")
 _HEAD = 1024
+PAIR_NOTE = b"# masked %s\n"  # a comment that ends the header of a .npy file
+_PAIR = re.compile(PAIR_NOTE % rb"(\w+)")
 _CONTROLS = re.compile(r"[\x00-\x08\x0e-\x1f\ufffd]")
 
 
 class ArrayFile(NamedTuple):
-    """An array in a file, in C order."""
+    """An array in a file, in C order. `prepare` gives tokens and their mask one `pair` id."""
 
     extent: Extent
     dtype: np.dtype[Any]
     shape: tuple[int, ...]
+    pair: bytes | None = None
+    is_bare: bool = False
 
 
 def find(patterns: Paths, base: Path = Path()) -> list[Path]:
@@ -75,12 +68,16 @@ def find_anywhere(patterns: Paths, base: Path = Path()) -> list[File]:
         paths = bucket.matching(pattern, buckets) if remote else matching_on_disk(pattern, base)
         if not paths:
             raise Refused(f"No file matches {pattern if remote else base / pattern}.")
-        named = set(paths)
-        # A pattern that matches both halves of a Megatron pair means the pair, once.
-        found += [p for p in paths if p.suffix != ".idx" or p.with_suffix(".bin") not in named]
+        found += pairs_once(paths)
     if not found:
         raise Refused(f"No files were named by {patterns!r}.")
     return found
+
+
+def pairs_once(paths: Sequence[File]) -> list[File]:
+    """`paths` without the index of each Megatron pair whose tokens are among them too."""
+    named = set(paths)
+    return [p for p in paths if p.suffix != ".idx" or p.with_suffix(".bin") not in named]
 
 
 def listed(patterns: Paths) -> list[str]:
@@ -110,11 +107,19 @@ def require_apart(training: Iterable[File], held_out: Iterable[File]) -> None:
             )
 
 
-def require_bytes(path: File) -> None:
-    """A file with no header doesn't say how long it should be."""
+def require_bare_tokens(array: ArrayFile) -> None:
+    """A file with no header doesn't say how long it should be, or that it holds tokens at all."""
+    path = array.extent.path
     with opened(path) as file:
-        if not size_of(file):
-            raise Refused(f"{path} has no bytes. Write or copy it again, or leave it out.")
+        head = file.read(_HEAD)
+    if not head:
+        raise Refused(f"{path} has no bytes. Write or copy it again, or leave it out.")
+    text = head.decode(errors="replace")[: -1 if len(head) == _HEAD else None]
+    if array.dtype.itemsize > 1 and not _CONTROLS.search(text):
+        raise Refused(
+            f"{path} holds the text {text[:40]!r}, as a failed download may. Copy it again, or "
+            "leave it out. If those bytes are tokens, save them with numpy.save."
+        )
 
 
 def mask_beside(path: SomeFile) -> SomeFile:
@@ -125,6 +130,12 @@ def mask_beside(path: SomeFile) -> SomeFile:
 def documents_beside(path: SomeFile) -> SomeFile:
     """Where `prepare` marks the first token of each document of a token file."""
     return path.with_name(f"{path.stem}.documents.npy")
+
+
+def found_beside(path: File, name_for: Callable[[File], File]) -> File | None:
+    """A token file's mask or boundaries: beside it, or beside the file that it is a link to."""
+    homes = [path, path.resolve()] if isinstance(path, Path) else [path]
+    return next((name_for(home) for home in homes if name_for(home).exists()), None)
 
 
 def open_all(paths: Sequence[File], bare: str | None) -> list[ArrayFile]:
@@ -145,9 +156,8 @@ def open_tokens(path: File, bare: str | None) -> ArrayFile:
         return _megatron(path.with_suffix(".idx"), path)
     if int.from_bytes(head[:4], "little") in _LLMC:
         return _llmc(path, head, size)
-    for magic, what in _NOT_TOKENS.items():
-        if head.startswith(magic):
-            raise Refused(f"{path} is {what}.")
+    if what := other_format(head):
+        raise Refused(f"{path} is {what}.")
     if bare != "uint8":  # the bytes of any file are tokens of that type
         require_no_table(path)
         if path.suffix.lower() in _NOT_TOKEN_SUFFIXES:
@@ -165,7 +175,7 @@ def open_tokens(path: File, bare: str | None) -> ArrayFile:
             f"{path} has {size} bytes, which is not a whole number of {bare} tokens. "
             "Check data.dtype, or copy the file again."
         )
-    return ArrayFile(Extent(path, 0, size), dtype, (size // dtype.itemsize,))
+    return ArrayFile(Extent(path, 0, size), dtype, (size // dtype.itemsize,), is_bare=True)
 
 
 def _reads_as_text(head: bytes) -> bool:
@@ -178,7 +188,7 @@ def open_npy(path: File) -> ArrayFile:
     """The array in a NumPy `.npy` file."""
     with opened(path) as file:
         try:
-            shape, by_columns, dtype = _npy_header(file)
+            shape, by_columns, dtype, pair = _npy_header(file)
         except (ValueError, TypeError, SyntaxError, tokenize.TokenError) as error:
             raise Refused(f"{path} is not a valid .npy file: {error}.") from None
         offset, size = file.tell(), size_of(file)
@@ -186,18 +196,20 @@ def open_npy(path: File) -> ArrayFile:
         raise Refused(f"{path} holds {dtype} in the shape {shape}. It must hold rows of numbers.")
     if by_columns and len(shape) > 1:
         raise Refused(f"{path} is in Fortran order. Save numpy.ascontiguousarray of it.")
-    return _array(path, offset, size, dtype, shape)
+    return _array(path, offset, size, dtype, shape)._replace(pair=pair)
 
 
-def _npy_header(file: BinaryIO) -> tuple[tuple[int, ...], bool, np.dtype[Any]]:
+def _npy_header(file: BinaryIO) -> tuple[tuple[int, ...], bool, np.dtype[Any], bytes | None]:
     first_version = npy.read_magic(file) == (1, 0)
     length = file.read(2 if first_version else 4)
     # NumPy would read a header of any stated length before it checked that length.
     if (size := int.from_bytes(length, "little")) > 1 << 16:
         raise ValueError("its header is over 64 KiB")
     header = io.BytesIO(length + file.read(size))
+    pair = _PAIR.search(header.getvalue())
+    read = npy.read_array_header_1_0 if first_version else npy.read_array_header_2_0
     with _PARSING:
-        return (npy.read_array_header_1_0 if first_version else npy.read_array_header_2_0)(header)
+        return *read(header), pair[1] if pair else None
 
 
 def _llmc(path: File, head: bytes, size: int) -> ArrayFile:

@@ -20,7 +20,10 @@ from samebits.data.tokens import InMemoryTokens, Tokens
 from samebits.errors import Refused
 
 _OPENING, _COMPARED = 64, 1 << 16  # tokens by which files are paired, and that are read at a time
-_MOST_FILES = 16  # of a held-out set that are compared
+_MOST_FILES = 16  # of a held-out set's first files, and of its longest, that are compared
+_FEW_SHARED = 1 << 10  # tokens that may lead a set
+_MOST_SHARED = 1 << 16  # tokens: more than any licence has
+_SAMPLED = 64  # rows that show whether two datasets have the same
 _EDGE = 8  # A text that was cut ends in other tokens.
 
 
@@ -72,8 +75,14 @@ def _share_rows(first: tuple[Dataset, Span], second: tuple[Dataset, Span]) -> bo
     (whole, rows), (other, own) = first, second
     if len(whole) != len(other) or max(rows.lo, own.lo) >= min(rows.hi, own.hi):
         return False
-    has_files = whole.paths or other.paths  # They are compared without reading them whole.
-    return whole is other or (not has_files and whole.seal() == other.seal())
+    if whole is other or whole.paths or other.paths:  # Files are compared by their tokens.
+        return whole is other
+    spread = np.linspace(max(rows.lo, own.lo), min(rows.hi, own.hi) - 1, _SAMPLED)
+    indices = np.unique(
+        np.append(spread, np.linspace(0, len(whole) - 1, _SAMPLED)).astype(np.int64)
+    )
+    ours, theirs = whole.read(indices), other.read(indices)
+    return all(ours[name].tobytes() == theirs[name].tobytes() for name in ours)
 
 
 def require_other_rows(
@@ -136,27 +145,35 @@ def require_other_tokens(training: Dataset, held_out: Sequence[Dataset]) -> None
     """Refuses held-out files that have training files' tokens until one of the two ends.
 
     Such are a file's head or tail, and a text with other line ends, which no sample of bytes shows.
-    They must be most of a set, since a few files may hold nothing but a licence.
+    A few files may hold nothing but a licence. So the tokens must be many, or most of a source's
+    held-out ones, or most of its first ones, which are those that training scores.
     """
-    for backwards in False, True:
-        _require_other_tokens(training, held_out, backwards)
-
-
-def _require_other_tokens(training: Dataset, held_out: Sequence[Dataset], backwards: bool) -> None:
-    trained: dict[bytes, list[_File]] = defaultdict(list)
-    own = [whole for whole, _ in ranges_of(training)]
-    for dataset in held_out:
-        files = [file for file in _whole_files(dataset, backwards) if file.dataset not in own]
-        longest = sorted(files, key=lambda file: -file.span.size)[:_MOST_FILES]
-        for file in _whole_files(training, backwards) if longest and not trained else ():
+    for backwards in (False, True) if held_out else ():
+        trained: dict[bytes, list[_File]] = defaultdict(list)
+        for file in (each for part in ranges_of(training) for each in _files(*part, backwards)):
             trained[file.opening].append(file)
-        pairs = [(file, other) for file in longest for other in trained.get(file.opening, ())]
-        shared: dict[File, tuple[int, File]] = {}
-        for file, other in pairs:
-            if (count := _shared_tokens(file, other, backwards)) > shared.get(file.name, (0,))[0]:
-                shared[file.name] = count, other.name
-        if 2 * sum(count for count, _ in shared.values()) > sum(x.span.size for x in longest):
-            name, (_, source) = next(iter(shared.items()))
+        for part in (each for dataset in held_out for each in ranges_of(dataset)):
+            _require_few_shared(list(_files(*part, backwards)), trained, backwards)
+
+
+def _require_few_shared(
+    files: list["_File"], trained: Mapping[bytes, list["_File"]], backwards: bool
+) -> None:
+    longest = sorted(files, key=lambda file: -file.span.size)[:_MOST_FILES]
+    compared = list(dict.fromkeys([*files[:_MOST_FILES], *longest]))
+    shared = total = 0
+    leaks = []
+    for file in compared:
+        others = (x for x in trained.get(file.opening, ()) if x.name != file.name)
+        counts = {other.name: _shared_tokens(file, other, backwards) for other in others}
+        leaks += [(file.name, name) for name, count in counts.items() if count]
+        count = max(counts.values(), default=0)
+        shared += count
+        leads = 2 * shared > total + (file.span.size if backwards else count)
+        total += file.span.size
+        is_most = 2 * shared > total and file is compared[-1]
+        if is_most or shared > (_FEW_SHARED if leads else _MOST_SHARED):
+            name, source = leaks[0]
             raise Refused(
                 f"The held-out rows of {name} would be trained on, since the training file "
                 f"{source} {'ends' if backwards else 'begins'} with the same tokens. Take them out "
@@ -178,27 +195,31 @@ class _File(NamedTuple):
         return self.dataset.stretches([(self.name, first)], stop - start)
 
 
-def _whole_files(dataset: Dataset, backwards: bool) -> Iterator[_File]:
-    """The token files that `dataset` uses from their start."""
-    for whole, rows in ranges_of(dataset):
-        if not isinstance(whole, Tokens | InMemoryTokens):
-            continue
-        # Any row may end in padding.
-        width = max(_OPENING, whole.fields["inputs"].shape[0]) if backwards else _OPENING
-        # A stream's first token is no target, and its last ones may fill no row.
-        files = [x for x in whole.targets(*rows) if x.start <= 1 and x.stop >= width + _EDGE]
-        lengths = {each.file: each.stop for each in whole.targets(0, len(whole) + 1)}
-        places = [(x.file, lengths[x.file] - width if backwards else 0) for x in files]
-        for each, opening in zip(files, whole.stretches(places, width), strict=True):
-            length = lengths[each.file]
-            span = Span(length - each.stop, length) if backwards else Span(0, each.stop)
-            yield _File(whole, each.file, length, span, opening.tobytes())
+def _files(whole: Dataset, rows: Span, backwards: bool) -> Iterator[_File]:
+    """The token files that these rows of a dataset use."""
+    if not isinstance(whole, Tokens | InMemoryTokens):
+        return
+    # Any row may end in padding.
+    width = max(_OPENING, whole.fields["inputs"].shape[0]) if backwards else _OPENING
+    # A stream's last tokens may fill no row.
+    lengths = {each.file: each.stop for each in whole.targets(0, len(whole) + 1)}
+    files = [each for each in whole.targets(*rows) if lengths[each.file] >= width + _EDGE]
+    places = [(x.file, lengths[x.file] - width if backwards else 0) for x in files]
+    for each, opening in zip(files, whole.stretches(places, width), strict=True):
+        length = lengths[each.file]
+        span = Span(each.start, each.stop)
+        if backwards:
+            span = Span(length - span.hi, length - span.lo)
+        yield _File(whole, each.file, length, span, opening.tobytes())
 
 
 def _shared_tokens(first: _File, second: _File, backwards: bool) -> int:
     """How many tokens both files use, if they agree in all of them. Else 0."""
     start, stop = max(first.span.lo, second.span.lo), min(first.span.hi, second.span.hi)
-    for part in pairwise([*range(0, stop - _EDGE, _COMPARED), stop - _EDGE]):
+    end = min(stop, min(first.length, second.length) - _EDGE)
+    if start >= end:
+        return 0
+    for part in pairwise([*range(start, end, _COMPARED), end]):
         if not np.array_equal(first.read(*part, backwards), second.read(*part, backwards)):
             return 0
-    return max(stop - start, 0)
+    return stop - start

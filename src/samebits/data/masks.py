@@ -2,15 +2,17 @@
 
 import os
 import re
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from itertools import product
 from pathlib import Path
 
 from samebits.data.bucket import File
-from samebits.data.dataset import Dataset
-from samebits.data.formats import Paths, find_anywhere, identity, listed, mask_beside
+from samebits.data.formats import ArrayFile, Paths, find_anywhere, identity, listed, mask_beside
+from samebits.errors import Refused
 
 _SUFFIX = ".mask.npy"
+_MARKER = re.compile(r"(?i)^masks?[-_.]?|[-_.]?masks?$")
+_NUMBER = re.compile(r"\d+")
 
 
 def find_masks(patterns: Paths, tokens: Sequence[File], base: Path = Path()) -> list[File]:
@@ -38,25 +40,47 @@ def _by_name(masks: Sequence[File], tokens: Sequence[File]) -> list[File] | None
     return None
 
 
-def mispaired_masks(datasets: Iterable[Dataset]) -> str | None:
-    """Why the targets would be wrong, if a token file is given the mask of another."""
-    for dataset in datasets:
-        files, masks = [pair[0] for pair in dataset.masks], [pair[1] for pair in dataset.masks]
-        for tokens, mask, own in zip(files, masks, _by_name(masks, files) or masks, strict=True):
-            if mask != own or (_is_anothers(mask, tokens) and mask_beside(tokens).exists()):
-                return (
-                    f"{tokens} would be masked by {mask}, which belongs to other tokens. Name "
-                    "each file's own mask, in the order of the files, or match all by a pattern."
-                )
-    return None
+def require_own_masks(tokens: Sequence[ArrayFile], masks: Sequence[ArrayFile]) -> None:
+    """Refuses a token file with the mask of another, by what `prepare` noted or else by names."""
+    files, given = ([array.extent.path for array in arrays] for arrays in (tokens, masks))
+    for array, mask, named in zip(tokens, masks, _by_name(given, files) or given, strict=True):
+        file, path = array.extent.path, mask.extent.path
+        if array.pair and mask.pair:
+            is_wrong = array.pair != mask.pair
+        else:
+            is_wrong = path != named or _is_anothers(path, file)
+        if is_wrong:
+            raise Refused(
+                f"{file} would be masked by {path}, which belongs to other tokens. Name each "
+                "file's own mask, in the order of the files, or match all by a pattern. If that "
+                f"mask is meant, save it with numpy.save as {mask_beside(file)}."
+            )
 
 
 def _is_anothers(mask: File, tokens: File) -> bool:
-    """Whether `prepare` wrote it for another token file, which is still beside it."""
-    if not mask.name.endswith(_SUFFIX):
+    """Whether the files around these two show that their names should agree, and they don't."""
+
+    def is_another(path: File, name: str) -> bool:
+        other = path.with_name(name)
+        return other.exists() and identity(other) not in (identity(mask), identity(tokens))
+
+    if len(_NUMBER.findall(mask.stem)) == len(_NUMBER.findall(tokens.stem)):
+        pairs = (mask, tokens), (tokens, mask)
+        differ = _numbers(mask.stem) != _numbers(tokens.stem)
+        if differ and any(is_another(path, _renumbered(path, like)) for path, like in pairs):
+            return True
+    # Tokens may have been edited under a new name, and may have a second mask, but hardly both.
+    core = _MARKER.sub("", mask.stem)
+    if not core or not any(is_another(path, core + tokens.suffix) for path in (mask, tokens)):
         return False
-    beside = mask.with_name(_stem(mask) + tokens.suffix)
-    return beside.exists() and identity(beside) != identity(tokens)
+    own = mask.name.replace(core, tokens.stem, 1)
+    return is_another(mask, own) or is_another(tokens, mask_beside(tokens).name)
+
+
+def _renumbered(path: File, like: File) -> str:
+    """The name of `path`, with the numbers of another's."""
+    numbers = iter(_NUMBER.findall(like.stem))
+    return _NUMBER.sub(lambda _: next(numbers), path.stem) + path.suffix
 
 
 def _stem(mask: File) -> str:
@@ -81,4 +105,4 @@ def _unmarked(name: str) -> str:
 
 def _numbers(name: str) -> str:
     folders, _, stem = name.rpartition("/")
-    return " ".join([folders, *(number.lstrip("0") for number in re.findall(r"\d+", stem))])
+    return " ".join([folders, *(number.lstrip("0") for number in _NUMBER.findall(stem))])

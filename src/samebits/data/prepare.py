@@ -1,10 +1,12 @@
 """Turns text and chats into a token file, streaming."""
 
 import glob
+import io
 import os
 from bisect import bisect_left, insort
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, closing, contextmanager
+from functools import partial
 from itertools import chain, islice
 from operator import itemgetter
 from pathlib import Path
@@ -12,11 +14,12 @@ from typing import Any, BinaryIO
 
 import msgspec
 import numpy as np
+from blake3 import blake3
 from numpy.lib import format as npy
 from numpy.typing import NDArray
 
-from samebits.data.encoding import TokenPiece, joined, pieces
-from samebits.data.formats import Paths, documents_beside, find, mask_beside
+from samebits.data.encoding import OtherKind, TokenPiece, joined, pieces
+from samebits.data.formats import PAIR_NOTE, Paths, documents_beside, find, mask_beside
 from samebits.data.tokenizer import BYTES, Tokenizer, load_tokenizer
 from samebits.errors import Refused
 from samebits.userfiles import destination, opened, whole_output
@@ -74,7 +77,7 @@ def prepare(
     def require_free(path: Path) -> Path:
         if path.exists() and any(map(path.samefile, paths)):
             raise Refused(f"{path} is one of the inputs. Choose another name for the output.")
-        if path.exists() and not overwrite:
+        if os.path.lexists(path) and not overwrite:
             raise Refused(f"{path} exists. Choose another name, or pass --overwrite.")
         return path
 
@@ -86,10 +89,11 @@ def prepare(
     )
     total = sum(path.stat().st_size for path in paths)
     problems: list[str] = []
-    documents = tokens = cut = reported = skipped = 0
+    documents = tokens = cut = reported = skipped = of_other_kind = 0
 
     def skip(problem: Refused) -> None:
-        nonlocal skipped
+        nonlocal skipped, of_other_kind
+        of_other_kind += isinstance(problem, OtherKind)
         if not skip_bad:
             raise Refused(f"{problem} To leave such lines out, pass --skip-bad.") from None
         if (skipped := skipped + 1) <= _NAMED:
@@ -114,15 +118,23 @@ def prepare(
         masked = seq or prompt_field or any(piece.chat for piece in first)
         mask = mask_beside(out) if masked else None
         firsts = documents_beside(out) if pack else None
-        output = stack.enter_context(whole_output(out))
+        output = stack.enter_context(whole_output(out, overwrite))
         # Those of earlier tokens would be taken for those of the new ones.
         for path in (mask_beside(out), documents_beside(out)):
             if path in (mask, firsts) or path.exists():
                 _require_unshared(out, path)
                 output.remove(require_free(path))
         types = np.min_scalar_type(encoder.vocab - 1), np.dtype(bool), np.dtype(bool)
+        hashed = blake3()
+
+        def note(path: Path) -> bytes:
+            """Says that the tokens have a mask, and which, wherever either is copied."""
+            return PAIR_NOTE % hashed.hexdigest(8).encode() if mask and path != firsts else b"\n"
+
         writers = [
-            stack.enter_context(_npy_writer(output.open(path), dtype, seq)) if path else None
+            stack.enter_context(_npy_writer(output.open(path), dtype, seq, partial(note, path)))
+            if path
+            else None
             for path, dtype in zip((out, mask, firsts), types, strict=True)
         ]
         whole = chain(first, stream)
@@ -133,9 +145,16 @@ def prepare(
             rows = ([piece] for piece in counted(_documents(whole, seq + 2) if seq else whole))
         for row in rows:
             _write(row, seq, *writers)
+            for piece in row if mask else ():
+                hashed.update(piece.tokens.astype(types[0]).tobytes())
         if not tokens:
             why = f" All {skipped:,} lines were bad: {problems[0]}" if skipped else ""
             raise Refused(f"There is no text in {', '.join(map(str, paths[:3]))}.{why}")
+        if of_other_kind > documents:
+            raise Refused(
+                f"The inputs have both texts and chats. The first {documents:,} would be kept, and "
+                f"{of_other_kind:,} of the other kind left out. Prepare them apart."
+            )
     if on_progress:
         on_progress(total, total)
     return Prepared(out, mask, encoder.vocab, documents, tokens, cut, skipped, tuple(problems))
@@ -192,14 +211,20 @@ def _documents(stream: Iterable[TokenPiece], most: int) -> Iterator[TokenPiece]:
 
 
 @contextmanager
-def _npy_writer(file: BinaryIO, dtype: np.dtype[Any], seq: int | None) -> Iterator[_Write]:
-    """Gives a function that appends values to the file, which is flat or has rows for `seq`."""
+def _npy_writer(
+    file: BinaryIO, dtype: np.dtype[Any], seq: int | None, note: Callable[[], bytes]
+) -> Iterator[_Write]:
+    """Gives a function that appends values to the file, which is flat or has rows for `seq`.
+
+    The `note` takes the place of the last spaces of its header.
+    """
     row_shape = (seq + 1,) if seq else ()
 
     def write_header(rows: int) -> None:
         # NumPy pads a header so that its first axis can grow in place.
         header = {"descr": dtype.str, "fortran_order": False, "shape": (rows, *row_shape)}
-        npy.write_array_header_1_0(file, header)
+        npy.write_array_header_1_0(plain := io.BytesIO(), header)
+        file.write(plain.getvalue()[: -len(note())] + note())
 
     def append(values: NDArray[Any]) -> None:
         file.write(values.astype(dtype).data)

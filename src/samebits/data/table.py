@@ -10,9 +10,10 @@ from msgspec.structs import asdict, replace
 
 from samebits.arithmetic.tree import Span
 from samebits.config import Table
-from samebits.data import bucket, document_starts, hub
+from samebits.data import bucket, columns, document_starts, hub
 from samebits.data.bucket import File
 from samebits.data.dataset import Dataset, Rows, Targets, split_off
+from samebits.data.documents import has_field
 from samebits.data.encoding import pieces
 from samebits.data.formats import find, find_anywhere, require_apart
 from samebits.data.masks import find_masks
@@ -232,6 +233,9 @@ def named_sets(
             keys = typed_table({"seq": training["seq"]} | own).__struct_fields__
             table = {key: training[key] for key in _INHERITED if key in keys and key in training}
             table = resolve(table | own, base)
+            takes_one = table["kind"] == "text" and "field" not in own
+            if takes_one and (field := trained_field(training, find(table["files"]))):
+                table["field"] = field
             if tokenizes(table) and table.get("tokenizer") != training.get("tokenizer"):
                 table = pin(table, {}, (recorded or {}).get(name, table))
             resolved[name] = table
@@ -240,6 +244,21 @@ def named_sets(
         except Refused as problem:
             raise Refused(f"In held_out.{name}: {problem}") from None
     return sets, resolved
+
+
+def trained_field(training: Table, paths: list[Path]) -> str | None:
+    """The field that a table trains on, if it isn't the default and other text files have it."""
+    tables = training.get("sources", {}).values() or [training]
+    fields = {own.get("field") or "text" for own in tables if own.get("kind") == "text"}
+    if fields <= {"text"}:
+        return None
+    found = [name for name in sorted(fields) if any(has_field(path, name) for path in paths)]
+    if len(found) > 1:
+        raise Refused(
+            f"The run trains on the fields {' and '.join(found)}, and {paths[0]} or a file with it "
+            "has each. Name the field to score."
+        )
+    return found[0] if found and found != ["text"] else None
 
 
 def files_of(table: Table) -> list[File]:
@@ -364,6 +383,9 @@ def _text(patterns: Patterns, data: TextTable, vocab: int, new: bool) -> Dataset
                 raise too_large
             if piece.ends:
                 starts.append(count)
+        if new and columns.has_json_type(path, data.field or "text"):
+            # A run's record doesn't say whether its release decoded such values.
+            raise Refused(f"{path} has its text in a column of JSON. Run samebits prepare on it.")
         files.append(Targets(path, 0, count - before, data.field or "text"))
     tokens, firsts = np.concatenate(parts), None
     if (end := end_token(data.documents, vocab)) is not None:

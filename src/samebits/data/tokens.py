@@ -2,7 +2,7 @@
 
 import copy
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from itertools import accumulate
 from typing import Any
 
@@ -20,7 +20,7 @@ from samebits.data.formats import (
     Paths,
     documents_beside,
     find_anywhere,
-    mask_beside,
+    found_beside,
     open_all,
 )
 from samebits.data.masks import find_masks
@@ -72,27 +72,31 @@ class Tokens(Dataset):
         self.fields = token_fields(seq, documents is not False)
         self.end = end_token(documents, vocab)
         self._seq = seq
-        arrays = open_all(find_anywhere(files), dtype)
+        self.named = find_anywhere(files)
+        self.arrays = arrays = open_all(self.named, dtype)
         self.paths = [array.extent.path for array in arrays]
-        _check_not_masks(arrays, masked=mask is not None)
+        _check_not_masks(arrays)
         self._tokens = TokenStream(arrays, vocab, "token")
         self._files = [Targets(array.extent.path, 0, math.prod(array.shape)) for array in arrays]
         self._offsets = _offsets(self._files)
         self._mask = None
+        self.mask_arrays: list[ArrayFile] = []
         if mask is not None:
             masks = find_masks(mask, self.paths)
-            self._mask = TokenStream(_masks(masks, arrays), 2, "mask value")
+            self.mask_arrays = _masks(masks, arrays)
+            self._mask = TokenStream(self.mask_arrays, 2, "mask value")
             self.masks = list(zip(self.paths, masks, strict=True))
         self._firsts = None
         if documents is True:
-            self._firsts = TokenStream(_masks(_boundaries(self.paths), arrays), 2, "boundary")
+            boundaries = _masks(list(map(_boundaries, self.paths)), arrays)
+            self._firsts = TokenStream(boundaries, 2, "boundary")
         self._streams = [stream for stream in (self._tokens, self._mask, self._firsts) if stream]
         self.remote = any(stream.files.remote for stream in self._streams)
         self._stride = _stride(arrays, seq)
         self._rows = _count_rows(self._tokens.length, seq, self._stride, arrays[0].extent.path)
-        self._has_starts = False
+        self.has_starts = False
         if self.end is not None:
-            self._has_starts = document_starts.has_start_tokens(_head(arrays[0]), self.end)
+            self.has_starts = document_starts.has_start_tokens(head_of(arrays[0]), self.end)
 
     def __len__(self) -> int:
         return self._rows
@@ -109,7 +113,7 @@ class Tokens(Dataset):
     def _ends(self, rows: NDArray[np.int32], places: Indices, end: int) -> NDArray[np.bool_]:
         """The inputs that end a document, in rows that begin at these `places`."""
         ends: NDArray[np.bool_] = rows[:, :-1] == end
-        if not self._has_starts:
+        if not self.has_starts:
             return ends
         starts = document_starts.starts_in(rows, end)
         if self._stride == self._seq:  # In a stream, the token before the row decides.
@@ -118,10 +122,10 @@ class Tokens(Dataset):
         return ends & ~starts
 
     def as_the_callers(self) -> "Tokens":
-        if not self._has_starts:
+        if not self.has_starts:
             return self
         earlier = copy.copy(self)
-        earlier._has_starts, earlier.is_callers = False, True
+        earlier.has_starts, earlier.is_callers = False, True
         return earlier
 
     def prefetch(self, indices: Indices) -> None:
@@ -147,7 +151,7 @@ class Tokens(Dataset):
             streams += ["documents", self._firsts.seal(memo_for(memo, "documents"))]
         elif self.end is not None:
             streams += ["end", str(self.end)]
-        if self._has_starts:
+        if self.has_starts:
             streams.append("starts")
         return fingerprint_of("tokens", self._seq, self._stride, *streams)
 
@@ -225,7 +229,7 @@ class Zipf(Dataset):
         return fingerprint_of("zipf", self._seq, len(self._bounds), self._seed)
 
 
-def _head(array: ArrayFile) -> NDArray[Any]:
+def head_of(array: ArrayFile) -> NDArray[Any]:
     path, offset, size = array.extent
     with opened(path) as file:
         file.seek(offset)
@@ -254,42 +258,21 @@ def _within(files: Sequence[Targets], start: int, stop: int) -> list[Targets]:
     return found
 
 
-def _check_not_masks(arrays: Sequence[ArrayFile], masked: bool) -> None:
-    """A mask that is forgotten, or that a pattern takes for tokens, passes every other check."""
+def _check_not_masks(arrays: Sequence[ArrayFile]) -> None:
+    """A mask that a pattern takes for tokens passes every other check."""
     for array in arrays:
         path = array.extent.path
         if array.dtype.kind == "b":
             raise Refused(f"{path} holds booleans, so it is a mask. Leave it out of the tokens.")
-        if not masked and mask_beside(path).exists():
-            raise Refused(
-                f"{path} has the mask {mask_beside(path).name} beside it, but no mask is set. "
-                "Set it, or move it away to count every token."
-            )
 
 
-def unread_boundaries(training: Dataset, sets: Iterable[Dataset]) -> str | None:
-    """Why a set's loss would be wrong, if it has packed documents and the training data doesn't."""
-
-    def packed(dataset: Dataset) -> list[File]:
-        return [path for path in dataset.paths if documents_beside(path).exists()]
-
-    found = [path for each in sets if "documents" not in each.fields for path in packed(each)]
-    if not found or packed(training):
-        return None
-    return (
-        f"The held-out file {found[0]} holds packed documents, which would attend to each other. "
-        "Prepare it without --pack, or pack the training data too and set data.documents = true."
-    )
-
-
-def _boundaries(paths: Sequence[File]) -> list[File]:
-    for path in paths:
-        if not documents_beside(path).exists():
-            raise Refused(
-                f"{path} has no {documents_beside(path).name} beside it. Prepare it with --pack, "
-                "or set data.documents to the token that ends a document."
-            )
-    return list(map(documents_beside, paths))
+def _boundaries(path: File) -> File:
+    if not (found := found_beside(path, documents_beside)):
+        raise Refused(
+            f"{path} has no {documents_beside(path).name} beside it. Prepare it with --pack, "
+            "or set data.documents to the token that ends a document."
+        )
+    return found
 
 
 def _masks(paths: Sequence[File], arrays: Sequence[ArrayFile]) -> list[ArrayFile]:

@@ -17,11 +17,19 @@ from samebits.arithmetic.tree import Span
 from samebits.config import PrecisionName
 from samebits.data.document_ends import recorded_ends
 from samebits.data.documents import is_text
-from samebits.data.formats import Paths, documents_beside, find_anywhere
+from samebits.data.formats import (
+    Paths,
+    documents_beside,
+    find,
+    find_anywhere,
+    found_beside,
+    pairs_once,
+)
 from samebits.data.memo import confirmed
 from samebits.data.mixture import to_score
+from samebits.data.new_files import require_sound_files
 from samebits.data.prepare import prepare
-from samebits.data.table import held_out_files, held_out_rows
+from samebits.data.table import held_out_files, held_out_rows, trained_field
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference.choices import Unnamed, chosen_term
@@ -103,20 +111,25 @@ def evaluate(
             dataset, name = _own_data(trained, seq)
             rows = SAMPLE_ROWS if rows is None and name.startswith("training") else rows
         elif _names_files(data):
-            files = find_anywhere(data)  # type: ignore[arg-type]
+            files = pairs_once(find_anywhere(data))  # type: ignore[arg-type]
             paths = list(map(str, files))
             name = first_few([file.name for file in files], 3)
             if field is not None or all(map(is_text, files)):
                 out = Path(scratch, "text.npy")
-                pack = "documents" in trained.graph.fields and _end_token(trained) is None
+                pack = "documents" in trained.graph.fields
+                if field is None:
+                    field = trained_field(trained.sources.get("data", {}), find(paths))
                 done = prepare(paths, out, tokenizer=runner.tokenizer, field=field, pack=pack)
                 paths, seq = [str(out)], seq or max(1, min(trained.seq, done.tokens - 1))
                 mask = done.mask or mask
             options: dict[str, Any] = {"seq": seq or trained.seq, "dtype": dtype, "mask": mask}
-            options["documents"] = _documents(trained, paths)
+            options["documents"] = _documents(trained, paths, has_mask=mask is not None)
             dataset = datasets.Tokens(paths, vocab=trained.vocab, **options)
         else:
             dataset, name = datasets.as_dataset(data), "the given data"  # type: ignore[arg-type]
+        if data is not None:
+            dataset.seal()
+            require_sound_files([dataset])
         score = _score(runner, dataset, name, rows, term, on_progress, own=data is None)
     named = _own_sets(trained, seq) if data is None else {}
     sets = {
@@ -243,11 +256,15 @@ def _end_token(trained: Trained) -> int | None:
     return ends[0] if len(ends) == 1 and ends[0] is not True else None
 
 
-def _documents(trained: Trained, paths: list[str]) -> bool | int:
-    """Files are cut at the token that the run cut at, or else at the boundaries beside them."""
-    if (token := _end_token(trained)) is not None:
+def _documents(trained: Trained, paths: list[str], has_mask: bool) -> bool | int:
+    """Files are cut at the token that the run cut at, or else at the boundaries beside them.
+
+    With a mask their own boundaries go first, since the token may end a prompt too.
+    """
+    packed = [found_beside(file, documents_beside) for file in find_anywhere(paths)]
+    if (token := _end_token(trained)) is not None and not (has_mask and all(packed)):
         return token
-    if any(documents_beside(file).exists() for file in find_anywhere(paths)):
+    if any(packed):
         return True
     ends = recorded_ends(trained.sources)
     if "documents" in trained.graph.fields and len(ends) != 1:

@@ -16,14 +16,13 @@ from samebits import data as datasets
 from samebits.arithmetic.tree import Span
 from samebits.config import Evaluation, Optimizer, Schedule, Train
 from samebits.data.corpus import corpora_of
-from samebits.data.dataset import Batch
+from samebits.data.dataset import Batch, sample_order
 from samebits.data.document_ends import document_ends
 from samebits.data.formats import require_apart
 from samebits.data.held_out_leaks import trained_held_out_rows
-from samebits.data.masks import mispaired_masks
 from samebits.data.mixture import to_score
+from samebits.data.recorded import sources_of
 from samebits.data.tokenizer_hashes import tokenizer_hashes
-from samebits.data.tokens import unread_boundaries
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
@@ -122,6 +121,7 @@ class Job:
             data="",
             model=model_table(model),
             mixture=self.data.shares,
+            carried_shares=bool(self.data.shares),
             fed=dict(fields) if self.data.is_fed else {},
         )
         self.weights = weights and weights.fitted(self.graph.parameters)
@@ -156,8 +156,6 @@ class Job:
         held = list(self._held_out().values())
         if problem := (
             flaw_of(self.weights)
-            or unread_boundaries(self.data, held)
-            or mispaired_masks([self.data, *held])
             or trained_held_out_rows(self.data, held)
             or too_many_terms(self.graph)
         ):
@@ -297,6 +295,13 @@ class Job:
         most = min(2 * len(self.data), max(_ROWS_SEARCHED, train.batch))  # at least a whole epoch
         positions = Span(first, min(end, first + most))
         searched = {"training data": (self.data, spec.order(self.data, positions))}
+        taken, due = (spec.rows_used(step) for step in (after, train.steps))
+        for share in spec.mixture:
+            if due.get(share.data, 0) > taken.get(share.data, 0):
+                rows = sample_order(
+                    share.rows, train.seed, Span(0, min(share.rows, _ROWS_SEARCHED))
+                )
+                searched[f"source {share.name}"] = sources_of(self.data)[share.name], rows
         if evaluation:
             for name, each in self._held_out().items():
                 searched[name] = each, np.arange(min(len(each), evaluation.batches * train.batch))

@@ -12,7 +12,7 @@ from samebits.data.dataset import Dataset, Rows
 from samebits.data.mixture import Joined
 from samebits.data.tokens import InMemoryTokens, Tokens, Zipf
 from samebits.errors import Refused
-from samebits.graph.graph import Graph
+from samebits.graph.graph import Graph, needed_nodes
 from samebits.job.definition import Job
 from samebits.runtime.likelihood import entropies
 from samebits.runtime.targets import counted_targets
@@ -50,7 +50,11 @@ def require_mask_read(job: Job, datasets: Iterable[Dataset]) -> None:
 
 
 def _is_unread(job: Job, name: str) -> bool:
-    return {"inputs", "targets", name} <= job.data.fields.keys() and name not in job.graph.fields
+    """Whether the data has this field of tokens, and the loss doesn't. A metric doesn't count."""
+    graph = job.graph
+    nodes = (graph.nodes[index] for index in needed_nodes(graph.nodes, [graph.loss, graph.mask]))
+    read = {node.name for node in nodes if node.op == "input"}
+    return {"inputs", "targets", name} <= job.data.fields.keys() and name not in read
 
 
 def _hides_counted_targets(graph: Graph, data: Dataset, is_imported: bool) -> bool:
@@ -65,7 +69,8 @@ def _hides_counted_targets(graph: Graph, data: Dataset, is_imported: bool) -> bo
         return _hides_counted_targets(graph, data.whole, is_imported)
     if isinstance(data, Joined):
         return any(_hides_counted_targets(graph, x, is_imported) for x in data.sources.values())
-    if isinstance(data, Tokens | InMemoryTokens | Zipf) and not data.masks:
+    hides_none = not data.masks and "documents" not in data.fields
+    if isinstance(data, Tokens | InMemoryTokens | Zipf) and hides_none:
         return False
     size = _AT_ONCE // graph.leaf_rows * graph.leaf_rows or graph.leaf_rows
     is_alike = data.fields["mask"].shape == data.fields["targets"].shape

@@ -1,0 +1,112 @@
+"""The checks of token files that are new to a run.
+
+They look at neighbouring files, and later releases add to them. So they are no part of opening a
+dataset, and never stand in the way of a run that has begun.
+"""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from samebits.data.bucket import File
+from samebits.data.dataset import Dataset
+from samebits.data.document_starts import HEAD, has_start_tokens
+from samebits.data.formats import (
+    ArrayFile,
+    documents_beside,
+    found_beside,
+    mask_beside,
+    pairs_once,
+    require_bare_tokens,
+)
+from samebits.data.held_out_leaks import ranges_of
+from samebits.data.masks import require_own_masks
+from samebits.data.tokens import Tokens, head_of
+from samebits.errors import Refused
+
+_OWN_BOUNDARIES = "Prepare it with --pack, and set documents = true for it."
+
+
+def require_sound_files(datasets: Iterable[Dataset], but: Iterable[Dataset] = ()) -> None:
+    """Refuses token files that would be read in another way than was meant, `but` for some."""
+    spared = {whole for dataset in but for whole, _ in ranges_of(dataset)}
+    for whole in dict.fromkeys(whole for dataset in datasets for whole, _ in ranges_of(dataset)):
+        if isinstance(whole, Tokens) and whole not in spared:
+            _require_sound(whole)
+
+
+def _require_sound(tokens: Tokens) -> None:
+    if twice := set(tokens.named) - set(pairs_once(tokens.named)):
+        raise Refused(
+            f"{min(map(str, twice))} and its .bin are one Megatron pair, whose tokens would be "
+            "read twice. Name only the .bin files, or match both by one pattern."
+        )
+    for array in tokens.arrays:
+        if array.is_bare:
+            require_bare_tokens(array)
+        if not tokens.masks:
+            _require_no_mask(array)
+    if tokens.masks:
+        require_own_masks(tokens.arrays, tokens.mask_arrays)
+    if tokens.masks and tokens.end is not None and not tokens.is_callers:
+        _require_starts_kept(tokens, tokens.end)
+        _require_prompts_kept(tokens)
+
+
+def _require_no_mask(array: ArrayFile) -> None:
+    path = array.extent.path
+    mask = found_beside(path, mask_beside)
+    if mask or array.pair:
+        has = f"has the mask {mask} beside it" if mask else "was prepared with a mask"
+        way = "save the tokens anew with numpy.save" if array.pair else "move it away"
+        raise Refused(f"{path} {has}, but no mask is set. Set it, or {way} to count every token.")
+
+
+def _require_starts_kept(tokens: Tokens, end: int) -> None:
+    """Padding parts an end token from the next start, so the rows don't show that there is one."""
+    array = tokens.arrays[0]
+    if tokens.has_starts or len(array.shape) == 1:
+        return
+    head, mask = head_of(array), head_of(tokens.mask_arrays[0])
+    whole = len(head) - len(head) % array.shape[1]
+    counted = mask[:whole].reshape(-1, array.shape[1]) != 0
+    is_text = np.logical_or.accumulate(counted[:, ::-1], axis=1)[:, ::-1]
+    if is_text.any() and has_start_tokens(head[:whole][is_text.ravel()], end):
+        raise Refused(
+            f"Token {end} both starts and ends the texts in the padded rows of {array.extent.path}"
+            f", so documents = {end} would cut each start off from its text. {_OWN_BOUNDARIES}"
+        )
+
+
+def _require_prompts_kept(tokens: Tokens) -> None:
+    """In a chat the end token follows every turn, so about every other part has no target."""
+    seq = tokens.fields["inputs"].shape[0]
+    parts = prompts = 0
+    batch = tokens.read(np.arange(min(len(tokens), HEAD // seq + 1)))
+    for documents, mask in zip(batch["documents"], batch["mask"], strict=True):
+        # Parts behind the last target, or of one end token, may be padding.
+        counted = documents[mask]
+        if len(counted):
+            is_text = np.bincount(documents)[: counted[-1] + 1] > 1
+            parts += int(is_text.sum())
+            prompts += int((is_text & (np.bincount(counted) == 0)).sum())
+    if 3 * prompts > parts:
+        raise Refused(
+            f"Token {tokens.end} ends the prompts in {tokens.paths[0]} too, as in chats, so "
+            f"documents = {tokens.end} would hide each from its answer. {_OWN_BOUNDARIES}"
+        )
+
+
+def require_boundaries_read(training: Dataset, sets: Iterable[Dataset]) -> None:
+    """Refuses a held-out set that has packed documents, if the training data doesn't."""
+
+    def packed(dataset: Dataset) -> list[File]:
+        return [path for path in dataset.paths if found_beside(path, documents_beside)]
+
+    found = [path for each in sets if "documents" not in each.fields for path in packed(each)]
+    if found and not packed(training):
+        raise Refused(
+            f"The held-out file {found[0]} holds packed documents, which would attend to each "
+            "other. Prepare it without --pack, or pack the training data too and set "
+            "data.documents = true."
+        )

@@ -1,0 +1,188 @@
+"""Token files that would be misread are refused for a new run, and never for one that has begun."""
+
+import json
+import shutil
+import struct
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits import Refused
+from samebits.store import RunLog, open_store
+from tests.audit.test_held_out_apart import config, files, job, tokens  # noqa: F401
+from tests.data import tokenizers
+from tests.data.test_turns import chat
+
+
+def require_only_new_runs_refused(made, cause):
+    with pytest.raises(Refused, match=cause):
+        samebits.train_reference(made, "new")
+    RunLog(open_store("old")).start(made.spec.encode(), made.sources)
+    assert samebits.train_reference(made, "old", until=1).step == 1
+
+
+def saved(name, values):
+    Path(name).parent.mkdir(exist_ok=True)
+    np.save(name, values)
+    return name
+
+
+def drawn(seed, shape):
+    return np.random.default_rng(seed).integers(2, 256, shape)
+
+
+def pairs(out, question="Q", seq=8):
+    lines = (json.dumps({"prompt": question, "text": str(n)}) for n in range(8))
+    Path("pairs.jsonl").write_text("\n".join(lines))
+    return samebits.prepare("pairs.jsonl", out, prompt_field="prompt", seq=seq)
+
+
+@pytest.mark.parametrize("name", ["masks/part-{}.npy", "masks/{}.npy", "parts/mask_{}.npy"])
+def test_shards_never_get_the_masks_of_others(name):
+    for number in range(4):
+        saved(f"parts/part-{number}.npy", shard := drawn(number, (4, 9)))
+        saved(name.format(number), shard > 99)
+    own = tokens("parts/part-[23].npy", mask=name.format("[23]"))
+    samebits.train_reference(job(own), "own", until=1)
+    others = tokens("parts/part-[23].npy", mask=name.format("[01]"))
+    require_only_new_runs_refused(job(others), "belongs to other tokens")
+
+
+def test_a_file_never_gets_the_mask_of_its_neighbour():
+    for seed, name in enumerate(["train", "valid"]):
+        saved(f"parts/{name}.npy", shard := drawn(seed, (4, 9)))
+        saved(f"masks/{name}.npy", shard > 99)
+    made = job(tokens("parts/train.npy", mask="masks/valid.npy"))
+    require_only_new_runs_refused(made, "belongs to other tokens")
+
+
+def test_prepared_tokens_know_their_mask_under_any_name():
+    one, two = pairs("one.npy"), pairs("two.npy", "QQ")
+    one.path.rename("x.npy"), one.mask.rename("y.npy"), two.mask.rename("z.npy")
+    samebits.train_reference(job(tokens("x.npy", mask="y.npy")), "own", until=1)
+    require_only_new_runs_refused(job(tokens("x.npy", mask="z.npy")), "belongs to other tokens")
+
+
+@pytest.mark.parametrize("linked", [False, True])
+def test_a_copy_or_a_link_does_not_lose_the_mask(linked):
+    path = pairs("all/pairs.npy").path
+    if linked:
+        np.save(path, np.load(path))  # as release 0.5.0 wrote it
+        Path("chosen.npy").symlink_to(path)
+    else:
+        shutil.copy(path, "chosen.npy")
+    require_only_new_runs_refused(job(tokens("chosen.npy")), "no mask is set")
+    with pytest.raises(Refused, match="no mask is set"):
+        samebits.evaluate("old", "chosen.npy", ranks=1)
+
+
+def test_files_that_appear_beside_a_runs_tokens_leave_it_alone():
+    path = config('files = "a.npy", held_out = "b.npy"')
+    named = {"held_out.other.files": "c.npy"}
+    samebits.train_reference(path, "run", until=1, overrides=named)
+    for name in "a.mask", "b.mask", "c.mask", "b.documents":
+        np.save(f"{name}.npy", np.arange(400) > 9)
+    assert samebits.train_reference(path, "run", until=2, overrides=named).step == 2
+    assert samebits.train_reference(None, "run", until=3).step == 3
+    assert samebits.replay("run", plain=True).ok
+    samebits.fork("run", path, "fork", overrides=named)
+
+
+@pytest.mark.parametrize("text", ["404: Not Found", '{"error":"gone"}', "ab" * 32, ""])
+@pytest.mark.parametrize("held_out", [False, True])
+def test_a_failed_download_is_not_tokens(text, held_out):
+    np.load("a.npy").tofile("a.bin")
+    Path("b.bin").write_text(text)
+    shards = samebits.Tokens("*.bin", seq=8, vocab=2**15, dtype="uint16")
+    made = job(tokens("c.npy"), held_out=shards) if held_out else job(shards)
+    with pytest.raises(Refused, match=r"b\.bin (holds the text|has no bytes)"):
+        samebits.train_reference(made, "run")
+
+
+def test_both_halves_of_a_megatron_pair_are_never_read_twice():
+    drawn(0, 97).astype("<u2").tofile("m.bin")
+    index = struct.pack("<9sQBQQiqqq", b"MMIDIDX\0\0", 1, 8, 1, 2, 97, 0, 0, 1)
+    Path("m.idx").write_bytes(index)
+    require_only_new_runs_refused(job(tokens(["m.bin", "m.idx"])), "read twice")
+    assert samebits.evaluate("old", ["m.bin", "m.idx"], ranks=1).tokens == 96
+
+
+@pytest.mark.parametrize(
+    ("row", "mask", "cause"),
+    [
+        ([1, 5, 6, 7, 1, 0, 0, 0, 0], "011110000", "cut each start off"),
+        ([4, 5, 6, 1, 4, 7, 8, 1, 0], "000001110", "hide each from its answer"),
+        ([4, 5, 6, 1, 4, 7, 8, 1, 1], "001100110", None),
+        ([1, 1, 1, 1, 4, 7, 8, 9, 1], "000001111", None),
+    ],
+)
+def test_no_token_parts_a_text_from_its_start_or_its_prompt(row, mask, cause):
+    mask = saved("m.npy", np.tile(list(map(int, mask)), (4, 1)))
+    made = job(tokens(saved("t.npy", np.tile(row, (4, 1))), mask=mask, documents=1))
+    if cause:
+        require_only_new_runs_refused(made, cause)
+    else:
+        assert samebits.train_reference(made, "run", until=1).step == 1
+
+
+def test_an_answer_is_scored_with_its_question_by_a_run_that_cuts_at_a_token():
+    tokenizers.byte_level(Path("tok"))
+    Path("tok/chat_template.jinja").write_text(tokenizers.CHAT)
+    path = config('kind = "text", files = "a.txt", tokenizer = "tok", documents = 0')
+    samebits.train_reference(path, "run", until=1, overrides={"model.vocab": 400, "data.seq": 64})
+    losses = set()
+    for question in "1", "2":
+        Path("chat.jsonl").write_text(json.dumps({"messages": chat(question, "Green.")}))
+        losses.add(samebits.evaluate("run", "chat.jsonl", field="messages", ranks=1).loss)
+    assert len(losses) == 2
+
+
+def test_each_source_of_a_mixture_needs_a_target():
+    short, cut = (tokens(x.path, mask=x.mask) for x in (pairs("s.npy"), pairs("l.npy", "Q" * 20)))
+    samebits.train_reference(job(samebits.Mixture(a=(short, 1), b=(cut, 0))), "idle", until=1)
+    made = job(samebits.Mixture(a=(short, 1), b=(cut, [(5, 1)])))
+    require_only_new_runs_refused(made, "source b has no targets")
+
+
+def test_held_out_text_is_read_from_the_field_that_the_run_trains_on():
+    for name, first in ("train", 0), ("valid", 500):
+        lines = [json.dumps({"short": f"item {first + n}", "text": "LONG"}) for n in range(9)]
+        Path(f"{name}.jsonl").write_text("\n".join(lines))
+    path = config('kind = "text", files = "train.jsonl", field = "short", held_out = "valid.jsonl"')
+    sets = {"same": "valid.jsonl", "plain": "a.txt"}
+    keys = {f"held_out.{key}": {"kind": "text", "files": sets[key]} for key in sets}
+    samebits.train_reference(path, "run", overrides=keys)
+    logged = samebits.committed_steps("run")[-1].scalars()
+    assert logged["eval/loss"] == logged["eval/same/loss"] != logged["eval/plain/loss"]
+    assert samebits.evaluate("run", "valid.jsonl", ranks=1).loss == logged["eval/loss"]
+
+
+@pytest.mark.parametrize(
+    ("trained", "held_out"), [("all.npy", ["head.npy", "other.npy"]), ("head.npy", "all.npy")]
+)
+def test_a_head_is_not_held_out_among_more_tokens(trained, held_out):
+    np.save("all.npy", corpus := drawn(0, 9000))
+    np.save("head.npy", corpus[:2000])
+    np.save("other.npy", drawn(1, 2100))
+    made = job(tokens(trained), held_out=tokens(held_out))
+    require_only_new_runs_refused(made, "begins with the same tokens")
+
+
+@pytest.mark.parametrize("is_tail", [False, True])
+def test_rows_that_are_split_off_are_not_trained_through_another_source(is_tail):
+    whole = tokens(saved("all.npy", corpus := drawn(0, 8001)))
+    part = tokens(saved("part.npy", corpus[-801:] if is_tail else corpus[:801]))
+    split, other = (whole, part) if is_tail else (part, whole)
+    rest, kept = samebits.hold_out(split, 20)
+    made = job(samebits.Mixture(a=(rest, 1), b=(other, 1)), held_out=kept)
+    require_only_new_runs_refused(made, "with the same tokens")
+
+
+def test_a_part_of_mapped_arrays_is_known_in_memory():
+    arrays = {"inputs": drawn(0, (20, 8)), "targets": drawn(1, (20, 8))}
+    arrays["mask"] = np.ones((20, 8), bool)
+    kept = samebits.hold_out({key: saved(f"{key}.npy", arrays[key]) for key in arrays}, 4)[1]
+    with pytest.raises(Refused, match="rows of the same dataset"):
+        samebits.train_reference(job(arrays, held_out=kept), "run")
