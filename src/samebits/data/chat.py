@@ -12,9 +12,11 @@ from typing import Any, NoReturn
 from samebits.config import Table
 from samebits.data import hub, vocabulary
 from samebits.data.links import require_inside
-from samebits.data.messages import ROLES, Chat, Messages, is_context, normalised
+from samebits.data.marks import CLOSE, OPEN, MarkedValue
+from samebits.data.messages import ROLES, Chat, Messages, Structured, is_context, normalised
+from samebits.data.structures import as_the_template_takes
 from samebits.data.template_ends import GAP, with_short_loops
-from samebits.data.turns import CLOSE, OPEN, Span, answers
+from samebits.data.turns import Span, answers
 from samebits.errors import Refused
 from samebits.text import printable
 from samebits.userfiles import read_text
@@ -139,7 +141,7 @@ class ChatTemplate:
         return text.partition(_SAID["content"])[2].partition(_ASKED["content"])[0]
 
     def _fitted(self, given: Chat) -> Chat:
-        """The normal form, but for the two points on which templates disagree."""
+        """The normal form, but for the points on which templates disagree."""
         chat = normalised(given)
         messages = [dict(message) for message in chat.messages]
         for message in messages:
@@ -147,7 +149,7 @@ class ChatTemplate:
                 message["role"] = "system"
             if "tool_calls" in message and not message["content"] and self._calls_need_null:
                 message["content"] = None
-        return chat._replace(messages=messages)
+        return chat._replace(messages=as_the_template_takes(messages, partial(self._render, chat)))
 
     def _render(
         self, chat: Chat, messages: Messages, prompt: bool, tags: bool = False, end: bool = False
@@ -155,6 +157,12 @@ class ChatTemplate:
         """With `end`, it may leave out the start of the text."""
         name = "tool_use" if chat.tools and "tool_use" in self.templates else "default"
         template = _compiled(self.templates[name], tags, end)
+        messages = [
+            {**each, "content": each["content"].value}
+            if type(each["content"]) is Structured
+            else each
+            for each in messages
+        ]
         keys = {"messages": messages, "tools": chat.tools, "add_generation_prompt": prompt}
         try:
             text = template.render({"documents": None, **self.tokens, **chat.variables, **keys})
@@ -217,6 +225,8 @@ def _compiled(source: str, marked: bool, end: bool) -> Any:
         trim_blocks=True, lstrip_blocks=True, extensions=[Generation, extensions.loopcontrols]
     )
     environment.filters["tojson"] = _to_json
+    for name in "boolean", "float", "integer", "number":
+        environment.tests[name] = partial(_through_marks, environment.tests[name])
     environment.globals["raise_exception"] = refuse
     environment.globals["strftime_now"] = lambda form: datetime.now().strftime(form)
     try:
@@ -246,6 +256,21 @@ def _sandbox() -> Any:
     return Sandbox
 
 
+def _through_marks(test: Callable[[object], bool], value: object) -> bool:
+    return test(value.given if isinstance(value, MarkedValue) else value)
+
+
 def _to_json(value: object, ensure_ascii: bool = False, **keys: Any) -> str:
     """Jinja's own filter would escape HTML and sort the keys."""
-    return json.dumps(value, ensure_ascii=ensure_ascii, **keys)
+    marked: list[str] = []
+
+    def as_text(part: object) -> str:
+        if not isinstance(part, MarkedValue):
+            raise TypeError(f"{type(part).__name__} is not JSON")
+        marked.append(str(part))
+        return str(part)
+
+    text = json.dumps(value, ensure_ascii=ensure_ascii, default=as_text, **keys)
+    for part in marked:
+        text = text.replace(json.dumps(part, ensure_ascii=ensure_ascii), part)
+    return text

@@ -48,6 +48,7 @@ class Chat(NamedTuple):
     variables: Any = None
     systems: Sequence[Any] = ()  # from the fields beside the messages
     context: Any = ()  # the messages of a prompt, which go first and are not trained on
+    functions: Any = None  # OpenAI's earlier form of the tools, which has no wrappers
 
 
 class Arguments(dict[str, Any]):
@@ -58,6 +59,38 @@ class Arguments(dict[str, Any]):
 
     def __radd__(self, before: str) -> str:
         return before + str(self)
+
+
+class Structured(str):
+    """The text of content that was given as a `value` of text parts, or as a tool's JSON.
+
+    A template gets the value itself if it can write that, and else this text.
+    """
+
+    value: Any
+    has_parts: bool
+
+    @staticmethod
+    def of(value: Any, has_parts: bool) -> "Structured":
+        if has_parts:
+            content = Structured("".join(part["text"] for part in value))
+        else:
+            content = Structured(json.dumps(value, ensure_ascii=False, default=str))
+        content.value = value
+        content.has_parts = has_parts
+        return content
+
+
+class _Unwrapped(dict[str, Any]):
+    """A call that came without its wrapper. A template that expects none finds its keys too."""
+
+    def __missing__(self, key: str) -> Any:
+        return self["function"][key]
+
+
+def with_function(call: Message, keys: Message) -> Message:
+    """A call in the normal form, with these keys of its function replaced."""
+    return type(call)(call, function=call["function"] | keys)
 
 
 def chat_in(
@@ -75,9 +108,9 @@ def chat_in(
                 "Give both as lists of messages, or both as plain text."
             )
         return None
-    tools = record.get("tools") or record.get("functions")
     systems = [record[name] for name in _SYSTEM if record.get(name)]
-    return Chat(messages, tools, record.get("chat_template_kwargs"), systems, context)
+    tools, functions = (record.get(name) or None for name in ("tools", "functions"))
+    return Chat(messages, tools, record.get("chat_template_kwargs"), systems, context, functions)
 
 
 def _are_messages(value: object, field: str | None) -> bool:
@@ -96,7 +129,10 @@ def normalised(chat: Chat) -> Chat:
     """Every message has a `role` and a text as `content`, and no part is JSON text or null."""
     subject, messages = "It", []
     try:
-        tools = _objects(chat.tools, "tools")
+        tools = _objects(chat.tools, "tools") or [
+            each if "function" in each else {"type": "function", "function": each}
+            for each in _objects(chat.functions, "functions")
+        ]
         variables = _objects(chat.variables, "chat_template_kwargs")
         system, *others = {_text(each, "system") for each in chat.systems} or {""}
         if others:
@@ -144,7 +180,7 @@ def _message(given: Message) -> Message:
         message["tool_calls"] = [_call(call) for call in calls]
     reasoning = [text for key in REASONING if (text := message.pop(key, None))]
     if reasoning:
-        message |= dict.fromkeys(REASONING, _text(reasoning[0], role))
+        message |= dict.fromkeys(REASONING, str(_text(reasoning[0], role)))
     if content is None and not calls and not reasoning:
         raise Refused('has no "content".')
     return message | {"content": "" if content is None else _text(content, message["role"])}
@@ -155,9 +191,9 @@ def _text(content: object, role: str) -> str:
         return content
     no_results = role == "tool" and content == []
     if isinstance(content, list) and all(map(_is_text_part, content)) and not no_results:
-        return "".join(part["text"] for part in content)
+        return Structured.of([{"type": "text", "text": part["text"]} for part in content], True)
     if role == "tool":
-        return json.dumps(content, ensure_ascii=False, default=str)
+        return Structured.of(json.loads(json.dumps(content, default=str)), False)
     raise Refused(
         "has content that is neither a string nor a list of text parts, each with only a "
         '"type" and a "text".'
@@ -177,7 +213,8 @@ def _is_text_part(part: object) -> bool:
 def _call(call: Message) -> Message:
     if "function" not in call:
         function = {key: value for key, value in call.items() if key not in ("id", "type")}
-        call = {"type": "function", **call, "function": function}
+        ids = [call[key] for key in ("call_id", "id") if call.get(key) is not None]
+        call = _Unwrapped({"id": ids[0]} if ids else {}, type="function", function=function)
     function = call["function"]
     if not isinstance(function, Mapping) or not isinstance(function.get("name"), str):
         raise Refused('has a tool call with no "name".')
@@ -190,7 +227,9 @@ def _call(call: Message) -> Message:
     given = _objects(function[keys[0]] if keys else None, "arguments")
     if len(given) > 1:
         raise Refused("has a list as the arguments of a tool call. They must be one object.")
-    return call | {"function": {**function, "arguments": Arguments(*given)}}
+    kept = [key for key in function if key in ("name", *keys, *others)]
+    renamed = {"arguments" if key in keys else key: function[key] for key in kept}
+    return type(call)(call, function=renamed | {"arguments": Arguments(*given)})
 
 
 def _objects(value: object, what: str) -> list[Message]:

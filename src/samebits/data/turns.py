@@ -7,35 +7,36 @@ through its end token, and never reaches a mark of another message.
 
 import re
 from bisect import bisect_left, bisect_right
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from contextlib import suppress
 from functools import cached_property
-from itertools import accumulate, takewhile, zip_longest
+from itertools import takewhile, zip_longest
 from operator import itemgetter
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from samebits.data.messages import REASONING, Messages, is_trained
+from samebits.data.marks import (
+    LEFT,
+    MARK,
+    OPEN,
+    RIGHT,
+    TAG,
+    Render,
+    core_of,
+    strings_in,
+    with_marks,
+)
+from samebits.data.messages import Messages, Structured, is_trained
+from samebits.data.tool_calls import ToolCalls, require_arguments
 from samebits.errors import Refused
 
 Span = tuple[int, int]
-_Call = tuple[int, int]  # a message, and which of its tool calls
-# Renders messages, with the generation prompt or without.
-Render = Callable[[Messages, bool], str]
 
-# Unicode sets these aside for a program's own use. The first two stand for the generation tags.
-OPEN, CLOSE, _LEFT, _RIGHT = "\ufdd0\ufdd1\ufdd2\ufdd3"
-# A mark or a tag. Beginning with one set of characters makes the search several times faster.
-_MARK = re.compile(f"[{OPEN}{CLOSE}{_LEFT}](?:(?<={_LEFT})(\\d+)([a-z]+){_RIGHT})?")
-_CALL_MARK = re.compile(f"{_LEFT}(\\d+){_LEFT}(\\d+){_RIGHT}")
-_TAG = re.compile(f"[{OPEN}{CLOSE}]")
-# Templates trim a text and look for tags such as <think> at its edges, so marks go inside those.
-_EDGE = re.compile(r"(?:\s|<[^<>]*>)*")
-_REVERSED_EDGE = re.compile(r"(?:\s|>[^<>]*<)*")
 _REST_OF_LINE = re.compile(r".*\n+|")
 _SYMBOL = re.compile(r"<[^<>]*>|\[[^\[\]]*\]|.", re.DOTALL)
+_WORD = re.compile(r"<[^<>\s]*>|\[[^\[\]\s]*\]|(\w+)")  # Templates may rewrite tags.
 _FEW = 8  # messages, whose whole prompt takes no longer to render than its end
 
 
@@ -57,12 +58,15 @@ def answers(
         if start < done or any(not start <= at <= after for at in layout.places(owner)):
             raise Refused(f"The chat template mixes message {index + 1} with the others.")
         is_last = index == len(messages) - 1
-        end = ending.search(text, said, after)
+        # The text's last tags may hold an end token. That ends it only if nothing else follows.
+        tags = core_of(messages[index]["content"] or "")[2].rstrip()
+        behind = said + len(tags) if text.startswith(tags, said) else said
+        own = (each for each in ending.finditer(text, said, after) if each.end() >= behind)
+        end = ending.search(text, behind, after) or next(own, None)
         if end is None and is_last:
             text += _next_marker(messages, render, ending)
-            end = ending.search(text, said)
+            end = ending.search(text, behind)
         if following and _goes_on(messages, part, following, end):
-            tags = _core(messages[index]["content"])[2].rstrip()
             end = re.compile(f"{re.escape(tags)}|").match(text, said)
         if end is None and not training:
             end = _REST_OF_LINE.match(text, said, after)
@@ -74,6 +78,8 @@ def answers(
         done = end.start()
         if is_trained(messages[index]):
             stop = end.end()
+            if owner == index:
+                require_arguments(messages, index, text[start:stop])
             while is_last and (more := ending.match(text, stop)):
                 stop = more.end()  # the chat's own end token
             spans += layout.tagged(owner, (start, stop), end) or [(start, stop)]
@@ -98,7 +104,7 @@ def _parts(
     ending: re.Pattern[str],
 ) -> list[_Part]:
     """One for each answer, or two if its text follows the results of its calls, as in Gemma 4."""
-    starts, calls = {}, _ToolCalls(messages, render, layout.text)
+    starts, calls = {}, ToolCalls(messages, render, layout.text, ending)
     for index, message in enumerate(messages):
         if message["role"] != "assistant":
             continue
@@ -142,7 +148,7 @@ class _Layout:
     def __init__(self, rendered: str) -> None:
         self.marks: dict[tuple[float, str], int] = {}  # by message and name, in the text's order
         tags, parts, size, taken = [], [], 0, 0
-        for found in _MARK.finditer(rendered):
+        for found in MARK.finditer(rendered):
             parts.append(rendered[taken : found.start()])
             size += len(parts[-1])
             taken = found.end()
@@ -152,6 +158,21 @@ class _Layout:
                 tags.append(size)
         self.text = "".join(parts) + rendered[taken:]
         self._tags = list(zip(tags[::2], tags[1::2], strict=False))
+
+    def has(self, index: int, name: str, given: str) -> bool:
+        """Whether both marks of a text are here, with all words of the `given` one between."""
+        start, end = (self.marks.get((index, each)) for each in (name, f"{name}end"))
+        if start is None or end is None:
+            return False
+        parts = strings_in(given.value) if isinstance(given, Structured) else [given]
+        core = core_of("\n".join(parts))[1]
+        if self.text.startswith(core, start):
+            return True
+        for word in filter(None, _WORD.findall(core)):
+            if (start := self.text.find(word, start, end)) < 0:
+                return False
+            start += len(word)
+        return True
 
     def places(self, index: float) -> list[int]:
         return self._by_owner.get(index, [])
@@ -170,14 +191,14 @@ class _Layout:
 
     def before_tags(self, at: int, message: Mapping[str, Any]) -> int:
         """A text's first mark is inside any tags that it opens with."""
-        tags = _core(message["content"] or "")[0].lstrip()
+        tags = core_of(message["content"] or "")[0].lstrip()
         return len(self.text[:at].removesuffix(tags))
 
     def before_rest(self, index: int, at: int, message: Mapping[str, Any]) -> int:
         """A template that drops the thought in a text drops the text's first mark with it."""
         if (index, "text") in self.marks or self.marks.get((index, "textend")) != at:
             return at
-        rest = _core(message["content"])[1].rpartition("</think>")[2].lstrip()
+        rest = core_of(message["content"])[1].rpartition("</think>")[2].lstrip()
         if is_trained(message) and not self.text.endswith(rest, 0, at):
             raise Refused(
                 f"The chat template drops the start of message {index + 1}, which opens the chat. "
@@ -278,8 +299,8 @@ def _from_last_mark(rendered: str, whole: _Layout) -> _Layout | None:
 
     None unless that is the prompt's very last mark, and no other is at the same place.
     """
-    at = rendered.rfind(_LEFT)
-    if at > 0 and not OPEN <= rendered[at - 1] <= _RIGHT:
+    at = rendered.rfind(LEFT)
+    if at > 0 and not OPEN <= rendered[at - 1] <= RIGHT:
         end = _Layout(rendered[at:])
         if any(mark in whole.marks for mark in end.marks):
             return end
@@ -288,22 +309,22 @@ def _from_last_mark(rendered: str, whole: _Layout) -> _Layout | None:
 
 def _before_a_text(messages: Messages, render: Render) -> _Layout:
     """All that would come before the text of an answer to these messages."""
-    mark = f"{_LEFT}{len(messages)}text{_RIGHT}"
+    mark = f"{LEFT}{len(messages)}text{RIGHT}"
     rendered = render([*messages, {"role": "assistant", "content": mark}], False)
     return _Layout(rendered.partition(mark)[0])
 
 
 def _laid_out(messages: Messages, render: Render, render_end: Render) -> tuple[Messages, _Layout]:
     """The messages with marks that change nothing else in the text, and where those went."""
-    text = _TAG.sub("", render(messages, False))
-    if re.search(f"[{OPEN}-{_RIGHT}]", "".join(str(m["content"]) for m in messages) + text):
+    text = TAG.sub("", render(messages, False))
+    if re.search(f"[{OPEN}-{RIGHT}]", "".join(str(m["content"]) for m in messages) + text):
         raise Refused("It holds one of U+FDD0 to U+FDD3, which are not characters. Remove them.")
-    marked = [_marked(message, index) for index, message in enumerate(messages)]
+    marked = [with_marks(message, index) for index, message in enumerate(messages)]
     layout = _Layout(render(marked, False))
     _require_rendered(messages, marked, layout, render, render_end)
     if layout.text != text:  # Templates test for empty texts, and edit the system's.
         marked = [
-            given if given["role"] == "system" or not _core(given["content"] or "")[1] else each
+            given if given["role"] == "system" or not core_of(given["content"] or "")[1] else each
             for given, each in zip(messages, marked, strict=True)
         ]
         layout = _Layout(render(marked, False))
@@ -312,98 +333,42 @@ def _laid_out(messages: Messages, render: Render, render_end: Render) -> tuple[M
     return marked, layout
 
 
-def _core(text: str) -> tuple[str, str, str]:
-    """A text's leading spaces and tags, the rest, and its trailing ones."""
-    head = next(_EDGE.finditer(text))[0]
-    rest = text[len(head) :]
-    size = len(rest) - next(_REVERSED_EDGE.finditer(rest[::-1])).end()
-    return head, rest[:size], rest[size:]
-
-
-def _marked(message: Mapping[str, Any], index: int) -> Mapping[str, Any]:
-    def around(text: str, name: str) -> str:
-        head, core, tail = _core(text)
-        return f"{head}{_LEFT}{index}{name}{_RIGHT}{core}{_LEFT}{index}{name}end{_RIGHT}{tail}"
-
-    marked = dict(message)
-    if message["content"] or (message["role"] != "assistant" and message["content"] == ""):
-        marked["content"] = around(message["content"], "text")
-    if message.get("reasoning", "").strip():
-        marked |= dict.fromkeys(REASONING, around(message["reasoning"], "reasoning"))
-    return marked
-
-
 def _require_rendered(
     messages: Messages, marked: Messages, layout: _Layout, render: Render, render_end: Render
 ) -> None:
-    """A template may forget an answer's reasoning once the chat has moved on, but nothing else."""
+    """A template may forget the reasoning of rounds before the last trained one, but no more."""
+    last = max((index for index, each in enumerate(messages) if is_trained(each)), default=0)
+    asked = max((index for index in range(last) if messages[index]["role"] == "user"), default=0)
     for index, message in enumerate(messages):
         for key, name in ("content", "text"), ("reasoning", "reasoning"):
-            wanted = {(index, name), (index, f"{name}end")}
-            if not _core(message.get(key) or "")[1] or wanted <= layout.marks.keys():
+            given = message.get(key) or ""
+            # Only an answer must have all its words. Templates take switches out of other texts.
+            wanted = index, name, given if is_trained(message) else ""
+            if not core_of(given)[1] or layout.has(*wanted):
                 continue
             shown = layout.places(index) or "tool_calls" in message
             if message["role"] == "assistant" and shown:
                 if not is_trained(message):
                     continue
                 texts = (each(marked[: index + 1], False) for each in (render_end, render))
-                if any(wanted <= _Layout(text).marks.keys() for text in texts):
+                if index < asked and any(_Layout(text).has(*wanted) for text in texts):
                     continue
-            if name == "text" and (index, "textend") in layout.marks:
+            if layout.has(index, name, ""):
+                name = f"middle of the {name}"
+            elif name == "text" and (index, "textend") in layout.marks:
                 name = "reasoning" if message["role"] == "assistant" else "start"
+            way = "Move or remove it"
+            if name == "reasoning" and any(each["role"] == "user" for each in messages[last:]):
+                way = "End the chat with its last answer"
             raise Refused(
                 f"The chat template drops the {name} of message {index + 1}, whose role is "
-                f"{message['role']!r}. Move or remove it, or use a template that writes it."
+                f"{message['role']!r}. {way}, or use a template that writes it."
             )
-
-
-class _ToolCalls:
-    """Finds a chat's tool calls in its `text`, by marks behind their names."""
-
-    def __init__(self, messages: Messages, render: Render, text: str) -> None:
-        self._messages, self._render = messages, render
-        self._places: dict[_Call, int] = {}
-        calls = [call for index in range(len(messages)) for call in self._of(index)]
-        with suppress(Refused):
-            unmarked, places = self._marking(calls) if calls else (text, {})
-            if unmarked == text:
-                self._places = places
-
-    def last(self, index: int) -> int:
-        """Where a message's last call is, or 0 if it has none."""
-        for call in self._of(index):
-            # Marks change the text of a template that looks names up, so it gets one at a time.
-            if call not in self._places:
-                self._places |= self._marking([call])[1]
-            if call not in self._places:
-                raise Refused(
-                    f"The chat template drops a tool call of message {index + 1}. "
-                    "Use a template that writes it."
-                )
-        return self._places[calls[-1]] if (calls := self._of(index)) else 0
-
-    def _of(self, index: int) -> list[_Call]:
-        return [(index, at) for at in range(len(self._messages[index].get("tool_calls", [])))]
-
-    def _marking(self, calls: list[_Call]) -> tuple[str, dict[_Call, int]]:
-        """Renders with these calls marked. Gives the text without marks, and each first place."""
-        marked = [dict(message) for message in self._messages]
-        for index, number in calls:
-            own = marked[index]["tool_calls"] = [*marked[index]["tool_calls"]]
-            function = own[number]["function"]
-            name = f"{function['name']}{_LEFT}{index}{_LEFT}{number}{_RIGHT}"
-            own[number] = own[number] | {"function": function | {"name": name}}
-        pieces = _CALL_MARK.split(_TAG.sub("", self._render(marked, False)))
-        ends = accumulate(map(len, pieces[::3]))
-        places: dict[_Call, int] = {}
-        for owner, which, at in zip(pieces[1::3], pieces[2::3], ends, strict=False):
-            places.setdefault((int(owner), int(which)), at)
-        return "".join(pieces[::3]), places
 
 
 def _next_marker(messages: Messages, render: Render, ending: re.Pattern[str]) -> str:
     """Some templates end an answer only with the marker of whoever speaks next."""
     role = "tool" if "tool_calls" in messages[-1] else "user"
-    longer = render([*messages, {"role": role, "content": _LEFT}], False)
-    found = list(ending.finditer(longer.partition(_LEFT)[0]))
+    longer = render([*messages, {"role": role, "content": LEFT}], False)
+    found = list(ending.finditer(longer.partition(LEFT)[0]))
     return found[-1][0] if found else ""
