@@ -49,7 +49,9 @@ def masked_run():
     np.save("all", np.ones(400, bool))
     np.save("none", np.zeros(400, bool))
     masks = {"data.sources.a.mask": "all.npy", "data.sources.b.mask": "none.npy"}
-    samebits.train_reference("job.toml", "masked", until=3, overrides=masks)
+    with pytest.MonkeyPatch.context() as patch:  # Release 0.5.0 took a source without targets.
+        patch.setattr(samebits.Job, "require_targets", lambda *_, **__: None)
+        samebits.train_reference("job.toml", "masked", until=3, overrides=masks)
 
 
 def test_weights_that_leave_no_targets_are_refused():

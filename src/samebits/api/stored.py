@@ -197,14 +197,15 @@ def _hold_out_as_last_time(job: Job, era: Era, keys: Table, files: Table, sets: 
                 "take it as it is, name it with --set data.held_out=PATH."
             )
     tables = {name: own | tokenizer for name, own in last.tables.items()}
+    kept = {name for name in tables if not any(key.startswith(f"{name}.") for key in sets)}
     try:
-        opened, tables = named_sets(config.override(tables, sets), training, Path.cwd(), vocab)
+        tables = config.override(tables, sets)
+        opened, tables = named_sets(tables, training, Path.cwd(), vocab, kept=kept)
     except Refused as problem:
         option = "--set held_out.NAME.files=PATH"
         raise Refused(f"{problem} If it has moved, say where with {option}.") from None
     for name, dataset in opened.items():
-        is_named = any(key.startswith(f"{name}.") for key in sets)
-        if not is_named and last.sets.get(name) not in (dataset.seal(), None):
+        if name in kept and last.sets.get(name) not in (dataset.seal(), None):
             raise Refused(
                 f"The held-out set {name} has changed since it was recorded. Restore it, or to "
                 f"take it as it is, name it with --set held_out.{name}.files=PATH."

@@ -1,6 +1,6 @@
 """Resolves the `[data]` table of a config, and makes its datasets."""
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -216,12 +216,18 @@ def tokenizes(table: Table) -> bool:
 
 
 def named_sets(
-    tables: Table, training: Table, base: Path, vocab: int, recorded: Table | None = None
+    tables: Table,
+    training: Table,
+    base: Path,
+    vocab: int,
+    recorded: Table | None = None,
+    kept: Container[str] = (),
 ) -> tuple[dict[str, Dataset], Table]:
     """The `[held_out.NAME]` tables, whose rows are made as those of the `training` table are.
 
     Returns their datasets, and the tables from which `from_record` makes those again. A set's
-    own tokenizer is pinned as in the run's `recorded` tables.
+    own tokenizer is pinned as in the run's `recorded` tables. Those that are `kept` from the run's
+    record are read as they were.
     """
     sets, resolved = {}, {}
     for name, own in tables.items():
@@ -233,14 +239,14 @@ def named_sets(
             keys = typed_table({"seq": training["seq"]} | own).__struct_fields__
             table = {key: training[key] for key in _INHERITED if key in keys and key in training}
             table = resolve(table | own, base)
-            takes_one = table["kind"] == "text" and "field" not in own
+            takes_one = table["kind"] == "text" and "field" not in own and name not in kept
             if takes_one and (field := trained_field(training, find(table["files"]))):
                 table["field"] = field
             if tokenizes(table) and table.get("tokenizer") != training.get("tokenizer"):
                 table = pin(table, {}, (recorded or {}).get(name, table))
             resolved[name] = table
             require_apart(files_of(training), files_of(table))
-            sets[name] = from_table(table, base, vocab)[0]
+            sets[name] = _datasets(resolve(table, base), vocab, new=name not in kept)[0]
         except Refused as problem:
             raise Refused(f"In held_out.{name}: {problem}") from None
     return sets, resolved
