@@ -45,13 +45,15 @@ def data(request, config):
 
 
 @pytest.mark.parametrize("way", WAYS)
-def test_it_does_not_accuse_a_sound_run(run, data, tmp_path, way):
+def test_it_neither_accuses_a_run_nor_passes_it(run, data, tmp_path, way):
     events, steps = [], []
     options = WAYS[way](tmp_path / "scratch")
     result = samebits.replay(
         run, 9, data=data, on_step=steps.append, on_event=events.append, **options
     )
-    assert result.ok and [record.step for record in steps] == [9, 10, 11, 12]
+    assert (result.result, result.undecided, result.difference) == ("undecided", (10,), None)
+    assert [(span.first, span.last) for span in result.steps] == [(9, 9), (11, 12)]
+    assert [record.step for record in steps] == [9, 10, 11, 12]
     assert any("Step 10 differs" in getattr(event, "text", "") for event in events)
 
 

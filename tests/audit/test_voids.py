@@ -196,8 +196,9 @@ def test_a_replays_difference_counts_only_once_its_hosts_are_cleared(
 @pytest.mark.parametrize(
     ("tries", "result"),
     [
-        ("1-", "equal"),
-        ("11-", "equal"),
+        ("1--", "equal"),
+        ("1-1", "undecided"),
+        ("11-", "undecided"),
         ("111", "differs"),
         ("122", "differs"),
         ("1211", "differs"),
@@ -222,7 +223,10 @@ def test_a_replay_accuses_the_run_only_if_two_tries_agree(
     monkeypatch.setattr(scratch, "run_hosts", hosts)
     if result:
         found = samebits.replay(log.store.url, job=job, ranks=3, hosts=3)
-        assert (found.result, found.equal) == (result, 12 if result == "equal" else 5)
+        assert (found.result, found.equal) == (
+            result,
+            {"equal": 12, "undecided": 11}.get(result, 5),
+        )
     else:
         with pytest.raises(samebits.Diverged, match="says nothing about the run"):
             samebits.replay(log.store.url, job=job, ranks=3, hosts=3)

@@ -5,6 +5,7 @@ from typing import Literal, cast, get_args
 from samebits.store import Generation, RunLog, RunState, Start, Steps
 from samebits.store.heartbeat import last_beat
 from samebits.store.lease import Lease
+from samebits.store.unproven import unproven_gaps
 
 Activity = Literal["training", "waiting", "recovering", "stalled"]
 Condition = Literal[Activity, "down", "new", "finished", "stopped", "failed", "rewound"]
@@ -23,9 +24,14 @@ def said_by(lease: Lease, now: float) -> Activity | None:
 
 
 def has_finished(state: RunState, first: int) -> bool:
-    """Whether its last step is saved, and no job has failed on that. `first` is as in `length`."""
-    failed = state.ending and state.ending.outcome == "failed" and not state.unfollowed
-    return state.is_finished(first) and not failed
+    """Whether its last step is saved, and no job has failed on that or has yet to recheck it.
+
+    `first` is as in `length`. A job that finished with unproven steps could not recheck them.
+    """
+    outcome = state.ending.outcome if state.ending else None
+    if not state.is_finished(first) or (outcome == "failed" and not state.unfollowed):
+        return False
+    return outcome == "finished" or not unproven_gaps(state)
 
 
 def condition_of(

@@ -1,6 +1,7 @@
 """Who computes a replay's or an inspection's steps: this process, its ranks, or several hosts."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -19,7 +20,7 @@ from samebits.job import Job
 from samebits.layout.layout import HostShape
 from samebits.planning.choose import choose_layout
 from samebits.reference.trainer import Reference
-from samebits.results.record import StepRecord
+from samebits.results.record import StepRecord, redo_difference
 from samebits.store import RunLog, open_store
 from samebits.store.contents import CheckpointReader
 from samebits.system import machine, processes
@@ -28,6 +29,10 @@ from samebits.training.loop import StepPart, take_steps
 from samebits.transport.addresses import LOOPBACK
 
 OnStep = Callable[[StepRecord], None]
+
+
+class _Enough(Exception):
+    """Ends a try that has shown all that it can."""
 
 
 class Computers:
@@ -65,6 +70,7 @@ class Computers:
         processes.require_ranks(ranks)
         self.ranks, self._plain = ranks, plain
         self._on_event = on_event
+        self.undecided: set[int] = set()  # the steps on which the halves of the cores disagree
         self.hosts: Hosts | None = None
         if self.scratch or hosts > 1:
             settings = replace(_pop_settings(tables, min_hosts), layout=wishes)
@@ -79,7 +85,7 @@ class Computers:
         steps = range(start[1].step + 1 if start else 1, last + 1)
         if self.hosts and steps:
             self.hosts.on_done = partial(_read_state, job, on_block)
-            self.hosts.compute(job, last, start, on_step)
+            self.undecided.update(self.hosts.compute(job, last, start, on_step))
         else:
             here = self._in_this_process if self._plain else self._on_ranks
             self._confirmed(partial(here, job, steps, start, on_block=on_block), on_step)
@@ -87,31 +93,42 @@ class Computers:
     def _confirmed(self, compute: Callable[[OnStep], None], on_step: OnStep) -> None:
         """Computes steps, and repeats one that differs on each half of the cores.
 
-        A bad core may repeat its error, so a step differs only if neither half gets past it. Each
-        step is reported once.
+        A bad core may repeat its own error, or the run's. So a step differs only if neither half
+        gets past it, and is `undecided` if only one does. Each step is reported once.
         """
-        done = 0
+        matched: dict[int, StepRecord] = {}
+        last_in_question: int | None = None  # once a half has got to the end
 
         def report(record: StepRecord) -> None:
-            nonlocal done
-            if record.step > done:
+            if record.step not in matched:
                 on_step(record)
-                done = record.step
+                matched[record.step] = record
+            elif redo_difference(record, matched[record.step]):
+                self.undecided.add(record.step)
+                raise _Enough
+            if record.step == last_in_question:
+                raise _Enough
 
         try:
             return compute(report)
         except Mismatch as first:
             mismatch = first
+        differed = set()
         for half in machine.halves():
             if self._on_event:
                 self._on_event(differs(mismatch.difference.step))
             try:
-                with machine.confined_to(half):
-                    return compute(report)
+                with machine.confined_to(half), suppress(_Enough):
+                    compute(report)
+                    last_in_question = mismatch.difference.step
             except Mismatch as again:
+                differed.add(again.difference.step)
                 if again.difference.step != mismatch.difference.step:
                     mismatch = again
-        raise mismatch
+        self.undecided.update(step for step in matched if step in differed)
+        if last_in_question is None:
+            raise mismatch
+        return None
 
     def _on_ranks(
         self, job: Job, steps: range, start: Start, on_step: OnStep, on_block: OnBlock | None

@@ -47,7 +47,7 @@ from samebits.store.contents import CheckpointReader
 from samebits.store.description import describe
 from samebits.store.entries import FOLDER_NAME, Descent
 from samebits.store.origins import doubt_about_rewound
-from samebits.store.reading import open_named, read_whole, when_kept
+from samebits.store.reading import open_named, read_whole, verdict_on, when_kept
 from samebits.store.restores import has_the_logs_amendments
 from samebits.store.settling import with_lasting_head
 from samebits.store.starting import keep_weights
@@ -167,6 +167,8 @@ def _forked_already(
         return None
     if (voided.step if voided else step) not in (None, parentage.step):
         return None
+    if not _has_the_same_state(source, target.state.origin, voided, step):
+        return None
     stored = target.spec_after(())
     given = with_the_runs_rows(jobs.resolve(job, overrides, target.sources)[0], [target])
     if differences(stored, resuming(given, stored, target).spec):
@@ -181,6 +183,22 @@ def _forked_already(
         )
     old = source.spec_after(source.state.amendments_before(parentage.step))
     return parentage, differences(old, replace(stored, start=old.start))
+
+
+def _has_the_same_state(
+    source: RunLog, origin: Checkpoint | None, voided: Checkpoint | None, step: int | None
+) -> bool:
+    """Whether a fork's `origin` is what forking its step would copy now. It must be proven."""
+    if not origin:
+        return False
+    if named := voided or _rewound_checkpoint(source, step):
+        return named.digest == origin.digest
+    kept = (each.digest for each in source.state.checkpoints if each.step == origin.step)
+    if origin.digest not in (source.digest_of(origin.step), *kept):
+        return False
+    if doubt := verdict_on(source.store, source.state, origin.step).doubt:
+        raise Refused(f"Step {origin.step} of {source.store.url} is unproven: {doubt}")
+    return True
 
 
 def _supersede(source: RunLog, target: RunLog, step: int) -> None:
@@ -234,7 +252,7 @@ def _rewound_checkpoint(source: RunLog, step: int | None) -> Checkpoint | None:
     there = [each for each in voided if source.store.size(manifest_name(each)) is not None]
     lost = lost_faults(source.store, source.state)
     there = [each for each in there if all(each.step <= fault.kept for fault in lost)]
-    sound = [c for c in there if not doubt_about_rewound(source, when_kept(source, c)[0], c)]
+    sound = [c for c in there if not doubt_about_rewound(source, c)]
     return sound[-1] if sound else None
 
 

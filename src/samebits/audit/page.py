@@ -171,6 +171,9 @@ def _receipt_row(checked: Checked) -> Sequence[object]:
     elif found:
         kind, result = ("fault", "differs") if checked.disputes else ("rewind", "since rewound")
         detail = str(found.error())
+    elif receipt.undecided:
+        kind, result = "fault", "undecided"
+        detail = f"The replay's own cores had two results for step {receipt.undecided[0]}."
     else:
         kind, result, detail = "good", "equal", ""
     steps = in_words(receipt.steps)

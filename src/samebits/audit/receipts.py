@@ -40,7 +40,7 @@ class Replay(Struct, frozen=True, tag_field="receipt", tag=1):
     spec: Hash
     first: Number
     last: Number
-    result: Literal["equal", "differs"]
+    result: Literal["equal", "differs", "undecided"]
     equal: Number
     steps: tuple[StepRange, ...]
     difference: Difference | None
@@ -52,6 +52,7 @@ class Replay(Struct, frozen=True, tag_field="receipt", tag=1):
     samebits: str
     time: Number
     followed_skips: tuple[Number, ...] = ()  # see `audit.old_skips`
+    undecided: tuple[Number, ...] = ()  # steps that were equal on only one half of the cores
 
     def __post_init__(self) -> None:
         if self.ok != (self.result == "equal") or self.time >= 2**37:
@@ -59,7 +60,7 @@ class Replay(Struct, frozen=True, tag_field="receipt", tag=1):
 
     @property
     def ok(self) -> bool:
-        return self.difference is None
+        return self.difference is None and not self.undecided
 
 
 class Checked(Struct, frozen=True):

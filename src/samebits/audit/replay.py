@@ -10,6 +10,7 @@ from typing import Any
 import samebits
 from samebits import config
 from samebits import job as jobs
+from samebits.audit.activity import condition_of
 from samebits.audit.brought import brought_inputs, ignore_notice
 from samebits.audit.computers import Computers
 from samebits.audit.inputs import Inputs, Mismatch
@@ -33,6 +34,7 @@ from samebits.errors import Refused
 from samebits.job.data_finder import Era, era_after, eras_of
 from samebits.results.record import StepRecord
 from samebits.store import RunLog, open_store
+from samebits.store.lease import read_lease
 from samebits.store.settling import open_settled, with_lasting_head
 from samebits.system import machine
 from samebits.text import printable
@@ -85,17 +87,21 @@ def replay(
     _require_tokenizer_used(log, job is None and "data.tokenizer" in computers.overrides)
     records = list(log.history())
     spec = log.state.start.spec if log.state.start else ""
+    is_down = False
     if shared:
         _range(log, first, last)  # A mistake must not take up the scratch store.
-        request = Request(log.head, spec, first, last, sample, seed)
-        records = go_back(log, records, agree_on_head(shared, request, _runs_read(log, parents)))
+        condition, _ = condition_of(log, read_lease(log.store), 0.0, time.time())
+        request = Request(log.head, spec, first, last, sample, seed, condition == "down")
+        request = agree_on_head(shared, request, _runs_read(log, parents))
+        records = go_back(log, records, request.head)
+        is_down = request.is_down
     first, last = _range(log, first, last)
     stretches = list(stretches_of(log, records, first, last, parents))
     among = None
     eras = [era_after(stretch.log, stretch.amendments) for stretch in stretches]
     in_range = eras
-    if shared or sample:
-        for stretch in stretches:
+    for stretch in stretches:  # A sample depends only on the log, so that it can be drawn again.
+        if sample or (shared and not (is_down and stretch.log is log)):
             forget_passing_checkpoints(stretch.log)
     if sample and seed:
         pieces = [piece for stretch in stretches for piece in stretch.between_checkpoints()]
@@ -127,13 +133,15 @@ def replay(
         _recompute(Recomputer(inputs, computers.compute, matched, tell), stretches)
     except Mismatch as found:
         difference = found.difference
+    for step in computers.undecided:
+        equal.pop(step, None)
     return Replay(
         run=log.store.url,
         head=log.head,
         spec=spec,
         first=first,
         last=last,
-        result="differs" if difference else "equal",
+        result="differs" if difference else "undecided" if computers.undecided else "equal",
         equal=len(equal),
         steps=spans(equal[step] for step in sorted(equal)),
         difference=difference,
@@ -145,6 +153,7 @@ def replay(
         samebits=samebits.__version__,
         time=int(time.time()),
         followed_skips=tuple(step for step in sorted(equal) if was_followed(equal[step])),
+        undecided=tuple(sorted(computers.undecided)),
     )
 
 

@@ -17,7 +17,7 @@ from samebits.cluster.events import Event, Notice, Saved, Started
 from samebits.cluster.host.launch import Stopped, run_hosts
 from samebits.errors import Damaged, Diverged, Refused, SamebitsError, Unavailable
 from samebits.job import Job
-from samebits.results.record import StepRecord
+from samebits.results.record import StepRecord, redo_difference
 from samebits.store import Checkpoint, Generation, Manifest, RunLog, Store, open_store
 from samebits.store.borrowing import BorrowingStore
 from samebits.store.checkpoints import manifest_name
@@ -40,10 +40,11 @@ class Request(Struct, frozen=True):
     last: int | None
     sample: int | None
     seed: str | None
+    is_down: bool = False  # whether its job had died, and so deletes no checkpoint
 
 
-def agree_on_head(scratch: Store, ours: Request, runs: Iterable[str]) -> str:
-    """The head at which every host reads the run, which may be growing. `runs` stay untouched."""
+def agree_on_head(scratch: Store, ours: Request, runs: Iterable[str]) -> Request:
+    """The first host's request, by whose head all read a growing run. `runs` stay untouched."""
     for run in runs:
         if _resolved(scratch.url).startswith(_resolved(run)):
             raise Refused(f"A replay never writes to the run. Choose a --scratch outside {run}.")
@@ -61,7 +62,7 @@ def agree_on_head(scratch: Store, ours: Request, runs: Iterable[str]) -> str:
                 f"{scratch.url} is in use for another replay, with {name}={theirs} and not "
                 f"{getattr(ours, name)}. Give every host the same line, or use a new --scratch."
             )
-    return first.head
+    return first
 
 
 def _resolved(url: str) -> str:
@@ -159,15 +160,22 @@ class Hosts:
 
     def compute(
         self, job: Job, last: int, start: Start, on_step: Callable[[StepRecord], None]
-    ) -> None:
+    ) -> set[int]:
         """Reports each step once and in order, whichever hosts computed it.
 
         One of these hosts may have a core that is wrong, and in the same way each time. So a
         difference is held against the run only if two scratch runs with no core in common get it.
+        It returns the steps that one of those halves of the cores found equal, and the other not.
         """
         first = start[1].step + 1 if start else 1
         # A fork and its parent have no step in common, so the steps name a stretch.
         name, tried = f"steps-{first}-to-{last}", _Tries(first - 1)
+        matched: dict[int, StepRecord] = {}
+
+        def report(record: StepRecord) -> None:
+            on_step(record)
+            matched[record.step] = record
+
         with ExitStack() as stack:
             scratch = self.scratch or open_store(stack.enter_context(local_disk.temporary_folder()))
             # A try that met a damaged checkpoint stays there, and another of that step needs room.
@@ -176,22 +184,41 @@ class Hosts:
                 name += f"-from-{origin.manifest[:16]}"
             halves = machine.halves() or [machine.cores()] * 2
             results: list[set[str]] = [set(), set()]  # by half
+            differed: list[tuple[int | None, int]] = []  # the half, or None for all, and the step
             for number in range(1, MOST_TRIES + 1):
                 half = number % 2
                 tried.results = results[1 - half]
                 url = scratch.path(name + f"-try-{number}" * (number > 1))
                 try:
                     with machine.confined_to(halves[half]) if number > 1 else nullcontext():
-                        return self._compute_in(url, job, last, start, on_step, tried)
+                        self._compute_in(url, job, last, start, report, tried)
                 except _Unconfirmed as found:
+                    differed.append((half if number > 1 else None, tried.done + 1))
                     if number > 1:
                         results[half].add(found.digest)
                     if self.on_event:
                         self.on_event(differs(tried.done + 1))
+                    continue
+                undecided = {step for cores, step in differed if cores is not None}
+                if undecided or not differed:
+                    return undecided
+                with machine.confined_to(halves[1 - half]):
+                    url = scratch.path(f"{name}-try-{number + 1}")
+                    return self._differences(url, job, start, matched, differed[0][1])
         raise Diverged(
             f"The replay's own hosts don't agree with each other: {MOST_TRIES} tries differed from "
             "the log in different ways. That says nothing about the run. Use other machines."
         )
+
+    def _differences(
+        self, url: str, job: Job, start: Start, matched: dict[int, StepRecord], last: int
+    ) -> set[int]:
+        """The first step up to `last` that comes out otherwise than it has, if one does."""
+        again: list[StepRecord] = []
+        self.on_done = lambda _: None  # It has had the last step's state.
+        self._compute_in(url, job, last, start, again.append, _Tries(min(matched) - 1))
+        known = (record for record in again if record.step <= last)
+        return set([x.step for x in known if redo_difference(x, matched[x.step])][:1])
 
     def _compute_in(
         self,

@@ -33,8 +33,10 @@ from samebits.store.faults import Checks, Span
 from samebits.store.lease import read_lease
 from samebits.store.loading import Loading
 from samebits.store.log import no_run
+from samebits.store.reading import verdict_on
 from samebits.store.records import election_slots, read_record
 from samebits.store.settling import lasting_head, settled_log
+from samebits.store.unproven import why_unproven
 from samebits.text import count
 
 Run = str | PathLike[str]
@@ -81,6 +83,7 @@ class Status(Struct, frozen=True):
     `spot_checks` has how far they have got, the wrong results, and the hosts left out for them.
     `unchecked` has the first and last of each range of steps that they have not cleared.
     `doubted` has the machines with a part in a step's wrong result that nothing has explained.
+    `unproven` says why readers refuse the last step, and `unknown` why they can't tell.
     `loading` says where the last generation's hosts got their checkpoint from.
     """
 
@@ -109,6 +112,8 @@ class Status(Struct, frozen=True):
     loading: Loading | None = None
     unchecked: tuple[Span, ...] = ()
     doubted: tuple[str, ...] = ()
+    unproven: tuple[str, ...] = ()
+    unknown: str | None = None
 
 
 def status(run: Run, *, all_generations: bool = False) -> Status:
@@ -137,11 +142,14 @@ def status(run: Run, *, all_generations: bool = False) -> Status:
     times = times_at(log, state.position, now if idle else last.time)
     if latest and latest[-1].times is None:  # `reference` keeps none, so only losses would show.
         times = Times()
+    verdict = verdict_on(log.store, state, state.step)
+    # A job rechecks its own steps by itself, but not those of its parent.
+    own = () if condition == "finished" else (why_unproven(state, state.step),)
     return Status(
         url=log.store.url,
         condition=condition,
         cause=cause,
-        healthy=_is_healthy(log, condition, now),
+        healthy=_is_healthy(log, condition, now) and verdict.unproven in ((), own),
         step=state.step,
         steps=state.length(log.spec_after(()).train.steps),
         saved=state.latest.step if state.latest else None,
@@ -163,6 +171,8 @@ def status(run: Run, *, all_generations: bool = False) -> Status:
         loading=first.loading if first else None,
         unchecked=state.checks.unchecked(state.first_step, state.step),
         doubted=tuple(sorted(state.rechecks.doubted)),
+        unproven=verdict.unproven,
+        unknown=verdict.unknown,
     )
 
 

@@ -7,7 +7,7 @@ from contextlib import contextmanager, suppress
 from msgspec import Struct
 
 from samebits.audit.status import Run
-from samebits.errors import Damaged, Refused, SamebitsError, Unavailable
+from samebits.errors import Damaged, Refused, Unavailable
 from samebits.models.arrays import kept_in_the_run
 from samebits.spec import Spec
 from samebits.store import (
@@ -30,10 +30,9 @@ from samebits.store.faults import Span
 from samebits.store.fed_rows import LoggedRows
 from samebits.store.held_out import held_out_in
 from samebits.store.log import NoCheckpoint
-from samebits.store.origins import unproven_origins
-from samebits.store.reading import ATTEMPTS, read_whole, was_retired
+from samebits.store.reading import ATTEMPTS, read_whole, verdict_on, was_retired
 from samebits.store.records import Flaw
-from samebits.store.restores import doubts, pending_rewind, require_current, require_not_voided
+from samebits.store.restores import doubts, require_current, require_not_voided
 from samebits.store.self_description import read_description
 from samebits.store.settling import settled_log, settled_survey, went_back
 from samebits.store.soundness import Depth, FileCheck
@@ -84,10 +83,12 @@ def verify(
 
 
 def _is_outdated(store: Store, found: Sequence[Record | Flaw]) -> bool:
-    """Whether a rewind or a void has been logged since the survey."""
+    """Whether a rewind, a void or other evidence has been logged since the survey."""
     with suppress(Damaged):  # The survey has named the damage.
         now = settled_log(store).state
-        return now.entries > found[-1].index + 1 and went_back(last_good_state(found), now)
+        then = last_good_state(found)
+        is_doubted = why_unproven(now, then.step) and not why_unproven(then, then.step)
+        return now.entries > found[-1].index + 1 and bool(is_doubted or went_back(then, now))
     return False
 
 
@@ -120,12 +121,9 @@ def check_run(
     notes = _notes(records, state)
     if weights and problems and state.start and any(doubts(store, state)):
         notes += ("The log is from an older backup, or mixed with one. Run `samebits recover`.",)
-    reason = why_unproven(state, state.step) or pending_rewind(store, state.step)
-    unproven = [reason] if reason else []
-    try:
-        unproven.extend(unproven_origins(store.url, state, accepted=True))
-    except SamebitsError as error:  # A fork is whole without its parent.
-        notes += (f"Its parent was not checked for wrong results: {error}",)
+    verdict = verdict_on(store, state, state.step, accepted=True)
+    if verdict.unknown:
+        notes += (verdict.unknown,)
     return Verification(
         tuple(problems),
         notes,
@@ -133,7 +131,7 @@ def check_run(
         entries=found[-1].index + 1,
         step=state.step,
         checkpoints=tuple(intact),
-        unproven=tuple(unproven),
+        unproven=verdict.unproven,
         not_cleared=state.checks.unchecked(state.first_step, state.step),
     )
 

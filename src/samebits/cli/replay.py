@@ -12,6 +12,7 @@ from samebits.audit.receipts import in_words
 from samebits.audit.replay import replay
 from samebits.cli import options, replay_options
 from samebits.cluster.events import Notice, Started
+from samebits.errors import Refused
 from samebits.results.record import StepRecord
 from samebits.text import count, first_few, printable
 
@@ -49,6 +50,12 @@ def command(run: str, as_json: bool, **rest: Any) -> None:
         click.echo(msgspec.json.format(msgspec.json.encode(result)))
     if result.difference:
         raise result.difference.error()
+    if result.undecided:
+        raise Refused(
+            f"Step {result.undecided[0]} is equal on one half of the cores and differs on the "
+            "other, so some of them compute wrongly. That neither passes nor accuses the run. "
+            "Replay it on another machine."
+        )
     steps, done = f"{result.first} to {result.last}", f"{count(result.equal, 'step')} recomputed"
     if result.stretches:
         steps = in_words(result.steps)

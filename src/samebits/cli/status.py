@@ -61,6 +61,8 @@ def _lines(run: Status, whole: bool) -> Iterator[tuple[str, str]]:
         yield "spot checks", run.spot_checks.in_words(first, run.step)
     faults = run.spot_checks.faults
     lists["wrong"] = [f"in generation {fault.generation}: {fault.text}" for fault in faults]
+    lists["unproven"] = list(run.unproven)
+    lists["unknown"] = [run.unknown] if run.unknown else []
     lists["barred"] = list(_barred(run))
     lists["in doubt"] = list(_doubted(run))
     lists["generations"] = list(map(_generation, run.generations))

@@ -1,153 +1,180 @@
-"""Whether a state that has left a run, by a fork or a rewind, may hold a wrong result.
+"""What the runs that a run began from have against the state that it took from them.
 
-Such a state is unproven, never known to be wrong: the log may have lost the redo that agreed.
+A fork begins from its parent's checkpoint, and a run with `weights=RUN` from that run's weights.
 """
 
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import dropwhile
+from functools import cached_property
+from typing import NamedTuple
 
 from samebits.errors import Damaged, Refused, SamebitsError
-from samebits.store.entries import (
-    Checkpoint,
-    Descent,
-    Ended,
-    Retired,
-    Rewound,
-    RunState,
-    Steps,
-)
+from samebits.store.departed import Departed, digests_in
+from samebits.store.description import read_sources
+from samebits.store.entries import Checkpoint, Descent, RunState
 from samebits.store.faults import Fault
+from samebits.store.files import Store, open_store
 from samebits.store.folders import checkpoint_in, list_folders
 from samebits.store.intents import Outcome
 from samebits.store.log import RunLog
 from samebits.store.lost_evidence import unlogged_evidence
 from samebits.store.marks import is_marked_wrong
+from samebits.store.records import Flaw, Record, read_record
+from samebits.store.survey import last_good_state, survey
 from samebits.store.unproven import why_unproven
 from samebits.store.void_notes import has_fault, lost_faults, noted_faults
 
+WEIGHTS_DIGEST = "weights_digest"  # in the sources: of the checkpoint that `weights=RUN` read
 _NOTES_PATIENCE = 1.0
 
 
-def unproven_origins(url: str, state: RunState, *, accepted: bool) -> Iterator[str]:
-    """What a fork's parent, and that one's in turn, have against the state that it took.
+class Origin(NamedTuple):
+    """The state after `step` of the run at `url`. Releases up to 0.5.0 may have no `digest`.
+
+    A user who has `accepted` it was warned that its run doesn't vouch for it.
+    """
+
+    url: str
+    step: int
+    digest: str | None
+    spec: str | None = None
+    descent: Descent | None = None
+    accepted: bool = False
+
+
+def unproven_origins(store: Store, state: RunState, *, accepted: bool) -> Iterator[str]:
+    """What a run's origin, and that one's in turn, have against it.
 
     Unless the `accepted` are wanted too, it ends at a fork that was made from a named folder.
-    It raises if a parent can't be read.
+    It raises at its end if one of those runs can't be read whole.
     """
-    heads = set()
+    seen = set()
     unread: SamebitsError | None = None
-    while state.start and state.start.parent and state.origin:
-        parent = state.start.parent
-        if parent.head in heads:  # Another run has taken the parent's place.
+    while (origin := _origin_of(store, state)) and (accepted or not origin.accepted):
+        if origin in seen:  # Another run has taken the parent's place.
             break
-        if parent.by_folder and not accepted:
-            break
-        heads.add(parent.head)
-        if not is_in_the_same_store(parent.url, url):
-            raise Refused(f"{parent.url} is in another store.")
-        log = RunLog.open(parent.url)
-        if log.state.start and log.state.start.spec != parent.spec:
-            raise Refused(f"{parent.url} holds another run now.")
-        reason = _logged_doubt(log, parent.head, state.origin)
-        log.store = log.store.with_patience(_NOTES_PATIENCE)
-        try:
-            reason = reason or _noted_doubt(log, parent.head, state.origin, state.start.descent)
-        except SamebitsError as error:  # The disk of its checkpoints may be gone.
-            unread = error
-        if reason:
-            yield f"it goes on from step {parent.step} of {parent.url}, where {reason}"
-        state = log.state
+        seen.add(origin)
+        if not is_in_the_same_store(origin.url, store.url):
+            raise Refused(f"{origin.url} is in another store.")
+        parent = _Parent(origin, store)
+        if reason := parent.logged_doubt() or parent.noted_doubt():
+            yield f"it goes on from step {origin.step} of {origin.url}, where {reason}"
+        unread = unread or parent.unread
+        store, state = parent.store, parent.state
     if unread:
         raise unread
 
 
-def _logged_doubt(log: RunLog, head: str, origin: Checkpoint) -> str | None:
-    if reason := doubt_about_rewound(log, head, origin):
-        return reason
-    faults = log.state.checks.faults
-    if faults and not _has_its_digest(log, origin) and not _has_entry(log, head):
-        return f"a restore has lost that step, and there has been a void. {faults[-1].text}"
-    if why_unproven(log.state, origin.step):
-        return why_unproven(log.state, _last_shared_step(log, head, origin))
-    return None
-
-
-def doubt_about_rewound(log: RunLog, head: str, checkpoint: Checkpoint) -> str | None:
-    """Why a checkpoint that the log had at `head`, and has voided or rewound since, is unproven.
-
-    It is not, if the run has since redone its step to the same digest.
-    """
-    if checkpoint in log.state.checkpoints or not (log.state.voided or log.state.checks.faults):
+def _origin_of(store: Store, state: RunState) -> Origin | None:
+    if not (start := state.start):
         return None
-    # After a plain rewind, a void that stops short of it is of another line of steps.
-    deep_enough, evidence = checkpoint.step - 1, ""
-    for record in dropwhile(lambda record: record.hash != head, log.history()):
-        match record.entry:
-            case Steps():
-                evidence = ""
-            case Retired(failed=test) if test:
-                evidence = f"{test.host.hostname} had failed a self-test"
-            case Retired(disputed=dispute) if dispute:
-                evidence = f"step {dispute.step} had had two results"
-            case Ended(differed=step) if step:
-                evidence = "a step had had two results"
-            case Rewound(step=step, fault=fault, repeats=repeats) if step <= deep_enough:
-                reason = f"that step was rewound when {evidence}." if evidence else ""
-                # A restored log may repeat a void that came before this checkpoint was saved.
-                if fault and not (repeats and checkpoint.step > fault.last):
-                    reason = f"a wrong result has voided that step. {fault.text}"
-                if reason:
-                    return None if _has_its_digest(log, checkpoint) else reason
-                deep_enough = step
-    return None
+    if start.origin:
+        if not (parent := start.parent):
+            return None
+        digest = start.origin.digest
+        return Origin(parent.url, parent.step, digest, parent.spec, start.descent, parent.by_folder)
+    sources = read_sources(store, start)
+    model = sources.get("model", {})
+    if not model.get("weights_step"):
+        return None
+    return Origin(model["weights"], model["weights_step"], sources.get(WEIGHTS_DIGEST))
 
 
-def _noted_doubt(log: RunLog, head: str, origin: Checkpoint, descent: Descent | None) -> str | None:
-    """The same for a parent whose log was restored, by its intents and the notes of its voids."""
-    if evidence := unlogged_evidence(log.store, Outcome.PENDING, Outcome.LOST):
-        return f"{evidence}, which its log lacks."
-    faults = list(noted_faults(log.store, descent, origin.step)) if descent else []
-    lost = [
-        fault
-        for fault in lost_faults(log.store, log.state)
-        if fault.kept < origin.step or fault.apart
-    ]
-    if lost and _has_entry(log, head) and _has_its_digest(log, origin):
-        faults += lost
-    fault = next((fault for fault in faults if not _was_redone(log, origin, fault)), None)
-    return f"a wrong result may have voided that step. {fault.text}" if fault else None
+def doubt_about_rewound(log: RunLog, checkpoint: Checkpoint) -> str | None:
+    """Why a checkpoint that the log has voided or rewound is unproven, if it is."""
+    departed = Departed(log.history(), checkpoint.step, checkpoint.digest)
+    return departed.reason or why_unproven(log.state, departed.shared or 0)
 
 
-def _last_shared_step(log: RunLog, head: str, origin: Checkpoint) -> int:
-    """The last step that led to the origin, of those that the run still has."""
-    since = dropwhile(lambda record: record.hash != head, log.history())
-    rewinds = [record.entry.step for record in since if isinstance(record.entry, Rewound)]
-    return origin.step if _has_its_digest(log, origin) else min([origin.step, *rewinds])
+class _Parent:
+    """The run that has an origin. `unread` says what kept some of it from being read."""
 
+    def __init__(self, origin: Origin, child: Store) -> None:
+        self._origin = origin
+        self.store = open_store(origin.url)
+        self.unread: SamebitsError | None = None
+        self._log: RunLog | None = None
+        with suppress(Damaged):  # `_history` then reads what is left of it.
+            self._log = RunLog.open(origin.url)
+        self.state = self._log.state if self._log else last_good_state(self._history)
+        if origin.spec and self.state.start and self.state.start.spec != origin.spec:
+            raise Refused(f"{origin.url} holds another run now.")
+        self._digest = origin.digest or self._digest_at(read_record(child, 0).time)
 
-def _has_entry(log: RunLog, head: str) -> bool:
-    return any(record.hash == head for record in log.history())
-
-
-def _has_its_digest(log: RunLog, checkpoint: Checkpoint) -> bool:
-    """Whether the run now has that state. A checkpoint may have no record of its step."""
-    step = checkpoint.step
-    if any((c.step, c.digest) == (step, checkpoint.digest) for c in log.state.checkpoints):
-        return True
-    record = log.steps_after(step - 1).get(step)
-    return record is not None and record.digest == checkpoint.digest
-
-
-def _was_redone(log: RunLog, origin: Checkpoint, fault: Fault) -> bool:
-    """Whether it has had the same digest since `fault`. A folder shows that if the log lost it."""
-    for folder in list_folders(log.store):
-        if folder.step == origin.step and folder.generation > fault.ended:
+    @cached_property
+    def _history(self) -> list[Record]:
+        if self._log:
             with suppress(Damaged):
-                saved, _ = checkpoint_in(log.store, folder.name)
-                if saved.digest == origin.digest and not is_marked_wrong(log.store, folder.name):
-                    return True
-    return has_fault(log.state, fault) and _has_its_digest(log, origin)
+                return list(self._log.history())
+        found = survey(self.store)
+        self.unread = next((Damaged(x.problem) for x in found if isinstance(x, Flaw)), None)
+        return [record for record in found if isinstance(record, Record)]
+
+    def _digest_at(self, time: float) -> str:
+        earlier = (record for record in reversed(self._history) if record.time <= time)
+        for record in earlier:
+            for digest in digests_in(record, self._origin.step):
+                return digest
+        raise Refused(f"{self.store.url} has no record of its step {self._origin.step} of then.")
+
+    @cached_property
+    def _departed(self) -> tuple[int | None, str | None]:
+        """The last step that led to the origin and is still the run's, and a doubt on the rest."""
+        step, state = self._origin.step, self.state
+        if any((each.step, each.digest) == (step, self._digest) for each in state.checkpoints):
+            return step, None
+        went_back = state.voided or state.checks.faults or state.lost or state.outdated
+        if self._origin.spec and step <= state.step and not (went_back or state.rechecks.accused):
+            return step, None  # This saves reading the whole of a long log.
+        departed = Departed(self._history, step, self._digest)
+        return departed.shared, departed.reason
+
+    def logged_doubt(self) -> str | None:
+        state, (shared, reason) = self.state, self._departed
+        if shared is not None:
+            return reason or why_unproven(state, shared)
+        lost = "a restore has lost that step, and there has been"
+        if faults := state.checks.faults:
+            return f"{lost} a void. {faults[-1].text}"
+        if state.rechecks.accused:
+            return f"{lost} a wrong result."
+        if not self._origin.spec:
+            self.unread = Refused(f"{self.store.url} has no record of that state.")
+        return why_unproven(state, self._origin.step)
+
+    def noted_doubt(self) -> str | None:
+        """The same for a parent whose log was restored, by its intents and the notes of voids."""
+        store = self.store.with_patience(_NOTES_PATIENCE)
+        try:
+            if evidence := unlogged_evidence(store, Outcome.PENDING, Outcome.LOST):
+                return f"{evidence}, which its log lacks."
+            for fault in self._noted_faults(store):
+                if not self._was_redone(store, fault):
+                    return f"a wrong result may have voided that step. {fault.text}"
+        except SamebitsError as error:  # The disk of its checkpoints may be gone.
+            self.unread = error
+        return None
+
+    def _noted_faults(self, store: Store) -> Iterator[Fault]:
+        step, descent = self._origin.step, self._origin.descent
+        if descent:
+            yield from noted_faults(store, descent, step)
+        lost = [each for each in lost_faults(store, self.state) if each.kept < step or each.apart]
+        if lost and self._has_the_origin():
+            yield from lost
+
+    def _has_the_origin(self) -> bool:
+        return Departed(self._history, self._origin.step, self._digest).shared == self._origin.step
+
+    def _was_redone(self, store: Store, fault: Fault) -> bool:
+        """Whether it has had the same digest since `fault`. A folder may show that, or the log."""
+        for folder in list_folders(store):
+            if folder.step == self._origin.step and folder.generation > fault.ended:
+                with suppress(Damaged):
+                    saved, _ = checkpoint_in(store, folder.name)
+                    if saved.digest == self._digest and not is_marked_wrong(store, folder.name):
+                        return True
+        return has_fault(self.state, fault) and self._has_the_origin()
 
 
 def is_in_the_same_store(parent: str, url: str) -> bool:

@@ -7,8 +7,7 @@ retires a checkpoint before any file is deleted, so it tells a deletion from dam
 import os
 import warnings
 from collections.abc import Callable
-from contextlib import suppress
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from samebits.errors import Damaged, Refused, SamebitsError, Unavailable
 from samebits.store.checkpoints import MANIFEST, manifest_name
@@ -38,7 +37,7 @@ def open_named(name: str | os.PathLike[str], step: int | None) -> tuple[RunLog, 
     log = open_settled(open_store(run or "."))
     found = [each for each in log.state.voided if each.folder == inside + folder]
     kept = next((each for each in log.state.checkpoints if each.folder == inside + folder), None)
-    doubt = doubt_about(log, kept.step) if kept else None
+    doubt = verdict_on(log.store, log.state, kept.step).doubt if kept else None
     if (kept and not doubt) or step is not None:
         raise Refused(
             f"Name the run, {log.store.url}, and a step. Only a voided or unproven checkpoint, or "
@@ -87,31 +86,82 @@ def was_retired(store: Store, checkpoint: Checkpoint) -> bool:
         return False
 
 
-def doubt_about(log: RunLog, step: int) -> str | None:
-    """Why the state after `step` is unproven, in this run or in one that it was forked from."""
-    with suppress(SamebitsError):  # A fork is whole without its parent.
-        origins = unproven_origins(log.store.url, log.state, accepted=False)
-        return why_unproven(log.state, step) or next(origins, None)
-    return None
+class Verdict(NamedTuple):
+    """Why a state is `unproven`, and why that is `unknown` for a run that it began from."""
+
+    unproven: tuple[str, ...]
+    unknown: str | None
+
+    @property
+    def doubt(self) -> str | None:
+        return next(iter(self.unproven), None)
 
 
-def require_proven(log: RunLog, checkpoint: Checkpoint) -> None:
-    if doubt := doubt_about(log, checkpoint.step) or pending_rewind(log.store, checkpoint.step):
+def verdict_on(store: Store, state: RunState, step: int, *, accepted: bool = False) -> Verdict:
+    """The verdict on a run's state after `step`, which every reader gives.
+
+    A fork that was made from a named folder answers for its parent only if the `accepted` count.
+    """
+    own = why_unproven(state, step) or pending_rewind(store, step)
+    unproven = [own] if own else []
+    try:
+        unproven.extend(unproven_origins(store, state, accepted=accepted))
+    except SamebitsError as error:  # A run is whole without the one that it began from.
+        unknown = f"Its parent was not checked for wrong results: {error}"
+        return Verdict(tuple(unproven), unknown)
+    return Verdict(tuple(unproven), None)
+
+
+def require_proven(log: RunLog, checkpoint: Checkpoint) -> Verdict:
+    verdict = verdict_on(log.store, log.state, checkpoint.step)
+    if verdict.doubt:
         raise Refused(
-            f"Step {checkpoint.step} of {log.store.url} is unproven: {doubt} Training the run with "
-            "that evidence rechecks its steps, and `samebits replay` checks any. To use this one "
-            f"anyway, name its folder in place of the run: {log.store.path(checkpoint.folder)}"
+            f"Step {checkpoint.step} of {log.store.url} is unproven: {verdict.doubt} Training the "
+            "run with that evidence rechecks its steps, and `samebits replay` checks any. To use "
+            "this one anyway, name its folder in place of the run: "
+            f"{log.store.path(checkpoint.folder)}"
         )
+    return verdict
+
+
+def require_still_proven(store: Store, checkpoint: Checkpoint) -> None:
+    """For a reader that has gone on reading since `read_whole`, just before it answers."""
+    log = settled_log(store)
+    if _is_voided(log, checkpoint):
+        raise Refused(
+            f"Step {checkpoint.step} of {store.url} was voided or rewound while it was being read. "
+            "Try again, for the run as it is now."
+        )
+    require_proven(log, checkpoint)
 
 
 def require_proven_origin(log: RunLog) -> None:
-    """Refuses to train a fork on top of a state that its parent has come to doubt."""
-    if log.state.origin and log.state.latest and (doubt := doubt_about(log, log.state.first_step)):
+    """Refuses to train on top of a state that the run which it came from has come to doubt."""
+    if not log.state.latest:
+        return
+    verdict = verdict_on(log.store, log.state, log.state.first_step)
+    if verdict.doubt:
         raise Refused(
-            f"The fork {log.store.url} is unproven: {doubt} Train that parent, which rechecks or "
-            "redoes the step, or fork it again. To go on anyway, fork from this folder: "
+            f"{log.store.url} is unproven: {verdict.doubt} Train that parent, which rechecks or "
+            "redoes the step, or begin from it again. To go on anyway, fork from this folder: "
             f"{log.store.path(log.state.latest.folder)}"
         )
+    _warn_if_unknown(log.store, verdict)
+
+
+def _warn_if_unknown(store: Store, verdict: Verdict) -> None:
+    if verdict.unknown:
+        warnings.warn(f"Can't tell whether {store.url} is proven. {verdict.unknown}", stacklevel=4)
+
+
+def _is_voided(log: RunLog, checkpoint: Checkpoint) -> bool:
+    """A checkpoint that was retired first is not listed as voided, so its digest must tell."""
+    state = log.state
+    if checkpoint in state.checkpoints or not state.voided:
+        return False
+    if checkpoint in state.voided or checkpoint.step > state.step:
+        return True
+    return log.digest_of(checkpoint.step) not in (None, checkpoint.digest)
 
 
 def read_whole(
@@ -134,7 +184,8 @@ def read_whole(
                 raise
         else:
             log = settled_log(log.store)
-            if checkpoint not in log.state.voided or checkpoint in log.state.checkpoints:
+            if not _is_voided(log, checkpoint):
+                _warn_if_unknown(log.store, require_proven(log, checkpoint))
                 return result
     raise Unavailable(
         f"The run in {log.store.url} replaced its checkpoints {ATTEMPTS} times faster than one "

@@ -268,7 +268,7 @@ def has_fault(state: RunState, fault: Fault) -> bool:
 def _missing_notes(store: Store, state: RunState) -> Iterator[_Note]:
     there = store.files(NOTES) if state.checks.faults else []
     if unnoted := [fault for fault in state.checks.faults if _name(fault) not in there]:
-        elections = list(_intact(store, state.elections))
+        elections = list(_intact(store, sorted(election_slots(store, state))))
         for fault in unnoted:
             yield _note_for(fault, elections)
 
