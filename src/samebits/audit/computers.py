@@ -162,6 +162,13 @@ class Computers:
                 on_block(block, arrays)
 
 
+def undecided(step: int) -> Refused:
+    return Refused(
+        f"Step {step} is equal on one half of the cores and differs on the other, so some of them "
+        "compute wrongly. That neither passes nor accuses the run. Try another machine."
+    )
+
+
 def _read_state(job: Job, on_block: OnBlock | None, log: RunLog) -> None:
     """Reads the state in a scratch run's last checkpoint, a parameter at a time."""
     if on_block is None:

@@ -19,7 +19,7 @@ from samebits.arithmetic.floats import Array
 from samebits.arithmetic.machine import using_threads
 from samebits.audit import old_skips
 from samebits.audit.brought import brought_inputs
-from samebits.audit.computers import Computers
+from samebits.audit.computers import Computers, undecided
 from samebits.audit.dissection import BadValue, Dissection, Found, StateBefore, Statistics
 from samebits.audit.inputs import Mismatch
 from samebits.audit.recomputing import Recomputer, compare_steps
@@ -229,7 +229,7 @@ def inspect(
     loaded, records = tokenizer_for(log, step, tokenizer), list(log.history())
     if meeting:
         request = Request(log.head, log.spec_after(()).hash, step, step, None, None)
-        records = go_back(log, records, agree_on_head(meeting, request, [log.store.url]))
+        records = go_back(log, records, agree_on_head(meeting, request, [log.store.url]).head)
         forget_passing_checkpoints(log)
     logged = {record.step: record for record in committed(records)}
     stretch = Stretch(log, logged, step, step - 1, log.state.amendments_before(step))
@@ -241,6 +241,8 @@ def inspect(
         inputs = brought_inputs(log, eras_of(log), job, data, computers.overrides)
         recomputer = Recomputer(inputs, computers.compute, on_step, on_event)
         stored = recomputer.recompute(stretch, before.put)
+        if computers.undecided:
+            raise undecided(min(computers.undecided))
         selftest.check()
         cores = ranks * (computers.wishes.threads or max(1, machine.core_count() // ranks))
         parts = Dissection(stored, before.weights, step, before.quanta)

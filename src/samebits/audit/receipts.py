@@ -138,7 +138,12 @@ def check(
             for span in own:
                 vouched |= same.intersection(range(span.first, span.last + 1))
         found = receipt.difference
-        disputes = found is not None and (found.step not in then or found.step in same)
+        # The run may have lost a step's record, and still have a later state that came from it.
+        kept = (
+            c.step for c in state.checkpoints if c.step in then and then[c.step].digest == c.digest
+        )
+        last_same = max([0, *same, *kept])
+        disputes = found is not None and (found.step not in then or (found.step or 0) <= last_same)
         if found and found.step and found.step not in then and slot is not None:
             disputes = not _was_replaced(found.step, records, slot, now)
         checked.append(Checked(name, receipt, foreign, disputes and not foreign))

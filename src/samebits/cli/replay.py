@@ -8,11 +8,11 @@ from typing import Any
 import click
 import msgspec
 
+from samebits.audit.computers import undecided
 from samebits.audit.receipts import in_words
 from samebits.audit.replay import replay
 from samebits.cli import options, replay_options
 from samebits.cluster.events import Notice, Started
-from samebits.errors import Refused
 from samebits.results.record import StepRecord
 from samebits.text import count, first_few, printable
 
@@ -51,11 +51,7 @@ def command(run: str, as_json: bool, **rest: Any) -> None:
     if result.difference:
         raise result.difference.error()
     if result.undecided:
-        raise Refused(
-            f"Step {result.undecided[0]} is equal on one half of the cores and differs on the "
-            "other, so some of them compute wrongly. That neither passes nor accuses the run. "
-            "Replay it on another machine."
-        )
+        raise undecided(result.undecided[0])
     steps, done = f"{result.first} to {result.last}", f"{count(result.equal, 'step')} recomputed"
     if result.stretches:
         steps = in_words(result.steps)

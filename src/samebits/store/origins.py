@@ -160,6 +160,7 @@ class _Parent:
         if descent:
             yield from noted_faults(store, descent, step)
         lost = [each for each in lost_faults(store, self.state) if each.kept < step or each.apart]
+        lost = [each for each in lost if not descent or descent.saved_by <= each.ended]
         if lost and self._has_the_origin():
             yield from lost
 

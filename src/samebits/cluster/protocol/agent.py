@@ -7,6 +7,7 @@ from samebits.cluster.protocol.context import LONGEST_OUTAGE, Action, Context, E
 from samebits.cluster.protocol.election import Election
 from samebits.cluster.protocol.follower import Follower
 from samebits.cluster.protocol.requests import Reply
+from samebits.cluster.protocol.wrong_hosts import last_words
 from samebits.config import Settings
 from samebits.store.entries import Amended
 
@@ -97,6 +98,8 @@ class Agent:
         self._has_told = is_long
 
     def _exit(self) -> None:
+        if finding := self._follower.unlogged:
+            self._context.actions.append(m.Show(last_words(finding)))
         self._follower.halt()
         self._follower.tell(m.Bye())
 

@@ -31,6 +31,7 @@ class Follower:
         self._trouble: m.Trouble | None = None
         self._plan: m.GenerationPlan | None = None
         self._finding: m.Finding | None = None
+        self.unlogged: m.Finding | None = None  # the same, until this host has heard of a void
         self._greeted = False
         self._first_generation = 0
         self._probe_at = 0.0
@@ -117,6 +118,7 @@ class Follower:
                 context.actions.append(m.Show(m.Notice(text)))
             case m.Notice():
                 if isinstance(message, m.Voided):
+                    self.unlogged = None
                     self.step, self.saved = message.step, message.saved
                 context.actions.append(m.Show(message))
             case m.Dismiss(result, failure) if (verdict := result or failure) is not None:
@@ -131,7 +133,7 @@ class Follower:
         checks = event.spot_checks if isinstance(event, m.Stepped) else None
         plan = self._plan
         if checks and checks.difference and plan and plan.generation == event.generation:
-            self._finding = finding_of(plan, checks.difference)
+            self._finding = self.unlogged = finding_of(plan, checks.difference)
             self._answer()
         elif event.generation != self._running:
             return

@@ -151,6 +151,14 @@ def notice_of(fault: Fault, state: RunState) -> m.Voided:
     return m.Voided(fault.text + advice, fault.kept, state.saved)
 
 
+def last_words(finding: m.Finding) -> m.Notice:
+    """For a host that ends before it has heard of the void, as it may in an outage of the store."""
+    return m.Notice(
+        f"{finding.text} The log may lack this. If `samebits status` doesn't show it, run `samebits"
+        " replay` on the steps that are not cleared, and rewind to before the first that differs."
+    )
+
+
 def doubt_among(hosts: Sequence[m.Peer], state: RunState) -> Fault | None:
     """The unsettled difference that keeps these hosts from training, if there is one.
 
