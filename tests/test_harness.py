@@ -1,6 +1,7 @@
 """lm-evaluation-harness scores a checkpoint as it scores that checkpoint's export."""
 
 import json
+import shutil
 import subprocess
 import sys
 
@@ -114,3 +115,79 @@ def test_what_it_cannot_do_is_refused(folder, options, error):
     request = needs.module("lm_eval.api.instance").Instance("generate_until", {}, ("a", options), 0)
     with pytest.raises(samebits.Refused, match=error):
         SamebitsLM(folder / "run").generate_until([request])
+
+
+def requests(kind, *arguments):
+    return [needs.module("lm_eval.api.instance").Instance(kind, {}, x, 0) for x in arguments]
+
+
+def cached(model, path):
+    return needs.module("lm_eval.api.model").CachingLM(model, str(path))
+
+
+def test_a_cache_gives_no_other_checkpoints_scores(folder, tmp_path):
+    asked = requests("loglikelihood", ("Number 1 is a", " dog"))
+    for step in (30, 60):
+        model = SamebitsLM(folder / "run", step=step, threads=1)
+        expected = model.loglikelihood(asked)
+        assert cached(model, tmp_path / "db").loglikelihood(asked) == expected
+    model = SamebitsLM(folder / "run", threads=1)
+    model.loaded.close()  # So the answer can only come from the cache.
+    assert cached(model, tmp_path / "db").loglikelihood(asked) == expected
+
+
+def test_a_cache_keeps_the_answers_of_an_evaluation_that_fails(folder, tmp_path):
+    asked = requests("generate_until", ("Number", {"max_gen_toks": 2}), ("a", {"num_beams": 2}))
+    cache = cached(SamebitsLM(folder / "run", threads=1), tmp_path / "db")
+    with pytest.raises(samebits.Refused, match="num_beams"):
+        cache.generate_until(asked)
+    cache.lm.loglikelihood(requests("loglikelihood", ("Number 1 is a", " dog")))
+    assert len(cache.dbdict) == 2
+
+
+def test_an_answer_without_a_token_is_refused(folder):
+    with pytest.raises(samebits.Refused, match="no token of its own"):
+        SamebitsLM(folder / "run").loglikelihood(requests("loglikelihood", ("Number 1", "")))
+
+
+def test_the_usual_arguments_are_taken_or_refused_in_words(folder):
+    model = SamebitsLM(folder / "run", dtype="bfloat16", trust_remote_code=True)
+    assert model.get_model_info()["precision"] == "bf16"
+    with pytest.raises(samebits.Refused, match="takes no peft"):
+        SamebitsLM(folder / "run", peft="adapter")
+
+
+def test_a_template_gets_its_variable_and_a_fixed_date(folder, tmp_path):
+    copy = shutil.copytree(folder / "export", tmp_path / "copy")
+    (copy / "chat_template.jinja").write_text(
+        "{{ strftime_now('%F') }} {{ enable_thinking }}" + TEMPLATE
+    )
+    text = SamebitsLM(copy, enable_thinking=False).apply_chat_template(
+        [{"role": "user", "content": "a"}]
+    )
+    assert text.startswith("2024-07-26 False")
+
+
+def test_the_models_repetition_penalty_counts(folder, tmp_path):
+    copy = shutil.copytree(folder / "export", tmp_path / "copy")
+    (copy / "generation_config.json").write_text('{"eos_token_id": 0, "repetition_penalty": 3.0}')
+    asked = requests("generate_until", ("Number 1 is a", {"max_gen_toks": 20, "until": ["?"]}))
+    peer = needs.module("lm_eval.models.huggingface").HFLM(str(copy), device="cpu", dtype="float32")
+    plain, found = (SamebitsLM(x).generate_until(asked) for x in (folder / "export", copy))
+    assert plain != found == peer.generate_until(asked)
+
+
+def test_a_question_is_as_long_as_the_export_says(folder, tmp_path):
+    yarn = ["model.yarn={factor=4.0, original_positions=128}", "train.steps=1"]
+    samebits.train_reference(folder / "tune.toml", tmp_path, overrides=yarn)
+    assert SamebitsLM(tmp_path).max_length == 512
+
+
+def test_an_export_with_bytes_says_how_to_evaluate_it(folder, tmp_path):
+    notes = samebits.export(folder / "run", tmp_path, tokenizer="bytes").notes
+    assert any("prefix_token_id=10" in note for note in notes)
+    peer = needs.module("lm_eval.models.huggingface").HFLM
+    asked = requests("loglikelihood", ("", "Number"))
+    ((ours, _),) = SamebitsLM(folder / "run", tokenizer="bytes").loglikelihood(asked)
+    ((theirs, _),) = peer(str(tmp_path), device="cpu", prefix_token_id=10).loglikelihood(asked)
+    assert ours == about(theirs)

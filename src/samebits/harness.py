@@ -4,11 +4,14 @@
 """
 
 import json
+import warnings
 from collections import defaultdict
 from collections.abc import Sequence
 from typing import Any
 
 import lm_eval.models  # noqa: F401  The harness lists its own classes only while it knows no other.
+import msgspec
+from blake3 import blake3
 from lm_eval.__main__ import cli_evaluate
 from lm_eval.api.model import TemplateLM
 from lm_eval.api.registry import register_model
@@ -16,20 +19,28 @@ from lm_eval.models.utils import normalize_gen_kwargs, postprocess_generated_tex
 from lm_eval.utils import get_rolling_token_windows, make_disjoint_window
 from tqdm import tqdm
 
+import samebits
 from samebits.config import PrecisionName
-from samebits.data import hub
 from samebits.data.messages import Messages
 from samebits.data.tokenizer import PublishedTokenizer
 from samebits.errors import Refused
-from samebits.exporting.destination import published_folder
+from samebits.inference.lengths import context_length
 from samebits.inference.loaded import load
+from samebits.inference.prompts import template_of
 from samebits.inference.runner import StrPath
-from samebits.models.hf.folder import CONFIG
-from samebits.runtime.decoding import position_limit
-from samebits.trained_model.model import Trained
+from samebits.models.hf.load import PublishedWeights
 
 _NEW_TOKENS = 256  # the harness's default
-_SAMPLING = ("temperature", "top_k", "top_p")
+_AT_ONCE = 128  # requests, after which the harness's cache gets their answers
+_SAMPLING = ("temperature", "top_k", "top_p", "repetition_penalty")
+_PRECISIONS: dict[object, PrecisionName] = {"float32": "fp32", "bfloat16": "bf16"}
+# Options that samebits lacks and that change a greedy answer, with the values that don't.
+_LACKING = {
+    **dict.fromkeys(("num_beams", "guidance_scale", "encoder_repetition_penalty"), 1),
+    **dict.fromkeys(("min_length", "min_new_tokens", "no_repeat_ngram_size", "penalty_alpha"), 0),
+    **dict.fromkeys(("bad_words_ids", "suppress_tokens", "begin_suppress_tokens", "sequence_bias")),
+    **dict.fromkeys(("forced_bos_token_id", "forced_eos_token_id")),
+}
 
 
 @register_model("samebits")
@@ -37,7 +48,7 @@ class SamebitsLM(TemplateLM):  # type: ignore[misc]
     """A run, or a Hugging Face name or folder, with the options of `samebits.load`.
 
     A longer text than `max_length` tokens loses its start. `seed` is for tasks that sample. The
-    harness passes the last three arguments to every model, and here they change nothing.
+    harness passes the last four arguments to every model, and here they change nothing.
     """
 
     def __init__(
@@ -49,20 +60,52 @@ class SamebitsLM(TemplateLM):  # type: ignore[misc]
         threads: int | None = None,
         max_length: int | None = None,
         seed: int = 0,
+        dtype: object = None,
+        enable_thinking: bool | None = None,
         batch_size: object = None,
         max_batch_size: object = None,
         device: object = None,
+        trust_remote_code: object = None,
+        **unknown: object,
     ) -> None:
         super().__init__()
+        if unknown:
+            raise Refused(
+                f"samebits takes no {min(unknown)} in --model_args. It takes pretrained, step, "
+                "tokenizer, precision or dtype, threads, max_length, seed and enable_thinking."
+            )
+        precision = _precision(precision, dtype)
         if max_length is not None and not (isinstance(max_length, int) and max_length > 0):
             raise Refused(f"max_length must be a whole number above 0, not {max_length!r}.")
         self.loaded = load(
             pretrained, step=step, tokenizer=tokenizer, precision=precision, threads=threads
         )
-        self.max_length = max_length or _context_length(self.loaded.trained)
+        self.max_length = max_length or context_length(self.loaded.trained)
         self._tokenizer = self.loaded.tokenizer
         self._name = str(tokenizer or pretrained)
         self._seed = seed
+        self._variables = {} if enable_thinking is None else {"enable_thinking": enable_thinking}
+
+    def set_cache_hook(self, cache_hook: Any) -> None:
+        """The harness finds an answer by its request alone, so each model gets keys of its own."""
+        super().set_cache_hook(cache_hook)
+        if (cache := cache_hook.dbdict) is not None:
+            plain, own = cache.encode_key, self._fingerprint()
+            cache.encode_key = lambda key: plain(own + key)
+
+    def _fingerprint(self) -> str:
+        """A hash of all that decides an answer, besides its request."""
+        trained = self.loaded.trained
+        weights = trained.digest or trained.began_with
+        if isinstance(trained.weights, PublishedWeights):
+            weights = trained.weights.seal()
+        model = trained.spec, weights, trained.graph, self.max_length, self._seed
+        return _hash_of((samebits.__version__, model, self._tokenizer_fingerprint()))
+
+    def _tokenizer_fingerprint(self) -> str:
+        if not isinstance(own := self._tokenizer, PublishedTokenizer):
+            return "bytes"
+        return _hash_of((own.backend.to_str(), own.settings, sorted(own.stops), self._variables))
 
     @property
     def eot_token_id(self) -> int:
@@ -80,7 +123,8 @@ class SamebitsLM(TemplateLM):  # type: ignore[misc]
 
     @property
     def tokenizer_name(self) -> str:
-        return self._name.replace("/", "__")
+        """The harness keeps rendered chats under this name."""
+        return f"{self._name.replace('/', '__')}-{self._tokenizer_fingerprint()[:16]}"
 
     def tok_encode(self, string: str, add_special_tokens: bool | None = None) -> list[int]:
         (body,) = self._tokenizer.encode([string], [False])
@@ -96,7 +140,8 @@ class SamebitsLM(TemplateLM):  # type: ignore[misc]
         self, chat_history: Messages, add_generation_prompt: bool = True
     ) -> str:
         """Without the generation prompt, the text ends with the last message's, which goes on."""
-        text = self._tokenizer.chat_template().render(chat_history, prompt=add_generation_prompt)
+        template = template_of(self._tokenizer, **self._variables)
+        text = template.render(chat_history, prompt=add_generation_prompt)
         if add_generation_prompt:
             return text
         begun = str(chat_history[-1]["content"]).lstrip()
@@ -117,29 +162,39 @@ class SamebitsLM(TemplateLM):  # type: ignore[misc]
         self, requests: Sequence[tuple[object, list[int], list[int]]], disable_tqdm: bool = False
     ) -> list[tuple[float, bool]]:
         pairs = []
-        for _, context, answer in requests:
+        for texts, context, answer in requests:
+            if not answer:
+                raise Refused(
+                    "An answer has no token of its own, since it is empty or joins the last token "
+                    f"of its question: {repr(texts)[-100:]}. Check the task's target_delimiter."
+                )
             room = self.max_length + 1 - len(answer)
             pairs.append((self._end_of(context, room, len(answer)), answer))
+        found: dict[int, tuple[float, bool]] = {}
         with tqdm(total=len(pairs), desc="Scoring", disable=disable_tqdm) as bar:
-            scores = self.loaded.score(
-                pairs, greedy=True, on_progress=lambda done, _: bar.update(done - bar.n)
-            )
-        return [(each.log_likelihood, bool(each.greedy)) for each in scores]
+            # Questions that begin alike stay together, since they share their work.
+            for part in _in_parts(sorted(range(len(pairs)), key=pairs.__getitem__)):
+                scores = self.loaded.score([pairs[number] for number in part], greedy=True)
+                for number, each in zip(part, scores, strict=True):
+                    found[number] = each.log_likelihood, bool(each.greedy)
+                    if (texts := requests[number][0]) is not None:
+                        self.cache_hook.add_partial("loglikelihood", texts, found[number])
+                bar.update(len(part))
+        return [found[number] for number in range(len(pairs))]
 
     def loglikelihood_rolling(
         self, requests: Sequence[Any], disable_tqdm: bool = False
     ) -> list[float]:
-        windows, owners = [], []
-        for number, request in enumerate(requests):
+        totals: list[float] = []
+        for request in tqdm(requests, desc="Scoring", disable=disable_tqdm):
             tokens = self.tok_encode(request.args[0])
-            for each in get_rolling_token_windows(tokens, self.prefix_token_id, self.max_length, 1):
-                context, scored = make_disjoint_window(each)
-                windows.append((None, context, scored))
-                owners.append(number)
-        totals = [0.0] * len(requests)
-        scores = self._loglikelihood_tokens(windows, disable_tqdm)
-        for number, (log_likelihood, _) in zip(owners, scores, strict=True):
-            totals[number] += log_likelihood
+            windows = get_rolling_token_windows(tokens, self.prefix_token_id, self.max_length, 1)
+            pairs = [(None, seen, scored) for seen, scored in map(make_disjoint_window, windows)]
+            total = 0.0
+            for log_likelihood, _ in self._loglikelihood_tokens(pairs, disable_tqdm=True):
+                total += log_likelihood
+            totals.append(total)
+            self.cache_hook.add_partial("loglikelihood_rolling", request.args, total)
         return totals
 
     def generate_until(self, requests: Sequence[Any], disable_tqdm: bool = False) -> list[str]:
@@ -148,14 +203,19 @@ class SamebitsLM(TemplateLM):  # type: ignore[misc]
             by_options[json.dumps(request.args[1], sort_keys=True)].append(number)
         texts: dict[int, str] = {}
         with tqdm(desc="Generating", unit=" tokens", disable=disable_tqdm) as bar:
-            for options, numbers in by_options.items():
-                contexts = [requests[number].args[0] for number in numbers]
-                answers = self._generate(contexts, json.loads(options), bar)
-                texts.update(zip(numbers, answers, strict=True))
+            for encoded, numbers in by_options.items():
+                options = json.loads(encoded)
+                # The repeats of a prompt get other samples only within one call.
+                samples = self._options(options)["do_sample"]
+                for part in [numbers] if samples else _in_parts(numbers):
+                    answers = self._generate([requests[x].args[0] for x in part], options, bar)
+                    for number, text in zip(part, answers, strict=True):
+                        texts[number] = text
+                        self.cache_hook.add_partial("generate_until", requests[number].args, text)
         return [texts[number] for number in range(len(requests))]
 
     def _generate(self, contexts: list[str], given: dict[str, Any], bar: Any) -> list[str]:
-        options = normalize_gen_kwargs(given, _NEW_TOKENS)
+        options = self._options(given)
         if unknown := options.keys() - {*_SAMPLING, "until", "max_gen_toks", "do_sample"}:
             raise Refused(
                 f"The task generates with {min(unknown)}, which samebits doesn't have. It has "
@@ -178,6 +238,20 @@ class SamebitsLM(TemplateLM):  # type: ignore[misc]
         )
         return [postprocess_generated_text(self._text(x.sampled), stops, None) for x in completions]
 
+    def _options(self, given: dict[str, Any]) -> dict[str, Any]:
+        """The task's, over those of the model's `generation_config.json`, as in transformers."""
+        options: dict[str, Any] = normalize_gen_kwargs(given, _NEW_TOKENS)
+        if isinstance(self._tokenizer, PublishedTokenizer):
+            own = self._tokenizer.settings.get("generation_config.json", {})
+            options = {k: own[k] for k in (*_SAMPLING, *_LACKING) if own.get(k)} | options
+        for name, neutral in _LACKING.items():
+            if (value := options.pop(name, None)) and value != neutral:
+                raise Refused(
+                    f"The {'task' if name in given else 'model'} generates with {name}, which "
+                    f"samebits doesn't have. To do without, pass --gen_kwargs {name}={neutral}."
+                )
+        return options
+
     def _text(self, tokens: Sequence[int]) -> str:
         """Decodes an answer as the harness has transformers do: alone, with no special tokens."""
         if isinstance(self._tokenizer, PublishedTokenizer):
@@ -190,18 +264,28 @@ class SamebitsLM(TemplateLM):  # type: ignore[misc]
                 f"An answer of {answer:,} tokens leaves no room for its question in a max_length "
                 f"of {self.max_length:,}. Raise max_length, or lower the task's max_gen_toks."
             )
+        if len(context) > room:
+            warnings.warn(
+                f"A question loses its start, to fit a max_length of {self.max_length:,} tokens.",
+                stacklevel=1,
+            )
         return context[-room:] or [self.prefix_token_id]
 
 
-def _context_length(trained: Trained) -> int:
-    """The longest rows that the model has trained on, here or before it was published."""
-    if not trained.table:
-        return trained.seq
-    if limit := position_limit(trained.graph):
-        return limit
-    folder = published_folder(trained.sources.get("model", {}))
-    published = hub.read_json(folder / CONFIG).get("max_position_embeddings") if folder else None
-    return max(published or trained.seq, 0 if trained.step is None else trained.seq)
+def _hash_of(value: object) -> str:
+    return blake3(msgspec.json.encode(value, order="sorted")).hexdigest()
+
+
+def _precision(precision: PrecisionName | None, dtype: object) -> PrecisionName | None:
+    if dtype in (None, "auto"):
+        return precision
+    if dtype not in _PRECISIONS or precision not in (None, _PRECISIONS[dtype]):
+        raise Refused(f"samebits can't compute with dtype={dtype}. Give only a precision instead.")
+    return _PRECISIONS[dtype]
+
+
+def _in_parts(numbers: Sequence[int]) -> list[Sequence[int]]:
+    return [numbers[at : at + _AT_ONCE] for at in range(0, len(numbers), _AT_ONCE)]
 
 
 if __name__ == "__main__":

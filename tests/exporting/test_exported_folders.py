@@ -114,7 +114,7 @@ def test_overwrite_leaves_nothing_of_the_earlier_model_and_all_else(tmp_path):
     (out / "chat_template.jinja").write_text("old")
     (out / "notes.txt").write_text("mine")
     run = trained(tmp_path, "llama")
-    assert "chat_template.jinja" in export(run, out, overwrite=True).notes[0]
+    assert "chat_template.jinja" in export(run, out, overwrite=True).notes[-1]
     export(run, tmp_path / "fresh")
     assert contents(out) == contents(tmp_path / "fresh") | {"notes.txt": b"mine"}
 

@@ -101,3 +101,29 @@ def test_overwrite_spares_starting_weights_that_have_moved(tmp_path, model, move
     assert contents(base) == before
     for name in ("latest", "exports/base", "exports/base"):
         export(run, tmp_path / name, overwrite=True)
+
+
+@pytest.mark.parametrize("loss", ["folder", "file", "changed"])
+def test_an_adapter_spares_the_last_copy_of_the_tokenizer(tmp_path, loss):
+    byte_level(words := tmp_path / "words")
+    path = config(tmp_path, MODELS["llama"], 'tokenizer = "./words"\n')
+    samebits.train_reference(path, tmp_path / "run", overrides=["lora.rank=2"])
+    export(tmp_path / "run", out := tmp_path / "out")
+    before = contents(out)
+    if loss == "folder":
+        words.rename(tmp_path / "gone")
+    elif loss == "file":
+        (words / "tokenizer.json").unlink()
+    else:
+        (words / "tokenizer_config.json").write_text("{}")
+    with pytest.raises(Refused, match="tokenizer is no longer in"):
+        export(tmp_path / "run", out, adapter=True, overwrite=True)
+    assert contents(out) == before
+
+
+def test_no_vocabulary_of_the_earlier_model_is_left(tmp_path):
+    (out := tmp_path / "out").mkdir()
+    for name in ("vocab.txt", "spiece.model", "notes.txt"):
+        (out / name).write_text("earlier")
+    done = export(trained(tmp_path, "llama"), out, overwrite=True)
+    assert set(out.iterdir()) == {*done.files, out / "notes.txt"}

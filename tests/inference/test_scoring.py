@@ -98,7 +98,7 @@ def test_bad_items_are_refused(tmp_path):
     samebits.train_reference(job, tmp_path)
     for item, message in [
         ([1, 16], "Item 1 has the token 16"),
-        ([1] * (SEQ + 2), f"can score {SEQ + 1} at most"),
+        ([1] * (2**20 + 2), f"can score {2**20 + 1:,} at most"),
         (("a", [1]), "both text"),
         (3.5, "Item 1 can't be scored"),
         (CHAT, "doesn't name its tokenizer"),

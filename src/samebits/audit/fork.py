@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from samebits import config
 from samebits import job as jobs
+from samebits.audit.forked_model import require_the_parents_tensors
 from samebits.audit.history import step_record
 from samebits.audit.interject import interject
 from samebits.audit.new_spec import misfits, rate_jumps
@@ -54,6 +55,7 @@ from samebits.store.starting import keep_weights
 from samebits.store.steps import committed
 from samebits.store.void_notes import descent_of, lost_faults
 from samebits.text import printable
+from samebits.trained_model import lineage
 
 # An increment and the full save of its step are copied in other pieces. A fork of a live run may
 # begin with one and end with the other, so their shards must not share a name.
@@ -94,10 +96,12 @@ def fork(
     if misfit := next(misfits(old, new), None):
         raise Refused(f"The checkpoint's state doesn't fit the new spec: {misfit}.")
     _require_steps_after(checkpoint, new)
+    require_the_parents_tensors(source.store, old, checkpoint.step, job)
     if voided and voided not in state.checkpoints and not reshuffle:
         _require_rows_known(source.store, state, voided)
     inherited = with_ancestors(source, source.sources(amendments))
     sources = checked_sources(old, inherited, checkpoint.step, job, reshuffle)
+    sources |= lineage.inherited(sources, lineage.of_run(source.sources(amendments), old.graph))
     sources["settings"] = not_default(settings)  # for a start without the config
     taken = Refused(f"{target.store.url} holds a run already. Fork into a new place.")
     if target.state.entries:

@@ -347,6 +347,8 @@ def pin(table: Table, model: Table, recorded: Table) -> Table:
 def tokenizer_of(sources: Table) -> TokenizerName | None:
     """The tokenizer of a run with these `[model]` and `[data]` tables, if they name one."""
     data, model = sources.get("data", {}), sources.get("model", {})
+    if "tokenizer" in sources and "tokenizer" not in data and not tokenizes(data):
+        return TokenizerName(**sources["tokenizer"])  # inherited, with the weights
     default = BYTES if tokenizes(data) else model.get("pretrained")
     if not (name := data.get("tokenizer", default)):
         return None

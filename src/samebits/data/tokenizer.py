@@ -160,7 +160,7 @@ class PublishedTokenizer:
         if content is None and not path.exists():
             raise Refused(f"{path.parent} has no tokenizer.json. Name another tokenizer, or bytes.")
         library = hub.extra("tokenizers")
-        self._path, self._settings = path, settings
+        self._path, self.settings = path, settings
         self._rules, self.keys = rules, settings.get("tokenizer_config.json", {})
         try:
             self._content = content or path.read_bytes()
@@ -194,7 +194,7 @@ class PublishedTokenizer:
 
     def __reduce__(self) -> tuple[Any, ...]:
         """The library's own pickle leaves out some of what the settings changed."""
-        made_of = self._path.absolute(), self._settings, self._rules, self.built, self._content
+        made_of = self._path.absolute(), self.settings, self._rules, self.built, self._content
         return PublishedTokenizer, made_of, {"_template": self._template}
 
     def encode(self, texts: Sequence[str], continued: Sequence[bool]) -> list[NDArray[Any]]:

@@ -1,5 +1,6 @@
 """Hashes a tokenizer's folder, which may change after a run began, unlike a commit on the hub."""
 
+import os
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -42,13 +43,38 @@ def tokenizer_hashes(sources: Table) -> dict[str, str]:
     return {}
 
 
-def unchanged_tokenizer(sources: Table) -> TokenizerName | None:
+def own_tokenizer(sources: Table) -> TokenizerName | None:
     """The tokenizer of a run with these sources, if they name one."""
     if (named := tokenizer_of(sources)) is None:
         return None
     model, is_named = sources.get("model", {}), "tokenizer" in sources.get("data", {})
     if "vocab" in model and named.source == model.get("pretrained") and not is_named:
         return None  # It may have added tokens, which the published tokenizer lacks.
+    return named
+
+
+def lost_tokenizer(sources: Table, surely: bool = False) -> str | None:
+    """The path that had a run's tokenizer, if that is gone from it or has changed.
+
+    A model's folder may never have had one. With `surely`, it counts only if the run saw one there.
+    """
+    if (named := tokenizer_of(sources)) is None or not os.path.isabs(named.source):
+        return None
+    place = os.fspath(named.source)
+    was_there = place in sources.get("tokenizer_hashes", {}) or named.kept
+    if not os.path.exists(place):
+        return place if was_there or not surely else None
+    try:
+        unchanged_tokenizer(sources)
+    except Refused:
+        return place
+    return place if was_there and not find_tokenizer(place).exists() else None
+
+
+def unchanged_tokenizer(sources: Table) -> TokenizerName | None:
+    """`own_tokenizer`, which is refused if its files have changed since the run began."""
+    if (named := own_tokenizer(sources)) is None:
+        return None
     recorded = {sources.get("tokenizer_hashes", {}).get(named.source)}
     if named.kept:
         recorded.add(msgspec.json.decode(named.kept, type=built.Built).files)

@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from functools import partial
 
 import numpy as np
@@ -20,11 +20,16 @@ from samebits.trained_model.model import Trained
 
 
 def for_peft(
-    trained: Trained, places: dict[str, SourceRows], new: Collection[str]
+    trained: Trained,
+    places: dict[str, SourceRows],
+    new: Collection[str],
+    buffers: Mapping[str, naming.LazyTensor],
+    resized: Collection[str],
 ) -> tuple[dict[str, naming.LazyTensor], Table]:
     """The tensors, and the keys of `adapter_config.json`. `places` are the base model's.
 
     The `new` tensors, which the base lacks, are held whole, with any adapters merged into them.
+    PEFT wants the `buffers` of such a layer too. Frozen `resized` embeddings replace the base's.
     """
     if (config := trained.lora) is None:
         raise Refused(
@@ -50,19 +55,25 @@ def for_peft(
         read = partial(_diagonal, trained, weights, starts, (outputs, rank))
         tensors[up] = naming.LazyTensor((outputs, rank), read)
     held = [name for name, part in places.items() if infos[name].trainable or part.tensor in new]
+    routers = {
+        places[x].tensor.rpartition(".")[0] for x in held if x in trained.graph.router_biases
+    }
+    held = [name for name in held if name not in trained.graph.router_biases]
     _require_untied(trained, held)
     changed = {places[name].tensor for name in held}
-    full = {lora.layer_of(name) for name in changed if not name.endswith(".bias")}
+    full = routers | {lora.layer_of(name) for name in changed if not name.endswith(".bias")}
     if both := full & ranks.keys():
         raise Refused(
             f"Part of {min(both)} was trained in full and part has an adapter, which PEFT can't "
             "hold. Export the merged model."
         )
-    tensors |= {PREFIX + name: each for name, each in whole.items() if lora.layer_of(name) in full}
+    tensors = _of_layers(buffers, full) | tensors | _of_layers(whole, full)
     biases = sorted(layer for layer in map(lora.layer_of, changed) if layer not in full)
-    for layer in biases:
+    replaced = sorted(x for x in whole.keys() & resized if lora.layer_of(x) not in full)
+    for name in (*(f"{layer}.bias" for layer in biases), *replaced):
+        layer, _, kind = name.rpartition(".")
         inner = f"{layer}.base_layer" if layer in ranks else layer
-        tensors[f"{PREFIX}{inner}.bias"] = whole[f"{layer}.bias"]
+        tensors[f"{PREFIX}{inner}.{kind}"] = whole[name]
     fused = {re.escape(layer): rank for layer, rank in ranks.items() if rank != config.rank}
     keys = {"bias": "all"} if biases else {}
     return tensors, keys | {
@@ -78,11 +89,10 @@ def for_peft(
     }
 
 
-def held_buffers(trained: Trained, layers: Collection[str]) -> dict[str, naming.LazyTensor]:
-    """PEFT wants all that a layer held whole has, such as its running mean."""
-    tensors = naming.source_tensors(trained)
-    rest = trained.starting.index.rest if trained.starting else ()
-    return {PREFIX + name: tensors[name] for name in rest if name.rpartition(".")[0] in layers}
+def _of_layers(
+    tensors: Mapping[str, naming.LazyTensor], layers: Collection[str]
+) -> dict[str, naming.LazyTensor]:
+    return {PREFIX + name: x for name, x in tensors.items() if name.rpartition(".")[0] in layers}
 
 
 def _stacked(trained: Trained, weights: Sequence[str]) -> Floats:

@@ -14,10 +14,12 @@ from samebits.errors import Refused
 from samebits.exporting.built_in import built_in_model
 from samebits.models.architecture import table_of
 from samebits.models.files import from_files
+from samebits.models.hf.common import SPECIAL_TOKENS
 from samebits.models.hf.folder import CONFIG
 from samebits.models.hf.load import Folder
-from samebits.models.places import SourceRows
+from samebits.models.places import HEAD, SourceRows
 from samebits.models.pytorch.published import drawn
+from samebits.models.pytorch.transformers_models import EDITED
 from samebits.models.table import build
 from samebits.trained_model.model import Trained
 from samebits.trained_model.naming import source_places, tensors_at
@@ -30,6 +32,7 @@ _SAME_BASE = re.compile(
     r"|num_labels|id2label|label2id|problem_type|use_cache|pad_token(_id)?|\w*(drop|implementation)\w*"
 )
 _REWRITTEN = {"dtype", "torch_dtype", "transformers_version", "_name_or_path", "vocab_size"}
+_NOT_COMPUTED = {*_REWRITTEN, *SPECIAL_TOKENS, "architectures"}
 _PADDING = "pad_token_id"
 _COMPARED = 8  # values, by which a matrix is known for one that was drawn
 
@@ -49,6 +52,9 @@ def base_keys(trained: Trained, notes: list[str]) -> Table:
         return unnamed
     if trained.forked and (doubt := _other_weights(trained, origin)):
         notes.append(f"The adapter names no base. The run is a fork, and {doubt}")
+        return unnamed
+    if "beside" in origin and (tensor := _from_another_model(trained, origin)):
+        notes.append(f"The adapter names no base. Its frozen {tensor} may not be that of {name}.")
         return unnamed
     if hub.is_local(name, commit) and (tensor := _replaced(trained, origin)):
         notes.append(f"The adapter names no base. {name} has another {tensor} than it trained on.")
@@ -101,7 +107,12 @@ def _changed_settings(trained: Trained, origin: Table, commit: str | None) -> Ta
         pass
     if theirs.get(_PADDING) is None:  # Such a base asks for one when it gets several rows.
         ours = {key: value for key, value in ours.items() if key != _PADDING}
-    return {key: x for key, x in ours.items() if not is_inert(key) and x != theirs.get(key)}
+    changed = {key: x for key, x in ours.items() if not is_inert(key) and x != theirs.get(key)}
+    edited = trained.sources.get(EDITED, {})
+    changed |= {key: x for key, x in edited.items() if not (is_inert(key) or key in _NOT_COMPUTED)}
+    if HEAD in origin.get("ignore", ()):  # transformers would load that from the base.
+        changed["ignore"] = [HEAD]
+    return changed
 
 
 def _plain_settings(config: Table, published: Table) -> Table:
@@ -128,6 +139,23 @@ def _replaced(trained: Trained, origin: Table) -> str | None:
             if name in changed or found is None or found.shape != ours.shape:
                 continue
             if not np.array_equal(ours.read(), found, equal_nan=True):
+                return name
+    return None
+
+
+def _from_another_model(trained: Trained, origin: Table) -> str | None:
+    """A frozen parameter of the exported part that the base can't be shown to have."""
+    found, theirs = built_in_model(trained), None
+    with suppress(Refused):
+        keys = {key: value for key, value in origin.items() if key != "beside"}
+        theirs = models.from_table(keys, Path())[1]
+    for info in trained.graph.parameters:
+        if found and info.name in found.places and not info.trainable:
+            name = info.name.removeprefix(found.prefix)
+            ours = trained.weights.read(info.name, 0, info.rows)
+            if theirs is None or name not in theirs:
+                return name
+            if not np.array_equal(ours, theirs.read(name, 0, info.rows), equal_nan=True):
                 return name
     return None
 

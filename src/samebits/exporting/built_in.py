@@ -89,9 +89,3 @@ def computes(part: BuiltIn, trained: Trained, index: int | None) -> bool:
         return False
     plain = adapted_like(graph, trained.lora, plain, part.prefix)
     return is_logits_of(graph, part.prefix, plain, index, tokens)
-
-
-def longest_row(trained: Trained) -> int:
-    """The most tokens that a Llama or GPT-2 of this run has read at once."""
-    graph = trained.graph
-    return max(graph.types[x.inputs[0]].shape[1] for x in graph.nodes if x.op == "attention")

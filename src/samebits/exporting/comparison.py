@@ -23,6 +23,7 @@ from samebits.calls.group import Alone
 from samebits.data.dataset import Batch
 from samebits.errors import Refused
 from samebits.exporting import stock_process
+from samebits.exporting.imported import unrounded_tensors
 from samebits.exporting.predictions import (
     fields_behind,
     labels_of,
@@ -40,6 +41,7 @@ from samebits.runtime.program import Forward
 from samebits.runtime.weights import copy_bytes, lay_out
 from samebits.system import local_disk, machine
 from samebits.trained_model.model import Trained
+from samebits.trained_model.naming import source_places
 
 TOLERANCE = 1e-3  # of the largest output
 _VALUES_AT_ONCE = 1 << 22
@@ -57,8 +59,13 @@ class Comparison:
     class_name: str
     rows: Sequence[Batch]
 
-    def difference(self, config: bytes, weights: Path, dtype: tensors.FloatName) -> float:
-        """The largest difference on any row, as a part of the largest output."""
+    def difference(
+        self, config: bytes, weights: Path, dtype: tensors.FloatName, loaded_in: str = "float32"
+    ) -> float:
+        """The largest difference on any row, as a part of the largest output.
+
+        The stock model has the constants that it gets if it is `loaded_in` that type.
+        """
         graph = in_float32(self.trained.graph)
         passes = [(at, row) for at in predictions(graph) for row in self.rows]
         arguments = [_stock_arguments(graph, at, row) for at, row in passes]
@@ -69,7 +76,7 @@ class Comparison:
                 with using_threads(machine.core_count()):  # See models/pytorch/near_ties.py.
                     choices = choices_of(graph, working(), row, [at])
                 np.savez(folder / f"choices.{number}", *choices.values())
-            self._run_stock(folder, config, weights, arguments)
+            self._run_stock(folder, config, weights, arguments, loaded_in)
             gaps = []
             with using_threads(machine.core_count()):
                 for number, (at, row) in enumerate(passes):
@@ -81,7 +88,7 @@ class Comparison:
         return max(gaps)
 
     def _run_stock(
-        self, folder: Path, config: bytes, weights: Path, arguments: Sequence[Batch]
+        self, folder: Path, config: bytes, weights: Path, arguments: Sequence[Batch], loaded_in: str
     ) -> None:
         (folder / "model").mkdir()
         (folder / "model" / CONFIG).write_bytes(config)
@@ -92,7 +99,7 @@ class Comparison:
         for number, named in enumerate(arguments):
             np.savez(folder / f"{number}.npz", allow_pickle=False, **named)
         done = subprocess.run(
-            [sys.executable, "-P", stock_process.__file__, folder, self.class_name],
+            [sys.executable, "-P", stock_process.__file__, folder, self.class_name, loaded_in],
             env=os.environ | _STOCK_SETTINGS,
             stdin=subprocess.DEVNULL,
             capture_output=True,
@@ -112,9 +119,13 @@ class Comparison:
         with path.open("wb") as file:  # A full disk then fails here, and not in a mapped page.
             os.posix_fallocate(file.fileno(), 0, copy_bytes(infos))
         working = lay_out(infos, np.asarray(np.memmap(path, np.uint8, "r+")))
+        places, unrounded = source_places(self.trained), unrounded_tensors(self.trained)
         for name in read.intersection(self.trained.base_parameters):
             count = self.trained.rows[name]
-            values = tensors.downcast(self.trained.weights.read(name, 0, count), dtype)
+            rows = self.trained.weights.read(name, 0, count)
+            values = tensors.downcast(
+                rows, "float32" if places[name].tensor in unrounded else dtype
+            )
             working[name][:count] = tensors.upcast(values)
         return working
 

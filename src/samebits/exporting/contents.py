@@ -3,31 +3,42 @@
 import dataclasses
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from functools import partial
+from functools import lru_cache, partial
+from itertools import product
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
+from samebits.arithmetic.floats import Array
 from samebits.config import Table
 from samebits.errors import Damaged, Refused
-from samebits.exporting.adapter import for_peft, held_buffers, require_called
+from samebits.exporting.adapter import for_peft, require_called
 from samebits.exporting.base import lacking
 from samebits.exporting.built_in import BuiltIn, built_in_model, computes, trained_parts
 from samebits.exporting.class_names import NamedClass, refusal_to_claim
-from samebits.exporting.imported import earlier_tensors, imported_contents
+from samebits.exporting.imported import (
+    earlier_tensors,
+    imported_contents,
+    uncompiled,
+    unrounded_tensors,
+)
 from samebits.exporting.loss_terms import why_unclear
 from samebits.exporting.predictions import predictions
 from samebits.models import LanguageModel
 from samebits.models.hf import tensors
 from samebits.models.hf.llama import sparse_family
 from samebits.models.llama import Llama
+from samebits.models.peft import PREFIX
 from samebits.models.places import SourceRows
+from samebits.models.pytorch.saved_experts import SAVED_AS
+from samebits.models.pytorch.transformers_models import MODELS, RESIZED
 from samebits.text import first_few
 from samebits.trained_model import naming
 from samebits.trained_model.combining import combined
 from samebits.trained_model.model import Trained
 
-EDITION = 3  # of the rules for which tensors an export holds: 1 up to 0.3.0, and 2 in 0.4.0
+EDITION = 4  # of the rules for an export's tensors: 1 up to 0.3.0, 2 in 0.4.0, and 3 in 0.5.0
 _NO_CLASS = "No class of transformers has these experts together with the model's other options."
 
 
@@ -42,6 +53,8 @@ class ExportContents:
     claims_stock: bool = False  # whether `config` is true only if a comparison says so
     hides_type: bool = False  # whether only the user's class may load it, and not `AutoModel`
     merged: "ExportContents | None" = None  # for an adapter of a transformers model
+    prefix: str = ""  # of an imported model's tensors in its module
+    unrounded: frozenset[str] = frozenset()  # the tensors that stay float32 in any export
 
     def with_zeros(self, shapes: Mapping[str, tuple[int, ...]]) -> "ExportContents":
         zeros = {
@@ -54,25 +67,27 @@ class ExportContents:
         self, dtype: tensors.FloatName, on_progress: Callable[[int, int], None]
     ) -> Iterator[bytes | memoryview]:
         """The safetensors file, a tensor at a time. `dtype` is for those that hold floats."""
-        floats = tensors.TYPES["F32" if dtype == "float32" else "BF16"]
-        types = {
-            name: floats if x.dtype.kind == "f" else _held(x) for name, x in self.named.items()
-        }
+        floats = dict.fromkeys(self.named, dtype)
+        floats.update(dict.fromkeys(self.unrounded, "float32"))
+        types = {name: _held(x, floats[name]) for name, x in self.named.items()}
         # Larger types go first, so that each tensor's place in the file suits its type.
         named = dict(sorted(self.named.items(), key=lambda item: -types[item[0]].itemsize))
         yield tensors.header({name: each.shape for name, each in named.items()}, types)
         for done, (name, each) in enumerate(named.items(), 1):
             if each.dtype.kind == "f":
-                values = tensors.downcast(each.read().astype(np.float32, copy=False), dtype)
+                values = tensors.downcast(each.read().astype(np.float32, copy=False), floats[name])
             else:
                 values = each.read().astype(types[name], order="C")
             yield values.reshape(-1).view(np.uint8).data
             on_progress(done, len(self.named))
 
 
-def _held(integers: naming.LazyTensor) -> np.dtype[Any]:
-    wide_unsigned = integers.dtype.kind == "u" and integers.dtype.itemsize > 1
-    return np.dtype("<i8") if wide_unsigned else integers.dtype
+def _held(tensor: naming.LazyTensor, floats: tensors.FloatName) -> np.dtype[Any]:
+    """The type that a file has the tensor in."""
+    if tensor.dtype.kind == "f":
+        return tensors.TYPES["F32" if floats == "float32" else "BF16"]
+    wide_unsigned = tensor.dtype.kind == "u" and tensor.dtype.itemsize > 1
+    return np.dtype("<i8") if wide_unsigned else tensor.dtype
 
 
 def contents_of(
@@ -83,6 +98,52 @@ def contents_of(
     edition: int = EDITION,
 ) -> ExportContents:
     """The export of one checkpoint or of the mean of several. `notes` get what it lacks."""
+    contents = _contents_of(checkpoints, adapter, chosen, notes, edition)
+    if edition < 4:
+        return contents
+    start = PREFIX if adapter else ""
+    own = (name.removeprefix(contents.prefix) for name in unrounded_tensors(checkpoints[-1]))
+    contents = dataclasses.replace(
+        contents, unrounded=frozenset(start + uncompiled(x) for x in own)
+    )
+    saved_as = checkpoints[-1].sources.get(SAVED_AS, {}).get(contents.prefix)
+    return (
+        _as_published(contents, saved_as)
+        if saved_as and contents.config and not adapter
+        else contents
+    )
+
+
+def _as_published(contents: ExportContents, saved_as: Mapping[str, list[str]]) -> ExportContents:
+    """With a tensor for each expert, which transformers 4 and servers need."""
+    saved_as = {uncompiled(name): list(map(uncompiled, x)) for name, x in saved_as.items()}
+    whole = lru_cache(1)(lambda name: contents.named[name].read())
+
+    def read(name: str, expert: int, part: int) -> Array:
+        return np.split(whole(name)[expert], len(saved_as[name]))[part]
+
+    named = {}
+    for name, tensor in contents.named.items():
+        if "{}" not in (parts := saved_as.get(name, [name]))[0]:
+            named[parts[0]] = tensor
+            continue
+        experts, rows, columns = tensor.shape
+        for expert, part in product(range(experts), range(len(parts))):
+            piece = naming.LazyTensor(
+                (rows // len(parts), columns), partial(read, name, expert, part)
+            )
+            named[parts[part].format(expert)] = piece
+    unrounded = frozenset(saved_as.get(name, [name])[0] for name in contents.unrounded)
+    return dataclasses.replace(contents, named=named, unrounded=unrounded)
+
+
+def _contents_of(
+    checkpoints: Sequence[Trained],
+    adapter: bool,
+    chosen: NamedClass | None,
+    notes: list[str],
+    edition: int,
+) -> ExportContents:
     trained = checkpoints[-1] if adapter else combined(checkpoints)
     found = None if trained.imported else _built_in(trained, chosen, edition)
     if found and not _has_stock_class(found.model):
@@ -113,14 +174,26 @@ def _adapter_contents(
     places = (built_in.places if built_in else {}) or naming.source_places(trained)
     if edition > 1 and trained.imported and trained.lora:
         require_called(trained, places)
-    named, config = for_peft(trained, places, lacking(trained, places) if edition > 1 else ())
-    if edition > 1 and trained.imported:
-        named = held_buffers(trained, config["modules_to_save"] or ()) | named
-    merged = None
-    if edition > 2 and trained.imported and "transformers" in trained.sources:
-        merged = contents_of([trained], False, chosen, [])
+    merged, prefix = None, ""
+    new = lacking(trained, places) if edition > 1 else set()
+    whole = naming.source_tensors(trained) if edition > 1 and trained.imported else {}
+    rest = trained.starting.index.rest if trained.starting else {}
+    buffers = {name: x for name, x in whole.items() if name in rest}
+    resized = set(trained.sources.get(RESIZED, ()))
+    if edition > 2 and trained.imported and trained.sources.keys() & {"transformers", MODELS}:
+        merged = contents_of([trained], False, chosen, [], edition)
+    if edition > 3 and merged and merged.config:  # PEFT gets the model without its wrappers.
+        prefix = merged.prefix
+        names = {x: uncompiled(x.removeprefix(prefix)) for x in whole if x.startswith(prefix)}
+        places = {
+            k: replace(x, tensor=names[x.tensor]) for k, x in places.items() if x.tensor in names
+        }
+        buffers = {names[name]: x for name, x in buffers.items() if name in names}
+        new = {names[name] for name in new & names.keys()}
+        resized = {names[name] for name in resized & names.keys()}
+    named, config = for_peft(trained, places, new, buffers, resized)
     config |= _task(merged, chosen, bool(built_in))
-    return ExportContents(named, config=config, merged=merged)
+    return ExportContents(named, config=config, merged=merged, prefix=prefix)
 
 
 def _other_contents(
@@ -134,7 +207,7 @@ def _other_contents(
     if trained.imported and edition < 3:
         return ExportContents(earlier_tensors(trained))
     if trained.imported:
-        return ExportContents(**imported_contents(trained, chosen, notes)._asdict())
+        return ExportContents(**imported_contents(trained, chosen, notes, edition)._asdict())
     if edition > 2 and not chosen:
         _require_clear_output(trained)
     notes.append("This is a user's own model, so its tensors keep their names and shapes.")

@@ -9,11 +9,13 @@ from pathlib import Path
 
 from samebits import models
 from samebits.config import Table
-from samebits.data import hub, tokenizer_of
+from samebits.data import tokenizer_of
 from samebits.data.tokenizer import BYTES, find_tokenizer
+from samebits.data.tokenizer_hashes import lost_tokenizer
 from samebits.errors import Refused, SamebitsError
 from samebits.exporting.provenance import read_provenance
 from samebits.models.hf import folder
+from samebits.trained_model.lineage import published_folder
 from samebits.trained_model.model import Trained
 from samebits.userfiles import expanded
 
@@ -72,21 +74,11 @@ def _has_starting_values(out: Path, model: Table, trained: Trained) -> bool:
 
 def require_no_last_tokenizer(out: Path, trained: Trained) -> None:
     """An export without its run's tokenizer must not remove what may be the last copy of that."""
-    named = tokenizer_of(trained.sources)
-    gone = named and Path(named.source).is_absolute() and not Path(named.source).exists()
-    if named and gone and (out / "tokenizer.json").exists():
+    if (out / "tokenizer.json").exists() and (place := lost_tokenizer(trained.sources)):
         raise Refused(
-            f"The run's tokenizer is no longer in {named.source}, and the export would remove the "
-            f"one in {out}. To keep that, pass --tokenizer {out}. Or export to another folder."
+            f"The run's tokenizer is no longer in {place}, and the export would remove the one in "
+            f"{out}. Export to another folder. A merged model can keep it, with --tokenizer {out}."
         )
-
-
-def published_folder(model: Table) -> Path | None:
-    """The folder of the `pretrained` model of a recorded `[model]` table, if it has one."""
-    if not (name := model.get("pretrained")):
-        return None
-    revision = hub.pinned(name, model.get("revision"), model.get("commits", {}))
-    return hub.fetch(name, [folder.CONFIG], revision)
 
 
 def _model_tables(sources: Table) -> list[Table]:

@@ -13,13 +13,12 @@ from samebits import job as jobs
 from samebits.config import Table
 from samebits.data import Dataset, Source, as_dataset, hub
 from samebits.data.links import LinkOutside
-from samebits.data.tokenizer import TokenizerName
+from samebits.data.tokenizer import BYTES, TokenizerName
 from samebits.errors import Refused
 from samebits.exporting.base import base_keys
-from samebits.exporting.built_in import longest_row
 from samebits.exporting.class_names import NamedClass, named_class
 from samebits.exporting.contents import EDITION, ExportContents, contents_of
-from samebits.exporting.destination import published_folder, require_free, require_no_last_tokenizer
+from samebits.exporting.destination import require_free, require_no_last_tokenizer
 from samebits.exporting.provenance import Provenance, Step
 from samebits.exporting.stock_class import StockCheck
 from samebits.models import LanguageModel
@@ -29,6 +28,7 @@ from samebits.models.hf.common import SPECIAL_TOKENS
 from samebits.models.hf.load import WEIGHTS
 from samebits.store import open_store
 from samebits.trained_model.combining import combined
+from samebits.trained_model.lineage import CONTEXT, inherited_length, longest_row, published_folder
 from samebits.trained_model.model import Trained
 from samebits.userfiles import destination, expanded, whole_output
 
@@ -82,7 +82,7 @@ def export(
     contents, extras = _files_beside(contents, trained, adapter, dtype, tokenizer, notes)
     if chosen and contents.model:
         _require_class(extras[folder.CONFIG], chosen)
-    if not adapter and "tokenizer.json" not in extras:
+    if "tokenizer.json" not in extras:
         require_no_last_tokenizer(out, trained)
     check = None
     if contents.config and contents.claims_stock:
@@ -178,9 +178,12 @@ def _files_beside(
     elif config and not adapter:
         beside = _tokenizer_files(trained, tokenizer, config, notes)
         extras = folder.with_decoder_tokens(beside.files, config) if beside else {}
+        extras |= _processor_files(trained, config, notes)
         # Other models, such as a classifier, compute with the padding token that they trained with.
         if beside and "".join(config.get("architectures") or ()).endswith("ForCausalLM"):
             config = config | {key: id for key, id in beside.ids.items() if id is not None}
+        config = config | trained.given_tokens
+        extras = folder.with_given_tokens(extras, trained.given_tokens)
     if config and adapter:
         extras[folder.ADAPTER_CONFIG] = folder.encoded(config | base_keys(trained, notes))
     elif config:
@@ -212,6 +215,8 @@ def _tokenizer_files(
     if not (named := TokenizerName(chosen) if chosen else trained.tokenizer):
         notes.append("The run doesn't name its tokenizer. Pass --tokenizer to include one.")
         return None
+    if named.source == BYTES:  # transformers would drop a line feed that is named as such a token.
+        notes.append("Bytes have no start token. Give the harness's hf class prefix_token_id=10.")
     try:
         return folder.tokenizer_files(named, config["model_type"], config.get("vocab_size", 0))
     except Refused as error:
@@ -221,16 +226,31 @@ def _tokenizer_files(
         return None
 
 
+def _processor_files(trained: Trained, config: Table, notes: list[str]) -> dict[str, bytes]:
+    """The published model's settings for images, video and sound, if it takes any."""
+    if not config.keys() & {"vision_config", "audio_config", "image_size"}:
+        return {}
+    origin = trained.sources.get("adapter_base") or trained.sources.get("model", {})
+    with suppress(Refused):
+        if source := published_folder(origin, folder.PROCESSOR_FILES):
+            return folder.processor_files(source)
+    notes.append("It has no processor for images or sound. Save the base model's beside it.")
+    return {}
+
+
 def _describe(
     model: LanguageModel, trained: Trained, chosen: str | os.PathLike[str] | None, notes: list[str]
 ) -> tuple[Table, dict[str, bytes]]:
     """The keys of `config.json`, and the tokenizer's files by name."""
     original: Table = {}
+    positions = 0
     try:
+        positions = inherited_length(trained.sources)
         if source := published_folder(trained.sources.get("model", {})):
             original = hub.read_json(source / folder.CONFIG)
     except Refused as error:
-        notes.append(f"The published model's context length is left out. {error}")
+        if CONTEXT not in trained.sources:
+            notes.append(f"The published model's context length is left out. {error}")
     published = original.get("model_type")
     kind = "gpt2" if isinstance(model, GPT2) else llama.family_of(model.config, published)
     bare = "llama" if kind == "qwen2" and published != "qwen2" else kind
@@ -240,9 +260,9 @@ def _describe(
     if isinstance(model, GPT2):
         ours = gpt2.write(model.config)
     else:
-        published_positions = original.get("max_position_embeddings") or 0
-        ours = llama.write(
-            model.config, longest_row(trained), beside.model_type, published_positions
-        )
+        ours = llama.write(model.config, longest_row(trained.graph), beside.model_type, positions)
+        padding = model.config.pad_token
+        if padding != original.get("pad_token_id") or beside.ids.get("pad_token_id") is None:
+            ours |= {} if padding is None else {"pad_token_id": padding}
     # Left out, special tokens would get transformers' defaults, which belong to other tokenizers.
     return dict.fromkeys(SPECIAL_TOKENS) | beside.ids | ours, beside.files

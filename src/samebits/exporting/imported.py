@@ -10,12 +10,22 @@ from samebits.errors import Refused
 from samebits.exporting.class_names import NamedClass, refusal_to_claim
 from samebits.graph.graph import LINEAR
 from samebits.models.hf.common import NEEDS_CLASS
+from samebits.models.hf.settings import (
+    POSITIONS,
+    TIED,
+    earlier_rope_keys,
+    text_settings,
+    without_lost_layers,
+)
+from samebits.models.places import HEAD
 from samebits.models.published_parts import changing_weights
-from samebits.models.pytorch.transformers_models import MODELS, TransformersModel
+from samebits.models.pytorch.transformers_models import MODELS, UNROUNDED, TransformersModel
 from samebits.trained_model import naming
+from samebits.trained_model.lineage import longest_row
 from samebits.trained_model.model import Trained
 
 Tensors = dict[str, naming.LazyTensor]
+_NAME_CODE = ("auto_map", "custom_pipelines")  # which an export never has
 _WRAPPED = re.compile(r"(^|\.)(_orig_mod|base_layer|base_model\.model)\.")
 
 
@@ -24,12 +34,52 @@ class ImportedContents(NamedTuple):
     config: Table | None = None
     claims_stock: bool = False  # whether the config names a class that the user hasn't named
     hides_type: bool = False  # whether to keep `AutoModel` from taking it for a stock model
+    prefix: str = ""  # of the model's tensors in the module
 
 
 def imported_contents(
-    trained: Trained, chosen: NamedClass | None, notes: list[str]
+    trained: Trained, chosen: NamedClass | None, notes: list[str], edition: int
 ) -> ImportedContents:
     """The transformers model that is all that trained, or else the whole module."""
+    found = _chosen_contents(trained, chosen, notes)
+    if edition < 4 or not found.config:
+        return found
+    named = {uncompiled(name): x for name, x in found.named.items()}
+    return found._replace(named=named, config=_for_readers(found.config, trained, found.prefix))
+
+
+def uncompiled(name: str) -> str:
+    """A tensor's name without what `torch.compile` adds to it."""
+    return ".".join(part for part in name.split(".") if part != "_orig_mod")
+
+
+def unrounded_tensors(trained: Trained) -> set[str]:
+    """The tensors whose small differences matter, and which transformers keeps in float32."""
+    names = trained.starting.index.shapes if trained.starting else ()
+    # A run from before 0.6.0 has no record of them, so its routers' biases go by their names.
+    by_name = (name for name in names if name.endswith(("correction_bias", "expert_bias")))
+    return {*trained.sources.get(UNROUNDED, ()), *by_name, *trained.graph.router_biases}
+
+
+def _for_readers(config: Table, trained: Trained, prefix: str) -> Table:
+    """A module's config, so that every reader of the folder finds the trained model in it."""
+    text = without_lost_layers(text_settings(config))
+    text |= earlier_rope_keys(text)
+    if type(text.get(POSITIONS)) is int:
+        text[POSITIONS] = max(text[POSITIONS], longest_row(trained.graph))
+    is_nested = text_settings(config) is not config
+    config = config | {"text_config": text} if is_nested else text
+    aliases = _aliases(trained)
+    if prefix + HEAD in trained.rows and prefix + HEAD not in aliases.values():
+        for keys in (config, text):
+            if keys.get(TIED):  # transformers 4 and servers would drop the output layer.
+                keys[TIED] = False
+    return {key: value for key, value in config.items() if key not in _NAME_CODE}
+
+
+def _chosen_contents(
+    trained: Trained, chosen: NamedClass | None, notes: list[str]
+) -> ImportedContents:
     models = _recorded_models(trained)
     whole = next((model for model in models if not model.prefix), None)
     if chosen and not chosen.is_stock:
@@ -95,7 +145,7 @@ def _changed_in(trained: Trained, prefix: str) -> set[str]:
 def _of_model(trained: Trained, model: TransformersModel, class_name: str) -> ImportedContents:
     config = {key: value for key, value in model.config.items() if key != NEEDS_CLASS}
     config["architectures"] = [class_name]
-    return ImportedContents(_tensors_of(trained, model.prefix, config), config)
+    return ImportedContents(_tensors_of(trained, model.prefix, config), config, prefix=model.prefix)
 
 
 def _tensors_of(trained: Trained, prefix: str, config: Table) -> Tensors:

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 
 from samebits.config import Table
-from samebits.data import Dataset
+from samebits.data import Dataset, as_dataset
 from samebits.data.dataset import Batch
 from samebits.errors import Refused
 from samebits.exporting.class_names import refusal_to_claim
@@ -19,7 +19,9 @@ from samebits.exporting.predictions import predictions
 from samebits.job.data_finder import DataFinder, eras_of
 from samebits.job.kept_rows import chosen_rows, kept_rows
 from samebits.models.hf import tensors
+from samebits.models.pytorch.own_branches import OWN_BRANCH
 from samebits.store import RunLog
+from samebits.store.fed_rows import FedRows, LoggedRows
 from samebits.trained_model.model import Trained
 
 
@@ -28,6 +30,7 @@ class StockCheck:
 
     def __init__(self, trained: Trained, config: Table, data: Dataset | None) -> None:
         (self._name,) = config["architectures"]
+        self._loaded_in = str(config.get("dtype"))
         if unclear := why_unclear(trained.graph):
             problem = f"It isn't clear that the model predicts with its logits. {unclear}"
             raise refusal_to_claim(problem, self._name)
@@ -45,9 +48,18 @@ class StockCheck:
         """Gives a note on what was compared."""
         try:
             gap = self._comparison.difference(config, weights, dtype)
+            if gap > TOLERANCE and self._loaded_in in ("bfloat16", "float16"):
+                # Built in 16 bits, the stock class itself rounds constants, as Gemma does a scale.
+                gap = min(gap, self._comparison.difference(config, weights, dtype, self._loaded_in))
         except (Refused, OSError) as reason:
             raise self._cannot_compare(reason) from None
         rows = f"{len(self._comparison.rows)} rows of the data"
+        if gap <= TOLERANCE and (line := self._comparison.trained.sources.get(OWN_BRANCH)):
+            raise refusal_to_claim(
+                f"Your code decides by the data at {line}, so {rows} can't show that "
+                f"transformers' {self._name} computes the trained model on all others.",
+                self._name,
+            )
         if gap <= TOLERANCE:
             return f"transformers' {self._name} gives the run's outputs on {rows}."
         how = f"by {gap:.2%} of the largest" if np.isfinite(gap) else "in shape, or aren't finite"
@@ -69,6 +81,8 @@ def _rows(trained: Trained, config: Table, data: Dataset | None) -> list[Batch]:
     if data is not None:
         data.seal()
         rows = chosen_rows(trained.graph, data, config)
+    elif fed := _fed_rows(trained):
+        rows = chosen_rows(trained.graph, fed, config)
     else:
         rows = kept_rows(trained.sources) or chosen_rows(trained.graph, _own_data(trained), config)
     if {"inputs", "targets", "documents"} <= rows.keys():
@@ -76,6 +90,18 @@ def _rows(trained: Trained, config: Table, data: Dataset | None) -> list[Batch]:
         rows = {**rows, "documents": np.full_like(rows["documents"], -1)}
     count = len(next(iter(rows.values())))
     return [{name: x[at : at + 1] for name, x in rows.items()} for at in range(count)]
+
+
+def _fed_rows(trained: Trained) -> Dataset | None:
+    """The rows of a fed run's last step. A feed's example has only the shapes of real rows."""
+    if not trained.is_fed:
+        return None
+    log = RunLog.open(trained.name)
+    if (step := log.state.step) == log.state.first_step:
+        raise Refused("Its feed has given no rows yet. Pass some as data=...")
+    spec = log.spec_after(log.state.amendments_before(step))
+    rows = FedRows(log.store, spec, lambda: LoggedRows.of(log.steps(), log.state))
+    return as_dataset(rows.read(np.arange(*spec.rows(step))))
 
 
 def _own_data(trained: Trained) -> Dataset:

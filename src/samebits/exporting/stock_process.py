@@ -6,6 +6,7 @@ outputs of that pass to `N.OUTPUT.npy`. With experts, `choices.N.npz` has those 
 If there is a folder `parameters`, memory is short, and the model is kept in files there.
 """
 
+import copy
 import importlib
 import inspect
 import os
@@ -20,7 +21,7 @@ from typing import Any
 import numpy as np
 
 
-def main(folder: Path, class_name: str) -> None:
+def main(folder: Path, class_name: str, loaded_in: str) -> None:
     torch, transformers = map(importlib.import_module, ("torch", "transformers"))
     if not hasattr(transformers, class_name):
         sys.exit(f"transformers {transformers.__version__} has no such class")
@@ -30,8 +31,21 @@ def main(folder: Path, class_name: str) -> None:
     else:
         options |= {"use_safetensors": True, "trust_remote_code": False}
         model = stock.from_pretrained(folder / "model", **options)
+    if loaded_in != "float32":
+        _round_constants(model, getattr(torch, loaded_in))
     for path in folder.glob("[0-9]*.npz"):
         _run_pass(model.eval(), path)
+
+
+def _round_constants(model: Any, dtype: Any) -> None:
+    """Rounds the buffers that no file holds, and that its class makes in the model's own type."""
+    with importlib.import_module("torch").device("meta"):
+        twin = type(model)._from_config(copy.deepcopy(model.config), dtype=dtype)
+    saved = twin.state_dict()
+    for name, like in twin.named_buffers():
+        if name not in saved:
+            buffer = model.get_buffer(name)
+            buffer.copy_(buffer.to(like.dtype))
 
 
 def _run_pass(model: Any, path: Path) -> None:
@@ -93,4 +107,4 @@ def _arguments(model: Any, path: Path) -> dict[str, Any]:
 
 
 if __name__ == "__main__":
-    main(Path(sys.argv[1]), sys.argv[2])
+    main(Path(sys.argv[1]), *sys.argv[2:])

@@ -242,7 +242,19 @@ class Graph(Data, frozen=True, dict=True):
             if op := ops.OPS.get(node.op):
                 inputs = op.decoded(node, [self.types[i] for i in node.inputs])
                 nodes[index] = replace(node, inputs=inputs)
+            if self._zeroes_padding(index):
+                nodes[index] = replace(node, op="detach", inputs=node.inputs[:1])
         return tuple(nodes)
+
+    def _zeroes_padding(self, index: int) -> bool:
+        """Whether a node multiplies by a tokenizer's mask, as hybrids do before a recurrence."""
+        node = self.nodes[index]
+        if node.op != "multiply" or self.types[node.inputs[0]].shape != self.types[index].shape:
+            return False
+        mask = self.nodes[node.inputs[1]]
+        while mask.op in ("reshape", "detach"):
+            mask = self.nodes[mask.inputs[0]]
+        return (mask.op, mask.name) == ("input", "attention_mask")
 
     @cached_property
     def degrees(self) -> tuple[int, ...]:

@@ -12,7 +12,9 @@ from msgspec.structs import replace
 from samebits.errors import Refused
 from samebits.graph.expressions import before_layout, expression
 from samebits.graph.graph import Graph, learning_nodes, needed_nodes
+from samebits.models.pytorch.transformers_models import MODELS
 from samebits.nn.tape import MARKED, OUTPUT, SEVERAL
+from samebits.runtime.decoding import logits_node
 from samebits.runtime.likelihood import Term, given_targets, has_frozen_output, terms
 from samebits.runtime.targets import before_broadcast
 from samebits.trained_model.model import Trained
@@ -59,6 +61,30 @@ def chosen_output(trained: Trained, graph: Graph, number: int | None) -> int:
     else:
         problem = f"{trained.name} has several outputs that could be meant."
     raise _unnamed(problem, "output", [_output_text(graph, each) for each in candidates])
+
+
+def require_no_temperature(trained: Trained) -> None:
+    """Refuses unmarked logits that a loss has scaled outside the language model that gave them.
+
+    The factor may be a part of the model, or the temperature at which a policy samples.
+    """
+    graph, sources = trained.graph, trained.sources
+    if graph.output is None or sources.get(OUTPUT) == MARKED:
+        return
+    node = graph.nodes[before_layout(graph.nodes, logits_node(graph))]
+    numbers = [at for at in node.inputs if graph.nodes[at].op == "constant"]
+    if node.op not in ("multiply", "divide") or [graph.types[at].size for at in numbers] != [1]:
+        return
+    if (graph.constants[graph.nodes[numbers[0]].ints[0]].array() == 1).all():
+        return
+    inner = [model["prefix"] for model in sources.get(MODELS, ())]
+    is_outside = inner and not f"{node.layer}.".startswith(tuple(inner))
+    if is_outside or "architecture" in sources:
+        problem = (
+            f"The loss of {trained.name} scales the logits, as by a temperature, and no "
+            "nn.output(x) says whether to sample before or after that."
+        )
+        raise _unnamed(problem, "output", [_output_text(graph, each) for each in _outputs(graph)])
 
 
 def chosen_term(trained: Trained, graph: Graph, number: int | None) -> Term | None:

@@ -15,7 +15,7 @@ from samebits.inference.batching import SharedDecoder
 from samebits.inference.hidden_keys import dropped_nodes, is_plain
 from samebits.inference.ranks import RankState
 from samebits.runtime.decoding import cache_bytes, decoded_path
-from samebits.runtime.likelihood import Term, keeps_all, read_by
+from samebits.runtime.likelihood import Term, given_targets, keeps_all, read_by
 from samebits.runtime.log_probs import log_probs, softmax_leaves
 from samebits.runtime.program import Forward
 from samebits.system import shared
@@ -45,6 +45,12 @@ class Row(NamedTuple):
         found = np.flatnonzero(self.targets[1:])
         return range(found[0], found[-1] + 1) if len(found) else range(0)
 
+    def pieces(self, seq: int) -> Iterator["Row"]:
+        """Rows of up to `seq` inputs, which have each of its targets once."""
+        for start in range(0, max(len(self.tokens) - 1, 1), seq):
+            part = slice(start, start + seq + 1)
+            yield Row(self.tokens[part], self.targets[part])
+
 
 def padded(rows: Sequence[Row], seq: int, documents: bool) -> dict[str, Array]:
     """The fields of training rows of `seq` inputs."""
@@ -66,20 +72,32 @@ def decodes_alike(graph: Graph, term: Term, rows: Sequence[Row]) -> bool:
     """Whether decoding gives these rows the `term`, whose logits are the graph's output.
 
     It runs all of the graph that decoding leaves out, which reads no weight. For each padded row,
-    that must count the row's own targets, and hide none of its tokens from another.
+    that must count the row's own targets, and hide none of its tokens from another. Other fields,
+    such as a reward, describe only training rows, so no mask that is made of them counts.
     """
     try:
         source, *_, logits = decoded_path(graph)
     except Refused:
         return False
-    masks = [mask for mask in term.masks or () if not keeps_all(graph, mask)]
-    hiding = dropped_nodes(graph)
-    nodes = [source, graph.nodes[term.node].inputs[1], *(mask.node for mask in masks), *hiding]
     (seq,), size = graph.fields["inputs"].shape, graph.leaf_rows
-    given = padded([], seq, documents=True)
-    for name, field in graph.fields.items():
-        if name not in given or (field.shape, field.dtype) != ((seq,), given[name].dtype.name):
-            return False
+    usual = {k: ((seq,), x.dtype.name) for k, x in padded([], seq, documents=True).items()}
+    others = {
+        name: np.zeros((size, *field.shape), field.dtype)
+        for name, field in graph.fields.items()
+        if usual.get(name) != (field.shape, field.dtype)
+    }
+    masks = [
+        mask
+        for mask in term.masks or ()
+        if not keeps_all(graph, mask) and not others.keys() & read_by(graph, mask.node, "input")
+    ]
+    hiding = dropped_nodes(graph)
+    labels = graph.nodes[term.node].inputs[1]
+    if others.keys() & read_by(graph, labels, "input"):
+        labels = given_targets(graph, term.node)  # from before such a mask
+    nodes = [source, labels, *(mask.node for mask in masks), *hiding]
+    if any(others.keys() & read_by(graph, index, "input") for index in nodes):
+        return False
     for index in nodes:
         kind = graph.types[index]
         if not kind.batch or kind.size != graph.batch * seq or read_by(graph, index, "parameter"):
@@ -87,13 +105,14 @@ def decodes_alike(graph: Graph, term: Term, rows: Sequence[Row]) -> bool:
     if graph.types[logits].size != graph.types[term.logits].size:
         return False
     forward = Forward(graph, nodes, size, Alone(), {})
-    for row in rows:
-        batch = padded([row] * size, seq, documents=True)
+    follows_mask = any("mask" in read_by(graph, mask.node, "input") for mask in masks)
+    for row in (piece for whole in rows for piece in whole.pieces(seq)):
+        batch = padded([row] * size, seq, documents=True) | others
         inputs, targets, *rest = (each.reshape(size, seq)[0] for each in forward.run(batch))
         counted, read = np.ones(seq, bool), row.scored.stop
         for mask in masks:
             counted &= (rest.pop(0) == 0) == mask.keeps_zeros
-        if "mask" not in graph.fields:  # Nothing tells it the targets, so it may count more.
+        if not follows_mask:  # Nothing tells it the targets, so it may count more.
             counted &= batch["mask"][0]
         if not (
             np.array_equal(inputs, batch["inputs"][0])

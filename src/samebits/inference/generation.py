@@ -15,22 +15,22 @@ from samebits.config import PrecisionName, convert
 from samebits.data.chunks import fingerprint_of
 from samebits.data.messages import Messages
 from samebits.data.tokenizer import Tokenizer
+from samebits.data.tokenizer_hashes import lost_tokenizer
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
-from samebits.inference.choices import chosen_output, with_output
+from samebits.inference.choices import chosen_output, require_no_temperature, with_output
 from samebits.inference.detokenizer import Detokenizer
 from samebits.inference.hidden_keys import HiddenKeys
-from samebits.inference.lengths import captured_limit
+from samebits.inference.lengths import decoded_limit
 from samebits.inference.prompts import Prompt, encode, has_text, listed, require_known
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, StrPath, runner_for
-from samebits.inference.sampling import Sampling, choose
-from samebits.runtime.decoding import cache_bytes, position_limit, vocabulary
+from samebits.inference.sampling import Sampling, choose, penalized
+from samebits.runtime.decoding import cache_bytes, vocabulary
 from samebits.runtime.log_probs import log_probs, softmax_leaves
 from samebits.system import shared
 
 DEFAULT_TOKENS = 100
-MAX_POSITIONS = 1 << 20
 _SLOTS = 32  # prompts that one replica decodes together
 _WORTH_A_REPLICA = 16  # prompts; with fewer, reading the weights once more costs too much
 
@@ -80,6 +80,7 @@ def generate(
     temperature: float = 0.0,
     top_k: int = 0,
     top_p: float = 1.0,
+    repetition_penalty: float = 1.0,
     seed: int = 0,
     stop: str | Sequence[int | str] | None = None,
     output: int | None = None,
@@ -101,21 +102,29 @@ def generate(
     names the logits of a model that has several, by their number in the list that a refusal gives.
     """
     options = {"temperature": temperature, "top_k": top_k, "top_p": top_p, "seed": seed}
-    sampling = convert(options, Sampling)
+    sampling = convert(options | {"repetition_penalty": repetition_penalty}, Sampling)
     given = listed(prompts)
     counts = {"ranks": ranks, "tp": tp, "threads": threads}
     runner = runner_for(source, step=step, tokenizer=tokenizer, precision=precision, **counts)
     trained = runner.trained
+    if output is None:
+        require_no_temperature(trained)
     trained = with_output(trained, chosen_output(trained, trained.graph, output))
     graph = trained.graph
     vocab = vocabulary(graph)
     stop_tokens, strings = _stops(stop, vocab)
     needs_text = strings or any(map(has_text, given))
     loaded = runner.tokenizer if needs_text else runner.known_tokenizer
+    if stop is None or strings:
+        stop_tokens |= frozenset(np.ravel(trained.given_tokens.get("eos_token_id", ())).tolist())
     if loaded and (stop is None or strings):
         stop_tokens |= loaded.stops
-    limit = min(position_limit(graph) or MAX_POSITIONS, captured_limit(trained) or MAX_POSITIONS)
-    tasks = _tasks(encode(given, loaded), vocab, max_tokens, limit)
+    elif stop is None and (place := lost_tokenizer(trained.sources, surely=True)):
+        raise Refused(
+            f"The run's tokenizer is no longer in {place}, so its end tokens are unknown. Restore "
+            "it, name a copy with --tokenizer, or in Python list the tokens to end at as `stop`."
+        )
+    tasks = _tasks(encode(given, loaded), vocab, max_tokens, decoded_limit(trained))
     hidden = HiddenKeys(graph)
     hidden.require_none([task.prompt for task in tasks], "Prompt {}")
 
@@ -159,7 +168,9 @@ class _Sequence:
     def choose(self, logits: NDArray[np.float32]) -> int:
         if self._request.keep_logits:
             self._logits.append(logits.copy())
-        return choose(logits, self._request.sampling, self.task.stream, len(self._log_probs))
+        sampling = self._request.sampling
+        logits = penalized(logits, self.tokens, sampling.repetition_penalty)
+        return choose(logits, sampling, self.task.stream, len(self._log_probs))
 
     def add(self, token: int, log_prob: float) -> str:
         """Returns the text that the token adds."""

@@ -1,10 +1,16 @@
-"""How far an imported model may generate.
+"""How many tokens a model reads at once.
 
-Its graph is for one length of row, and shows neither a longer window nor a branch on the length.
+An import's graph is for one length of row, and shows no longer window or branch on the length.
 """
 
 from samebits.config import Table
+from samebits.errors import Refused
+from samebits.models.hf import llama
+from samebits.models.llama import Llama
+from samebits.models.pytorch.model import MOVED_LAYERS, OWN_LINES
 from samebits.models.pytorch.unfed_arguments import UNFED
+from samebits.runtime.decoding import position_limit
+from samebits.trained_model.lineage import MIXING, inherited_length
 from samebits.trained_model.model import Trained
 
 # The families of transformers whose logits past their training rows were compared with PyTorch's,
@@ -16,18 +22,44 @@ _COMPARED = (
     "ministral mistral nemotron olmo olmo2 olmo3 opt persimmon phi phi3 qwen2 qwen3 qwen3_5_text "
     "gpt_oss qwen3_5_moe_text qwen3_moe qwen3_next seed_oss smollm3 stablelm starcoder2 vaultgemma"
 )
+_MULTIMODAL = ("gemma3", "qwen3_5", "qwen3_5_moe")  # On text, these are their text models.
+_EDITS = ("own_code", OWN_LINES, MOVED_LAYERS)  # keys of the sources
+MAX_POSITIONS = 1 << 20
+
+
+def context_length(trained: Trained) -> int:
+    """The longest text that the model is meant for, as its export states it."""
+    if limit := position_limit(trained.graph):
+        return limit
+    try:
+        inherited = inherited_length(trained.sources)
+    except Refused as error:
+        raise Refused(
+            f"{trained.name} has no record of its context length. {error} Restore that, or give "
+            "the length as max_length."
+        ) from None
+    rows = 0 if inherited and trained.step is None else trained.seq
+    if (found := trained.trained_architecture()) and isinstance(model := found[1], Llama):
+        return llama.context_length(model.config, rows, inherited)
+    return max(rows, inherited)
+
+
+def decoded_limit(trained: Trained) -> int:
+    """The most positions that the decoder computes rightly."""
+    limits = position_limit(trained.graph), captured_limit(trained), MAX_POSITIONS
+    return min(filter(None, limits))
 
 
 def captured_limit(trained: Trained) -> int | None:
     """The most positions for which the graph computes what the module would."""
     graph, keys = trained.graph, trained.sources.get("transformers", {})
-    mixing = [node for node in graph.nodes if node.op in ("attention", "causal_conv", "delta_rule")]
+    mixing = [node for node in graph.nodes if node.op in MIXING]
     if not trained.imported or not mixing:
         return None
     rows = min(graph.types[node.inputs[0]].shape[1] for node in mixing)
-    # Releases up to 0.3.0 recorded neither of these keys, so their runs may have any code.
-    may_have_own_code = UNFED not in trained.sources or trained.sources.get("own_code")
-    if may_have_own_code or not _is_compared(keys):
+    # Releases up to 0.3.0 recorded none of these keys, so their runs may have any code.
+    may_be_edited = UNFED not in trained.sources or any(map(trained.sources.get, _EDITS))
+    if may_be_edited or not _is_compared(keys):
         return rows
     window = keys.get("window_size")
     return max(rows, window) if window else None
@@ -35,5 +67,7 @@ def captured_limit(trained: Trained) -> int | None:
 
 def _is_compared(keys: Table) -> bool:
     (name,) = keys.get("architectures", [""])
+    if keys.get("model_type") in _MULTIMODAL:
+        return bool(name.endswith("ForConditionalGeneration"))
     published = name.endswith(("ForCausalLM", "LMHeadModel"))
     return published and keys.get("model_type") in _COMPARED.split()

@@ -11,7 +11,7 @@ from samebits.arithmetic.floats import Array
 from samebits.arithmetic.machine import instruction_set, using_threads
 from samebits.calls.group import Alone
 from samebits.config import PrecisionName
-from samebits.errors import Refused
+from samebits.errors import Refused, SamebitsError
 from samebits.graph.graph import Graph
 from samebits.inference import evaluation, generation, prediction, scoring
 from samebits.inference.batching import Decoders
@@ -19,6 +19,7 @@ from samebits.inference.quantized import require_room_to_quantize
 from samebits.inference.ranks import Arrangement, Programs, RankState, Result, arrange
 from samebits.inference.runner import Runner, StrPath
 from samebits.inference.weights import Weights, load_weights
+from samebits.store.held_out import HeldOut
 from samebits.trained_model.model import Trained
 
 
@@ -127,4 +128,21 @@ def load(
     """Loads a run, or a Hugging Face name or folder, into this process. It may use all cores."""
     model = LoadedModel(source, step, tokenizer, precision, threads)
     model.read_tokenizer()
+    model.trained = _without_its_run(model.trained)
     return model
+
+
+def _without_its_run(trained: Trained) -> Trained:
+    """The model, with all that it would later read from its run."""
+    found: HeldOut | SamebitsError
+    try:
+        found = trained.held_out
+    except SamebitsError as error:  # It concerns only the calls that need the held-out data.
+        found = error
+
+    def measured_on() -> HeldOut:
+        if isinstance(found, SamebitsError):
+            raise found
+        return found
+
+    return dataclasses.replace(trained, measured_on=measured_on, memo=None)

@@ -22,6 +22,7 @@ from samebits.userfiles import expanded
 
 _PUBLISHED_TRAIN = Train(steps=1, batch=64)
 _PUBLISHED_SEQ = 1024
+_PROBED = 8  # tokens
 
 
 def open_model(source: str | os.PathLike[str], step: int | None = None) -> Trained:
@@ -65,6 +66,7 @@ def _published(source: str | os.PathLike[str]) -> Trained:
     if isinstance(model, Imported):
         seq = min(_PUBLISHED_SEQ, model.positions or _PUBLISHED_SEQ)
         job = _captured(model, weights, token_fields(seq), _PUBLISHED_TRAIN)
+        _require_causal(model)
         start = Trained.at_start(source, job.draft, job.sources, job.weights)
         return dataclasses.replace(
             start,
@@ -83,6 +85,13 @@ def _published(source: str | os.PathLike[str]) -> Trained:
         sources={"model": weights.origin},
         weights=weights,
     )
+
+
+def _require_causal(model: Imported) -> None:
+    """A model that sees later tokens would see its targets, and the padding after them."""
+    tokens = np.arange(_PROBED + 1)[None] % model.vocab
+    with model.eager.as_captured():
+        model.eager.require_plain_loss({"inputs": tokens[:, :-1], "targets": tokens[:, 1:]})
 
 
 def _captured(

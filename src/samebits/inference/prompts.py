@@ -1,14 +1,18 @@
 """Turns what a user gives a language model into tokens: text, a chat, or tokens."""
 
+import dataclasses
 import operator
 from collections.abc import Iterable, Mapping, Sequence
+from datetime import datetime
 from typing import Any, cast
 
+from samebits.data.chat import ChatTemplate
 from samebits.data.messages import Messages
 from samebits.data.tokenizer import Tokenizer
 from samebits.errors import Refused
 
 Prompt = str | Messages | Sequence[int]
+_TODAY = datetime(2024, 7, 26)  # which Llama's templates write if they have no clock
 
 
 def is_chat(item: object) -> bool:
@@ -26,9 +30,16 @@ def listed(items: Any) -> list[Any]:
     return [items] if has_text(items) else list(items)
 
 
+def template_of(tokenizer: Tokenizer, **variables: object) -> ChatTemplate:
+    """The chat template, with these variables. Its date is fixed, so no result depends on it."""
+    template = tokenizer.chat_template()
+    values: dict[str, Any] = {**template.tokens, "strftime_now": _TODAY.strftime, **variables}
+    return dataclasses.replace(template, tokens=values)
+
+
 def encode(prompts: Sequence[Prompt], tokenizer: Tokenizer | None) -> list[tuple[int, ...]]:
     """A chat ends where the assistant's next turn begins."""
-    template = tokenizer.chat_template() if tokenizer and any(map(is_chat, prompts)) else None
+    template = template_of(tokenizer) if tokenizer and any(map(is_chat, prompts)) else None
     encoded = []
     for prompt in prompts:
         if tokenizer and template and is_chat(prompt):

@@ -21,6 +21,18 @@ class Sampling(Section, frozen=True):
     top_k: Whole = 0
     top_p: Annotated[float, Meta(gt=0, le=1)] = 1.0
     seed: Seed = 0
+    repetition_penalty: Annotated[float, Meta(gt=0, le=1e6)] = 1.0
+
+
+def penalized(
+    logits: NDArray[np.float32], earlier: list[int], penalty: float
+) -> NDArray[np.float32]:
+    """The logits, with those of the `earlier` tokens lowered by a factor."""
+    if penalty == 1:
+        return logits
+    logits, own, factor = logits.copy(), logits[earlier], np.float32(penalty)
+    logits[earlier] = np.where(own < 0, own * factor, own / factor)
+    return logits
 
 
 def choose(logits: NDArray[np.float32], sampling: Sampling, stream: str, position: int) -> int:

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
+from numbers import Real
 from typing import Any
 
 import numpy as np
@@ -24,10 +25,10 @@ from samebits.inference.decoded_scores import (
     require_room,
     score_rows,
 )
+from samebits.inference.lengths import MAX_POSITIONS, context_length, decoded_limit
 from samebits.inference.masks import require_plain, require_within_mask, unread_fields
 from samebits.inference.ranks import Arrangement, RankState, micro_batch
 from samebits.inference.runner import Runner, StrPath, counting, runner_for
-from samebits.runtime.decoding import position_limit
 from samebits.runtime.likelihood import Term, read_by
 from samebits.system import shared
 from samebits.trained_model.model import Trained
@@ -60,23 +61,93 @@ def score(
     scored = _scored_term(runner.trained, runner.trained.graph, term)
     decoded = with_output(runner.trained, scored.logits)
     trained = runner.trained if term is None else decoded
-    if isinstance(items, datasets.Dataset | Mapping):
+    if _is_dataset(items):
         data = runner.as_read(datasets.as_dataset(items))
         return _score_padded(runner, trained, term, data, greedy, on_progress)
     if not (rows := _rows(runner, prompts.listed(items), trained.vocab)):
         return []
     _require_usual_fields(trained, rows)
-    _require_short(trained, rows)
-    if trained.table or decodes_alike(decoded.graph, scored, rows):
+    _require_short(trained, rows, MAX_POSITIONS)
+    limit = decoded_limit(decoded)
+    fits = all(len(row.tokens) <= limit + 1 for row in rows)
+    if trained.table or (
+        decodes_alike(decoded.graph, scored, rows) and (fits or not trained.captured_for)
+    ):
+        _require_short(trained, rows, limit)
         return _score_decoded(runner, decoded.graph, rows, greedy, on_progress)
-    data = datasets.as_dataset(padded(rows, trained.seq, "documents" in trained.graph.fields))
-    found = _score_padded(runner, trained, term, data, greedy, on_progress)
+    found = _score_as_rows(runner, trained, term, rows, greedy, on_progress)
     if [each.tokens for each in found] != [row.targets[1:].sum() for row in rows]:
         raise Refused(
             f"The loss of {runner.trained.name} doesn't follow the batch's mask, so it would "
             "score prompts and padding too. Score a dataset of whole rows."
         )
     return found
+
+
+def _is_dataset(items: Any) -> bool:
+    """Whether `items` has rows as a job takes them. Refused if it can be read in two ways."""
+    if isinstance(items, datasets.Dataset | Mapping):
+        return True
+    if isinstance(items, tuple) and len(items) == 2 and all(map(_is_text_or_tokens, items)):
+        raise Refused(
+            "A tuple of two could be a prompt and its answer, or two items. Pass [(prompt, "
+            "answer)] or [first, second]."
+        )
+    is_indexed = all(hasattr(items, name) for name in ("__len__", "__getitem__"))
+    if not is_indexed or isinstance(items, str) or not len(items):
+        return False
+    first = next(iter(items))
+    if isinstance(first, Mapping):
+        return "role" not in first and not all(isinstance(x, str) for x in first.values())
+    is_listed = isinstance(items, list | tuple)
+    if not isinstance(first, tuple | list) or not first or not all(map(_is_tokens, first)):
+        return False
+    if not is_listed:
+        return True
+    arrays = [np.asarray(x) for x in first if hasattr(x, "shape")]
+    if len(arrays) == 2 and len(arrays[0]) > 3 and np.array_equal(arrays[0][1:], arrays[1][:-1]):
+        raise Refused(
+            "These pairs look like rows of inputs and targets. Score those as {'inputs': ..., "
+            "'targets': ...}. If they are prompts and answers, give their tokens as lists."
+        )
+    return False
+
+
+def _is_tokens(value: Any) -> bool:
+    if isinstance(value, list | tuple):
+        return all(isinstance(each, Real) for each in value)
+    return getattr(value, "ndim", None) == 1
+
+
+def _is_text_or_tokens(value: Any) -> bool:
+    return isinstance(value, str) or _is_tokens(value)
+
+
+def _score_as_rows(
+    runner: Runner,
+    trained: Trained,
+    term: int | None,
+    rows: Sequence[Row],
+    greedy: bool,
+    on_progress: _Progress,
+) -> list[Likelihood]:
+    """Pads each item. A published import is captured again for longer ones, by powers of two."""
+    most = context_length(trained) if trained.captured_for else trained.seq
+    _require_short(trained, rows, most)
+    by_length: dict[int, dict[int, Row]] = {}
+    for number, row in enumerate(rows):
+        length = min(most, max(trained.seq, 1 << (len(row.tokens) - 2).bit_length()))
+        by_length.setdefault(length, {})[number] = row
+    found: dict[int, Likelihood] = {}
+
+    def on_rows(done: int, _: int) -> None:
+        on_progress(len(found) + done, len(rows))
+
+    for length, own in by_length.items():
+        fields = padded(list(own.values()), length, "documents" in trained.graph.fields)
+        scores = _score_padded(runner, trained, term, datasets.as_dataset(fields), greedy, on_rows)
+        found.update(zip(own, scores, strict=True))
+    return _in_order([found])
 
 
 def _score_decoded(
@@ -147,7 +218,7 @@ def _scored_term(trained: Trained, graph: Graph, number: int | None) -> Term:
 
 def _rows(runner: Runner, items: Sequence[Any], vocab: int) -> list[Row]:
     chats = any(isinstance(item, Chat) or prompts.is_chat(item) for item in items)
-    template = runner.tokenizer.chat_template() if chats else None
+    template = prompts.template_of(runner.tokenizer) if chats else None
     rows = []
     for number, item in enumerate(items, 1):
         try:
@@ -196,10 +267,9 @@ def _require_usual_fields(trained: Trained, rows: Sequence[Row]) -> None:
         )
 
 
-def _require_short(trained: Trained, rows: Sequence[Row]) -> None:
-    limit = position_limit(trained.graph) if trained.table else trained.seq
+def _require_short(trained: Trained, rows: Sequence[Row], limit: int) -> None:
     for number, row in enumerate(rows, 1):
-        if limit and len(row.tokens) > limit + 1:
+        if len(row.tokens) > limit + 1:
             raise Refused(
                 f"Item {number} has {len(row.tokens):,} tokens, and {trained.name} can score "
                 f"{limit + 1:,} at most. Shorten it."

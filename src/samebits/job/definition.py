@@ -31,7 +31,7 @@ from samebits.job.batches import OtherBatches
 from samebits.job.checks import check_parameters
 from samebits.job.kept_rows import rows_to_keep
 from samebits.job.script import SCRIPT, script_record
-from samebits.job.starting import as_weights, flaw_of, parts_and_ties
+from samebits.job.starting import as_weights, flaw_of, inherited, meant_for, parts_and_ties
 from samebits.models.arrays import FromArrays
 from samebits.models.lora import unclear_teacher, with_adapters
 from samebits.models.peft import FromAdapter
@@ -109,7 +109,7 @@ class Job:
             recorded = model.sources | recorded
         graph, choice = trace_with_choice(model, fields, train)
         self.other_batches = OtherBatches(model, fields, train, graph, thawed=())
-        weights = weights and weights.meant_for(model)
+        weights = weights and meant_for(model, weights)
         sources = sources or ({"model": weights.origin} if weights else {})
         self.sources: dict[str, Any] = sources | recorded | {SCRIPT: script, OUTPUT: choice}
         self._spec = Spec(
@@ -132,6 +132,7 @@ class Job:
             self._adapt(model, config.convert(lora, models.LoRA, "lora"))
         if "model" in self.sources:
             self.sources["model"] = led_by_the_trained(self.sources["model"], model, self.graph)
+        self.sources |= inherited(model, self.graph, self.weights, self.sources)
         if isinstance(self.weights, FromAdapter):
             self.sources["adapter_base"] = self.weights.base
             self.weights = self.weights.placed(self.graph, self._spec.lora)

@@ -20,7 +20,7 @@ _MOST_BYTES = 2 << 20
 def rows_to_keep(graph: Graph, data: Dataset, sources: Table) -> Table:
     """The key for a run's sources. There is none for large rows, or if no export needs them."""
     models = msgspec.convert(sources.get(MODELS, ()), list[TransformersModel])
-    if KEPT_ROWS in sources or not any(model.stock_class for model in models):
+    if KEPT_ROWS in sources or data.is_fed or not any(model.stock_class for model in models):
         return {}
     row_bytes = sum(np.empty(x.shape, x.dtype).nbytes for x in graph.fields.values())
     if _LEAST * row_bytes > _MOST_BYTES:

@@ -82,6 +82,8 @@ def _with_the_stored_graph(job: Job, stored: Spec, log: RunLog) -> Job:
     spec, weights = replace(job.spec, graph=stored.graph, model=stored.model), job.weights
     if isinstance(weights, FromArrays) and spec.weights != stored.weights:
         kept = stored_weights(log.store, stored.weights)
+        if kept:  # Releases up to 0.5.0 left out the buffers that a module supplied.
+            weights = weights.without(weights.supplied - kept.index.shapes.keys())
         if kept and kept.index.shapes == weights.index.shapes:
             weights = weights.placed_at(kept.index.places).fitted(stored.graph.parameters)
             spec = replace(spec, weights=weights.seal())

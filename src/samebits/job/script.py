@@ -15,6 +15,7 @@ from samebits.job.model_hash import BY_NAME, LIBRARIES, hash_of, is_installed, p
 from samebits.models.pytorch.model import OWN_LINES, Imported
 
 SCRIPT = "script"  # in the sources
+_ARGUMENTS = "arguments"
 
 
 def script_record(model: nn.Module, fields: Mapping[str, Field], from_a_config: bool) -> Table:
@@ -30,7 +31,18 @@ def script_record(model: nn.Module, fields: Mapping[str, Field], from_a_config: 
         roots += [sorted(_users_files()), list(_patches(libraries))]
     loaded = [name for name in libraries if name in sys.modules]
     versions = {name: str(sys.modules[name].__version__) for name in loaded}
-    return {"hash": hash_of(roots, weights), "versions": versions}
+    arguments = {} if from_a_config else _arguments()
+    return {"hash": hash_of(roots, weights), "versions": versions} | arguments
+
+
+def _arguments() -> Table:
+    """A hash of the script's arguments, with which it may set a library's own variables."""
+    if (
+        getattr(sys.modules["__main__"], "__package__", None) == "samebits"
+        or Path(sys.argv[0]).name == "samebits"
+    ):
+        return {}  # A command runs the script, and these are the command's.
+    return {_ARGUMENTS: blake3(repr(sys.argv[1:]).encode()).hexdigest()}
 
 
 def is_only_upgraded(recorded: Table, own: Table) -> bool:
@@ -40,6 +52,8 @@ def is_only_upgraded(recorded: Table, own: Table) -> bool:
     """
     then, now = recorded.get(SCRIPT), own.get(SCRIPT)
     if not then or not now or then["hash"] is None or then["hash"] != now["hash"]:
+        return False
+    if _ARGUMENTS in then and _ARGUMENTS in now and then[_ARGUMENTS] != now[_ARGUMENTS]:
         return False
     both = then["versions"].keys() & now["versions"].keys()
     is_upgraded = any(then["versions"][name] != now["versions"][name] for name in both)

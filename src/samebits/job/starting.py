@@ -1,5 +1,6 @@
 """What a job takes from its starting weights, and what its run records for reading them back."""
 
+from operator import itemgetter
 from os import PathLike, fspath
 from pathlib import Path
 
@@ -7,13 +8,21 @@ import msgspec
 
 from samebits import models, nn
 from samebits.config import Table
+from samebits.data.table import tokenizes
+from samebits.data.tokenizer import BYTES
 from samebits.errors import Refused
+from samebits.graph.graph import Graph
 from samebits.models.architecture import built_in_parts, table_of
 from samebits.models.arrays import FromArrays
+from samebits.models.hf.folder import is_byte_tokenizer
 from samebits.models.hf.load import PublishedWeights
 from samebits.models.peft import FromAdapter
-from samebits.models.published_parts import from_each_source
+from samebits.models.published_parts import changing_weights, from_each_source
 from samebits.models.pytorch.model import Imported
+from samebits.models.pytorch.module_weights import with_modules_own
+from samebits.models.pytorch.transformers_models import EDITED
+from samebits.models.renaming import by_models_names
+from samebits.trained_model import lineage
 from samebits.trained_model.naming import starting_arrays
 
 
@@ -24,16 +33,58 @@ def as_weights(
         return None
     if isinstance(given, str | PathLike):
         given, table = starting_arrays(models.resolve({"weights": fspath(given)}, Path.cwd()))
-        from_a_file = "weights_step" not in table and not isinstance(given, FromAdapter)
-        if from_a_file and isinstance(model, Imported):
-            given = model.by_own_names(given)
         given.origin = given.origin | table
     elif not hasattr(given, "fitted"):
         raise Refused(
             "weights come from samebits.pretrained or from_torch, or are a dict of arrays or "
             f"a path, not a {type(given).__name__}."
         )
+    if type(given) is FromArrays:
+        given = by_models_names(model, given)
     return from_each_source(model, given)
+
+
+def meant_for(model: nn.Module, weights: models.Weights) -> models.Weights:
+    """`weights` for a traced model. An import supplies what they lack."""
+    weights = weights.meant_for(model)
+    if isinstance(model, Imported) and isinstance(weights, FromArrays):
+        read = {place.tensor for place in model.places.values()}
+        return with_modules_own(model.module, weights, read)
+    return weights
+
+
+def inherited(
+    model: nn.Module, graph: Graph, weights: models.Weights | None, sources: Table
+) -> Table:
+    """The keys of a run's sources that come with its weights, or else with its published model."""
+    if weights is None:
+        return {}
+    origin = _published_origin(model, graph) or sources.get("model", {})
+    handed_on = [*getattr(weights, "lineage", ()), lineage.of_sources({"model": origin})]
+    _require_no_other_tokens(sources.get("data", {}), handed_on[0])
+    keys = lineage.inherited(sources, *handed_on)
+    tables = (graph.nodes[x.inputs[1]].name for x in graph.nodes if x.op == "embedding")
+    if "vocab" in origin and any(map(weights.lacks, tables)):
+        keys.pop(lineage.TOKENIZER, None)  # It lacks the added tokens.
+    return keys
+
+
+def _published_origin(model: nn.Module, graph: Graph) -> Table | None:
+    """The `[model]` table of the part that trains, if `pretrained` gave it."""
+    if isinstance(model, Imported):
+        return model.origin
+    changing = changing_weights(graph)
+    marks = [(name not in changing, p.source) for name, p in model.named_parameters() if p.source]
+    return msgspec.json.decode(min(marks, key=itemgetter(0))[1], type=Table) if marks else None
+
+
+def _require_no_other_tokens(data: Table, handed_on: Table) -> None:
+    theirs = handed_on.get(lineage.TOKENIZER, {}).get("source", BYTES)
+    if tokenizes(data) and "tokenizer" not in data and not is_byte_tokenizer(theirs):
+        raise Refused(
+            f"The weights were trained with the tokenizer of {theirs}, and by default text is read "
+            f'as bytes. Set data.tokenizer = "{theirs}", or "{BYTES}" if you mean that.'
+        )
 
 
 def flaw_of(weights: models.Weights | None) -> str | None:
@@ -50,6 +101,16 @@ def parts_and_ties(model: nn.Module, weights: models.Weights | None) -> Table:
         "architecture": parts[0] if parts and models.to_table(model) is None else None,
         "other_architectures": parts[1:],
         "tied": msgspec.to_builtins(weights.tied) if isinstance(weights, FromArrays) else None,
+        EDITED: _edited_settings(model, weights),
         "adapter_held": sorted(weights.held) if isinstance(weights, FromAdapter) else None,
     }
     return {key: value for key, value in keys.items() if value}
+
+
+def _edited_settings(model: nn.Module, weights: models.Weights | None) -> Table:
+    """The keys of a published module's config that a script has set since it was loaded."""
+    if not (isinstance(model, Imported) and isinstance(weights, FromArrays)):
+        return {}
+    before, now = weights.loaded_config, model.sources.get("transformers", {})
+    keys = sorted(before.keys() | now.keys()) if before and now else ()
+    return {key: now.get(key) for key in keys if now.get(key) != before.get(key)}

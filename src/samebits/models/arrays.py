@@ -122,6 +122,9 @@ class FromArrays:
         self.absent: dict[str, str] = {}  # for made-up tensors, the flaw if the graph reads them
         self.ambiguity: str | None = None  # a flaw that doesn't concern the base of an adapter
         self.by_any_holder = False  # see own_places
+        self.lineage: list[Table] = []  # what their source hands on: see trained_model/lineage.py
+        self.loaded_config: Table = {}  # that of their published module, before any edit
+        self.supplied: set[str] = set()  # the tensors that a module gave, since the source didn't
 
     def __contains__(self, name: str) -> bool:
         return name in self._rows
@@ -142,6 +145,26 @@ class FromArrays:
         twin = self._copy()
         twin._arrays = {names.get(name, name): x for name, x in self._arrays.items()}
         twin._quantized = {names.get(name, name) for name in self._quantized}
+        return twin
+
+    def completed(self, arrays: Mapping[str, Any]) -> Self:
+        """With these tensors too, which the source lacks."""
+        twin = self._copy()
+        twin._arrays = self._arrays | {name: _copy_of(x) for name, x in arrays.items()}
+        twin.supplied = self.supplied | arrays.keys()
+        return twin
+
+    def without(self, names: Collection[str]) -> Self:
+        twin = self._copy()
+        twin._arrays = {name: x for name, x in self._arrays.items() if name not in names}
+        return twin
+
+    def converted(self, arrays: Mapping[str, Any]) -> Self:
+        """With these tensors, which were made of the source's, in their place."""
+        twin = self._copy()
+        twin._arrays = {name: _copy_of(x) for name, x in arrays.items()}
+        if self._quantized:
+            twin.flaw = self.flaw or QUANTIZED.format(f"{min(self._quantized)} has 8 bits")
         return twin
 
     def placed_at(self, places: Mapping[str, SourceRows]) -> Self:
@@ -228,7 +251,19 @@ class FromArrays:
                         f"{part.tensor} has the shape {found} in the weights, but the model needs "
                         f"{shape}. To start a layer afresh, leave it out of the weights."
                     )
+        fitted.flaw = fitted.flaw or fitted._misnamed(parameters)
         return fitted
+
+    def _misnamed(self, parameters: Sequence[ParameterInfo]) -> str | None:
+        """A refusal's text, if a tensor that nothing takes could be a parameter that has none."""
+        unused = {tuple(sorted(self._arrays[name].shape)): name for name in reversed(self.unused)}
+        for info in parameters:
+            if info.name not in self and (name := unused.get(tuple(sorted(info.real_shape)))):
+                return (
+                    f"The weights lack {info.name}, and have an unused {name} of its size. If that "
+                    "is meant for it, give it that name. To start it afresh, leave that out."
+                )
+        return None
 
     def _rest(self) -> list[str]:
         taken = {part.tensor for part in self._places.values()}

@@ -41,6 +41,12 @@ _TIMED_ONCE = (
     "that line. The run's log has each step's time. Put what depends on the step in the dataset. "
     "Report other values with nn.metric, or in a PyTorch module's `metrics`."
 )
+_OPENED_ONCE = (
+    "forward opens a file {}. But forward is recorded once, and never runs in a step, so it would "
+    "miss every change. Read the file in __init__, or put what changes in the dataset."
+)
+_LOADING = ("numpy.lib._npyio_impl", "torch.serialization")
+_LOADERS = ("load", "loadtxt", "genfromtxt")
 # What runs inside these, or inside `print`, reaches the model only through what they return.
 _UNWATCHED = re.compile(r"logging|warnings|(_frozen_importlib|importlib\._bootstrap)(_external)?")
 _TORCH_DRAWS = re.compile(
@@ -66,6 +72,7 @@ class Watch:
         self._unwatched_clock = False  # whether that call has read one
         self._unseeded: set[object] = set()  # generators that the system has seeded
         self._clock: str | None = None  # where the model first read one
+        self._file: str | None = None  # where its last pass first opened one
 
     @property
     def ran_users_code(self) -> bool:
@@ -74,6 +81,7 @@ class Watch:
     def run(self, one_pass: Callable[[], _Result]) -> _Result:
         """Runs a pass under this watch's profiler. The caller's own profiler pauses meanwhile."""
         callers: Any = sys.getprofile()
+        self._file = None  # An earlier pass may have filled a cache.
         with without_collections():  # whose callbacks and finalizers would count as the model's
             sys.setprofile(self._notice)
             try:
@@ -104,6 +112,8 @@ class Watch:
                 self._unseeded.add(called)
             elif is_clock(called):
                 self._clock = self._clock or _place_in_the_model(frame)
+            elif called is open or called is os.open:
+                self._file = self._file or _place_in_the_model(frame)
 
     def _notice_call(self, frame: FrameType) -> None:
         module = _module_of(frame)
@@ -111,6 +121,10 @@ class Watch:
             self._unwatched = frame
         elif not is_library(module) and not module.startswith("namedtuple_"):
             self._code[frame.f_code] = frame.f_globals
+            if _reads_numpys_clock(frame.f_code):
+                self._clock = self._clock or _place_in_the_model(frame)
+        elif module in _LOADING and frame.f_code.co_name in _LOADERS and frame.f_back:
+            self._file = self._file or _place_in_the_model(frame.f_back)
         elif frame.f_globals is vars(random) and frame.f_code in _SEEDING:
             self._unseeded.discard(generator := frame.f_locals["self"])
             if frame.f_locals.get("a", "a state") is None:
@@ -125,6 +139,8 @@ class Watch:
         changed = self._changed_by(watched)
         if self._clock:
             raise Refused(_TIMED_ONCE.format(self._clock))
+        if self._file:
+            raise Refused(_OPENED_ONCE.format(self._file))
         if self._unseeded:
             raise Refused(_DRAWN_ONCE.format("a generator without a seed"))
         if not changed:
@@ -177,6 +193,11 @@ class Watch:
             yield "torch", "torch", torch.default_generator
         if "environ" in names:
             yield "environ", "os.environ", sorted(os.environ.items())
+
+
+def _reads_numpys_clock(code: CodeType) -> bool:
+    """A profiler doesn't see that call, so this goes by the words that it takes."""
+    return "datetime64" in code.co_names and any(x in code.co_consts for x in ("now", "today"))
 
 
 def _can_hold_the_time(result: object) -> bool:

@@ -22,9 +22,11 @@ from samebits.graph.graph import LINEAR, Graph
 from samebits.graph.nodes import Field, ParameterInfo
 from samebits.models.architecture import has_logits_of
 from samebits.models.arrays import FromArrays
+from samebits.models.hf.common import SPECIAL_TOKENS
 from samebits.models.lora import adapted, factors, with_adapters
 from samebits.models.places import published_places
 from samebits.models.published_parts import changing_weights
+from samebits.models.pytorch.transformers_models import EDITED
 from samebits.models.table import build
 from samebits.optim.optimizer import Floats
 from samebits.spec import Spec
@@ -60,6 +62,7 @@ class Trained:
     spec: str = ""  # the hash of a run's spec
     digest: str = ""  # of its checkpoint
     lora: models.LoRA | None = None
+    is_fed: bool = False
     lost: str | None = None  # the damage that its copy of `starting` has
     forked: bool = False  # Its frozen weights are then its parent's, not its starting weights.
     measured_on: Callable[[], HeldOut] | None = None  # A restart may have brought other data.
@@ -125,6 +128,7 @@ class Trained:
             began_with=spec.weights,
             starting=weights if isinstance(weights, StoredWeights | FromArrays) else None,
             lora=spec.lora,
+            is_fed=bool(spec.fed),
         )
 
     @property
@@ -257,6 +261,12 @@ class Trained:
     def tokenizer(self) -> TokenizerName | None:
         """The tokenizer that it was trained with, if that is known. Refused if it has changed."""
         return unchanged_tokenizer(self.sources)
+
+    @property
+    def given_tokens(self) -> Table:
+        """The special tokens that the user set in an import's config, such as `eos_token_id`."""
+        given = self.sources.get("model", {}) | self.sources.get(EDITED, {})
+        return {key: given[key] for key in SPECIAL_TOKENS if given.get(key) is not None}
 
     def load_tokenizer(self, chosen: str | os.PathLike[str] | None = None) -> Tokenizer:
         if chosen:

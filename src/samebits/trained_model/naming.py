@@ -19,6 +19,7 @@ from samebits.models.hf.folder import ADAPTER_CONFIG
 from samebits.models.peft import FromAdapter
 from samebits.models.places import HEAD, SourceRows, published_places
 from samebits.store.records import has_log
+from samebits.trained_model import lineage
 from samebits.trained_model.combining import combined
 from samebits.trained_model.model import Trained
 
@@ -165,12 +166,24 @@ def starting_arrays(table: Table) -> tuple[FromArrays, Table]:
         raise Refused(f"model.weights_step must be a step, not {step!r}.")
     if "://" in source or has_log(Path(source)):
         trained = Trained.from_run(source, step)
-        return FromArrays(_arrays(trained)), table | {"weights_step": trained.step}
+        if step is None and not trained.step:
+            raise Refused(
+                f"{source} has no checkpoint, so it has no trained weights. Train it first. For "
+                "those that it began with, set model.weights_step = 0, or in Python pass "
+                "samebits.state_dict(run, 0)."
+            )
+        arrays = FromArrays(_arrays(trained))
+        arrays.lineage = [lineage.of_run(trained.sources, trained.graph)]
+        return arrays, table | {"weights_step": trained.step}
     if step is not None:
         raise Refused(f"{source} is not a run, so it has no step {step}.")
     if Path(source, ADAPTER_CONFIG).exists():
-        return FromAdapter(Path(source), table), table
-    return from_files(Path(source)), table
+        arrays = FromAdapter(Path(source), table)
+        arrays.lineage = [lineage.of_sources({"model": arrays.base})]
+    else:
+        arrays = from_files(Path(source))
+    arrays.lineage.insert(0, lineage.of_folder(Path(source)))
+    return arrays, table
 
 
 def _arrays(trained: Trained) -> dict[str, NDArray[Any]]:

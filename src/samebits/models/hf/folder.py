@@ -25,12 +25,19 @@ from samebits.userfiles import expanded, opened
 CONFIG = "config.json"
 ADAPTER_CONFIG, ADAPTER_WEIGHTS = "adapter_config.json", "adapter_model.safetensors"
 PROVENANCE = "samebits.json"
+PROCESSOR_FILES = (
+    "preprocessor_config.json",
+    "processor_config.json",
+    "video_preprocessor_config.json",
+)
 _GENERATION = "generation_config.json"
 _DECODER_TOKENS = ("decoder_start_token_id", "forced_bos_token_id", "forced_eos_token_id")
 _TOKENIZER_CONFIG = "tokenizer_config.json"
 # What a folder can hold that transformers, or a server, would take for part of the model.
 _OF_A_MODEL = (
     *(CONFIG, *hub.TOKENIZER_FILES, "tekken.json", ADAPTER_CONFIG, PROVENANCE),
+    *("vocab.txt", "spiece.model", "sentencepiece.bpe.model", "spm.model", "bpe.codes"),
+    *("source.spm", "target.spm", "target_vocab.json", "tiktoken.model", "tokenizer.model.v*"),
     *("model.safetensors", "model.safetensors.index.json", "model-*-of-*.safetensors"),
     *("pytorch_model.bin", "pytorch_model.bin.index.json", "pytorch_model-*-of-*.bin"),
     *(ADAPTER_WEIGHTS, "adapter_model.bin"),
@@ -93,6 +100,12 @@ def tokenizer_files(named: TokenizerName, model_type: str, vocab: int) -> Tokeni
     return TokenizerFiles(files, ids, candidate)
 
 
+def processor_files(folder: Path) -> dict[str, bytes]:
+    paths = [folder / name for name in PROCESSOR_FILES if (folder / name).exists()]
+    require_inside(folder, paths)
+    return {path.name: _content(path) for path in paths}
+
+
 def _special_tokens(
     ours: PublishedTokenizer, settings: Table, vocab: int
 ) -> tuple[Table, Table | None]:
@@ -121,6 +134,16 @@ def with_decoder_tokens(files: dict[str, bytes], config: Table) -> dict[str, byt
     if not own or _GENERATION not in files:
         return files
     return files | {_GENERATION: encoded(msgspec.json.decode(files[_GENERATION]) | own)}
+
+
+def with_given_tokens(files: dict[str, bytes], given: Table) -> dict[str, bytes]:
+    """Generation takes the user's special tokens. It still ends at the tokenizer's own, too."""
+    if not given or _GENERATION not in files:
+        return files
+    keys = msgspec.json.decode(files[_GENERATION])
+    every = dict.fromkeys(id for x in (given, keys) for id in as_list(x.get("eos_token_id")))
+    ends = [id for id in every if id is not None]
+    return files | {_GENERATION: encoded(keys | given | {"eos_token_id": ends or None})}
 
 
 def _as_loaded(files: dict[str, bytes], model_type: str) -> PublishedTokenizer:
@@ -155,6 +178,14 @@ def _spelled_out(tokenizer: PublishedTokenizer) -> dict[str, bytes]:
 def _content(path: Path) -> bytes:
     with opened(path) as file:
         return file.read()
+
+
+def is_byte_tokenizer(source: str) -> bool:
+    """Whether it is `bytes`, or an export of a run that had that."""
+    if source == BYTES:
+        return True
+    path = Path(source, "tokenizer.json")
+    return path.is_file() and _content(path) == _byte_tokenizer()[path.name]
 
 
 def _byte_tokenizer() -> dict[str, bytes]:

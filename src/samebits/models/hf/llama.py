@@ -244,6 +244,17 @@ def _write_layers(config: LlamaConfig, model_type: str) -> Table:
     return keys
 
 
+def context_length(config: LlamaConfig, seq: int, published: int) -> int:
+    """The longest of its rows, the model that it began as, and what its rotary scaling is for."""
+    positions = max(seq, published)
+    for kind, (key, _) in _SCALINGS.items():
+        section = getattr(config, key)
+        # Llama 3's factor is no ratio of lengths. YaRN's is, and transformers 4 relies on it.
+        if section and (kind == "yarn" or published <= section.original_positions):
+            positions = max(positions, int(section.factor * section.original_positions))
+    return positions
+
+
 def write(config: LlamaConfig, seq: int, model_type: str, published: int = 0) -> Table:
     """The `config.json` for one of our models, in the form that transformers 4 and 5 both read.
 
@@ -251,15 +262,12 @@ def write(config: LlamaConfig, seq: int, model_type: str, published: int = 0) ->
     """
     if model_type == "llama" and not _suits_llama(config):
         model_type = "smollm3"  # in place of a qwen2, for its tokenizer's sake
-    scaling, positions = None, max(seq, published)
+    scaling = None
     for kind, (key, _) in _SCALINGS.items():
         if section := getattr(config, key):
             values = msgspec.structs.asdict(section).items()
             scaling = {_RENAMED.get(name, name): x for name, x in values if x is not None}
             scaling["rope_type"] = kind
-            # Llama 3's factor is no ratio of lengths. YaRN's is, and transformers 4 relies on it.
-            if kind == "yarn" or published <= section.original_positions:
-                positions = max(positions, int(section.factor * section.original_positions))
     return {
         "architectures": [f"{(FAMILIES | _SPARSE_FAMILIES)[model_type]}ForCausalLM"],
         "model_type": model_type,
@@ -278,6 +286,6 @@ def write(config: LlamaConfig, seq: int, model_type: str, published: int = 0) ->
         "initializer_range": config.init_std,
         "rope_theta": config.rope_theta,
         "rope_scaling": scaling,
-        "max_position_embeddings": positions,
+        "max_position_embeddings": context_length(config, seq, published),
         **_write_experts(config.experts, model_type),
     }

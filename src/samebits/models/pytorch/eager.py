@@ -6,7 +6,7 @@ import re
 import tempfile
 import threading
 import warnings
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from functools import partial
 from typing import Any, NamedTuple
@@ -192,6 +192,7 @@ class Eager:
     def __init__(self, wrapped: WithLoss) -> None:
         self._wrapped = wrapped
         self.choices: list[Array] = []  # the experts that samebits chose for the rows to compare
+        self._ignored: Collection[Any] = ()  # the types to which casts are left out
         self._parts = list(wrapped.module.modules())
         self._attributes = attributes_of(self._parts)
         self._trains = {p: p.requires_grad for p in wrapped.module.parameters()}

@@ -9,7 +9,7 @@ import torch
 from samebits.errors import Refused
 from samebits.graph.ops.base import require
 from samebits.models.pytorch.calls import MIXES_ROWS
-from samebits.models.pytorch.lazy_tensors import LazyTensor
+from samebits.models.pytorch.lazy_tensors import address
 
 HOOK = "A hook on gradients can't be captured. Write it with detach, as in `2 * x.detach() - x`."
 _HOOKS = ("_backward_hooks", "_backward_pre_hooks", "_post_accumulate_grad_hooks")
@@ -33,9 +33,10 @@ def require_capturable(module: Any) -> None:
 def require_own_memory(tensors: Mapping[str, Any]) -> None:
     spans = []
     for name, x in tensors.items():
-        if x.numel() and x.layout is torch.strided and not isinstance(x, LazyTensor):
+        if x.numel() and x.layout is torch.strided:
             last = sum((size - 1) * step for size, step in zip(x.shape, x.stride(), strict=True))
-            spans.append((x.data_ptr(), x.data_ptr() + (last + 1) * x.element_size(), name))
+            space, at = address(x)
+            spans.append(((space, at), (space, at + (last + 1) * x.element_size()), name))
     for (_, end, first), (start, _, second) in pairwise(sorted(spans)):
         if start < end and (tensors[first].requires_grad or tensors[second].requires_grad):
             raise Refused(

@@ -4,9 +4,10 @@ transformers loads such tensors like any others, with its own renamings and conv
 record what to do at a read. Autograd saves them unread, so a pass holds one weight at a time.
 """
 
+import copy
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import cache, partial
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -31,6 +32,14 @@ class _Storage:
 
     def values(self) -> Any:
         return self.read() if self.held is None else self.held
+
+    def hold(self) -> None:
+        self.held = self.values()
+
+    def __deepcopy__(self, memo: dict[int, Any]) -> "_Storage":
+        twin = _Storage(self.read)
+        twin.held = copy.deepcopy(self.held, memo)
+        return twin
 
 
 @dataclass(frozen=True)
@@ -89,7 +98,16 @@ class LazyTensor(torch.Tensor):  # type: ignore[misc]
         self.lazy_storage = value.lazy_storage
 
     def numpy(self, *, force: bool = False) -> Any:
-        return plain(self).numpy(force=force)
+        """Read-only while the values are in their file, since a write to it would be lost."""
+        array = plain(self).numpy(force=force)
+        if _is_unwritten(self):
+            array.flags.writeable = False
+        return array
+
+    def __deepcopy__(self, memo: dict[int, Any]) -> Any:
+        twin = memo[id(self)] = LazyTensor(self.lazy_storage, self)
+        twin.__dict__ = copy.deepcopy(self.__dict__, memo)
+        return twin.requires_grad_(self.requires_grad)
 
     def tolist(self) -> Any:
         return plain(self).tolist()
@@ -115,7 +133,7 @@ class LazyTensor(torch.Tensor):  # type: ignore[misc]
             sources = {id(x): _Unwritten.of(x) for x in tensors}
             return cls(_Storage(partial(run, lambda x: sources[id(x)].tensor())), like)
         for x in _written(function, args, kwargs):
-            x.lazy_storage.held = x.lazy_storage.values()
+            x.lazy_storage.hold()
         return run(plain)
 
 
@@ -124,15 +142,23 @@ def keep_only_parameters_lazy(module: Any) -> None:
     read = {id(buffer): plain(buffer) for buffer in module.buffers()}
     for part in module.modules():
         part._buffers.update({name: read.get(id(x)) for name, x in part._buffers.items()})
-    module.register_state_dict_post_hook(_read_state)
+        part.register_state_dict_post_hook(_read_state)
 
 
 def _read_state(module: Any, state: dict[str, Any], prefix: str, metadata: Any) -> None:
-    """With `keep_vars` it has the parameters themselves, which stay lazy."""
-    values = cache(_Storage.values)  # Tied tensors share their memory.
-    for name, x in state.items():
+    """A layer's tensors share its memory, as ever. With `keep_vars`, they stay lazy."""
+    for name in module._parameters:
+        x = state.get(prefix + name)
         if isinstance(x, LazyTensor) and not isinstance(x, torch.nn.Parameter):
-            state[name] = values(x.lazy_storage).as_strided(*_view(x))
+            x.lazy_storage.hold()
+            state[prefix + name] = plain(x)
+
+
+def address(x: Any) -> tuple[int, int]:
+    """Where a tensor begins: in memory, whose number is 0, or else in a lazy tensor's storage."""
+    if _is_unwritten(x):
+        return id(x.lazy_storage), x.storage_offset() * x.element_size()
+    return 0, plain(x).data_ptr()
 
 
 def plain(x: Any) -> Any:

@@ -3,7 +3,7 @@
 import copy
 import math
 import sys
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Container, Mapping
 from contextlib import suppress
 from typing import TYPE_CHECKING, Any
 
@@ -27,14 +27,16 @@ from samebits.models.pytorch.calls import (
 )
 from samebits.models.pytorch.freezing import ModuleParameter
 from samebits.models.pytorch.module_weights import require_unchanged, weights_of
-from samebits.models.pytorch.origins import has_users_attention, is_users
+from samebits.models.pytorch.origins import runs_users_code
+from samebits.models.pytorch.own_branches import OWN_BRANCH, own_branch
 from samebits.models.pytorch.parameters import declared
-from samebits.models.pytorch.recognition import READ_WHOLE, recognized
+from samebits.models.pytorch.recognition import READ_WHOLE, has_unclear_windows, recognized
+from samebits.models.pytorch.saved_experts import recorded_names
 from samebits.models.pytorch.scope import Scope
 from samebits.models.pytorch.transformers_models import (
     layers_that_do_more,
-    names_by_saved_name,
     recorded_configs,
+    recorded_tensors,
 )
 from samebits.models.pytorch.translation import Translation
 from samebits.models.pytorch.unfed_arguments import OF_TOKENIZERS, UNFED, unfed_arguments
@@ -43,6 +45,7 @@ if TYPE_CHECKING:
     from samebits.models.pytorch.capture import Capture
 
 OWN_LINES = "own_lines"  # in the sources: a hash of the user's lines that call PyTorch
+MOVED_LAYERS = "moved_layers"  # in the sources, if the windows of longer rows are not known
 _NO_CACHE = (
     "It works without transformers' cache, which needs the layers numbered in their order. Set "
     "module.config.use_cache = False."
@@ -92,6 +95,7 @@ class Imported(Placed):
 
     balancing_loss = 0.0
     bias_rate = 0.0
+    origin: Table | None = None  # the `[model]` table of a published one
 
     def __init__(
         self, module: Any, wishes: Mapping[str, str], arguments: Mapping[str, str]
@@ -116,7 +120,6 @@ class Imported(Placed):
         first = {id(value): name for name, value in module.named_parameters()}
         every = module.named_parameters(remove_duplicate=False)
         self.aliases = {name: first[id(p)] for name, p in every if name != first[id(p)]}
-        self.names = set(first.values())
         self.buffers = {name for name, _ in module.named_buffers(remove_duplicate=False)}
         self._show_the_modules_flags()
 
@@ -183,17 +186,6 @@ class Imported(Placed):
             other.read(batch)
         return other
 
-    def by_own_names(self, weights: FromArrays) -> FromArrays:
-        """For weights from a file. They are renamed only if more parameters then have values."""
-
-        def lacking(names: Iterable[str]) -> set[str]:
-            return self.names - {self.aliases.get(name, name) for name in names}
-
-        if not (before := lacking(weights.arrays())):
-            return weights
-        renamed = weights.renamed(names_by_saved_name(self._module))
-        return renamed if lacking(renamed.arrays()) < before else weights
-
     def _capture(
         self, fields: Mapping[str, Field], train: Train, weights: object, adapted: bool
     ) -> None:
@@ -212,7 +204,7 @@ class Imported(Placed):
             self.capture = self._exported(wrapped, fields)
             self.read(train.batch)
         with self.eager.as_captured():
-            self.sources = self._recorded()
+            self.sources = self._recorded() | recorded_tensors(self._module, adapted)
         self.sources[UNFED] = self._unfed(fields, adapted)
         if adapted and (layers := layers_that_do_more(self._calls)):
             self.sources["not_only_linear"] = layers
@@ -251,15 +243,18 @@ class Imported(Placed):
         return names
 
     def has_own_code(self) -> bool:
-        parts = self._module.modules()
-        return any(is_users(type(part).forward) or has_users_attention(part) for part in parts)
+        return runs_users_code(self._module)
 
     def _recorded(self) -> Table:
         libraries = [name for name in ("samebits", "torch", "transformers") if name in sys.modules]
         versions = {name: str(sys.modules[name].__version__) for name in libraries}
         configs = recorded_configs(self._module)
-        own = {"own_code": True} if "transformers" in configs and self.has_own_code() else {}
-        return {"captured_with": versions} | configs | own
+        own: Table = {"own_code": True} if "transformers" in configs and self.has_own_code() else {}
+        if has_unclear_windows(self._module, self._calls):
+            own[MOVED_LAYERS] = True
+        if configs and (line := own_branch(self._calls)):
+            own[OWN_BRANCH] = line
+        return {"captured_with": versions} | configs | own | recorded_names(self._module)
 
     def read(self, batch: int) -> None:
         """Takes the captured calls, for a batch of this size."""

@@ -4,8 +4,8 @@ import importlib
 import re
 import tempfile
 import warnings
-from collections.abc import Collection, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -19,13 +19,24 @@ from samebits.models.arrays import QUANTIZED, FromArrays
 from samebits.models.hf.common import require_no_own_class
 from samebits.models.hf.folder import CONFIG
 from samebits.models.hf.load import INDEX, WEIGHTS, adapter_beside, link_outside, weight_files
-from samebits.models.hf.tensors import read_header
-from samebits.models.lazy_arrays import are_too_large_to_hold, arrays_in
+from samebits.models.hf.settings import TIED, text_settings
+from samebits.models.hf.tensors import TYPES, read_header
+from samebits.models.lazy_arrays import are_too_large_to_hold, arrays_in, lazy_values, unread_state
+from samebits.models.places import HEAD
 from samebits.models.pytorch.model import Imported, from_torch
+from samebits.models.pytorch.published_config import with_keys
+from samebits.models.pytorch.transformers_models import config_of
 from samebits.models.vocabulary import grown
 from samebits.text import first_few
 
 _ADVICE = "Check that its config.json belongs to them"
+_OPTIONS = {
+    "dtype": "float32",
+    "use_safetensors": True,
+    "trust_remote_code": False,
+    "output_loading_info": True,
+    "ignore_mismatched_sizes": True,  # They are refused by name.
+}
 
 
 def libraries(refusal: Refused) -> tuple[Any, Any]:
@@ -56,23 +67,23 @@ def _load(
     balancing = {name: keys.pop(name, 0.0) for name in ("balancing_loss", "bias_rate")}
     try:
         with _checked_files(folder) as checked:
-            read = partial(
-                transformers.AutoConfig.from_pretrained, checked, trust_remote_code=False
-            )
-            as_published = read()
-            as_written = _with_written(type(as_published), checked, keys)
-            config, unknown = as_written or read(return_unused_kwargs=True, **keys)
-            if strange := unknown.keys() & keys.keys():
-                raise Refused(f"model.{min(strange)} is no setting of {type(config).__name__}.")
-            kind = _class_of(transformers, config, "num_labels" in keys)
-            text = getattr(config, "text_config", config)
-            if getattr(kind, "config_class", None) is type(text):
-                config = text  # of a multimodal folder, whose text model alone is wanted
-            module, report = _from_pretrained(torch, kind, config, folder, checked)
-    except (OSError, ValueError, RuntimeError) as error:
+            as_published = transformers.AutoConfig.from_pretrained(checked, trust_remote_code=False)
+            config = with_keys(as_published, as_published.get_config_dict(checked)[0], keys)
+            kind = _class_of(transformers, config, keys)
+            read = partial(_from_pretrained, torch, folder=folder, checked=checked)
+            if _is_for_the_text(kind, config):
+                module, report = _text_model(transformers, kind, config, as_published, read)
+                as_published = as_published.text_config
+                as_published.architectures = [kind.__name__]
+            else:
+                module, report = read(kind, config)
+    except (OSError, ValueError, RuntimeError, TypeError, LookupError) as error:
         reason = str(error).strip().partition("\n")[0]
         raise Refused(f"transformers can't load {origin['pretrained']}: {reason}") from error
+    _require_floats(module, folder)
     _require_same_shapes(report, origin)
+    _tie_as_asked(module, origin)
+    config = module.config
     module.config.name_or_path = module.name_or_path = str(folder)
     for name, parameter in module.named_parameters():
         if name in report["missing_keys"] and parameter.ndim > 1:  # PyTorch's draws differ by host.
@@ -82,7 +93,8 @@ def _load(
     if vocab is not None:
         _grow(torch, module, vocab)
     model, weights = from_torch(module.train(), splits=splits, **balancing)
-    weights.origin = origin
+    model.origin = weights.origin = origin
+    weights.loaded_config = config_of(module)
     resized = {name for name, value in module.named_parameters() if value.shape != shapes[name]}
     weights.drawn = set(report["missing_keys"])
     weights.new_tensors = resized | weights.drawn
@@ -91,33 +103,84 @@ def _load(
     if report["missing_keys"] or report["unexpected_keys"]:
         with torch.device("meta"):
             published = _published_model(transformers, module, as_published)
-        weights.absent = _absent(published, module, report, origin)
+            body = type(module)(as_published).base_model
+        weights.absent = _absent(published, body, module, report, origin)
+        weights.absent |= _absent_buffers(published, module, report, origin)
         weights.flaw = weights.flaw or _left_over(published, report, origin)
     return model, weights
 
 
 def _from_pretrained(torch: Any, kind: Any, config: Any, folder: Path, checked: Path) -> Any:
     """The module and transformers' report. A large one's parameters stay in the files."""
-    from samebits.models.pytorch.lazy_tensors import LazyTensor, keep_only_parameters_lazy
+    from samebits.models.pytorch.lazy_tensors import LazyTensor
 
-    options = {
-        "dtype": torch.float32,
-        "use_safetensors": True,
-        "trust_remote_code": False,
-        "output_loading_info": True,
-        "ignore_mismatched_sizes": True,  # They are refused by name.
-    }
     arrays = {name: x for file in weight_files(folder) for name, x in arrays_in(file).items()}
     if not are_too_large_to_hold(arrays.values()):
-        return kind.from_pretrained(checked, config=config, **options)
+        return _loaded(kind, checked, config=config)
     if hasattr(kind, "from_config"):  # An Auto class loads only from a folder.
         with torch.device("meta"):
             empty = kind.from_config(config, dtype=torch.float32, trust_remote_code=False)
         kind, config = type(empty), empty.config
     tensors = {name: LazyTensor.of(array) for name, array in arrays.items()}
-    module, report = kind.from_pretrained(None, config=config, state_dict=tensors, **options)
-    keep_only_parameters_lazy(module)
+    return _loaded(kind, None, config=config, state_dict=tensors)
+
+
+def _loaded(kind: Any, folder: Path | None, **given: Any) -> tuple[Any, Table]:
+    from samebits.models.pytorch.lazy_tensors import keep_only_parameters_lazy
+    from samebits.models.pytorch.own_draws import OwnDraws
+
+    with OwnDraws():
+        module, report = kind.from_pretrained(folder, **given, **_OPTIONS)
+    if any(map(lazy_values, module.parameters())):
+        keep_only_parameters_lazy(module)
     return module, report
+
+
+def _is_for_the_text(kind: Any, config: Any) -> bool:
+    """Whether `kind` is a class for the text model alone, and `config` is multimodal."""
+    return getattr(kind, "config_class", ...) is type(getattr(config, "text_config", None))
+
+
+def _text_model(
+    transformers: Any, kind: Any, config: Any, as_published: Any, read: Callable[[Any, Any], Any]
+) -> Any:
+    """Takes it out of the multimodal model, since only that one knows the folder's names."""
+    named = _named_class(transformers, as_published)
+    if not named or _is_for_the_text(named, config):
+        return read(kind, config.text_config)
+    whole, found = read(named, config)
+    every = unread_state(whole)
+    text = next(f"{name}." for name, x in whole.named_modules() if x is whole.get_decoder())
+    names = {x: x.replace(text, f"{kind.base_model_prefix}.", 1) for x in every}
+    given = [x for x in every.keys() - found["missing_keys"] if x.startswith(text) or x == HEAD]
+    tensors = {names[name]: every[name].detach() for name in given}
+    module, report = _loaded(kind, None, config=config.text_config, state_dict=tensors)
+    left = {x.replace(text, f"{kind.base_model_prefix}.", 1) for x in found["unexpected_keys"]}
+    return module, report | {"unexpected_keys": left, "mismatched_keys": found["mismatched_keys"]}
+
+
+def _require_floats(module: Any, folder: Path) -> None:
+    """transformers casts a matrix of any type to floats, and drops the scales beside it."""
+    matrices = {name.rpartition(".")[2] for name, x in module.named_parameters() if x.ndim > 1}
+    for file in weight_files(folder):
+        for name, entry in read_header(file)[1].items():
+            if name.rpartition(".")[2] in matrices and entry.dtype not in (*TYPES, "F64"):
+                raise Refused(QUANTIZED.format(f"{name} in {folder} is {entry.dtype}"))
+
+
+def _tie_as_asked(module: Any, origin: Table) -> None:
+    """transformers leaves an output layer untied if its values aren't the embedding's."""
+    is_asked = origin.get(TIED) or text_settings(origin).get(TIED)
+    is_dropped = HEAD in origin.get("ignore", ()) and getattr(module.config, TIED, False)
+    if not (is_asked or is_dropped) or (head := module.get_output_embeddings()) is None:
+        return
+    if is_dropped:
+        head.weight = module.get_input_embeddings().weight
+    elif head.weight is not module.get_input_embeddings().weight:
+        raise Refused(
+            f"The output layer of {origin['pretrained']} differs from the embedding, but {TIED} "
+            f'says that they are one. Leave that out, or drop it with model.ignore = ["{HEAD}"].'
+        )
 
 
 def _require_same_shapes(report: Table, origin: Table) -> None:
@@ -129,20 +192,6 @@ def _require_same_shapes(report: Table, origin: Table) -> None:
         f"need {tuple(needed)}. To start such a layer afresh, seed PyTorch, load the model with "
         "from_pretrained(..., ignore_mismatched_sizes=True), and give it to samebits.from_torch."
     )
-
-
-def _with_written(kind: Any, folder: Path, keys: Table) -> tuple[Any, Table] | None:
-    """The config and the unknown keys, as if the file had the new values of its own keys.
-
-    transformers derives settings from some, but not if they are set on a finished config.
-    """
-    written = kind.get_config_dict(folder)[0]
-    own = {k: x for k, x in keys.items() if k in written and k not in kind.sub_configs}
-    others = {key: value for key, value in keys.items() if key not in own}
-    with suppress(Exception):  # as for fewer layers than it lists types for, which may still work
-        if own:
-            return tuple(kind.from_dict(written | own, return_unused_kwargs=True, **others))
-    return None
 
 
 def drawn(name: str, count: int, deviation: float) -> Array:
@@ -181,10 +230,15 @@ def _require_no_kernels(keys: Table, path: Path) -> None:
             _require_no_kernels(value, path)
 
 
-def _class_of(transformers: Any, config: Any, classifier: bool) -> Any:
-    if classifier:
+def _class_of(transformers: Any, config: Any, keys: Table) -> Any:
+    named = _named_class(transformers, config)
+    if "architectures" in keys and not named:
+        raise Refused(
+            f"model.architectures names no class of transformers: {keys['architectures']}."
+        )
+    if "num_labels" in keys and "architectures" not in keys:
         return transformers.AutoModelForSequenceClassification
-    return _named_class(transformers, config) or transformers.AutoModelForCausalLM
+    return named or transformers.AutoModelForCausalLM
 
 
 def _named_class(transformers: Any, config: Any) -> Any:
@@ -205,12 +259,14 @@ def _bare(published: Any, names: Collection[str]) -> dict[str, str]:
     return {name.removeprefix(f"{published.base_model_prefix}."): name for name in names}
 
 
-def _absent(published: Any, module: Any, report: Table, origin: Table) -> dict[str, str]:
+def _absent(published: Any, body: Any, module: Any, report: Table, origin: Table) -> dict[str, str]:
     """The refusal for each tensor that the folder lacks of the `published` model.
 
     Those that a user's settings add get a warning, but for a classifier's head and pooler.
+    `body` is the module without its head and without those settings.
     """
-    needed = _bare(published, dict(published.named_parameters()))
+    needed = set(_bare(published, dict(published.named_parameters())))
+    needed |= {name for name, _ in body.named_parameters() if "pooler" not in name.split(".")}
     every = _bare(published, dict(published.named_parameters(remove_duplicate=False)))
     missing = _bare(published, report["missing_keys"] & dict(module.named_parameters()).keys())
     absent, added = {}, []
@@ -231,6 +287,29 @@ def _absent(published: Any, module: Any, report: Table, origin: Table) -> dict[s
             f"initializers: {first_few(added, 5)}",
             stacklevel=5,
         )
+    return absent
+
+
+def _absent_buffers(published: Any, module: Any, report: Table, origin: Table) -> dict[str, str]:
+    """The refusal for each parameter of a layer whose buffer the folder lacks."""
+    needed = _bare(published, dict(published.named_buffers()))
+    missing = set(report["missing_keys"]).difference(origin.get("ignore", ()))
+    buffers = [
+        name for name, x in module.named_buffers() if name in missing and x.is_floating_point()
+    ]
+    absent = {}
+    for short, name in _bare(published, buffers).items():
+        if short not in needed:
+            continue
+        layer, beside = name, list[str]()
+        while layer and not beside:
+            layer = layer.rpartition(".")[0]
+            beside = list(dict(module.get_submodule(layer).named_parameters(layer)))
+        refusal = (
+            f"The weights in {origin['pretrained']} have no {name}. {_ADVICE}, or take its "
+            f'initial values with model.ignore = ["{name}"].'
+        )
+        absent.update(dict.fromkeys(beside, refusal))
     return absent
 
 
@@ -262,7 +341,12 @@ def _grow(torch: Any, module: Any, vocab: object) -> None:
     known = len(module.get_input_embeddings().weight)
     if not isinstance(vocab, int) or not known <= vocab < 2**31:
         raise Refused(f"model.vocab must be at least the published {known}, not {vocab!r}.")
-    module.resize_token_embeddings(vocab, mean_resizing=False)
-    for layer in filter(None, (module.get_input_embeddings(), module.get_output_embeddings())):
-        for parameter in layer.parameters():
-            parameter.data = torch.from_numpy(grown(parameter.data[:known].numpy(), vocab))
+    shapes = {name: parameter.shape for name, parameter in module.named_parameters()}
+    try:
+        module.resize_token_embeddings(vocab, mean_resizing=False)
+    except TypeError as error:
+        raise Refused(f"transformers can't add tokens to a {type(module).__name__}.") from error
+    for name, parameter in module.named_parameters():
+        if parameter.shape != shapes[name]:  # Some models have a table for each layer too.
+            rows = parameter.data[: shapes[name][0]].numpy()
+            parameter.data = torch.from_numpy(grown(rows, len(parameter)))

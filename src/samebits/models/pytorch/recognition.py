@@ -1,5 +1,6 @@
 """The passes that rewrite a module's captured calls into those of our kernels, in their order."""
 
+import re
 from collections.abc import Collection
 from typing import Any
 
@@ -49,9 +50,27 @@ def _choose_unrounded(roots: list[Call], rounds: bool) -> None:
 def _unreached_window(module: Any, call: Call) -> int | None:
     """A transformers layer's window, if the rows are too short for its mask to show it."""
     layer = module.get_submodule(call.layer)
-    config: Any = getattr(layer, "config", None)
-    window = config.sliding_window if hasattr(type(config), "sliding_window") else None
-    kinds, index = getattr(config, "layer_types", None), getattr(layer, "layer_idx", None)
-    if kinds and index is not None and kinds[index] != "sliding_attention":
-        return None
+    window = _window(getattr(layer, "config", None), getattr(layer, "layer_idx", None))
     return window if window and window >= call.shape[2] else None
+
+
+def _window(config: Any, index: int | None) -> int | None:
+    kinds = getattr(config, "layer_types", None)
+    if kinds and index is not None and kinds[index : index + 1] != ["sliding_attention"]:
+        return None
+    return config.sliding_window if hasattr(type(config), "sliding_window") else None
+
+
+def has_unclear_windows(module: Any, calls: Collection[Call]) -> bool:
+    """Whether a layer's own settings give it another window than its place in its model does.
+
+    That happens when a script drops, moves or copies layers.
+    """
+    for call in (call for call in calls if call.op == "attention"):
+        if not (place := re.fullmatch(r"(?:(.+)\.)?\w+\.(\d+)\.\D+", call.layer)):
+            continue
+        layer, model = module.get_submodule(call.layer), module.get_submodule(place[1] or "")
+        own = _window(getattr(layer, "config", None), getattr(layer, "layer_idx", None))
+        if own != _window(getattr(model, "config", None), int(place[2])):
+            return True
+    return False

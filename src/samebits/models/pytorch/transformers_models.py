@@ -1,6 +1,7 @@
 """What transformers and PEFT need to know of a module: its configs, heads and saved names."""
 
 import json
+import re
 import sys
 from collections.abc import Iterator, Sequence
 from typing import Any
@@ -8,10 +9,14 @@ from typing import Any
 import msgspec
 
 from samebits.config import Table
+from samebits.models.hf.settings import text_settings
 from samebits.models.lazy_arrays import unread_state
 from samebits.models.pytorch.calls import Call
 
 MODELS = "transformers_models"  # in the sources: a list of `TransformersModel`
+UNROUNDED = "float32_tensors"  # in the sources: those that transformers never keeps in 16 bits
+RESIZED = "resized_tensors"  # in the sources: embeddings with other rows than the base model's
+EDITED = "edited_settings"  # in the sources: the config's keys that a script set after loading
 _LINEAR = ("dense", "parameter", "constant", "reshape", "permute", "cast", "detach")
 _LOADED = "_is_hf_initialized"  # on each parameter that transformers has read from a file
 _TASKS = ("Classification", "QuestionAnswering", "MultipleChoice")
@@ -32,30 +37,63 @@ class TransformersModel(msgspec.Struct, frozen=True):
 
 def recorded_configs(module: Any) -> Table:
     """The keys of a run's sources that have a module's config, and those of the models in it."""
-    models = list(_outermost_models(module, "")) if "transformers" in sys.modules else []
+    models = [_described(*each) for each in models_in(module)]
     if hasattr(getattr(module, "config", None), "to_json_string"):
-        return {"transformers": _config_of(module), MODELS: msgspec.to_builtins(models)}
+        return {"transformers": config_of(module), MODELS: msgspec.to_builtins(models)}
     return {MODELS: msgspec.to_builtins(models)} if models else {}
 
 
-def _config_of(module: Any) -> Table:
+def recorded_tensors(module: Any, adapted: bool) -> Table:
+    """The keys of a run's sources that name the tensors which an export treats specially."""
+    unrounded, resized = [], []
+    for prefix, model in models_in(module):
+        kept = getattr(model, "_keep_in_fp32_modules_strict", None) or ()
+        names = model.state_dict(keep_vars=True)
+        unrounded += [prefix + name for name in names if any(re.search(x, name) for x in kept)]
+        if adapted and _was_resized(model):
+            layers = filter(None, (model.get_input_embeddings(), model.get_output_embeddings()))
+            own = {id(parameter) for layer in layers for parameter in layer.parameters()}
+            resized += [prefix + name for name, x in model.named_parameters() if id(x) in own]
+    return {key: names for key, names in ((UNROUNDED, unrounded), (RESIZED, resized)) if names}
+
+
+def _was_resized(model: Any) -> bool:
+    """Whether it has other tokens than the folder that it was loaded from, or that is unknown."""
+    if not model.name_or_path or not hasattr(text := model.config.get_text_config(), "vocab_size"):
+        return False
+    options = {"local_files_only": True, "revision": getattr(model.config, "_commit_hash", None)}
+    try:
+        written = model.config.get_config_dict(model.name_or_path, **options)[0]
+    except (OSError, ValueError):
+        return True
+    return bool(
+        text_settings(written).get("vocab_size", type(text)().vocab_size) != text.vocab_size
+    )
+
+
+def config_of(module: Any) -> Table:
     keys: Table = json.loads(module.config.to_json_string())
     return keys | {"architectures": [type(module).__name__]}
 
 
-def _outermost_models(module: Any, prefix: str) -> Iterator[TransformersModel]:
-    transformers = sys.modules["transformers"]
-    if not isinstance(module, _pretrained_model()):
-        for name, child in module.named_children():
-            yield from _outermost_models(child, f"{prefix}{name}.")
+def models_in(module: Any, prefix: str = "") -> Iterator[tuple[str, Any]]:
+    """The outermost models of transformers in a module, with the prefixes of their tensors."""
+    if isinstance(module, _pretrained_model()):
+        yield prefix, module
         return
+    for name, child in module.named_children():
+        yield from models_in(child, f"{prefix}{name}.")
+
+
+def _described(prefix: str, module: Any) -> TransformersModel:
+    transformers = sys.modules["transformers"]
     names = (kind.__name__ for kind in type(module).__mro__)
     stock = (
         x for x in names if hasattr(transformers, x) and _is_complete(getattr(transformers, x))
     )
     types = transformers.models.auto.configuration_auto.CONFIG_MAPPING_NAMES
-    config = _config_of(module)
-    yield TransformersModel(prefix, config, next(stock, None), config.get("model_type") in types)
+    config = config_of(module)
+    return TransformersModel(prefix, config, next(stock, None), config.get("model_type") in types)
 
 
 def _pretrained_model() -> Any:

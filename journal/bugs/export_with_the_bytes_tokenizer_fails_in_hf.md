@@ -1,0 +1,11 @@
+# The harness's `hf` class failed on an export with `bytes`
+
+**Found by:** a model that tested as a researcher (`researcher/export_with_the_bytes_tokenizer_fails_in_hf`).
+
+**How it showed:** It ended in a TypeError.
+
+**Cause:** That tokenizer has no start or end token.
+
+**Fix:** The export says to pass `prefix_token_id=10`. Naming the line feed as `bos_token` was tried in three forms, and each made transformers drop all line feeds from decoded answers. `bos_token_id` alone is ignored.
+
+**Test:** `test_an_export_with_bytes_says_how_to_evaluate_it` in `tests/test_harness.py`.

@@ -1,0 +1,11 @@
+# An import's export had no `rope_theta`
+
+**Found by:** a model that tested models (`models/imported_export_drops_the_published_rope_theta`).
+
+**How it showed:** Readers of that key took 10,000 for 500,000.
+
+**Cause:** transformers 5 rewrites it as `rope_parameters`.
+
+**Fix:** The export has both forms.
+
+**Test:** `test_the_config_suits_every_reader` in `tests/exporting/test_as_loaded.py`.

@@ -1,0 +1,39 @@
+"""Finds where the user's code makes a model's output depend on a condition.
+
+A few rows show whether two smooth functions are the same. They can't show that for a branch, which
+may be taken for one token, or for large values alone.
+"""
+
+from collections.abc import Iterable, Sequence
+
+from samebits.models.pytorch.calls import Call, in_order, is_op
+from samebits.models.pytorch.origins import is_known
+
+OWN_BRANCH = "own_branch"  # in the sources: the first such line
+_DECIDING = "eq ne gt ge lt le isin clamp clamp_min clamp_max maximum minimum hardtanh threshold"
+_LOOKING_UP = ("index", "index_select", "gather", "embedding")
+_READING_OUTPUTS = ("dense", "cross_entropy_loss", "log_softmax")
+
+
+def own_branch(calls: Sequence[Call]) -> str | None:
+    """The user's first line that decides by tokens or activations, before the loss."""
+    before_the_loss = _values_behind(call[0] for call in calls if call.op in _READING_OUTPUTS)
+    for call in calls:
+        decides = call.op in _DECIDING.split() or (
+            call.op in _LOOKING_UP and is_op(call[0], "constant")
+        )
+        if decides and call in before_the_loss and call.line and not is_known(call.line):
+            fields = [each["name"] for each in in_order(call) if each.op == "input"]
+            if any("mask" not in name and "position" not in name for name in fields):
+                return call.line
+    return None
+
+
+def _values_behind(results: Iterable[Call]) -> set[Call]:
+    """All that leads to these, but for the attention's masks, which a caller supplies."""
+    found, waiting = set[Call](), list(results)
+    while waiting:
+        if (call := waiting.pop()) not in found:
+            found.add(call)
+            waiting += [call[name] for name in "qkv"] if call.op == "attention" else call.inputs()
+    return found

@@ -1,0 +1,76 @@
+"""The config of a published model, as if its `config.json` had the user's keys."""
+
+import copy
+from contextlib import suppress
+from typing import Any
+
+from samebits.config import Table
+from samebits.errors import Refused
+from samebits.models.hf.settings import (
+    EARLIER_ROPE_KEYS,
+    ROPE,
+    earlier_rope_keys,
+    without_lost_layers,
+)
+
+
+def with_keys(published: Any, written: Table, keys: Table) -> Any:
+    """A new config, from the `written` JSON that gave the `published` one, and from `keys`.
+
+    transformers derives settings from others as it builds a config, and never afterwards.
+    """
+    merged = _merged(published, written, keys, "model")
+    try:
+        return _built(published, merged)
+    except Exception as error:  # Its validators raise errors of several libraries.
+        reason = " ".join(str(error).split())
+        raise Refused(f"transformers refuses the model with {', '.join(keys)}: {reason}") from None
+
+
+def _built(like: Any, written: Table) -> Any:
+    return type(like).from_dict(copy.deepcopy(written))
+
+
+def _merged(published: Any, written: Table, keys: Table, where: str) -> Table:
+    if not keys:
+        return written
+    own = {published.attribute_map.get(key, key): value for key, value in keys.items()}
+    merged = _without_derived(published, written, own, where)
+    for key, value in own.items():
+        if not (key in merged or key in written or _has_setting(published, key)):
+            raise Refused(f"{where}.{key} is no setting of {type(published).__name__}.")
+        part = getattr(published, key, None) if key in published.sub_configs else None
+        if part is not None and isinstance(value, dict):
+            value = _merged(part, written.get(key) or part.to_dict(), value, f"{where}.{key}")
+        merged[key] = value
+    return without_lost_layers(merged) | {k: x for k, x in own.items() if isinstance(x, list)}
+
+
+def _has_setting(config: Any, key: str) -> bool:
+    return hasattr(config, key) or (key.endswith("implementation") and hasattr(config, f"_{key}"))
+
+
+def _without_derived(published: Any, written: Table, keys: Table, where: str) -> Table:
+    """`written`, less what transformers saved beside the `keys` and would take in their place."""
+    aliases = {alias for alias, key in published.attribute_map.items() if key in keys}
+    kept = {key: value for key, value in written.items() if key not in aliases}
+    for key in [key for key in kept if key.endswith("layer_types")]:
+        rest = {other: value for other, value in kept.items() if other != key}
+        if _gives_the_same(published, rest, key):
+            kept = rest
+    if "num_labels" in keys and keys["num_labels"] != published.num_labels:
+        kept = {key: value for key, value in kept.items() if key not in ("id2label", "label2id")}
+    if ROPE in keys:
+        kept.pop("rope_scaling", None)
+    elif (asked := EARLIER_ROPE_KEYS & keys.keys()) and getattr(published, ROPE, None):
+        earlier = earlier_rope_keys(published.to_dict())
+        kept = earlier | {key: value for key, value in kept.items() if key != ROPE}
+        if not _gives_the_same(published, kept, ROPE):
+            raise Refused(f"This model has no {min(asked)} of its own. Set {where}.{ROPE}.")
+    return kept
+
+
+def _gives_the_same(published: Any, written: Table, key: str) -> bool:
+    with suppress(Exception):
+        return bool(getattr(_built(published, written), key) == getattr(published, key))
+    return False

@@ -1,0 +1,87 @@
+"""What a run inherits along with its weights: the tokenizer and the context length.
+
+A run records both in its sources when it begins, and hands them on to its forks and to the runs
+that start from its weights. Every tool reads them there, so none needs the earlier run.
+"""
+
+import os
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from samebits.config import Table
+from samebits.data import hub, tokenizer_of
+from samebits.data.tokenizer import TokenizerName, find_tokenizer
+from samebits.data.tokenizer_hashes import own_tokenizer
+from samebits.errors import Refused
+from samebits.graph.graph import Graph
+from samebits.models.hf.folder import CONFIG
+from samebits.models.hf.settings import positions_in
+
+TOKENIZER = "tokenizer"  # in the sources: the fields of a `TokenizerName`
+CONTEXT = "context_length"  # in the sources: the longest of the models that the run descends from
+MIXING = ("attention", "causal_conv", "delta_rule")  # the operations that look across positions
+_HASHES = "tokenizer_hashes"
+
+
+def of_sources(sources: Table) -> Table:
+    """What a run, or a published model, with these sources hands on."""
+    keys: Table = {}
+    if named := own_tokenizer(sources):
+        keys[TOKENIZER] = named._replace(source=os.fspath(named.source))._asdict()
+        keys[_HASHES] = sources.get(_HASHES, {})
+    with suppress(Refused):  # A run from before 0.6.0 has no record, and its base may be gone.
+        keys[CONTEXT] = inherited_length(sources)
+    return keys
+
+
+def of_run(sources: Table, graph: Graph) -> Table:
+    keys = of_sources(sources)
+    return keys | {CONTEXT: max(keys.get(CONTEXT, 0), longest_row(graph))}
+
+
+def of_folder(folder: Path) -> Table:
+    """What a folder of weights, such as an export, hands on."""
+    keys: Table = {}
+    if folder.is_dir() and find_tokenizer(folder).exists():
+        keys = of_sources({"data": {"tokenizer": str(folder)}})
+    if (folder / CONFIG).exists():
+        keys[CONTEXT] = positions_in(hub.read_json(folder / CONFIG))
+    return keys
+
+
+def inherited(sources: Table, *handed_on: Table) -> Table:
+    """The keys to add to a new run's `sources`. Its nearest ancestor comes first."""
+    keys: Table = {}
+    if length := max(each.get(CONTEXT, 0) for each in (sources, *handed_on)):
+        keys[CONTEXT] = length
+    nearest = next((each for each in handed_on if TOKENIZER in each), None)
+    if not nearest or tokenizer_of({"data": sources.get("data", {})}):
+        return keys
+    if TokenizerName(**nearest[TOKENIZER]) != own_tokenizer(sources):
+        keys[TOKENIZER] = nearest[TOKENIZER]
+        if hashes := sources.get(_HASHES, {}) | nearest[_HASHES]:
+            keys[_HASHES] = hashes
+    return keys
+
+
+def inherited_length(sources: Table) -> int:
+    """The context length of the model that a run began as, or 0 if it has none."""
+    if length := positions_in(sources.get("transformers", {})) or sources.get(CONTEXT):
+        return int(length)
+    folder = published_folder(sources.get("adapter_base") or sources.get("model", {}))
+    return positions_in(hub.read_json(folder / CONFIG)) if folder else 0
+
+
+def longest_row(graph: Graph) -> int:
+    """The most tokens that the layers of a graph look across, or 0 if none does."""
+    mixing = (x for x in graph.nodes if x.op in MIXING)
+    return max((graph.types[node.inputs[0]].shape[1] for node in mixing), default=0)
+
+
+def published_folder(model: Table, files: Sequence[str] = ()) -> Path | None:
+    """The folder of the `pretrained` model of a recorded `[model]` table, if it has one."""
+    if not (name := model.get("pretrained")):
+        return None
+    revision = hub.pinned(name, model.get("revision"), model.get("commits", {}))
+    return hub.fetch(name, [CONFIG, *files], revision)

@@ -1,0 +1,169 @@
+"""What transformers, PEFT and other readers load from an import's export is the trained model."""
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits import LoRA, export, from_torch, pretrained
+from tests import needs
+from tests.data.tokenizers import byte_level
+from tests.models.folders import edit_config
+from tests.models.pytorch.modules import VOCAB, small, torch
+from tests.models.pytorch.published import (
+    BIAS,
+    BOTH_KINDS,
+    HEADS,
+    IDS,
+    WithLoss,
+    assert_same_logits,
+    config_in,
+    deepseek,
+    gemma3,
+    saved,
+    trained,
+    transformers,
+    with_experts,
+)
+
+load = transformers.AutoModelForCausalLM.from_pretrained
+
+
+def uncompared(run, name, **options):
+    """The export without its comparison, which takes a process. These tests make their own."""
+    export(run, out := run.with_name("out"), as_class=f"transformers.{name}", **options)
+    assert samebits.verify_export(out).ok
+    return out
+
+
+def with_adapter(run, base):
+    out = uncompared(run, type(base).__name__, adapter=True)
+    return needs.module("peft").PeftModel.from_pretrained(base, out)
+
+
+@pytest.mark.parametrize("rate", [0.0, 0.001])
+def test_a_routers_bias_is_never_rounded(tmp_path, rate):
+    module = deepseek()
+    module.get_buffer(BIAS).add_(5 + torch.linspace(0, 0.01, 4))
+    run = trained(tmp_path / "run", *from_torch(module, bias_rate=rate))
+    export(run, tmp_path / "out", dtype="bfloat16")
+    found = load(tmp_path / "out").get_buffer(BIAS)
+    np.testing.assert_array_equal(found, samebits.state_dict(run)[BIAS])
+
+
+def test_a_fed_run_is_compared_on_its_own_rows(tmp_path):
+    module = small("llama")
+    module.model.layers[0].self_attn.scaling *= 4
+    rows, example = (dict.fromkeys(("input_ids", "labels"), x) for x in (IDS, IDS * 0 + 3))
+    feed = samebits.Feed(lambda *_: rows, example)
+    with pytest.raises(samebits.Refused, match="doesn't compute the trained model"):
+        export(trained(tmp_path / "run", *from_torch(module), data=feed), tmp_path / "out")
+
+
+def test_a_gemma_that_was_loaded_in_16_bits_is_no_edit(tmp_path):
+    base = saved(small("gemma3_text", hidden_size=40, **HEADS).bfloat16(), tmp_path / "base")
+    run = trained(tmp_path / "run", *from_torch(load(base)))
+    assert "gives the run's outputs" in export(run, tmp_path / "out").notes[-1]
+
+
+def test_the_config_suits_every_reader(tmp_path):
+    base = saved(small("olmo2", rope_theta=500.0, max_position_embeddings=4), tmp_path / "base")
+    edit_config(base, auto_map={"AutoModelForCausalLM": "code.Model"}, tie_word_embeddings=True)
+    config = config_in(uncompared(trained(tmp_path / "run", *pretrained(base)), "Olmo2ForCausalLM"))
+    assert (config["rope_theta"], config["max_position_embeddings"]) == (500.0, 8)
+    assert "auto_map" not in config and not config["tie_word_embeddings"]
+
+
+def test_fewer_layers_than_the_published_model_has(tmp_path):
+    module = small("gemma3_text", num_hidden_layers=4, layer_types=BOTH_KINDS * 2, **HEADS)
+    start = pretrained(saved(module, tmp_path / "base"), num_hidden_layers=2)
+    run = trained(tmp_path / "run", *start)
+    assert_same_logits(run, load(uncompared(run, "Gemma3ForCausalLM")))
+
+
+def test_layers_that_were_compiled_one_by_one(tmp_path):
+    module = small("llama")
+    module.model.layers[0] = torch.compile(module.model.layers[0], backend="eager")
+    run = trained(tmp_path / "run", *from_torch(module))
+    assert_same_logits(run, load(uncompared(run, "LlamaForCausalLM")))
+
+
+@pytest.mark.filterwarnings("ignore:.*tensors are not used")
+def test_a_multimodal_model_keeps_its_processor(tmp_path):
+    base = saved(gemma3(), tmp_path / "base")
+    (base / "preprocessor_config.json").write_text('{"size": 16}')
+    out = uncompared(trained(tmp_path / "run", *pretrained(base)), "Gemma3ForConditionalGeneration")
+    assert config_in(out, "preprocessor_config.json") == {"size": 16}
+
+
+@pytest.mark.parametrize("kind", ["qwen3_moe", "mixtral"])
+def test_experts_have_their_published_tensors(tmp_path, kind):
+    base = saved(module := with_experts(kind), tmp_path / "base")
+    run = trained(tmp_path / "run", *pretrained(base))
+    out = uncompared(run, type(module).__name__)
+    read = needs.module("safetensors.numpy").load_file
+    assert read(out / "model.safetensors").keys() == read(base / "model.safetensors").keys()
+    assert_same_logits(run, load(out))
+
+
+@pytest.mark.parametrize("tied", [False, True])
+def test_an_adapter_has_the_rows_of_added_tokens(tmp_path, tied):
+    base = saved(small("olmo2", tie_word_embeddings=tied), tmp_path / "base")
+    ours, theirs = load(base), load(base)
+    for module in (ours, theirs):
+        module.resize_token_embeddings(VOCAB + 9, mean_resizing=False)
+    run = trained(tmp_path / "run", *from_torch(ours), lora=LoRA(rank=2))
+    assert_same_logits(run, with_adapter(run, theirs))
+
+
+def test_an_adapter_has_no_names_of_a_wrapper(tmp_path):
+    run = trained(tmp_path / "run", *from_torch(WithLoss(small("llama"))), lora=LoRA(rank=2))
+    assert_same_logits(run, with_adapter(run, small("llama")))
+
+
+def test_an_adapter_has_the_bias_of_a_router_that_trained(tmp_path):
+    lora = LoRA(rank=2, layers=["o_proj"], train=["mlp.gate"])
+    run = trained(tmp_path / "run", *from_torch(deepseek(), bias_rate=0.05), lora=lora)
+    assert_same_logits(run, with_adapter(run, deepseek()))
+
+
+@pytest.mark.parametrize("change", ["sliding_window", "ignore"])
+def test_an_adapter_names_no_base_with_other_settings(tmp_path, change):
+    base = saved(small("starcoder2", sliding_window=20, **HEADS), tmp_path / "base")
+    model, weights = pretrained(base, ignore=["lm_head.weight"] * (change == "ignore"))
+    model.module.config.use_cache = False
+    if change == "sliding_window":
+        model.module.config.sliding_window = 4
+    run = trained(tmp_path / "run", model, weights, lora=LoRA(rank=2))
+    out = uncompared(run, "Starcoder2ForCausalLM", adapter=True)
+    assert config_in(out, "adapter_config.json")["base_model_name_or_path"] is None
+
+
+def test_a_branch_that_no_compared_row_takes_needs_the_users_word(tmp_path):
+    module = small("llama")
+    module.model.embed_tokens.register_forward_hook(
+        lambda _, ids, x: torch.where(ids[0][..., None] == 2, -8 * x, x)
+    )
+    with pytest.raises(samebits.Refused, match=r"decides by the data at .*torch\.where"):
+        export(trained(tmp_path / "run", *from_torch(module)), tmp_path / "out")
+
+
+def test_nor_one_that_has_only_some_of_its_frozen_weights(tmp_path):
+    model, weights = pretrained(saved(small("llama"), tmp_path / "base"))
+    other = saved(small("llama", initializer_range=0.1), tmp_path / "other")
+    model.blocks[1] = pretrained(other)[0].blocks[1]
+    export(trained(tmp_path / "run", model, weights, lora=LoRA()), tmp_path / "out", adapter=True)
+    assert config_in(tmp_path / "out", "adapter_config.json")["base_model_name_or_path"] is None
+
+
+def test_end_tokens_that_were_given_end_generation(tmp_path):
+    byte_level(base := saved(small("olmo2"), tmp_path / "base"))
+    run = trained(tmp_path / "run", *pretrained(base, eos_token_id=list(range(VOCAB))))
+    ends = load(uncompared(run, "Olmo2ForCausalLM")).generation_config.eos_token_id
+    assert ends == list(range(VOCAB))
+    assert samebits.load(run).generate([[5]])[0].tokens == ()
+
+
+def test_a_built_in_llama_keeps_its_padding_token(tmp_path):
+    start = pretrained(saved(small("llama"), tmp_path / "base"), pad_token=7)
+    export(trained(tmp_path / "run", *start), tmp_path / "out")
+    assert config_in(tmp_path / "out")["pad_token_id"] == 7

@@ -1,0 +1,126 @@
+"""A run that starts from another's weights, or forks it, has the same model."""
+
+import json
+import shutil
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits import Job, Refused, Train, nn
+from samebits.inference.lengths import context_length
+from samebits.job.script import is_only_upgraded
+from samebits.models.llama import Llama, LlamaConfig
+from tests.data.tokenizers import byte_level
+from tests.exporting.test_exported_folders import MODELS, trained
+from tests.models.folders import edit_config
+
+IDS = np.arange(36).reshape(4, 9)
+ROWS = {"inputs": IDS[:, :-1], "targets": IDS[:, 1:]}
+
+
+class Policy(nn.Module):
+    def __init__(self, lm=None):
+        self.lm = lm or Llama(LlamaConfig(dim=32, layers=1, heads=2, ffn=32, vocab=409))
+
+    def forward(self, batch):
+        return nn.cross_entropy(self.lm.logits(batch["inputs"]), batch["targets"])
+
+
+@pytest.fixture
+def home(tmp_path):
+    """It has a run from scratch, its export as a `base` with 512 positions, and a `tuned` run."""
+    byte_level(tmp_path / "tokenizer")
+    samebits.export(trained(tmp_path, "llama", "tokenizer"), tmp_path / "base")
+    edit_config(tmp_path / "base", max_position_embeddings=512)
+    trained(tmp_path, "tuned")
+    return tmp_path
+
+
+def exported_length(run):
+    samebits.export(run, out := run.with_name("out"))
+    return json.loads((out / "config.json").read_text())["max_position_embeddings"]
+
+
+@pytest.mark.parametrize("source", ["run", "export", "adapter", "dict"])
+def test_the_tokenizer_and_the_context_length_come_with_the_weights(home, source):
+    lm, published = samebits.pretrained(home / "base")
+    model, weights = Policy(), home / ("tuned" if source == "run" else source)
+    if source == "export":
+        samebits.export(home / "tuned", weights)
+    if source == "adapter":
+        job = Job(lm, ROWS, Train(1, 4), weights=published, lora=samebits.LoRA())
+        samebits.train_reference(job, home / "lora")
+        samebits.export(home / "lora", weights, adapter=True)
+    if source == "dict":
+        model, weights = Policy(lm), samebits.state_dict(home / "tuned")
+    samebits.train_reference(Job(model, ROWS, Train(1, 4), weights=weights), home / "next")
+    assert samebits.load(home / "next").tokenizer.stops == {0}
+    assert exported_length(home / "next") == 512
+
+
+def test_a_fork_has_them_too(home):
+    samebits.train_reference(Job(Policy(), ROWS, Train(1, 4), weights=home / "tuned"), home / "a")
+    samebits.fork(home / "a", Job(Policy(), ROWS, Train(2, 4)), home / "fork")
+    assert samebits.load(home / "fork").tokenizer.stops == {0}
+    assert exported_length(home / "fork") == 512
+
+
+def test_the_context_length_needs_no_base_model(home):
+    shutil.rmtree(home / "base")
+    assert context_length(samebits.load(home / "tuned").trained) == 512
+
+
+def test_generation_does_not_pass_the_end_tokens_of_a_lost_tokenizer(home):
+    shutil.rmtree(home / "base")
+    model = samebits.load(home / "tuned")
+    with pytest.raises(Refused, match="end tokens"):
+        model.generate([[5]], max_tokens=2)
+    assert len(model.generate([[5]], max_tokens=2, stop=[])[0].tokens) == 2
+
+
+def test_text_is_not_read_as_bytes_by_default_for_weights_of_another_tokenizer(home):
+    data = '[data]\nkind = "text"\nfiles = "a.jsonl"\nseq = 16\n[train]\nsteps = 1\nbatch = 4\n'
+    (home / "next.toml").write_text(f'[model]\n{MODELS["llama"]}weights = "llama"\n{data}')
+    with pytest.raises(Refused, match=r"Set data\.tokenizer"):
+        samebits.train_reference(home / "next.toml", home / "next")
+
+
+def test_a_llama_is_found_in_any_wrapper_or_none(home):
+    embedding = samebits.state_dict(home / "llama")["embed.weight"]
+    samebits.train_reference(Job(Policy(), ROWS, Train(1, 4), weights=home / "llama"), home / "a")
+    np.testing.assert_array_equal(samebits.state_dict(home / "a", 0)["lm.embed.weight"], embedding)
+    job = Job(Policy().lm, ROWS, Train(1, 4), weights=home / "a")
+    assert all(info.name in job.weights for info in job.graph.parameters)
+
+
+def test_a_misnamed_tensor_is_refused(home):
+    weights = samebits.state_dict(home / "llama")
+    weights["final_norm.weight"] = weights.pop("norm.weight")
+    with pytest.raises(Refused, match=r"lack norm\.weight, and have an unused final_norm"):
+        Job(Policy().lm, ROWS, Train(1, 4), weights=weights)
+
+
+def test_a_run_without_a_checkpoint_gives_no_weights(tmp_path):
+    feed = samebits.Feed(lambda *_: 1 / 0, ROWS)
+    with pytest.raises(samebits.SamebitsError, match="ZeroDivisionError"):
+        samebits.train_reference(Job(Policy(), feed, Train(1, 4)), tmp_path)
+    with pytest.raises(Refused, match="has no checkpoint"):
+        Job(Policy(), ROWS, Train(1, 4), weights=tmp_path)
+    Job(Policy(), ROWS, Train(1, 4), weights=samebits.state_dict(tmp_path, 0))
+
+
+def test_a_loaded_model_evaluates_after_its_run_has_moved(home):
+    model, loss = samebits.load(home / "tuned"), samebits.load(home / "tuned").evaluate().loss
+    (home / "tuned").rename(home / "archived")
+    assert model.evaluate().loss == loss
+
+
+def test_a_script_with_other_arguments_is_not_only_upgraded(monkeypatch):
+    def sources(version, *arguments):
+        monkeypatch.setattr(samebits, "__version__", version)
+        monkeypatch.setattr("sys.argv", ["train.py", *arguments])
+        return Job(Policy(), ROWS, Train(1, 4)).sources
+
+    assert is_only_upgraded(sources("1", "run"), sources("2", "run"))
+    assert not is_only_upgraded(sources("1", "run"), sources("2", "run", "--ignore-padding"))

@@ -1,0 +1,110 @@
+"""An import's tensors come from its files or from a seeded rule, and each key counts."""
+
+import json
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits import Refused
+from tests import needs
+from tests.models.pytorch.modules import VOCAB, small, torch
+from tests.models.pytorch.published import (
+    BIAS,
+    BOTH_KINDS,
+    HEADS,
+    assert_same_logits,
+    config_in,
+    deepseek,
+    gemma3,
+    job_of,
+    multimodal,
+    saved,
+    trained,
+)
+
+files = needs.module("safetensors.torch")
+
+
+def rewrite(folder, change):
+    tensors = {k: x.clone() for k, x in files.load_file(folder / "model.safetensors").items()}
+    change(tensors)
+    files.save_file(tensors, folder / "model.safetensors", {"format": "pt"})
+
+
+def test_the_text_model_of_a_multimodal_folder_has_its_weights(tmp_path):
+    base = saved(whole := gemma3(), tmp_path / "base")
+    start = samebits.pretrained(base, architectures=["Gemma3ForCausalLM"])
+    assert_same_logits(trained(tmp_path / "run", *start), whole, step=0)
+    rewrite(base, lambda tensors: tensors.pop(min(x for x in tensors if "up_proj" in x)))
+    with pytest.raises(Refused, match=r"have no .*up_proj"):
+        job_of(*samebits.pretrained(base, architectures=["Gemma3ForCausalLM"]))
+    with pytest.raises(Refused, match="names no class"):
+        samebits.pretrained(base, architectures=["Gemma3ForCasualLM"])
+
+
+@pytest.mark.filterwarnings("ignore:.*missing from the weights")
+@pytest.mark.parametrize(
+    ("kind", "sizes", "keys"),
+    [
+        (
+            "gemma4_text",
+            {"vocab_size_per_layer_input": VOCAB, "layer_types": BOTH_KINDS},
+            {"vocab": VOCAB + 9},
+        ),
+        ("gpt_oss", {"num_local_experts": 4, "num_hidden_layers": 1}, {"num_hidden_layers": 2}),
+    ],
+)
+def test_what_a_key_adds_does_not_depend_on_pytorchs_seed(tmp_path, kind, sizes, keys):
+    saved(small(kind, **HEADS | sizes), tmp_path)
+    first, second = (samebits.pretrained(tmp_path, **keys)[1].arrays() for _ in range(2))
+    assert [name for name in first if not np.array_equal(first[name], second[name])] == []
+    assert all(x.std() > 0 for name, x in first.items() if name.endswith("sinks"))
+
+
+def test_keys_reach_the_text_model(tmp_path):
+    saved(multimodal("llava", small("llama")), tmp_path)
+    model, _ = samebits.pretrained(tmp_path, text_config={"rope_theta": 1e6})
+    assert model.module.config.text_config.rope_parameters["rope_theta"] == 1e6
+    with pytest.raises(Refused, match=r"model\.text_config\.atention_dropout is no setting"):
+        samebits.pretrained(tmp_path, text_config={"atention_dropout": 0.1})
+
+
+def test_a_rotary_scaling_keeps_the_published_base(tmp_path):
+    saved(small("olmo2", rope_theta=500.0), tmp_path)
+    scaling = {"rope_type": "linear", "factor": 4.0}
+    model, _ = samebits.pretrained(tmp_path, rope_scaling=scaling)
+    assert model.module.config.rope_parameters == scaling | {"rope_theta": 500.0}
+
+
+def test_so_do_new_rope_parameters_for_a_config_of_transformers_4(tmp_path):
+    keys = config_in(saved(small("olmo2"), tmp_path)) | {"rope_theta": 500.0}
+    del keys["rope_parameters"]
+    (tmp_path / "config.json").write_text(json.dumps(keys))
+    scaling = {"rope_type": "linear", "factor": 4.0}
+    model, _ = samebits.pretrained(tmp_path, rope_parameters=scaling)
+    assert model.module.config.rope_parameters == scaling | {"rope_theta": 500.0}
+
+
+def test_tying_an_output_layer_that_differs_needs_the_word_to_drop_it(tmp_path):
+    saved(small("olmo2", tie_word_embeddings=False), tmp_path)
+    with pytest.raises(Refused, match="differs from the embedding"):
+        samebits.pretrained(tmp_path, tie_word_embeddings=True)
+    model, _ = samebits.pretrained(tmp_path, tie_word_embeddings=True, ignore=["lm_head.weight"])
+    assert model.module.lm_head.weight is model.module.model.embed_tokens.weight
+
+
+@pytest.mark.parametrize("dtype", ["int8", "float8_e4m3fn"])
+def test_quantized_tensors_are_refused_whatever_the_config_says(tmp_path, dtype):
+    name = "model.layers.0.mlp.up_proj.weight"
+    saved(small("olmo2"), tmp_path)
+    rewrite(tmp_path, lambda x: x.update({name: x[name].to(getattr(torch, dtype))}))
+    with pytest.raises(Refused, match="quantized"):
+        samebits.pretrained(tmp_path)
+
+
+def test_a_missing_buffer_is_refused(tmp_path):
+    rewrite(saved(deepseek(), tmp_path), lambda tensors: tensors.pop(BIAS))
+    with pytest.raises(Refused, match=f"have no {BIAS}"):
+        job_of(*samebits.pretrained(tmp_path))
+    job_of(*samebits.pretrained(tmp_path, ignore=[BIAS]))
