@@ -5,6 +5,7 @@ import pytest
 
 import samebits
 from samebits import LoRA, export, from_torch, pretrained
+from samebits.job.kept_rows import kept_rows
 from tests import needs
 from tests.data.tokenizers import byte_level
 from tests.models.folders import edit_config
@@ -19,6 +20,7 @@ from tests.models.pytorch.published import (
     config_in,
     deepseek,
     gemma3,
+    job_of,
     saved,
     trained,
     transformers,
@@ -167,3 +169,15 @@ def test_a_built_in_llama_keeps_its_padding_token(tmp_path):
     start = pretrained(saved(small("llama"), tmp_path / "base"), pad_token=7)
     export(trained(tmp_path / "run", *start), tmp_path / "out")
     assert config_in(tmp_path / "out")["pad_token_id"] == 7
+
+
+def test_the_rows_for_the_comparison_have_only_the_padding_of_real_ones():
+    ids = np.where(mask := np.tri(4, 9, 5, dtype=int), IDS, 0)
+    data = {"input_ids": ids, "attention_mask": mask, "labels": np.where(mask, ids, -100)}
+    job = job_of(*from_torch(small("llama")), data)
+    job.seal()
+    kept = {name: values[::-1] for name, values in kept_rows(job.sources).items()}
+    np.testing.assert_array_equal(kept["attention_mask"], mask)
+    for name in ("input_ids", "labels"):
+        same = kept[name] == data[name]
+        assert same[mask == 0].all() and same[mask == 1].mean() < 0.2

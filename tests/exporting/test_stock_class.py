@@ -101,7 +101,7 @@ def test_so_does_an_edit_that_casts_to_16_bits_by_name(tmp_path):
     assert_refused(module.bfloat16(), tmp_path)
 
 
-def test_an_edited_copy_counts_once_training_reaches_the_edit(tmp_path, monkeypatch):
+def test_an_edited_copy_counts_even_before_training_reaches_the_edit(tmp_path, monkeypatch):
     source = inspect.getsource(LLAMA).replace("residual + ", "residual.clamp(-0.15, 0.15) + ")
     source = source.replace("from ... ", "from transformers ")
     source = source.replace("from ...", "from transformers.")
@@ -113,8 +113,8 @@ def test_an_edited_copy_counts_once_training_reaches_the_edit(tmp_path, monkeypa
     module = code.LlamaForCausalLM(llama().config)
     module.gradient_checkpointing_enable()
     assert_refused(module, tmp_path, steps=60)
-    samebits.export(tmp_path / "run", tmp_path / "out", step=0)
-    assert config_of(tmp_path / "out")["architectures"] == [CAUSAL]
+    with pytest.raises(samebits.Refused, match="decides by the data"):
+        samebits.export(tmp_path / "run", tmp_path / "out", step=0)
 
 
 def with_one_padded_row():

@@ -227,11 +227,11 @@ def test_a_librarys_own_counter_is_not_the_models():
 def test_a_change_that_only_the_graphs_show_is_refused(tmp_path):
     class Counting(nn.Linear):
         def forward(self, batch):
-            with open(tmp_path / "calls", "a") as file:
-                file.write(".")
-                return (super().forward(batch["x"]) * file.tell()).mean()
+            file.write(".")
+            return (super().forward(batch["x"]) * file.tell()).mean()
 
-    with pytest.raises(Refused, match="other operations or constants each time"):
+    refused = pytest.raises(Refused, match="other operations or constants each time")
+    with open(tmp_path / "calls", "a") as file, refused:
         harness.trace(Counting(3, 3), BATCH)
 
 

@@ -13,13 +13,13 @@ from samebits.data import hub
 from samebits.errors import Refused
 from samebits.exporting.built_in import built_in_model
 from samebits.models.architecture import table_of
+from samebits.models.arrays import drawn
 from samebits.models.files import from_files
 from samebits.models.hf.common import SPECIAL_TOKENS
 from samebits.models.hf.folder import CONFIG
 from samebits.models.hf.load import Folder
 from samebits.models.places import HEAD, SourceRows
-from samebits.models.pytorch.published import drawn
-from samebits.models.pytorch.transformers_models import EDITED
+from samebits.models.pytorch.transformers_models import DRAWN_WITH, EDITED
 from samebits.models.table import build
 from samebits.trained_model.model import Trained
 from samebits.trained_model.naming import source_places, tensors_at
@@ -67,6 +67,7 @@ def lacking(trained: Trained, places: Mapping[str, SourceRows]) -> set[str]:
     origin = _origin(trained)
     found = {places[name].tensor for name in origin.get("fresh", ()) if name in places}
     found.update(trained.sources.get("adapter_held", ()))
+    seeds = {0, trained.sources.get(DRAWN_WITH, 0)}
     deviation = trained.sources.get("transformers", {}).get("initializer_range", 0.02)
     for info in trained.graph.parameters:
         if info.name not in places or len(info.shape) != 2:
@@ -75,7 +76,8 @@ def lacking(trained: Trained, places: Mapping[str, SourceRows]) -> set[str]:
         if trained.imported and trained.starting and not place.start:
             rows = trained.starting.read(info.name, 0, min(info.rows, _COMPARED))
             first = (rows.T if place.transposed else rows)[0, :_COMPARED]
-            if np.array_equal(first, drawn(place.tensor, len(first), deviation)):
+            draws = (drawn(seed, place.tensor, len(first), deviation) for seed in seeds)
+            if any(np.array_equal(first, each) for each in draws):
                 found.add(place.tensor)
     return found
 

@@ -53,7 +53,7 @@ class StockCheck:
                 gap = min(gap, self._comparison.difference(config, weights, dtype, self._loaded_in))
         except (Refused, OSError) as reason:
             raise self._cannot_compare(reason) from None
-        rows = f"{len(self._comparison.rows)} rows of the data"
+        rows = f"{len(self._comparison.rows)} rows"
         if gap <= TOLERANCE and (line := self._comparison.trained.sources.get(OWN_BRANCH)):
             raise refusal_to_claim(
                 f"Your code decides by the data at {line}, so {rows} can't show that "

@@ -109,7 +109,7 @@ class Job:
             recorded = model.sources | recorded
         graph, choice = trace_with_choice(model, fields, train)
         self.other_batches = OtherBatches(model, fields, train, graph, thawed=())
-        weights = weights and meant_for(model, weights)
+        weights = weights and meant_for(model, weights, train.seed)
         sources = sources or ({"model": weights.origin} if weights else {})
         self.sources: dict[str, Any] = sources | recorded | {SCRIPT: script, OUTPUT: choice}
         self._spec = Spec(

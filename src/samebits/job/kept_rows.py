@@ -1,20 +1,28 @@
-"""The few rows of its data that a run of a transformers model keeps, to check its exports."""
+"""The rows that a run of a transformers model keeps, to check its exports.
+
+They have the padding of real rows, and made-up values, since a run is shared without its data.
+"""
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from samebits.arithmetic import random
+from samebits.arithmetic.floats import Array
 from samebits.config import Table
 from samebits.data.dataset import Batch, Dataset
+from samebits.data.tokenizer import as_list
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import Constant
 from samebits.job.comparison import ROWS_SEARCHED, most_rows
+from samebits.models.hf.settings import text_settings
 from samebits.models.pytorch.transformers_models import MODELS, TransformersModel
 
 KEPT_ROWS = "kept_rows"  # in the sources: each field's values
 _MOST, _LEAST = 8, 2  # rows
 _MOST_BYTES = 2 << 20
+_LAYOUT = ("position_ids", "token_type_ids", "documents")
 
 
 def rows_to_keep(graph: Graph, data: Dataset, sources: Table) -> Table:
@@ -26,8 +34,36 @@ def rows_to_keep(graph: Graph, data: Dataset, sources: Table) -> Table:
     if _LEAST * row_bytes > _MOST_BYTES:
         return {}
     rows = chosen_rows(graph, data, models[0].config, min(_MOST, _MOST_BYTES // row_bytes))
+    special = _special_tokens(models[0].config)
+    rows = {name: _made_up(name, values, special) for name, values in rows.items()}
     kept = {k: Constant(x.shape, graph.fields[k].dtype, x.tobytes()) for k, x in rows.items()}
     return {KEPT_ROWS: msgspec.to_builtins(kept)}
+
+
+def _special_tokens(config: Table) -> list[int]:
+    keys = config | text_settings(config)
+    ids = (as_list(keys[key]) for key in keys if key.endswith(("_token_id", "_token_index")))
+    return [id for each in ids for id in each if isinstance(id, int)]
+
+
+def _made_up(name: str, values: Array, special: list[int]) -> Array:
+    """Random values in a field's range. Masks, positions and special tokens stay as they are."""
+    is_mask = "mask" in name and np.isin(values, (0, 1)).all()
+    if is_mask or name in _LAYOUT:
+        return values
+    drawn = random.uniform(0, name, 0, 0, values.size).reshape(values.shape).astype(np.float64)
+    if values.dtype.kind == "b":
+        return drawn < 0.5
+    if values.dtype.kind == "f":
+        finite = values[np.isfinite(values)]
+        low, high = np.floor(finite.min(initial=0)), np.ceil(finite.max(initial=0))
+        return np.asarray(low + drawn * (high - low), values.dtype)
+    is_kept = (values < 0) | (np.isin(values, special) & (values.ndim > 1))
+    if is_kept.all():
+        return values
+    largest = values[~is_kept].max()
+    ids = (drawn * (largest + 1.0)).astype(values.dtype)
+    return np.where(is_kept, values, np.where(np.isin(ids, special), largest, ids))
 
 
 def kept_rows(sources: Table) -> Batch | None:

@@ -43,6 +43,7 @@ def resuming(job: Job, stored: Spec, log: RunLog) -> Job:
     """
     if has_only_newer_rules(job, stored.graph):
         job = job.with_spec(replace(job.spec, graph=stored.graph))
+    job = _with_earlier_weights(job, stored)
     if not _has_the_model(job.spec, stored) and is_only_upgraded(log.sources(), job.sources):
         as_stored = _with_the_stored_graph(job, stored, log)
         is_fifth = log.sources()[SCRIPT]["versions"].get("samebits") == "0.5.0"
@@ -73,6 +74,20 @@ def by_the_first_rules(job: Job) -> Job:
     return job.with_spec(replace(job.spec, graph=graph))
 
 
+def _with_earlier_weights(job: Job, stored: Spec) -> Job:
+    """Up to 0.5.0, an import's new layers had the seed 0, and its module supplied no buffers."""
+    weights = job.weights
+    if job.spec.weights == stored.weights or not isinstance(weights, FromArrays):
+        return job
+    if not (weights.seed or weights.supplied):
+        return job
+    if (earlier := weights.with_seed(0).without(weights.supplied)).seal() != stored.weights:
+        return job
+    job = job.with_spec(replace(job.spec, weights=stored.weights))
+    job.weights = earlier
+    return job
+
+
 def _has_the_model(own: Spec, stored: Spec) -> bool:
     return (own.weights, own.model, own.graph) == (stored.weights, stored.model, stored.graph)
 
@@ -82,8 +97,6 @@ def _with_the_stored_graph(job: Job, stored: Spec, log: RunLog) -> Job:
     spec, weights = replace(job.spec, graph=stored.graph, model=stored.model), job.weights
     if isinstance(weights, FromArrays) and spec.weights != stored.weights:
         kept = stored_weights(log.store, stored.weights)
-        if kept:  # Releases up to 0.5.0 left out the buffers that a module supplied.
-            weights = weights.without(weights.supplied - kept.index.shapes.keys())
         if kept and kept.index.shapes == weights.index.shapes:
             weights = weights.placed_at(kept.index.places).fitted(stored.graph.parameters)
             spec = replace(spec, weights=weights.seal())

@@ -20,7 +20,7 @@ from samebits.models.peft import FromAdapter
 from samebits.models.published_parts import changing_weights, from_each_source
 from samebits.models.pytorch.model import Imported
 from samebits.models.pytorch.module_weights import with_modules_own
-from samebits.models.pytorch.transformers_models import EDITED
+from samebits.models.pytorch.transformers_models import DRAWN_WITH, EDITED
 from samebits.models.renaming import by_models_names
 from samebits.trained_model import lineage
 from samebits.trained_model.naming import starting_arrays
@@ -44,12 +44,12 @@ def as_weights(
     return from_each_source(model, given)
 
 
-def meant_for(model: nn.Module, weights: models.Weights) -> models.Weights:
+def meant_for(model: nn.Module, weights: models.Weights, seed: int) -> models.Weights:
     """`weights` for a traced model. An import supplies what they lack."""
     weights = weights.meant_for(model)
     if isinstance(model, Imported) and isinstance(weights, FromArrays):
         read = {place.tensor for place in model.places.values()}
-        return with_modules_own(model.module, weights, read)
+        return with_modules_own(model.module, weights.with_seed(seed), read)
     return weights
 
 
@@ -101,6 +101,7 @@ def parts_and_ties(model: nn.Module, weights: models.Weights | None) -> Table:
         "architecture": parts[0] if parts and models.to_table(model) is None else None,
         "other_architectures": parts[1:],
         "tied": msgspec.to_builtins(weights.tied) if isinstance(weights, FromArrays) else None,
+        DRAWN_WITH: weights.seed if isinstance(weights, FromArrays) else None,
         EDITED: _edited_settings(model, weights),
         "adapter_held": sorted(weights.held) if isinstance(weights, FromAdapter) else None,
     }

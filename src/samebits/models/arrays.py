@@ -14,6 +14,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from samebits import nn
+from samebits.arithmetic import random
 from samebits.config import Table
 from samebits.data import Memo
 from samebits.errors import Refused
@@ -73,6 +74,11 @@ def as_array(value: Any) -> NDArray[Any]:
     return np.array(array, np.float32 if array.dtype.kind == "f" else None, order="C")
 
 
+def drawn(seed: int, name: str, count: int, deviation: float) -> NDArray[Any]:
+    """The first values of a matrix that a published model lacks, such as a classifier's head."""
+    return random.normal(seed, name, 0, 0, count) * deviation
+
+
 def _copy_of(value: Any) -> NDArray[Any] | LazyArray:
     """Like `as_array`, but what is still in its file stays there."""
     return lazy_values(value) or as_array(value)
@@ -124,6 +130,8 @@ class FromArrays:
         self.by_any_holder = False  # see own_places
         self.lineage: list[Table] = []  # what their source hands on: see trained_model/lineage.py
         self.loaded_config: Table = {}  # that of their published module, before any edit
+        self.deviations: dict[str, float] = {}  # of the matrices that `drawn` gave
+        self.seed = 0  # of those
         self.supplied: set[str] = set()  # the tensors that a module gave, since the source didn't
 
     def __contains__(self, name: str) -> bool:
@@ -152,6 +160,17 @@ class FromArrays:
         twin = self._copy()
         twin._arrays = self._arrays | {name: _copy_of(x) for name, x in arrays.items()}
         twin.supplied = self.supplied | arrays.keys()
+        return twin
+
+    def with_seed(self, seed: int) -> Self:
+        """With the matrices that the source lacks drawn from this seed."""
+        twin = self._copy()
+        twin._arrays = dict(self._arrays)
+        twin.seed = seed if self.deviations else 0
+        for name in self.deviations.keys() & self._arrays.keys():
+            shape = self._arrays[name].shape
+            values = drawn(seed, name, math.prod(shape), self.deviations[name])
+            twin._arrays[name] = values.reshape(shape)
         return twin
 
     def without(self, names: Collection[str]) -> Self:

@@ -7,6 +7,7 @@ import samebits
 from tests.models.pytorch.modules import small, torch
 from tests.models.pytorch.published import (
     BIAS,
+    IDS,
     WithLoss,
     assert_same_logits,
     deepseek,
@@ -84,3 +85,17 @@ def test_a_forward_that_asks_the_outside_is_refused(tmp_path, source):
 
     with pytest.raises(samebits.Refused, match=r"forward (opens a file|reads a clock) at"):
         trained(tmp_path / "run", *samebits.from_torch(Weighted(3, 2)), data={"x": np.eye(4, 3)})
+
+
+def test_the_seed_decides_a_new_head_except_in_a_run_that_began_without_it(tmp_path):
+    model, weights = samebits.pretrained(saved(small("llama"), tmp_path / "base"), num_labels=2)
+
+    def job(seed, weights):
+        data = {"input_ids": IDS, "labels": np.arange(4) % 2}
+        return samebits.Job(model, data, samebits.Train(2, 4, seed=seed), weights=weights)
+
+    first, second = (job(seed, weights).weights.read("score.weight", 0, 2) for seed in (1, 2))
+    assert (first != second).all()
+    samebits.train_reference(job(1, dict(weights.arrays())), tmp_path / "run", until=1)
+    samebits.train_reference(job(1, weights), tmp_path / "run")
+    assert len(samebits.committed_steps(tmp_path / "run")) == 2

@@ -10,12 +10,10 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from samebits.arithmetic import random
-from samebits.arithmetic.floats import Array
 from samebits.config import Table
 from samebits.data import hub
 from samebits.errors import Refused
-from samebits.models.arrays import QUANTIZED, FromArrays
+from samebits.models.arrays import QUANTIZED, FromArrays, drawn
 from samebits.models.hf.common import require_no_own_class
 from samebits.models.hf.folder import CONFIG
 from samebits.models.hf.load import INDEX, WEIGHTS, adapter_beside, link_outside, weight_files
@@ -85,9 +83,11 @@ def _load(
     _tie_as_asked(module, origin)
     config = module.config
     module.config.name_or_path = module.name_or_path = str(folder)
+    deviations = {}
     for name, parameter in module.named_parameters():
         if name in report["missing_keys"] and parameter.ndim > 1:  # PyTorch's draws differ by host.
-            values = drawn(name, parameter.numel(), getattr(config, "initializer_range", 0.02))
+            deviations[name] = getattr(config, "initializer_range", 0.02)
+            values = drawn(0, name, parameter.numel(), deviations[name])
             parameter.data = torch.from_numpy(values.reshape(parameter.shape))
     shapes = {name: parameter.shape for name, parameter in module.named_parameters()}
     if vocab is not None:
@@ -96,6 +96,7 @@ def _load(
     model.origin = weights.origin = origin
     weights.loaded_config = config_of(module)
     resized = {name for name, value in module.named_parameters() if value.shape != shapes[name]}
+    weights.deviations = deviations
     weights.drawn = set(report["missing_keys"])
     weights.new_tensors = resized | weights.drawn
     weights.ambiguity = adapter_beside(folder, origin)
@@ -192,11 +193,6 @@ def _require_same_shapes(report: Table, origin: Table) -> None:
         f"need {tuple(needed)}. To start such a layer afresh, seed PyTorch, load the model with "
         "from_pretrained(..., ignore_mismatched_sizes=True), and give it to samebits.from_torch."
     )
-
-
-def drawn(name: str, count: int, deviation: float) -> Array:
-    """The first values of a matrix that the published model lacks, such as a classifier's head."""
-    return random.normal(0, name, 0, 0, count) * deviation
 
 
 @contextmanager

@@ -17,6 +17,7 @@ MODELS = "transformers_models"  # in the sources: a list of `TransformersModel`
 UNROUNDED = "float32_tensors"  # in the sources: those that transformers never keeps in 16 bits
 RESIZED = "resized_tensors"  # in the sources: embeddings with other rows than the base model's
 EDITED = "edited_settings"  # in the sources: the config's keys that a script set after loading
+DRAWN_WITH = "drawn_with"  # in the sources: the seed of the matrices that the base model lacks
 _LINEAR = ("dense", "parameter", "constant", "reshape", "permute", "cast", "detach")
 _LOADED = "_is_hf_initialized"  # on each parameter that transformers has read from a file
 _TASKS = ("Classification", "QuestionAnswering", "MultipleChoice")
