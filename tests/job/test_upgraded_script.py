@@ -3,7 +3,7 @@
 import os
 import subprocess
 import sys
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from types import FunctionType, ModuleType, SimpleNamespace
 
@@ -259,12 +259,16 @@ def imports_its_setting(h):
     return h * float(getenv("SCALE"))
 
 
+text_scale = cache(lambda: float(Path("scale").read_text()))
+array_scale = cache(lambda: float(np.loadtxt("scale")))
+
+
 @pytest.mark.parametrize(
     "after",
     [
         lambda h: h * float(os.environ["SCALE"]),
-        lambda h: h * float(Path("scale").read_text()),
-        lambda h: h * float(np.loadtxt("scale")),
+        lambda h: h * text_scale(),
+        lambda h: h * array_scale(),
         imports_its_setting,
         lambda h, find=os.getenv: h * float(find("SCALE")),
     ],
@@ -275,6 +279,8 @@ def test_nor_for_a_forward_that_reads_its_surroundings(tmp_path, monkeypatch, af
     def job(scale):
         monkeypatch.setenv("SCALE", scale)
         Path("scale").write_text(scale)
+        text_scale.cache_clear()
+        array_scale.cache_clear()
         return job_of(after)
 
     samebits.train_reference(job("2"), "run", until=1)
