@@ -16,6 +16,7 @@ from samebits import SamebitsError
 from samebits.store import RunLog, open_store
 from tests.promises.bad import environment
 from tests.promises.recorder import SAMEBITS
+from tests.promises.restores import is_an_outrun_backup
 from tests.promises.steering import Steering
 
 GAPS = ["amend", "rewind", "rough", "no log"]
@@ -49,7 +50,9 @@ class Backups(Steering):
         while not self._over.wait(1):
             with self._backing_up:
                 began = time.monotonic()
-                if self.call("backup", "backup", self.url, self._backup, prefix=prefix):
+                self.call("backup", "backup", self.url, self._backup, prefix=prefix)
+                call = next(e for e in reversed(self.events) if e.get("name") == "backup")
+                if call["code"] == 0 or is_an_outrun_backup(call):
                     seconds = (time.monotonic() - began) * self._part(0.5, 1)
                     self.call("backup's status", "status", "--json", self._backup)
                     self.call("backup's verify", "verify", self._backup)

@@ -6,7 +6,7 @@ import tomllib
 from collections import Counter
 from itertools import pairwise
 
-from tests.promises.restores import steps_lacking
+from tests.promises.restores import is_an_outrun_backup
 
 FROZEN_SHARD = re.compile(r"frozen/\w+\.shard")
 
@@ -97,7 +97,7 @@ def reached(history):
         counts["stateless joiners"] += is_unseated
         counts["slow hosts left out"] += "slowed the job" in entry["cause"]
         counts["old authors"] += "old_authors" in entry
-    counts["outrun backups"] = sum(bool(steps_lacking(call)) for call in history.calls("backup"))
+    counts["outrun backups"] = sum(map(is_an_outrun_backup, history.of["call"]))
     return +counts
 
 

@@ -323,6 +323,7 @@ def damage_is_named_and_nothing_else_is(history):
         fine |= amendments.rightly_refused(call) or restores.asks_for_recover(history, call)
         fine |= call["code"] == 3 and any(name in call["error"] for name in wrong)
         fine |= voids.rightly_unproven(history, call) or caches.names_a_frozen_shard(history, call)
+        fine |= restores.is_an_outrun_backup(call)
         fine |= restores.misses_what_outran_a_backup(history, call)
         fine |= (call["name"], call["code"]) == ("cut rewind", -9)
         fine |= (

@@ -109,8 +109,7 @@ class Fleet(Storm):
         since, backup = self.now(), self.folder / f"backup-{len(self.events)}"
 
         def is_backed_up():
-            lines = self.call("backup", "backup", self.url, backup)
-            return lines and not any("lacks" in line for line in lines)
+            return self.call("backup", "backup", self.url, backup)
 
         def restore():
             """It leaves `cluster/`, so that the old hosts and the new have one secret."""

@@ -53,7 +53,18 @@ def _was_never_copied(history, copy, problem):
 
 def steps_lacking(backup):
     """Those whose checkpoints a call of `backup` said that it had missed."""
-    return set(map(int, re.findall(r"It lacks that of step (\d+)", "\n".join(backup["lines"]))))
+    said = re.search(r"lacks the checkpoints of steps ([\d, ]+), which the run", backup["error"])
+    return set(map(int, said[1].split(", "))) if said else set()
+
+
+def is_an_outrun_backup(call):
+    return (call["name"], call["code"]) == ("backup", 75) and bool(steps_lacking(call))
+
+
+def backups(history):
+    """The calls of `backup` that left a copy to resume from."""
+    calls = (call for call in history.of["call"] if call["name"] == "backup")
+    return [call for call in calls if call["code"] == 0 or is_an_outrun_backup(call)]
 
 
 def _retired_by(history, at):
@@ -65,24 +76,30 @@ def _retired_by(history, at):
 def misses_what_outran_a_backup(history, call):
     """Whether `verify` of a backup missed only checkpoints that the run had retired.
 
-    The last `backup` must have said that it lacks some. A restored one may be a killed command's.
+    The last `backup` must have named each of them. A restored one may be a killed command's.
     """
     if call["code"] != 3 or call["name"] not in ("backup's verify", "first verify"):
         return False
+    missing = [MISSING.search(problem) for problem in call["error"].splitlines()[1:]]
+    if not (missing and all(missing)):
+        return False
+    named = {(int(each[2]), int(each[3]), bool(each[4])) for each in missing}
     if call["name"] == "first verify":
         *_, copy = (fault for fault in history.faults("restore") if fault["at"] <= call["began"])
         may_lack = copy["how"] == "backup"
     else:
-        *_, copy = (each for each in history.calls("backup") if each["at"] <= call["began"])
-        may_lack = bool(steps_lacking(copy))
-    missing = [MISSING.search(problem) for problem in call["error"].splitlines()[1:]]
-    named = {each and (int(each[2]), int(each[3]), bool(each[4])) for each in missing}
-    return may_lack and bool(named) and named <= _retired_by(history, copy["at"])
+        *_, copy = (each for each in backups(history) if each["at"] <= call["began"])
+        may_lack = {step for step, *_ in named} <= steps_lacking(copy)
+    return may_lack and named <= _retired_by(history, copy["at"])
 
 
 def a_backup_lacks_only_what_the_run_retired(history):
     """It has its log's last checkpoint, and every earlier one that the run keeps."""
-    for call in history.calls("backup"):
+    verifies = [call for call in history.of["call"] if call["name"] == "backup's verify"]
+    for call in backups(history):
+        verify = next((each for each in verifies if each["began"] >= call["at"]), None)
+        if steps_lacking(call) and verify and verify["code"] == 0:
+            yield f"`verify` passed the backup at {call['at']:.1f} s, which lacks checkpoints"
         head = history.ledger.heads.get(call["lines"][-1].removeprefix("head "), {"saves": []})
         retired = {step for step, *_ in _retired_by(history, call["at"])}
         if lost := steps_lacking(call) - retired:
@@ -95,7 +112,7 @@ def a_backup_lacks_only_what_the_run_retired(history):
 def a_backup_is_the_run_at_one_moment(history):
     """It ends at an entry of the run's log, and at none that is older than the command."""
     places = {entry["hash"]: entry["index"] for entry in history.entries}
-    for call in history.calls("backup"):
+    for call in backups(history):
         head = call["lines"][-1].removeprefix("head ")
         if head not in places:
             yield f"the backup at {call['at']:.1f} s has a head that the run's log lacks"

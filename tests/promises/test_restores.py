@@ -39,13 +39,14 @@ def test_no_other_problem_is_excused_even_beside_such_a_file(problem):
     assert not is_excused(problem) and not is_excused(UNCOPIED, problem)
 
 
-def after_a_backup(lacking, last=8):
+def after_a_backup(lacking, last=8, verify_code=3):
     """The run has retired step 4, and keeps step 8."""
     saves = [{"step": step, "generation": 1} for step in (4, 8)]
-    lines = [f"The backup has 1 checkpoint, the last of step {last}."]
-    lines += [*(f"It lacks that of step {step}, which" for step in lacking), "head 0a"]
+    lines = [f"The backup has 1 checkpoint, the last of step {last}.", "head 0a"]
+    error = "".join(f"lacks the checkpoints of steps {step}, which the run" for step in lacking)
+    backup = {"name": "backup", "code": 75 * bool(lacking), "at": 1, "lines": lines, "error": error}
     return SimpleNamespace(
-        calls=lambda name: [{"at": 1, "lines": lines}],
+        of={"call": [backup, {"name": "backup's verify", "code": verify_code, "began": 2}]},
         logged=lambda kind: [{"index": 9, "checkpoints": saves[:1]}],
         ledger=SimpleNamespace(not_before=lambda index: 0, heads={"0a": {"saves": saves}}),
     )
@@ -59,6 +60,8 @@ def test_a_backup_may_lack_only_a_retired_checkpoint_and_must_say_so():
 
     assert may_miss(after_a_backup([4]), UNCOPIED)
     assert not may_miss(after_a_backup([]), UNCOPIED)
+    assert not may_miss(after_a_backup([6]), UNCOPIED)
+    assert any(a_backup_lacks_only_what_the_run_retired(after_a_backup([4], verify_code=0)))
     assert not may_miss(after_a_backup([4]), UNCOPIED, f"{NEW}/manifest.json is missing.")
     assert not may_miss(after_a_backup([4]), UNCOPIED, "copy/specs/0a.json is missing.")
     assert not any(a_backup_lacks_only_what_the_run_retired(after_a_backup([4])))
