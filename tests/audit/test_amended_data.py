@@ -12,6 +12,7 @@ from samebits import Refused
 from samebits.api.stored import from_the_run
 from samebits.job import load
 from tests.audit.test_moved_inputs import ADDED, LATER, MIXED, A, folder, train  # noqa: F401
+from tests.data import tokenizers
 from tests.frozen.callers_rows import Line
 
 
@@ -234,6 +235,22 @@ def test_they_need_no_tokenizer_that_has_moved_for_a_redone_step():
     Path("first").rename("second")
     samebits.amend("run", moved := {"data.tokenizer": "./second"})
     assert train(keys | moved | {"data.held_out": "other.txt"}, 4).step == 4
+
+
+def test_they_need_no_tokenizer_that_an_amendment_has_replaced():
+    tokenizers.byte_level(Path("first"))
+    tokenizers.sentence_piece(Path("second"))
+    for at, name in enumerate(["a", "test", "other"]):
+        Path(f"{name}.txt").write_text(tokenizers.TEXT[400 * at :][:400])
+    keys = {"data.kind": "text", "data.files": "a.txt", "model.vocab": 1024}
+    for until, name in (1, "test"), (2, "other"):
+        train(keys | {"data.tokenizer": "./first", "data.held_out": f"{name}.txt"}, until)
+    samebits.amend("run", new := {"data.tokenizer": "./second"}, reshuffle=True)
+    shutil.rmtree("first")
+    wanted = load("job.toml", keys | new | {"data.held_out": "other.txt"})[0].held_out.seal()
+    assert from_the_run("run", {}, joining=True)[0].held_out_fingerprint == wanted
+    assert train({}, config=None).step == 8
+    assert samebits.evaluate("run", ranks=1).data == "held-out data"
 
 
 def test_they_must_still_be_the_files_that_the_hosts_brought():

@@ -126,6 +126,17 @@ def test_a_run_that_began_under_the_first_rules_keeps_its_tokens(tmp_path):
     assert digests(home / "new")[-1] != ITS_LAST_DIGEST
 
 
+@pytest.mark.filterwarnings("ignore:The learning rate jumps")
+@pytest.mark.parametrize(("name", "rules"), [("chats.jsonl", 1), ("other.txt", 4)])
+def test_its_fork_keeps_those_rules_only_for_the_same_text(tmp_path, name, rules):
+    home = shutil.copytree(FIRST_RULES, tmp_path / "home")
+    (home / "other.txt").write_text(TEXT[:400])
+    keys = {"data.files": name}
+    samebits.fork(home / "run", home / "job.toml", home / "fork", overrides=keys)
+    assert RunLog.open(home / "fork").sources()["data"]["tokenizer_rules"] == rules
+    assert samebits.train_reference(home / "job.toml", home / "fork", overrides=keys).step == 4
+
+
 def test_a_first_release_run_goes_on_without_the_output_layer_that_it_dropped(tmp_path):
     edit_config(saved(tmp_path / "base", "llama3"), tie_word_embeddings=True)
     path = config(tmp_path, 'pretrained = "base"\n', 'tokenizer = "bytes"\n')

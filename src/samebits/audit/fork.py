@@ -3,7 +3,6 @@
 import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager
-from functools import partial
 from os import PathLike
 from typing import cast
 
@@ -19,6 +18,7 @@ from samebits.audit.old_rows import require_the_parents_rows
 from samebits.audit.overlap import checked_sources, with_ancestors
 from samebits.audit.status import Run
 from samebits.cluster.protocol.terms import not_default
+from samebits.data.table import files_of, has_earlier_rules
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.job.callers_rows import with_the_runs_rows
 from samebits.job.padding import require_plain_rows
@@ -90,7 +90,7 @@ def fork(
     head, state = when_kept(source, voided) if voided else (source.head, source.state)
     amendments = state.amendments_before(checkpoint.step)
     old = source.spec_after(amendments)
-    job, settings = jobs.resolve(job, overrides, partial(source.sources, amendments))
+    job, settings = _resolved(job, overrides, old, source.sources(amendments))
     job = forking(with_the_runs_rows(job, [source]), old)
     new = job.spec
     if misfit := next(misfits(old, new), None):
@@ -145,6 +145,27 @@ def fork(
     if jump := next(rate_jumps(old, new, manifest.step), None):
         warnings.warn(jump, stacklevel=2)
     return parentage, differences(old, replace(new, start=old.start))
+
+
+def _resolved(
+    given: jobs.Job | str | PathLike[str],
+    overrides: config.Overrides,
+    old: Spec,
+    sources: config.Table,
+) -> tuple[jobs.Job, config.Settings]:
+    """The fork's job. It keeps earlier tokenizer rules only to go on with its parent's text."""
+    overrides = list(overrides) if isinstance(overrides, Iterator) else overrides
+    job, settings = jobs.resolve(given, overrides, lambda: sources)
+    table, parents = job.sources.get("data", {}), sources.get("data", {})
+    if not has_earlier_rules(table) or {*files_of(table)} & {*files_of(parents)}:
+        return job, settings
+    ours, theirs = ({x.data, *(share.data for share in x.mixture)} for x in (job.spec, old))
+    if ours & theirs:
+        return job, settings
+    unpinned = {
+        key: parents[key] for key in parents.keys() - {"tokenizer_rules", "tokenizer_built"}
+    }
+    return jobs.resolve(given, overrides, lambda: sources | {"data": unpinned})
 
 
 def _require_rows_known(store: Store, state: RunState, origin: Checkpoint) -> None:

@@ -215,6 +215,11 @@ def tokenizes(table: Table) -> bool:
     return any(own.get("kind") in ("text", "pydoc") for own in tables)
 
 
+def has_earlier_rules(table: Table) -> bool:
+    """Whether a resolved table's text is tokenized as by a release that could do it wrongly."""
+    return tokenizes(table) and table.get("tokenizer_rules", RULES) < RULES
+
+
 def named_sets(
     tables: Table,
     training: Table,

@@ -25,6 +25,7 @@ from samebits.trained_model.model import Trained
 _TOLERANCE = 3e-3  # of each gradient
 # The keys of a spec that a new run gets by default.
 _RULES = ("use_offsets", "median_quanta", "unbiased_sums", "carried_shares")
+_FEW_CHANGES = 4  # of a mixture's weights, which leave each source within a few rows of its share
 _BALANCED = "train/balancing_loss"
 _LOADS = {_BALANCED, "train/busiest_expert", "train/idle_experts"}
 _WAY_ON = (
@@ -161,11 +162,15 @@ def kept_flaws(stored: Spec, retraced: Graph) -> str | None:
     graph, mended = stored.graph, stored.graph.with_rules(NEWEST_RULES)
     trained = [{x.name for x in each.parameters if x.trainable} for each in (graph, retraced)]
     balances = any(node.op == "add_gradient" for node in retraced.nodes)
+    changes = {step for share in stored.mixture for step, _ in share.weights}
     exposed = {
         "integer sums that can be biased": graph.integer_sums and not stored.unbiased_sums,
         "a softmax that gives 0 under 3e-17, or layers' earlier roles": mended.rules > graph.rules,
         "an earlier form of its routers": balances and retraced.nodes != graph.nodes,
         "LoRA on other layers than its patterns now mean": stored.lora and trained[0] != trained[1],
+        "a mixture that can lose a row of a source at each change of its weights": (
+            len(changes) > _FEW_CHANGES and not stored.carried_shares
+        ),
     }
     if not (flaws := [flaw for flaw, applies in exposed.items() if applies]):
         return None

@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from itertools import chain, product
+from pathlib import Path
 
 import msgspec
 from msgspec import Struct
@@ -88,8 +89,7 @@ def held_out_for(
     """
     recorded, brought = HeldOut.of(sources), held_out_in(log.store, generation)
     if brought and (brought.own or _are_one_set(brought, recorded)):
-        amended = replace(as_amended(log, brought, sources), fingerprint=brought.fingerprint)
-        return _first_there(log, brought, [amended]) if search else brought
+        return _as_it_can_be_read(log, brought, sources) if search else brought
     if brought:
         recorded = replace(recorded, tables=brought.tables, sets=brought.sets)
     if not search:
@@ -97,6 +97,18 @@ def held_out_for(
     if brought and brought.table:
         return as_moved(log, recorded, brought.fingerprint, brought.table["held_out"])
     return as_moved(log, recorded, None, ())
+
+
+def _as_it_can_be_read(log: RunLog, brought: HeldOut, sources: Table) -> HeldOut:
+    """The form of the hosts' set that has its fingerprint.
+
+    A text whose tokenizer was amended away and deleted has none, and takes the new tokenizer.
+    """
+    amended = as_amended(log, brought, sources)
+    found = _first_there(log, brought, [replace(amended, fingerprint=brought.fingerprint)])
+    folder = Path((found.table or {}).get("tokenizer") or "")
+    is_text = (found.table or {}).get("kind") == "text"
+    return amended if is_text and folder.is_absolute() and not folder.exists() else found
 
 
 def _are_one_set(brought: HeldOut, recorded: HeldOut) -> bool:
