@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 import samebits
-from samebits import Refused
+from samebits import Refused, userfiles
 from samebits.system.signals import handled
 from samebits.userfiles import whole_output, written
 
@@ -151,3 +151,13 @@ def test_a_stop_signal_waits_for_the_last_rename(tmp_path, monkeypatch):
     with handled({signal.SIGTERM: lambda: seen.append(files_in(tmp_path, hidden=False))}):
         write_both(tmp_path, b"new")
     assert seen == [{"main": b"new", "other": b"new"}]
+
+
+@pytest.mark.parametrize("names", [["main"], ["other", "main"]])
+def test_an_outputs_folders_are_synced_once_it_has_its_names(tmp_path, monkeypatch, names):
+    main, synced = tmp_path / "new" / "main", []
+    monkeypatch.setattr(userfiles, "sync_folder", lambda x: synced.append((x, main.exists())))
+    with userfiles.whole_output(main) as output:
+        for name in names:
+            output.open(main.with_name(name))
+    assert synced == [(tmp_path, True), (main.parent, True)]

@@ -15,6 +15,7 @@ from typing import BinaryIO
 from samebits.errors import Refused, Unavailable
 
 # What a network file system or a strained machine gives, and may not give the next time.
+_NO_SYNC = (errno.EINVAL, errno.ENOTSUP, errno.EACCES)  # Not every folder can be synced or read.
 _PASSING = frozenset(
     {errno.ESTALE, errno.EIO, errno.ETIMEDOUT, errno.ENOTCONN, errno.ECONNRESET}
     | {errno.ECONNABORTED, errno.EHOSTDOWN, errno.EHOSTUNREACH, errno.ENETDOWN, errno.ENETUNREACH}
@@ -85,11 +86,16 @@ class Output:
         self._overwrite = overwrite
         self._id = secrets.randbits(40)  # Two containers may have the same process id.
         self._files: dict[Path, BinaryIO] = {}
+        self._folders: set[Path] = set()  # those that get a new name
         self._outdated: list[Path] = []
         self._list_earlier: Callable[[], list[Path]] = list
 
     def open(self, path: Path) -> BinaryIO:
         _require_plain(path)
+        for folder in path.parents:
+            self._folders.add(folder)
+            if folder.exists():
+                break
         path.parent.mkdir(parents=True, exist_ok=True)
         _remove_abandoned(path)
         partial = self._hidden(path, "partial")
@@ -115,6 +121,7 @@ class Output:
         others = [path for path in dict.fromkeys([*self._files, *self._outdated]) if path != main]
         if self._overwrite and not others:
             self._hidden(main, "partial").replace(main)
+            self._sync_folders()
             return
         with _turn_in(main.parent), _stops_deferred():
             others += [path for path in self._list_earlier() if path not in (main, *others)]
@@ -134,12 +141,30 @@ class Output:
             for source, target in moves:
                 move(source, target)
                 undo.callback(target.replace, source)
+            self._sync_folders()
             undo.pop_all()
         for path in earlier:
             _discard(self._hidden(path, "old"))
 
+    def _sync_folders(self) -> None:
+        """Makes the new names outlast a power cut."""
+        for folder in sorted(self._folders):
+            try:
+                sync_folder(folder)
+            except OSError as error:
+                if error.errno not in _NO_SYNC:
+                    raise
+
     def _hidden(self, path: Path, suffix: str) -> Path:
         return path.with_name(f".{path.name}.{self._id}.{suffix}")
+
+
+def sync_folder(folder: Path) -> None:
+    file = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(file)
+    finally:
+        os.close(file)
 
 
 def _move_to_a_free_name(source: Path, target: Path) -> None:

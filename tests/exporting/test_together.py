@@ -1,18 +1,26 @@
 """Another export to the same folder overtakes this one."""
 
-import os
 from pathlib import Path
+
+import pytest
 
 import samebits
 from samebits.userfiles import written
 from tests.jobs import small_job
 
 
-def test_none_of_the_others_files_stay(tmp_path, monkeypatch):
+def test_none_of_the_others_files_stay_or_else_all_do(tmp_path):
     run, out = tmp_path / "run", tmp_path / "out"
     samebits.train_reference(small_job(), run, until=1)
-    monkeypatch.setattr(os, "fsync", lambda _: (out / "tokenizer.model").write_text("another's"))
-    files = samebits.export(run, out).files
+
+    def overtake(done, total):
+        (out / "tokenizer.model").write_text("another's")
+
+    with pytest.raises(samebits.Refused, match="another command wrote it"):
+        samebits.export(run, out, on_progress=overtake)
+    (theirs,) = out.iterdir()
+    theirs.unlink()
+    files = samebits.export(run, out, overwrite=True, on_progress=overtake).files
     assert set(out.iterdir()) == set(files)
 
 

@@ -94,7 +94,7 @@ def export(
     config = folder.ADAPTER_CONFIG if adapter else folder.CONFIG
     main = config if config in extras else weights
     hashes = {name: blake3(content).hexdigest() for name, content in extras.items()}
-    with _removed_on_failure(out), whole_output(out / main) as output:
+    with _removed_on_failure(out), whole_output(out / main, overwrite) as output:
         file, hasher = output.open(out / weights), blake3()
         for piece in contents.encoded(dtype, on_progress):
             file.write(piece)
