@@ -69,8 +69,9 @@ def test_a_disk_without_links_takes_an_output(monkeypatch):
         (LINES.decode().encode("utf-16"), "no JSON object"),
         (b"<html>\n404\n</html>", "no JSON object"),
         (POINTER, "Git LFS"),
+        (LINES + bytes(4096), "hole"),
     ],
-    ids=range(7),
+    ids=range(8),
 )
 def test_a_file_that_cannot_be_read_is_not_a_few_bad_lines(content, cause):
     Path("b.jsonl").write_bytes(content)

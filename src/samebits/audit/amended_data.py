@@ -31,6 +31,7 @@ from samebits.data.tokenizer import BYTES
 from samebits.errors import Refused
 from samebits.job import Job
 from samebits.job.data_finder import DataFinder, Era, memo_of
+from samebits.job.masks import fields_of_the_loss
 from samebits.spec import Spec, vocab_of
 from samebits.store.held_out import HeldOut, held_out_for
 from samebits.text import first_few
@@ -158,8 +159,8 @@ def _held_out_as_recorded(sources: Table, measured: HeldOut, table: Table) -> Ta
 
 def _require_read(spec: Spec, data: datasets.Dataset) -> None:
     """Refuses new data unless the stored graph reads its rows as a new trace would."""
-    read = spec.graph.fields
-    if any(data.fields.get(name) != field for name, field in read.items()):
+    read = fields_of_the_loss(spec.graph)
+    if any(data.fields.get(name) != field for name, field in spec.graph.fields.items()):
         raise Refused("An amendment can't change the length or fields of the rows. Fork the run.")
     if "documents" in data.fields and "documents" not in read:
         raise Refused("The run's graph doesn't keep documents apart. Fork the run.")

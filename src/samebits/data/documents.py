@@ -20,6 +20,7 @@ from samebits.errors import Refused
 from samebits.userfiles import opened
 
 _HEAD = 1024  # bytes that show a file's format
+_HOLE = "\0" * 512  # a sector that was never written
 _PASSAGE = 1 << 14
 _LONGEST_PASSAGE = 1 << 20
 _JSON_LINES = (".jsonl", ".ndjson", ".json")
@@ -133,7 +134,7 @@ def _passages(
             raise Refused(f"{path} is {what}.")
         if field or prompt or _suffix(path) in _JSON_LINES:
             text = io.TextIOWrapper(plain, "utf-8-sig", "surrogateescape")
-            yield from _fields(_with_an_object(records(text, path)), field, prompt)
+            yield from _fields(_undamaged(records(text, path)), field, prompt)
             return
         try:
             text = io.TextIOWrapper(plain, "utf-8-sig")
@@ -143,10 +144,12 @@ def _passages(
             raise Refused(f"{path} is not UTF-8 text, near {around!r}. Save it as UTF-8.") from None
 
 
-def _with_an_object(found: Iterable[Found | Lines]) -> Iterator[Found | Lines]:
-    """Refuses a file with lines but no JSON object, whose count of bad lines would mean nothing."""
+def _undamaged(found: Iterable[Found | Lines]) -> Iterator[Found | Lines]:
+    """Refuses a file with a hole or with no JSON object, whose bad lines can't be counted."""
     has_one, first_problem = False, None
     for each in found:
+        if isinstance(each, Lines) and _HOLE in each.text:
+            raise Refused(f"{each.path} has a hole of NUL bytes, so it is damaged. Copy it again.")
         for _, record in () if has_one else each.records() if isinstance(each, Lines) else [each]:
             if has_one := isinstance(record, dict):
                 break

@@ -49,12 +49,15 @@ def require_mask_read(job: Job, datasets: Iterable[Dataset]) -> None:
         raise Refused(_UNREAD.format("mask"))
 
 
-def _is_unread(job: Job, name: str) -> bool:
-    """Whether the data has this field of tokens, and the loss doesn't. A metric doesn't count."""
-    graph = job.graph
+def fields_of_the_loss(graph: Graph) -> set[str]:
+    """The fields that the loss reads. The graph's also has those that only a metric does."""
     nodes = (graph.nodes[index] for index in needed_nodes(graph.nodes, [graph.loss, graph.mask]))
-    read = {node.name for node in nodes if node.op == "input"}
-    return {"inputs", "targets", name} <= job.data.fields.keys() and name not in read
+    return {node.name for node in nodes if node.op == "input"}
+
+
+def _is_unread(job: Job, name: str) -> bool:
+    has_it = {"inputs", "targets", name} <= job.data.fields.keys()
+    return has_it and name not in fields_of_the_loss(job.graph)
 
 
 def _hides_counted_targets(graph: Graph, data: Dataset, is_imported: bool) -> bool:
