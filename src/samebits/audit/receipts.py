@@ -143,7 +143,8 @@ def check(
             c.step for c in state.checkpoints if c.step in then and then[c.step].digest == c.digest
         )
         last_same = max([0, *same, *kept])
-        disputes = found is not None and (found.step not in then or (found.step or 0) <= last_same)
+        unchanged = same | {step for step in then if step <= last_same and step not in now}
+        disputes = found is not None and (found.step not in then or found.step in unchanged)
         if found and found.step and found.step not in then and slot is not None:
             disputes = not _was_replaced(found.step, records, slot, now)
         checked.append(Checked(name, receipt, foreign, disputes and not foreign))

@@ -19,7 +19,7 @@ from samebits.store.doubts import STEPS_TO_LIFT_DOUBT, Doubt
 from samebits.store.entries import Entry, Retired, Rewound, RunState
 from samebits.store.faults import Gap, joined, machine_of, share_cores
 from samebits.store.old_rechecks import with_stored_suspicions
-from samebits.store.rechecks import ANY_MACHINE, LOGGED, Agreement, Dispute, Suspicion
+from samebits.store.rechecks import ANY_MACHINE, LOGGED, Agreement, Dispute, EarlierTry, Suspicion
 from samebits.store.rules import fold
 from samebits.store.self_tests import FailedTest
 from samebits.store.spans import between, last_step_of, steps_in, without
@@ -48,7 +48,11 @@ def with_rechecks(entry: Entry, state: RunState) -> Entry:
             rechecks = _after_adopting(all_stored(state), entry, all_stored(adopted)).rechecks
             return replace(entry, adopted=replace(adopted, rechecks=rechecks))
         case Rewound():
-            return replace(entry, rechecks=_after_rewind(all_stored(state), entry).rechecks)
+            rechecks = _after_rewind(state := all_stored(state), entry).rechecks
+            rewound = between(steps_of(state, [ANY_MACHINE]), entry.step + 1, state.step)
+            if rewound and not (entry.fault or _stored(state)):
+                rechecks = rechecks.plus_try(EarlierTry(state.entries, rewound))
+            return replace(entry, rechecks=rechecks)
         case Retired() if entry.readmitted or entry.failed or entry.agreed or entry.disputed:
             state = _after_readmitting(all_stored(state), entry.readmitted)
             if entry.failed:
@@ -203,6 +207,7 @@ def _after_adopting(state: RunState, entry: Rewound, adopted: RunState) -> RunSt
     own, found = _after_rewind(state, replace(entry, adopted=None, found=None)), entry.found
     if not found:
         return replace(adopted, rechecks=own.rechecks)
+    adopted = replace(adopted, rechecks=replace(adopted.rechecks, earlier=()))  # of another log
     is_later = found.step > state.step and found.generation >= state.generation
     if is_later and found not in state.voided:  # The checkpoint knows all that the log does.
         return adopted
@@ -233,6 +238,8 @@ def _with(state: RunState, stored: Iterable[Suspicion]) -> RunState:
 
 
 def _plus(state: RunState, suspicion: Suspicion) -> RunState:
+    """The state with new evidence, after which an earlier try may well have been wrong."""
+    state = replace(state, rechecks=replace(state.rechecks, earlier=()))
     return _with(state, [*_stored(state), suspicion])
 
 

@@ -10,6 +10,7 @@ from samebits.store.faults import Count, Gap, machine_of, share_cores
 
 ANY_MACHINE = ""  # as a hostname: the log doesn't know which machine it was
 LOGGED = ""  # as a difference: the result that the log has
+TRIES_KEPT = 16
 
 
 class Agreement(Struct, frozen=True, omit_defaults=True):
@@ -88,6 +89,21 @@ class Suspicion(Struct, frozen=True, omit_defaults=True):
     difference: str = LOGGED
 
 
+class EarlierTry(Struct, frozen=True):
+    """Steps that a log of so many `entries` had, and a user then rewound, by their `authors`.
+
+    Or else a step that those machines found not to be `finite`, which the log never had.
+    """
+
+    entries: Count
+    authors: tuple[Gap, ...]
+    finite: bool = True
+
+    @property
+    def last(self) -> int:
+        return max((gap.last for gap in self.authors), default=0)
+
+
 class Rechecks(Struct, frozen=True, omit_defaults=True):
     """The agreements, the last dispute since a step was committed, and what is still in question.
 
@@ -103,6 +119,7 @@ class Rechecks(Struct, frozen=True, omit_defaults=True):
     doubts: tuple[Doubt, ...] = ()
     suspicions: tuple[Suspicion, ...] | None = None
     accused: dict[str, Count] = {}
+    earlier: tuple[EarlierTry, ...] = ()  # since the last evidence of a wrong result
 
     @property
     def doubted(self) -> set[str]:
@@ -124,6 +141,9 @@ class Rechecks(Struct, frozen=True, omit_defaults=True):
         """The rechecks with `new` in place of the same recheck's earlier progress."""
         others = (each for each in self.agreements if each != new.through(each.last))
         return self.with_agreements((*others, new))
+
+    def plus_try(self, earlier: EarlierTry) -> "Rechecks":
+        return replace(self, earlier=(*self.earlier, earlier)[-TRIES_KEPT:])
 
     def without_doubts_about(self, hostnames: Iterable[str]) -> "Rechecks":
         enough = dict.fromkeys(hostnames, STEPS_TO_LIFT_DOUBT)

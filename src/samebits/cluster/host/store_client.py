@@ -16,6 +16,7 @@ from samebits.results.times import Times
 from samebits.store import Entry, Generation, RunLog, RunState, Store
 from samebits.store.commit import Incomplete, ShardLost, write_manifest
 from samebits.store.downtime import times_at
+from samebits.store.earlier_tries import results_to_repeat
 from samebits.store.folders import last_generation
 from samebits.store.held_out import HeldOut, with_held_out
 from samebits.store.lease import read_lease, write_lease
@@ -77,7 +78,7 @@ class StoreClient:
                 spec = self._log.spec() if self._log.state.start else self._spec
                 return self._log.state, None if spec == self._spec else spec
             case requests.ReadDigests(after):
-                records = self._log.steps_after(after)
+                records = results_to_repeat(self._log, after)
                 return records, self._hint(
                     lambda: times_at(self._log, after, self._store.stamp()), Times()
                 )

@@ -67,7 +67,7 @@ class Referee:
         elif bar := wrong_hosts.singled_out(self._hosts, needed, state):
             self._halt()
             self._log.propose(bar, self._on_void, afresh=lambda: None)
-        elif entry := search.unlogged_dispute(state):
+        elif entry := search.unlogged_dispute(state) or self._not_finite_try(tracker):
             self._log.propose(entry, lambda: None, afresh=lambda: None)
         else:
             self._log_failed_test(pongs, tracker.plan.generation if tracker else 0)
@@ -213,6 +213,16 @@ class Referee:
                 redo = _redo_by(plan, self._log.state.step + 1, trouble.failure.text)
                 doubted = tuple(sorted({*redo.hostnames, *plan.kept_leaves.hostnames}))
                 return replace(redo, doubted=doubted, authors=plan.kept_leaves.hostnames)
+        return None
+
+    def _not_finite_try(self, tracker: CommitTracker | None) -> Retired | None:
+        """The entry for a new step that was not finite. Its next try must not be either."""
+        state = self._log.state
+        if not (tracker and state.current) or self._context.setup.fed:
+            return None
+        for trouble in self._troubles_in(tracker.plan):
+            if trouble.failure.exit_code == NonFinite.exit_code:
+                return search.not_finite_try(state, trouble.step + 1, state.current.workers)
         return None
 
     def _not_finite_redo(self, plan: m.GenerationPlan, verdict: Verdict) -> int:

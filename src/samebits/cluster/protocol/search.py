@@ -38,7 +38,7 @@ from samebits.store.authors import authors_of
 from samebits.store.entries import Amended, Checkpoint, Retired, RunState
 from samebits.store.evidence import accused_authors, all_stored, state_after
 from samebits.store.faults import Gap, machine_of
-from samebits.store.rechecks import ANY_MACHINE, LOGGED, Agreement, Dispute
+from samebits.store.rechecks import ANY_MACHINE, LOGGED, Agreement, Dispute, EarlierTry
 from samebits.store.spans import between, steps_in, without
 from samebits.store.suspicions import not_rechecked
 from samebits.store.unproven import (
@@ -239,6 +239,8 @@ def judge(
 
     `agreement` has the steps that a recheck found equal. Training's redo gives none.
     """
+    if redo.step > state.step:
+        return _against_an_earlier_try(state, redo, present)
     entry = Retired((), agreed=agreement)
     if redo.difference:
         authors = () if accused_authors(state, redo.step) else authors_of(state, redo.step)
@@ -263,6 +265,33 @@ def judge(
     elif juries_for_dispute(after, redo.step, present, turns):
         return Ruling(entry)
     return _stop(after, entry, _SEVERAL_RESULTS if len(present) > 1 else _NO_WITNESS)
+
+
+def _against_an_earlier_try(state: RunState, redo: Dispute, present: Jury) -> Ruling:
+    """The log commits neither result, so the machines behind both are in doubt."""
+    step, tries = redo.step, state.rechecks.earlier
+    authors = {gap.machine for each in tries for gap in between(each.authors, step, step)}
+    text = f"Step {step} has another result than before it was rewound, with the same spec."
+    if any(each.last == step and not each.finite for each in tries):
+        text = f"Step {step} is finite, but was not at an earlier try."
+    doubted = tuple(sorted(authors.union(redo.hostnames) - {ANY_MACHINE}))
+    redo = replace(redo, difference=text, doubted=doubted, authors=tuple(sorted(authors)))
+    if len(present) > 1:
+        return Ruling(Retired((), disputed=redo))
+    text += (
+        " That means bad hardware or changed data. Go on with two machines or more."
+        f" If you trust this one, run `samebits readmit RUN {shlex.join(redo.hostnames)}`."
+    )
+    return Ruling(Retired((), disputed=redo), m.Failure(text, Diverged.exit_code))
+
+
+def not_finite_try(state: RunState, step: int, hostnames: Iterable[str]) -> Retired | None:
+    """The entry that records that a new step was not finite, unless the log knows."""
+    is_known = any(each.last == step and not each.finite for each in state.rechecks.earlier)
+    if step <= state.step or is_known:
+        return None
+    earlier = EarlierTry(state.entries, tuple(Gap(step, step, x) for x in hostnames), finite=False)
+    return Retired((), rechecks=all_stored(state).rechecks.plus_try(earlier))
 
 
 def _is_confirmed(state: RunState, redo: Dispute) -> bool:
@@ -330,6 +359,8 @@ def describe(entry: Retired, state: RunState) -> str:
     if dispute := entry.disputed:
         if dispute.confirmed:
             return f"Step {dispute.step} has differed in the same way on other machines."
+        if not disputed_step(state):
+            return f"{dispute.difference} The machines behind both results are in doubt."
         return f"{dispute.difference} Nothing is committed until it is known which is wrong."
     if entry.agreed and between(unproven_gaps(state), entry.agreed.first, entry.agreed.last):
         return "That recheck found no difference, but it takes another to prove those steps."

@@ -1,0 +1,302 @@
+"""Only a recheck on other machines proves a step. No command and no lost entry does."""
+
+import shutil
+from contextlib import suppress
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+import samebits
+from samebits import nn
+from samebits.api import reference_generation
+from samebits.audit.rewind import skip_damaged
+from samebits.reference.trainer import Reference
+from samebits.store import RunLog, Steps
+from samebits.store.contents import CheckpointReader
+from samebits.store.records import entry_name
+from tests.frozen.open_evidence import flip
+
+
+class Line(nn.Module):
+    def __init__(self):
+        self.layer = nn.Linear(4, 1)
+
+    def forward(self, batch):
+        return nn.mse_loss(self.layer(batch["x"]), batch["y"])
+
+
+def job(weights=None):
+    x = np.arange(64).reshape(16, 4) / 64
+    return samebits.Job(Line(), {"x": x, "y": x[:, :1]}, samebits.Train(16, 4), weights=weights)
+
+
+def train(run, machine, until=None, spoils=(), beside=(), error=-1):
+    """One process stands for the machine, and for those that train `beside` it."""
+
+    def gradients(self, step):
+        loss, count, found = real(self, step)
+        factor = np.float32(error if step in spoils else 1)
+        return loss, count, {name: each * factor for name, each in found.items()}
+
+    def with_authors(entry, state):
+        return authors(replace(entry, workers=(machine, *beside)), state)
+
+    real, authors = Reference.gradients, reference_generation.with_authors
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("NODE_NAME", machine)
+        patch.setattr(Reference, "gradients", gradients)
+        patch.setattr(reference_generation, "with_authors", with_authors)
+        return samebits.train_reference(job(), run, until=until, overrides={"checkpoint.every": 4})
+
+
+def preempted_at(step, run, machine, spoils=()):
+    """The machine commits that step, and is lost before it has saved it."""
+
+    def save(self, record):
+        if record.step == step:
+            raise TimeoutError
+        return real(self, record)
+
+    real = reference_generation.ReferenceGeneration._save
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(TimeoutError):
+        patch.setattr(reference_generation.ReferenceGeneration, "_save", save)
+        train(run, machine, step, spoils)
+
+
+def dispute(run, machine="good", spoils=()):
+    with pytest.raises(samebits.Diverged, match="Step 9 was redone"):
+        train(run, machine, spoils=spoils)
+
+
+def skip_entry(run, is_meant):
+    flip(run / entry_name(next(filter(is_meant, RunLog.open(run).history())).index))
+    assert skip_damaged(run)
+
+
+def is_refused(run):
+    """Every reader gives the same verdict."""
+    unproven = bool(samebits.verify(run).unproven)
+    assert bool(samebits.status(run).unproven) == unproven
+    if unproven:
+        with pytest.raises(samebits.Refused, match="unproven"):
+            samebits.state_dict(run)
+    return unproven
+
+
+@pytest.fixture
+def run(tmp_path):
+    return tmp_path / "run"
+
+
+@pytest.fixture
+def spoiled(run):
+    """Steps 6 and 9 are wrong, and nobody knows yet."""
+    preempted_at(9, run, "bad", spoils=(6, 9))
+    return run
+
+
+@pytest.fixture
+def in_doubt(run):
+    """A sound run of 10 steps, in which the machine "bad" is in doubt."""
+    preempted_at(9, run, "good")
+    dispute(run, "bad", spoils=[9])
+    train(run, "third", 10)
+    assert not is_refused(run)
+    return run
+
+
+def train_in_doubt(run, until):
+    with suppress(samebits.Stopped):
+        train(run, "third", until, spoils=[11], beside=["bad"])
+    assert is_refused(run)
+
+
+def test_a_readmit_proves_no_step_that_was_trained_in_doubt(in_doubt):
+    train_in_doubt(in_doubt, 12)
+    samebits.readmit(in_doubt, ["bad"])
+    assert is_refused(in_doubt)
+    with pytest.raises(samebits.Diverged, match="Step 11 was redone"):
+        train(in_doubt, "fourth")
+
+
+def test_nor_does_a_rewind_let_a_fork_take_them(in_doubt, tmp_path):
+    train_in_doubt(in_doubt, 12)
+    samebits.rewind(in_doubt, 10)
+    with pytest.raises(samebits.Refused, match="no checkpoint of step 12"):
+        samebits.fork(in_doubt, job(), tmp_path / "fork", step=12)
+
+
+def test_a_run_is_not_finished_before_its_last_recheck(in_doubt):
+    train_in_doubt(in_doubt, 16)
+    found = samebits.status(in_doubt)
+    assert (found.saved, found.condition, found.healthy) == (16, "stopped", False)
+
+
+@pytest.mark.parametrize("settles_first", [False, True])
+def test_undoing_a_rewind_proves_nothing(spoiled, settles_first):
+    dispute(spoiled)
+    samebits.rewind(spoiled, 4)
+    if settles_first:
+        samebits.readmit(spoiled, ["bad", "good"])
+        train(spoiled, "third", 4)
+        assert not is_refused(spoiled)
+    samebits.recover(spoiled, 8)
+    assert is_refused(spoiled)
+    with pytest.raises(samebits.Diverged, match="Step 6 was redone"):
+        train(spoiled, "third")
+
+
+def test_a_recheck_by_a_machine_proves_none_of_its_own_steps_once_it_is_suspected(run):
+    train(run, "bad", 3, spoils=[2])
+    train(run, "other", 4)
+    log = RunLog.open(run)
+    assert log.append(samebits.store.Retired((log.checkpoint(3),)))
+    preempted_at(5, run, "other")
+    with pytest.raises(samebits.Diverged):
+        train(run, "other", spoils=[5])
+    preempted_at(9, run, "bad", spoils=(2, 9))  # It rechecks steps 1 to 5 first.
+    assert not is_refused(run)
+    dispute(run, "third")
+    with pytest.raises(samebits.Refused, match="unproven"):
+        samebits.state_dict(run, 4)
+
+
+def test_a_recheck_with_nothing_to_compare_decides_nothing(run):
+    train(run, "bad", 8, spoils=[6])
+    preempted_at(9, run, "bad", spoils=[9])
+    dispute(run)
+    skip_entry(run, lambda x: isinstance(x.entry, Steps) and x.entry.records[-1].step == 9)
+    with pytest.raises(samebits.Diverged, match="Step 6 was redone"):
+        train(run, "third")
+    assert is_refused(run) and "bad" in samebits.status(run).doubted
+
+
+def test_the_sound_machine_goes_on_after_a_rewind_and_a_readmit(run):
+    train(run, "good", 8)
+    preempted_at(9, run, "bad", spoils=[9])
+    dispute(run)
+    samebits.rewind(run, 8)
+    samebits.readmit(run, ["good"])
+    assert train(run, "good").reason == "finished" and not is_refused(run)
+
+
+def test_a_rewind_after_a_decided_dispute_reopens_nothing(run):
+    preempted_at(9, run, "good")
+    dispute(run, "bad", spoils=[9])
+    train(run, "third", 8)
+    samebits.rewind(run, 8)
+    assert not is_refused(run)
+
+
+def test_a_recheck_that_was_impossible_is_done_once_its_file_is_back(run):
+    train(run, "bad", 4)
+    samebits.amend(run, {"optimizer.lr": 0.005})
+    preempted_at(9, run, "bad", spoils=[9])
+    dispute(run)
+    samebits.rewind(run, 8)
+    flip(shard := next(run.glob("checkpoints/step-000000004-*/*.shard")))
+    assert train(run, "third").reason == "finished" and is_refused(run)
+    assert not samebits.status(run).healthy
+    flip(shard)
+    assert train(run, "third").reason == "finished" and not is_refused(run)
+
+
+@pytest.mark.parametrize("spoils", [(), (6,)])
+def test_a_rewound_step_must_come_out_the_same(run, spoils):
+    train(run, "good", 12)
+    samebits.rewind(run, 4)
+    if spoils:
+        with pytest.raises(samebits.Diverged, match="Step 6 has another result than before"):
+            train(run, "bad", spoils=spoils)
+        assert is_refused(run) and samebits.status(run).doubted == ("bad", "good")
+    assert train(run, "third").reason == "finished" and not is_refused(run)
+
+
+def test_unless_it_is_amended(run):
+    train(run, "good", 12)
+    samebits.rewind(run, 4)
+    samebits.amend(run, {"optimizer.lr": 0.005}, step=7)
+    assert train(run, "good").reason == "finished" and not is_refused(run)
+
+
+def test_a_step_that_is_finite_at_its_second_try_has_had_two_results(run):
+    train(run, "bad", 4, spoils=[2])
+    with pytest.raises(samebits.NonFinite):
+        train(run, "bad", spoils=[5], error=np.nan)
+    assert not is_refused(run)
+    with pytest.raises(samebits.Diverged, match="Step 5 is finite, but was not"):
+        train(run, "good")
+    assert is_refused(run)
+
+
+def fork_of(parent, tmp_path, **options):
+    samebits.fork(parent, job(), tmp_path / "child", **options)
+    return tmp_path / "child"
+
+
+def with_weights_of(parent, tmp_path):
+    samebits.train_reference(job(parent), tmp_path / "child", until=2)
+    return tmp_path / "child"
+
+
+children = pytest.mark.parametrize("child_of", [fork_of, with_weights_of])
+
+
+@children
+def test_no_lost_entry_of_its_parent_proves_a_child(spoiled, tmp_path, child_of):
+    child, head = child_of(spoiled, tmp_path), RunLog.open(spoiled).head
+    assert not is_refused(child)
+    dispute(spoiled)
+    assert is_refused(child)
+    samebits.rewind(spoiled, 5)
+    train(spoiled, "third")
+    skip_entry(spoiled, lambda record: record.hash == head)
+    assert is_refused(child) and not is_refused(spoiled)
+
+
+@children
+def test_a_parent_that_cannot_be_read_is_never_taken_for_a_sound_one(spoiled, tmp_path, child_of):
+    child = child_of(spoiled, tmp_path)
+    dispute(spoiled)
+    flip(max(spoiled.glob("log/*/[0-9]*.json")))
+    assert is_refused(child)
+    shutil.rmtree(spoiled)
+    with pytest.warns(UserWarning, match="Can't tell whether .* is proven"):
+        samebits.state_dict(child)
+    assert samebits.status(child).unknown in samebits.verify(child).notes
+
+
+def test_a_fork_keeps_its_parents_machines_in_doubt(in_doubt, tmp_path):
+    with pytest.raises(samebits.Diverged, match="bad may not train alone"):
+        train(fork_of(in_doubt, tmp_path, supersede=True), "bad")
+
+
+def test_a_fork_of_a_replaced_step_supersedes_nothing(run, tmp_path):
+    train(run, "good", 8)
+    fork_of(run, tmp_path)
+    samebits.rewind(run, 4)
+    samebits.amend(run, {"train.skip": [6]})
+    train(run, "good", 8)
+    with pytest.raises(samebits.Refused, match="holds a run already"):
+        fork_of(run, tmp_path, supersede=True)
+    assert samebits.status(run).steps == 16
+
+
+@pytest.mark.parametrize("meanwhile", [dispute, lambda run: samebits.rewind(run, 4)])
+@pytest.mark.parametrize(
+    "read",
+    [samebits.export, lambda run, _: samebits.state_dict(run), lambda x, _: samebits.load(x)],
+)
+def test_a_reader_answers_for_the_log_as_it_is_at_the_end(run, meanwhile, read, monkeypatch):
+    def read_late(self, blocks):
+        monkeypatch.undo()
+        meanwhile(run)
+        return self.read(blocks)
+
+    train(run, "bad", 8, spoils=[6])
+    preempted_at(9, run, "bad", spoils=[9])
+    monkeypatch.setattr(CheckpointReader, "read", read_late)
+    with pytest.raises(samebits.Refused, match=r"unproven|rewound while"):
+        read(run, run.with_name("out"))
+    assert not run.with_name("out").exists()
