@@ -102,6 +102,8 @@ def export(
         if check:
             file.flush()
             notes.append(check.require_same(extras[folder.CONFIG], Path(file.name), dtype))
+        for each in checkpoints:
+            each.require_proven()
         provenance = Provenance(
             run=None if is_config else open_store(trained.name).url,
             spec=trained.spec,

@@ -47,6 +47,7 @@ class LoadedModel(Runner):
         self._layout = arrange(self.trained.graph, 1, 1, threads, 1)
         if weights is None:
             weights = load_weights(self.trained.graph, self.trained.weights, self._layout.threads)
+            self.trained.require_proven()
         # Its packed weights fit only one instruction set, whichever its callers use.
         self._lock = partial(using_threads, self._layout.threads, instruction_set())
         decoders = Decoders(Alone(), weights, self._lock)

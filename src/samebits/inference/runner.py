@@ -124,7 +124,9 @@ class Runner:
 
         Work that `decodes` uses the decoder of `graph`. `exclusive` work overlaps no other.
         """
-        return run_on_ranks(graph, self.trained.weights, layout, work, on_message, decodes)
+        results = run_on_ranks(graph, self.trained.weights, layout, work, on_message, decodes)
+        self.trained.require_proven()
+        return results
 
     def over_rows(
         self,

@@ -207,7 +207,8 @@ def _after_adopting(state: RunState, entry: Rewound, adopted: RunState) -> RunSt
     own, found = _after_rewind(state, replace(entry, adopted=None, found=None)), entry.found
     if not found:
         return replace(adopted, rechecks=own.rechecks)
-    adopted = replace(adopted, rechecks=replace(adopted.rechecks, earlier=()))  # of another log
+    theirs = _after_rewind(adopted, Rewound(adopted.step)).rechecks
+    adopted = replace(adopted, rechecks=replace(theirs, earlier=()))  # Those were of another log.
     is_later = found.step > state.step and found.generation >= state.generation
     if is_later and found not in state.voided:  # The checkpoint knows all that the log does.
         return adopted

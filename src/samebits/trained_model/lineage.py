@@ -17,6 +17,7 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.models.hf.folder import CONFIG
 from samebits.models.hf.settings import positions_in
+from samebits.store.origins import WEIGHTS_DIGEST
 
 TOKENIZER = "tokenizer"  # in the sources: the fields of a `TokenizerName`
 CONTEXT = "context_length"  # in the sources: the longest of the models that the run descends from
@@ -53,6 +54,8 @@ def of_folder(folder: Path) -> Table:
 def inherited(sources: Table, *handed_on: Table) -> Table:
     """The keys to add to a new run's `sources`. Its nearest ancestor comes first."""
     keys: Table = {}
+    if handed_on and WEIGHTS_DIGEST in handed_on[0]:
+        keys[WEIGHTS_DIGEST] = handed_on[0][WEIGHTS_DIGEST]
     if length := max(each.get(CONTEXT, 0) for each in (sources, *handed_on)):
         keys[CONTEXT] = length
     nearest = next((each for each in handed_on if TOKENIZER in each), None)

@@ -33,7 +33,7 @@ from samebits.spec import Spec
 from samebits.store.held_out import HeldOut, held_out_at
 from samebits.store.masters import open_masters
 from samebits.store.memo import StoreMemo
-from samebits.store.reading import open_named, read_whole, when_kept
+from samebits.store.reading import open_named, read_whole, require_still_proven, when_kept
 from samebits.store.starting import StoredWeights, stored_weights
 
 _READ = ("inputs", "targets", "documents")  # all that a built-in model needs for its logits
@@ -68,6 +68,8 @@ class Trained:
     measured_on: Callable[[], HeldOut] | None = None  # A restart may have brought other data.
     # Gives the graph of a published PyTorch model for other rows of tokens, or another precision.
     captured_for: Callable[[Mapping[str, Field], Train], Graph] | None = None
+    # Raises if the log no longer vouches for the checkpoint. Readers call it before they answer.
+    require_proven: Callable[[], None] = lambda: None
 
     @staticmethod
     def from_run(run: str | os.PathLike[str], step: int | None = None) -> "Trained":
@@ -91,13 +93,13 @@ class Trained:
         if voided:
             checkpoint, masters = voided, open_masters(log, spec, voided)
         else:
-            checkpoint, masters = read_whole(
-                log, step, lambda log, found: (found, open_masters(log, spec, found))
+            log, checkpoint, masters = read_whole(
+                log, step, lambda log, found: (log, found, open_masters(log, spec, found))
             )
         state = when_kept(log, voided)[1] if voided else log.state
         if amendments := state.amendments_before(checkpoint.step):
             spec, sources = log.spec_after(amendments), log.sources(amendments)
-        return dataclasses.replace(
+        trained = dataclasses.replace(
             Trained.at_start(run, spec, sources, starting),
             step=checkpoint.step,
             weights=masters,
@@ -108,6 +110,10 @@ class Trained:
             forked=log.state.first_step > 0,
             measured_on=partial(held_out_at, log, sources, checkpoint),
         )
+        if voided:
+            return trained
+        check = partial(require_still_proven, log.store, checkpoint)
+        return dataclasses.replace(trained, require_proven=check)
 
     @staticmethod
     def at_start(

@@ -18,6 +18,7 @@ from samebits.models.files import from_files
 from samebits.models.hf.folder import ADAPTER_CONFIG
 from samebits.models.peft import FromAdapter
 from samebits.models.places import HEAD, SourceRows, published_places
+from samebits.store.origins import WEIGHTS_DIGEST
 from samebits.store.records import has_log
 from samebits.trained_model import lineage
 from samebits.trained_model.combining import combined
@@ -174,6 +175,7 @@ def starting_arrays(table: Table) -> tuple[FromArrays, Table]:
             )
         arrays = FromArrays(_arrays(trained))
         arrays.lineage = [lineage.of_run(trained.sources, trained.graph)]
+        arrays.lineage[0][WEIGHTS_DIGEST] = trained.digest
         return arrays, table | {"weights_step": trained.step}
     if step is not None:
         raise Refused(f"{source} is not a run, so it has no step {step}.")
@@ -190,5 +192,6 @@ def _arrays(trained: Trained) -> dict[str, NDArray[Any]]:
     trained = combined([trained])
     tensors = source_tensors(trained)
     arrays = {name: each.read().reshape(each.shape) for name, each in tensors.items()}
+    trained.require_proven()
     aliases = trained.starting.index.aliases if trained.starting else {}
     return arrays | {name: arrays[first] for name, first in aliases.items() if first in arrays}

@@ -184,6 +184,12 @@ def test_a_host_that_spoils_a_total_of_all_ranks_is_found_by_halving(role, kind,
         assert world.run(2 * TIMEOUT, lambda: not unproven_steps(RunLog(world.store).state))
         assert world.run(TIMEOUT, lambda: "to recheck" not in world.promises.generations[-1].cause)
         assert not RunLog(world.store).state.rechecks.doubted and not left_out(world)
+    elif kind == "error":  # A new step was finite only at its second try, so all are rechecked.
+        generations = world.promises.generations
+        assert world.run(
+            TIMEOUT, lambda: RunLog(world.store).state.rechecks.doubted == {bad.address}
+        )
+        assert world.run(1, lambda: "to recheck" not in generations[-1].cause)
     assert goes_on_undisturbed(world, 2 * TIMEOUT)
 
 

@@ -1,0 +1,144 @@
+"""Suspects sit out their own rechecks, whichever rows they would get and however hosts change."""
+
+import pytest
+
+from samebits.config import Checkpoints, Cluster
+from samebits.errors import Diverged, NonFinite, Refused
+from samebits.store import Rewound, RunLog
+from samebits.store.faults import machine_of
+from tests.cluster.protocol.test_after_a_void import kill_all
+from tests.cluster.protocol.test_doubts import passes, state_of, wrong_steps_that_pass
+from tests.cluster.protocol.test_search import on_machine
+from tests.cluster.protocol.test_voiding import run_to
+from tests.cluster.protocol.test_wrong_hosts import SWEEP, notices
+from tests.cluster.simulation.scenes import ENDLESS, TIMEOUT, goes_on_undisturbed
+from tests.cluster.simulation.world import World, place
+
+
+def misreading(steps, *bad, cluster=None):
+    """A world in which a bad machine always takes the row that it misreads, as a fast one does."""
+
+    def err(ranks, step):
+        at_work = {machine_of(host.hostname) for host in ranks.plan.working_hosts}
+        if step in steps and at_work.intersection(bad):
+            ranks.blocks = {id: value ^ 4 for id, value in ranks.blocks.items()}
+            if machine_of(ranks.plan.hosts[ranks.index].hostname) in bad:
+                ranks.erred[step] = None
+
+    world = World(0, ENDLESS, Checkpoints(every=50), cluster)
+    world.sweep, world.sabotage = SWEEP, err
+    world.excuses.add(Diverged)
+    return world
+
+
+def start(world, machines):
+    return [on_machine(world, name) for name in machines.split()]
+
+
+def preempted_at(step, world, machines):
+    start(world, machines)
+    run_to(world, step)
+    kill_all(world)
+
+
+@pytest.mark.parametrize("machines", ["bad a", "bad bad a", "bad/0 bad/1 a b", "bad a b c d"])
+def test_a_bad_machine_voids_no_sound_step_and_is_barred(machines):
+    preempted_at(70, world := misreading([60], "bad"), "good")
+    start(world, machines)
+    assert world.run(8 * TIMEOUT, lambda: world.promises.barred)
+    assert set(map(machine_of, world.promises.barred)) == {"bad"}
+    assert all(fault.kept >= 70 for fault in world.promises.faults)
+    assert not world.promises.wrong_steps
+
+
+@pytest.mark.parametrize("machines", ["bad a", "bad bad a", "bad/0 bad/1 a b"])
+def test_nor_does_it_prove_its_own_wrong_one(machines):
+    preempted_at(70, world := misreading([69], "bad"), "bad")
+    start(world, "good")
+    world.finish(4 * TIMEOUT)
+    start(world, machines)
+    for _ in range(60):
+        world.run(1)
+        assert not wrong_steps_that_pass(world)
+    assert world.promises.faults[0].kept == 68
+
+
+def after_a_passing_error(machines, needed):
+    """All of the machines have trained every step, and have had a part in one wrong redo."""
+    steps = []
+    preempted_at(70, world := misreading(steps, "a"), machines)
+    steps.append(70)
+    world.place = needing(needed)
+    hosts = start(world, machines)
+    assert world.run(4 * TIMEOUT, lambda: state_of(world).rechecks.dispute)
+    steps.clear()
+    return world, hosts
+
+
+def needing(count):
+    def place_enough(hosts, resize):
+        if len(hosts) < count:
+            raise Refused("The job doesn't fit.")
+        return place(hosts, resize)
+
+    return place_enough
+
+
+@pytest.mark.parametrize("needed", [1, 3, 4])
+def test_suspects_take_turns_to_sit_out_as_far_as_the_job_can_spare_them(needed):
+    world, _ = after_a_passing_error("a b c d e", needed)
+    assert world.run(20 * TIMEOUT, lambda: world.promises.step > 150)
+    assert passes(world) and not state_of(world).rechecks.doubts and not world.promises.faults
+
+
+def test_a_job_that_can_spare_none_says_so_and_waits_for_another_machine():
+    world, hosts = after_a_passing_error("a b", 2)
+    world.run(2 * TIMEOUT)
+    assert "It takes another machine" in notices(hosts[0]) and not passes(world)
+    start(world, "c")
+    assert world.run(20 * TIMEOUT, lambda: world.promises.step > 150) and passes(world)
+
+
+def test_rechecks_with_suspects_end_though_they_are_cut_short_again_and_again():
+    steps = []
+    world = misreading(steps, "a", cluster=Cluster(spot_checks=0))
+    world.sweep = 0
+    preempted_at(420, world, "a b c d")
+    steps.append(420)
+    start(world, "a b c d")
+    world.finish(4 * TIMEOUT)
+    steps.clear()
+    for _ in range(20):  # One pass over the 420 steps would take three times as long as a turn.
+        start(world, "a b c d")
+        world.run(3 * TIMEOUT)
+        kill_all(world)
+        if world.promises.step > 430:
+            break
+    assert world.promises.step > 430 and not world.promises.faults
+
+
+def test_a_step_that_is_finite_at_its_second_try_gets_its_hosts_rechecked():
+    def overflow_once(ranks, step):
+        misread(ranks, step)
+        if hit := step == 51 and ranks.plan.generation == 1:
+            ranks.trouble("error", "The loss is not finite.", NonFinite.exit_code)
+            steps.clear()
+        return hit
+
+    world = misreading(steps := [49], "bad")
+    misread, world.sabotage = world.sabotage, overflow_once
+    world.write_seconds = 0.001
+    start(world, "bad a b")
+    assert world.run(20 * TIMEOUT, lambda: world.promises.step > 150)
+    assert passes(world) and not world.promises.wrong_steps
+
+
+def test_a_rewound_step_with_another_result_is_never_committed_as_proven():
+    preempted_at(70, world := misreading([60], "bad"), "good")
+    assert RunLog(world.store).append(Rewound(50, settles=True, reopens_voids=False))
+    hosts = start(world, "bad a b")
+    for _ in range(90):
+        world.run(1)
+        assert not wrong_steps_that_pass(world)
+    assert "than before it was rewound" in notices(hosts[1]) and world.promises.barred == {"bad"}
+    assert goes_on_undisturbed(world, TIMEOUT) and not world.promises.wrong_steps
