@@ -35,6 +35,7 @@ from samebits.results.record import StepRecord, redo_difference
 from samebits.spec import Spec, differences
 from samebits.store.authors import with_authors
 from samebits.store.commit import write_manifest
+from samebits.store.earlier_tries import results_to_repeat
 from samebits.store.faults import Gap, Suspect, hostname_of
 from samebits.store.fed_rows import LoggedRows
 from samebits.store.folders import last_generation
@@ -112,7 +113,7 @@ class ReferenceGeneration:
         """Takes the steps up to `until`, or to the next amendment, and tells what is committed."""
         reference, evaluation = self.reference, self._settings.eval
         last = min(until, self._log.state.boundary(reference.steps) or until)
-        logged = self._log.steps_after(reference.steps)
+        logged = results_to_repeat(self._log, reference.steps)
         heartbeat.begin(self._number)
         policy = self._begin(last, tell)
         logged_at = saved_at = time.monotonic()
@@ -135,6 +136,8 @@ class ReferenceGeneration:
             for part in take_steps(reference.job, steps, take_step, reference.evaluate, evaluation):
                 record, now = part.record, time.monotonic()
                 if record.step in logged and (text := redo_difference(record, logged[record.step])):
+                    for event in self._commit():
+                        tell(event)
                     self._judge(None, record.step, text, tell)
                 self._pending.append(record)
                 final = stop.asked or record.step == last
@@ -154,8 +157,11 @@ class ReferenceGeneration:
                     break
         except NonFinite as error:  # The steps just before it are the ones that will be looked at.
             self._commit()
-            if (step := reference.steps + 1) in logged:
+            if (step := reference.steps + 1) <= self._log.state.step:
                 self._judge(None, step, search.not_finite(step), tell)
+            entry = search.not_finite_try(self._log.state, step, [_hostname()])
+            if entry and not reference.spec.fed:
+                self._append(entry)
             self._append(store.Ended(self._number, "failed", str(error), error.exit_code))
             raise
         finished = reference.steps == self.steps and not (self.amended or self.has_unproven_steps)
