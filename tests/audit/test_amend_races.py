@@ -72,3 +72,12 @@ def test_undoing_an_amendment_of_retention_brings_back_the_runs_own(train, hosts
     train("job.toml", "run", until=5)
     retention = RunLog.open("run").state.retention
     assert (retention.keep, retention.keep_every) == (5, 7)
+
+
+def test_a_rewind_does_not_bring_back_the_settings_of_an_earlier_fleet():
+    samebits.amend("run", {"cluster.min_hosts": 2, "eval.every": 2})
+    samebits.train_reference(None, "run", until=5)
+    samebits.amend("run", {"cluster.min_hosts": 1, "eval.every": 3})
+    samebits.amend("run", {"cluster.min_hosts": 3}, step=8)
+    samebits.rewind("run", 3)
+    assert RunLog.open("run").state.settings == {"cluster.min_hosts": 1, "eval.every": 2}

@@ -7,6 +7,7 @@ import pytest
 
 from samebits.cluster.host.store_client import PROOFS
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.follower import Follower
 from samebits.cluster.protocol.terms import PROTOCOL, with_given
 from samebits.config import Settings
 from samebits.errors import Damaged, Refused, Unavailable
@@ -160,6 +161,24 @@ def test_a_joiner_that_can_only_read_the_store_is_not_admitted():
     world.fail_store("full", 10 * TIMEOUT, joiner)
     assert goes_on_undisturbed(world, 5 * TIMEOUT)
     assert isinstance(joiner.result.error(), Unavailable)
+
+
+@pytest.mark.parametrize("change_of_hosts", [False, True])
+def test_a_member_that_no_longer_writes_is_put_out(monkeypatch, change_of_hosts):
+    world = training(3)
+    world.excuses.add(Unavailable)
+    world.run(2 * TIMEOUT)
+    revoked, other = (host for host in world.hosts if host is not world.leader())
+    prove = Follower._prove
+    monkeypatch.setattr(
+        Follower, "_prove", lambda it, proof: it._context.name == revoked.name or prove(it, proof)
+    )
+    if change_of_hosts:
+        other.kill()
+    seconds = 8 * TIMEOUT + (0 if change_of_hosts else 600)
+    assert world.run(seconds, lambda: revoked.result)
+    recovery_time(world)
+    assert revoked.name not in last_hosts(world) and "no longer write" in revoked.result.text
 
 
 def test_one_lost_proof_does_not_refuse_a_host():

@@ -7,7 +7,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
-from samebits.cluster.protocol.context import Context
+from samebits.cluster.protocol.context import STORE_PATIENCE, Context
 from samebits.cluster.protocol.membership import Membership, some
 from samebits.cluster.protocol.requests import TakeProofs
 from samebits.cluster.protocol.terms import (
@@ -22,6 +22,8 @@ from samebits.store.entries import RunState
 from samebits.store.retention import retention_of
 
 CHALLENGES = 3  # One miss could be a passing fault of the store.
+PROOF_SECONDS = 600.0  # between a member's proofs, within one generation
+PROOF_PATIENCE = STORE_PATIENCE + 1  # time-outs. A host whose writes fail gives up before.
 
 
 class Admission:
@@ -29,6 +31,9 @@ class Admission:
 
     The hosts of the log's open generation have proved that already. They are the incumbents: their
     terms are the job's, even against a newcomer that happens to hold the lease.
+
+    The right to write can be taken away. So members prove it again, while they train: a time-out
+    into each generation, and then now and then.
     """
 
     def __init__(self, context: Context, membership: Membership) -> None:
@@ -48,6 +53,11 @@ class Admission:
         self._doubted: set[str] = set()  # members, but asked to prove the store again
         self._doubt_ends = 0.0
         self._elsewhere: set[str] = set()  # those of them that failed
+        self._generation = context.generation
+        self._renew_at = context.now + PROOF_SECONDS
+        self._remind_at = 0.0
+        self._owed: dict[str, float] = {}  # when each member was asked for another proof
+        self._lapsed: set[str] = set()  # those that gave none
         self.older: set[str] = set()  # incumbents of an older release that have called
         self.own_refusal: m.Failure | None = None
 
@@ -67,14 +77,15 @@ class Admission:
         for old in set(self._membership.forget_old_hosts()).difference(self._challenges):
             self._terms.pop(old, None)
             self._proved.discard(old)
+            self._lapsed.discard(old)
         self._terms[name] = hello.terms
         if hello.terms.protocol != self._context.terms.protocol:
             self._on_stranger(name, address, self._state)
-        elif name in self._proved:
-            self._admit(name, address)
         elif hello.proof and hello.proof == self._challenges.get(name):
             self._answers[name] = address
             self._check()
+        elif name in self._proved:
+            self._admit(name, address)
         elif name not in self._answers:
             self._challenge(name, address)
 
@@ -99,6 +110,7 @@ class Admission:
     def review(self, amended: Collection[str]) -> None:
         """Refuse each member whose terms don't fit those of a job that is under way."""
         context, members = self._context, self._membership.members
+        self._renew_proofs()
         # A host with another spec is refused for that, which says more.
         names = sorted(n for n in self._unreviewed if n in members and not members[n].pong.spec)
         if not names or not (incumbent := self._incumbent()):
@@ -115,6 +127,34 @@ class Admission:
                 else:
                     self._membership.dismiss(name, failure)
 
+    def _renew_proofs(self) -> None:
+        context, members = self._context, self._membership.members
+        if self._generation != context.generation:
+            self._generation = context.generation
+            self._renew_at = min(self._renew_at, context.now + context.timeout)
+        if context.now >= self._renew_at:
+            self._renew_at = context.now + PROOF_SECONDS
+            self._owed = dict.fromkeys(sorted(members.keys() - {context.name}), context.now)
+            self._remind_at = context.now
+        if context.lacks_store or self._checking:  # The wait is not the members' doing.
+            self._owed = dict.fromkeys(self._owed, context.now)
+        for name, since in list(self._owed.items()):
+            is_overdue = context.now > since + PROOF_PATIENCE * context.timeout
+            if name in members and is_overdue:
+                self._lapsed.add(name)
+                self._proved.discard(name)
+            if (name not in members or is_overdue) and name not in self._answers:
+                del self._owed[name]
+                self._challenges.pop(name, None)
+        if self._owed and context.now >= self._remind_at:
+            self._remind_at = context.now + context.timeout / 2
+            for name in sorted(self._owed.keys() & members.keys() - self._answers.keys()):
+                self._challenge(name, members[name].pong.host.address)
+        for name in sorted(self._lapsed & members.keys()):
+            text = f"Host {name} can no longer write to {context.setup.store}. Check its rights."
+            self._membership.tell(name, m.Dismiss.of(m.Failure(text, Unavailable.exit_code)))
+            self._membership.remove(name, "can no longer write to the store")
+
     def given(self, state: RunState) -> dict[str, Any]:
         """The job's settings, without its amendments."""
         given = self._given_by_hosts(state)
@@ -123,7 +163,8 @@ class Admission:
     def _given_by_hosts(self, state: RunState) -> dict[str, Any]:
         """An incumbent's settings, or at the start those that any member gave.
 
-        The last generation's hold too, if no member has a config.
+        The last generation's hold too, if no member has a config. An amendment's value counts only
+        if all gave it, since some may have an updated config.
         """
         if incumbent := self._incumbent():
             return self._terms_of(incumbent).given
@@ -131,8 +172,10 @@ class Admission:
         inherited = terms[0].inherited if terms and all(each.inherited for each in terms) else {}
         given: dict[str, Any] = {}
         for each in terms:
-            amended = amended_among(state, each.given) & given.keys()
-            given |= {key: value for key, value in each.given.items() if key not in amended}
+            amended = amended_among(state, each.given)
+            for key, value in each.given.items():
+                if key not in amended or all(other.given.get(key) == value for other in terms):
+                    given[key] = value
         return inherited | given
 
     def spec_mismatch(self, pongs: list[m.Pong]) -> m.Failure:
@@ -243,10 +286,14 @@ class Admission:
     def _on_proof(self, name: str, address: str, found: bool) -> None:
         context = self._context
         if found:
+            is_renewal = name in self._proved and name in self._membership.members
+            self._owed.pop(name, None)
+            self._lapsed.discard(name)
             self._proved.add(name)
             self._doubted.discard(name)
             del self._misses[name]
-            self._admit(name, address)
+            if not is_renewal:
+                self._admit(name, address)
             return
         self._misses[name] += 1
         if self._misses[name] < CHALLENGES:

@@ -71,7 +71,7 @@ def amended_among(state: RunState, given: Mapping[str, Any]) -> set[str]:
 def unamended_values(state: RunState, given: Mapping[str, Any]) -> dict[str, Any]:
     """The last generation's own value of each key for which hosts have `given` an amended one.
 
-    An amended value must not reach the steps before its amendment, or outlast a withdrawal.
+    That one must not outlast its amendment, or score earlier steps that are redone.
     """
     current = state.current
     if not state.amendments or current is None:
@@ -80,7 +80,9 @@ def unamended_values(state: RunState, given: Mapping[str, Any]) -> dict[str, Any
         return {}
     defaults = flatten(Settings())
     last = defaults | current.settings
-    return {key: last[key] for key in sorted(amended_among(state, defaults | dict(given)))}
+    copied = sorted(amended_among(state, defaults | dict(given)))
+    redone = [key for key in copied if key.startswith("eval.") and state.saved < state.step]
+    return {key: last[key] for key in copied if key in state.settings or key in redone}
 
 
 def conflicts(

@@ -1,0 +1,16 @@
+# A host without the right to write stayed in the job
+
+**Found by:** a model, testing the `connectors` part, with `connectors/host_without_the_right_to_write_stays_in_the_job`
+(K73).
+
+**How it showed:** It entered a new generation, and trained hundreds of steps.
+
+**Cause:** A host proved that right only when it joined.
+
+**Fix:** The leader asks each member for a new file a time-out into each generation, and then every ten minutes. It
+dismisses one that gives none in four time-outs, not counting its own outages. Training doesn't wait for the proofs.
+
+**Test:** `tests/cluster/protocol/test_admission.py`: `test_a_member_that_no_longer_writes_is_put_out`.
+
+**Cost:** A write, a look and a deletion for each host at those times. A host that alone lacks the store then ends with
+75, where it used to last until the next save.
