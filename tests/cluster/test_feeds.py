@@ -12,7 +12,7 @@ from samebits.store import open_store
 from samebits.store.fed_rows import list_files
 from tests import feeds
 from tests.cluster.real import agent_of, kill, ranks_of, session
-from tests.processes import descendants
+from tests.processes import alive, wait_for
 
 SETTINGS = {"checkpoint.every": 5, "checkpoint.keep": 2}
 RECIPES = {
@@ -74,15 +74,16 @@ def test_kills_and_resizes_change_no_committed_row(run, tmp_path, function, reci
         state = run.goes_on(hosts)
         run.arm("feed")
         feeder = run.caught("feed")
-        agents = [agent_of(host.name) for host in state.current.hosts]
         victims = {
             "feeder": [feeder],
             "rank": ranks_of(launcher.pid)[:1],
-            "feeder's host": [agent for agent in agents if feeder in descendants(agent)],
+            "feeder's host": [agent_of(state.current.hosts[-1].name)],
             "leader": [agent_of(state.current.leader)],
             "everything": session(launcher.pid),
         }
         kill(*victims[victim])
+        if victim == "feeder's host":  # This shows that it was the right host.
+            wait_for(lambda feeder=feeder: not alive(feeder), "the feeder's end")
         run.release("feed")
         if victim == "everything":
             launcher.ends_with(-signal.SIGKILL)

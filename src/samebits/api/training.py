@@ -44,6 +44,7 @@ from samebits.store.reading import require_proven_origin
 from samebits.store.starting import keep_weights, stored_weights
 from samebits.system.processes import default_ranks
 from samebits.system.signals import fatal_by_default
+from samebits.training.feeders import feed_server
 
 OnStep = Callable[[StepRecord], object]
 OnEvent = Callable[[Event], object]
@@ -88,16 +89,17 @@ def train(
     ranks = ranks or default_ranks(settings.layout.tp, settings.layout.threads, hosts)
     require_a_function(job, open_store(run), until)
     require_a_whole_model(job, (own >= (settings.layout.tp or 1) for own in spread(ranks, hosts)))
-    return run_hosts(
-        job,
-        settings,
-        fspath(run),
-        spread(ranks, hosts),
-        until=until,
-        secret_file=None if secret_file is None else Path(secret_file),
-        named=named,
-        on_event=listener(on_step, on_event, open_store(run).url),
-    )
+    with feed_server(job) as served:
+        return run_hosts(
+            served,
+            settings,
+            fspath(run),
+            spread(ranks, hosts),
+            until=until,
+            secret_file=None if secret_file is None else Path(secret_file),
+            named=named,
+            on_event=listener(on_step, on_event, open_store(run).url),
+        )
 
 
 @fatal_by_default()
@@ -132,20 +134,21 @@ def join(
     if min_hosts is not None:
         settings = replace(settings, cluster=replace(settings.cluster, min_hosts=min_hosts))
     layout = with_given(settings, RunLog.open(run).state.settings if inherits else {}).layout
-    return run_hosts(
-        job,
-        settings,
-        fspath(run),
-        [ranks or default_ranks(layout.tp, layout.threads)],
-        until=until,
-        address=address,
-        secret_file=None if secret_file is None else Path(secret_file),
-        joining=True,
-        notices=watched,
-        named=named,
-        inherits=inherits,
-        on_event=listener(on_step, on_event, open_store(run).url),
-    )
+    with feed_server(job) as served:
+        return run_hosts(
+            served,
+            settings,
+            fspath(run),
+            [ranks or default_ranks(layout.tp, layout.threads)],
+            until=until,
+            address=address,
+            secret_file=None if secret_file is None else Path(secret_file),
+            joining=True,
+            notices=watched,
+            named=named,
+            inherits=inherits,
+            on_event=listener(on_step, on_event, open_store(run).url),
+        )
 
 
 def listener(

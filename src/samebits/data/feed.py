@@ -1,5 +1,6 @@
 """`Feed`: training rows that a user's function makes, one step at a time."""
 
+import copy
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -39,6 +40,12 @@ class Feed(Dataset):
     def without_function(cls, fields: Mapping[str, Field]) -> "Feed":
         """The feed of a stored run, for a caller that has only the store."""
         return cls(None, {name: np.zeros((1, *x.shape), x.dtype) for name, x in fields.items()})
+
+    def example_only(self) -> "Feed":
+        """This feed for processes that never call its function."""
+        feed = copy.copy(self)
+        feed.function = None
+        return feed
 
     def __len__(self) -> int:
         return len(self._example)

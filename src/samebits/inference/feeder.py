@@ -5,6 +5,7 @@ import traceback
 from collections.abc import Callable, Mapping
 from functools import partial
 
+from samebits.arithmetic import machine
 from samebits.arithmetic.float_mode import OwnMode
 from samebits.arithmetic.floats import Array
 from samebits.data import Feed
@@ -26,13 +27,15 @@ class FeedCaller:
         job: Job,
         weights_for: Callable[[int], Mapping[str, Array]],
     ) -> None:
-        self._feed, self._function, self._job = feed, function, job
+        self._feed, self._function = feed, function
+        self._spec, self._sources = job.spec, job.sources
+        self._instruction_set = machine.instruction_set()
         self._weights_for = weights_for
         self._models: dict[int, LoadedModel] = {}  # by the identity of a working copy
         self._mode = OwnMode()
 
     def __call__(self, step: int) -> Batch:
-        model, count = self._model_for(step), self._job.spec.rows(step).size
+        model, count = self._model_for(step), self._spec.rows(step).size
         try:
             returned = self._mode.call(self._function, model, step, count)
         except Exception as error:
@@ -42,10 +45,11 @@ class FeedCaller:
         return self._feed.checked(returned, step, count)
 
     def _model_for(self, step: int) -> LoadedModel:
-        job, weights = self._job, self._weights_for(step)
+        weights = self._weights_for(step)
         if id(weights) not in self._models:
-            trained = Trained.at_start("The feed's model", job.spec, job.sources, None)
-            self._models[id(weights)] = LoadedModel.over(trained, weights)
+            trained = Trained.at_start("The feed's model", self._spec, self._sources, None)
+            with machine.using(1, self._instruction_set):
+                self._models[id(weights)] = LoadedModel.over(trained, weights)
         model = self._models[id(weights)]
         model.weights_changed(step - 1)
         return model

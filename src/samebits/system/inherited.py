@@ -8,7 +8,7 @@ import fcntl
 import os
 import socket
 import stat
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -19,6 +19,7 @@ class _Descriptor(NamedTuple):
     number: int
     inode: tuple[int, int]
     is_file: bool  # or else a connection: a socket, a pipe or an event queue
+    is_written: bool = False
 
     def is_open(self) -> bool:
         """Whether the descriptor is still this file's. The collector may close it at any time."""
@@ -29,10 +30,18 @@ class _Descriptor(NamedTuple):
 
 
 class Inherited:
-    """What this process has open for reading now. Whatever it opens later is left as it is."""
+    """What this process has open for reading now. Whatever it opens later is left as it is.
 
-    def __init__(self) -> None:
-        self._descriptors = list(_readable())
+    A child `keeps` some descriptors as they are. One that `shares_written` files also keeps each
+    file that is open for writing, so that it doesn't write over its parent's lines.
+    """
+
+    def __init__(self, shares_written: bool = False, keeps: Container[int] = ()) -> None:
+        self._descriptors = [
+            each
+            for each in _readable()
+            if each.number not in keeps and not (shares_written and each.is_written)
+        ]
 
     def offsets(self) -> dict[_Descriptor, int | None]:
         """For the moment before a fork: where each file is, and None for each connection."""
@@ -76,7 +85,7 @@ def _readable() -> Iterator[_Descriptor]:
             if flags & (os.O_WRONLY | os.O_PATH) or _inode(status) in output:
                 continue
             if kind in (stat.S_IFREG, stat.S_IFBLK):
-                yield _Descriptor(number, _inode(status), is_file=True)
+                yield _Descriptor(number, _inode(status), True, bool(flags & os.O_RDWR))
             elif number > 2 and _is_connection(number, kind):
                 yield _Descriptor(number, _inode(status), is_file=False)
 

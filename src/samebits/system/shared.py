@@ -50,14 +50,14 @@ class Region:
     """
 
     def __init__(self, expected: int = 0) -> None:
-        self._file = processes.memory_file()
-        weakref.finalize(self, os.close, self._file)
-        self.expected = _map(expected, self._file) if expected else np.empty(0, np.uint8)
+        self.file = processes.memory_file()
+        weakref.finalize(self, os.close, self.file)
+        self.expected = _map(expected, self.file) if expected else np.empty(0, np.uint8)
 
     def array(self, nbytes: int, index: int = 0, count: int = 1) -> NDArray[np.uint8]:
         """The first `nbytes` of this memory, all to be used. For the rest, see `will_use`."""
         fits = nbytes <= len(self.expected)
-        memory = self.expected[:nbytes] if fits else _map(nbytes, self._file)
+        memory = self.expected[:nbytes] if fits else _map(nbytes, self.file)
         will_use(memory, index, count)
         return memory
 

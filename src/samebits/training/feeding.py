@@ -1,28 +1,15 @@
 """How the ranks of a fed run get each step's rows.
 
-One rank stores them, and all learn their hash. The user's function runs in a child of that rank,
-the feeder, which reads the host's working copy in place and isn't pinned to the rank's cores.
+One rank stores them, and all learn their hash. It gets them from a process of `feeders`.
 """
 
-import signal
-import socket
 from collections.abc import Callable
-from functools import partial
-from multiprocessing.connection import Connection
 
-from samebits.data.dataset import Batch, Dataset
-from samebits.errors import SamebitsError, Unavailable
-from samebits.job import Job
-from samebits.job.definition import Feeder, MakeRows
-from samebits.layout.layout import Layout
+from samebits.data.dataset import Dataset
+from samebits.errors import Unavailable
+from samebits.job.definition import MakeRows
 from samebits.store.fed_rows import FedRows
-from samebits.system import processes
-from samebits.training.host_memory import HostMemory
 from samebits.training.totals import Totals, TotalsAllReduce
-
-
-class FeederKilled(Unavailable):
-    """Something sent the feeder SIGKILL. That counts as the kill of its rank would."""
 
 
 class Feeding:
@@ -61,41 +48,3 @@ def no_function(step: int) -> Unavailable:
         f"Step {step} needs new rows, and no host that holds the whole model has the feed's "
         "function. Start one with the run's script."
     )
-
-
-def fork_feeder(job: Job, layout: Layout, memory: HostMemory, rank: int) -> MakeRows | None:
-    """For a rank that has no threads yet. Only the first of a host with all weights gets one."""
-    host = memory.host
-    if not job.feeder or not layout.holds_whole_model(host) or rank != layout.ranks_on(host).start:
-        return None
-    child = processes.fork("sb-feeder", partial(_serve, job.feeder, job, memory))
-    pipe = Connection(child.sock.detach())
-
-    def make(step: int) -> Batch:
-        try:
-            pipe.send(step)
-            answer: Batch | SamebitsError = pipe.recv()
-        except (EOFError, OSError):
-            how = child.end(patience=1)
-            kind = FeederKilled if child.code == -signal.SIGKILL else SamebitsError
-            raise kind(f"The process that makes the rows of step {step} {how}.") from None
-        if isinstance(answer, SamebitsError):
-            raise answer
-        return answer
-
-    return make
-
-
-def _serve(feeder: Feeder, job: Job, memory: HostMemory, sock: socket.socket) -> None:
-    pipe = Connection(sock.detach())
-    make = feeder(job, lambda step: memory.copies[memory.turn_of(step)].weights)
-    while True:
-        try:
-            step = pipe.recv()
-        except (EOFError, OSError):  # The rank was killed, and so is this process about to be.
-            return
-        try:
-            answer: object = make(step)
-        except Exception as error:
-            answer = processes.portable(error, "The feeder")
-        pipe.send(answer)

@@ -43,7 +43,7 @@ class HostMemory(ZeroMemory):
         self.sealed: list[SealedSums] = []  # of earlier generations, for these ranks to offer
         self.board = shared.WorkBoard(len(ranks))
         with self.board.recording():
-            weights = partial(kept.weights, whole=len(ranks) >= layout.tp)
+            weights = partial(kept.weights, whole=len(ranks) >= layout.tp, in_a_file=bool(spec.fed))
             super().__init__(spec, layout, host, weights)
             self.has_kept_weights = kept.take_over_copies(self.copies)
             if graph.integer_sums:
@@ -56,6 +56,7 @@ class HostMemory(ZeroMemory):
                 self.tree = TreeMemory(spec, layout, host, self.buckets)
             self._place_activations(layout, kept)
             self.matrices = MatrixMemory(spec, layout, self, kept.directions)
+        self.weights_file = kept.weights_region.file if kept.weights_region else -1  # for a feeder
         self.state = None
         if keeps_state:
             self.state = kept.new_state(spec, self, ranks, may_run=self.has_kept_weights)

@@ -28,6 +28,7 @@ class KeptMemory:
         self.regions: list[shared.Region] = []
         self._shape: tuple[int, int, PassBytes] | None = None
         self._weights = shared.array(0, "u1")
+        self.weights_region: shared.Region | None = None
         self._held: Parameters = ()  # the parameters that those are a whole copy of
         self._copies: list[WorkingCopy] = []  # of the last ranks, if the next may use their values
         self._accumulators: list[Array] = []
@@ -51,13 +52,18 @@ class KeptMemory:
             self.left = LeftState()
         self.state = None
 
-    def weights(self, held: Parameters, nbytes: int, whole: bool) -> Array:
-        """Room for the working copies. Only a host that had them `whole`, and will, keeps them."""
+    def weights(self, held: Parameters, nbytes: int, whole: bool, in_a_file: bool = False) -> Array:
+        """Room for the working copies. Only a host that had them `whole`, and will, keeps them.
+
+        If they are `in_a_file`, a process that is no fork of this one can map them.
+        """
         is_same = held == self._held and len(self._weights) == nbytes
         if whole and is_same and shared.is_resident(self._weights):
             shared.record(self._weights)
         else:
-            self._weights, self._copies = shared.array(nbytes, "u1"), []
+            self.weights_region = region = shared.Region(nbytes) if in_a_file else None
+            self._weights = region.expected if region else shared.array(nbytes, "u1")
+            self._copies = []
             self.untouched += nbytes
         self._held = held if whole else ()
         return self._weights

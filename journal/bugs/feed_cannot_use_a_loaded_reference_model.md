@@ -1,0 +1,13 @@
+# A feed couldn't use a loaded model
+
+**Found by:** a model, testing the `researcher` part, with `researcher/feed_cannot_use_a_loaded_reference_model`.
+
+**How it showed:** It was refused as unpicklable.
+
+**Cause:** The function was pickled for a new interpreter.
+
+**Fix:** The function now runs in a fork of the script, and is never pickled. See [the decision](../feeds-in-a-fork.md).
+
+**Test:** `tests/api/test_feeds_process.py`: `test_a_reward_can_use`.
+
+**Cost:** None.

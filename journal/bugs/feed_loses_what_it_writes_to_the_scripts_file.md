@@ -1,0 +1,14 @@
+# A feed lost what it wrote to the script's file
+
+**Found by:** a model, testing the `researcher` part, with `researcher/feed_loses_what_it_writes_to_the_scripts_file`.
+
+**How it showed:** `train` ended with 0, and the file was empty.
+
+**Cause:** cloudpickle turned the file into a `StringIO`.
+
+**Fix:** The function now runs in a fork of the script, and is never pickled. See [the decision](../feeds-in-a-fork.md).
+Files are flushed before the fork and after each call, and share their offsets.
+
+**Test:** `tests/api/test_feeds_process.py`: `test_each_line_reaches_the_scripts_file_once`.
+
+**Cost:** None.

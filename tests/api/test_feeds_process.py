@@ -1,0 +1,117 @@
+"""A feed's function has the script's state under `train`, and no stop signal spoils its rows."""
+
+import subprocess
+import sys
+
+import pytest
+
+from tests import feeds, needs
+from tests.jobs import ROOT
+
+SCRIPT = """
+import os, signal, subprocess, sys
+from pathlib import Path
+import samebits
+from tests import feeds
+folder = Path(sys.argv[2])
+{setup}
+def function(model, step, count):
+    rows = feeds.sampled(model, step, count)
+    return rows | dict(reward=rows["reward"] * reward(step))
+options = dict(ranks=1) if sys.argv[1] == "train" else dict()
+getattr(samebits, sys.argv[1])(feeds.job(function, steps=3), folder / "run", **options)
+"""
+# With a thread, the ranks can't be forks of the script.
+THREAD = "import threading; threading.Thread(target=threading.Event().wait, daemon=True).start()\n"
+REWARDS_OF_ONE = {
+    "a module's variable": """
+import calendar
+calendar.answer = 1
+def reward(step):
+    return getattr(calendar, "answer", 0)
+""",
+    "a pool whose worker hangs": """
+import multiprocessing, time
+def reward(step):
+    with multiprocessing.Pool(1) as pool:
+        pool.apply_async(os.system, [f"touch {folder}/{step}"]).get()
+        pool.apply_async(time.sleep, [3600]).wait(0.1)
+    return 1
+""",
+    "a loaded model": """
+samebits.train_reference(feeds.job(steps=1), folder / "first")
+reference = samebits.load(folder / "first")
+said = reference.generate([[1]], max_tokens=2)
+def reward(step):
+    return reference.generate([[1]], max_tokens=2) == said
+""",
+    "PyTorch's threads": """
+import torch
+torch.set_num_threads(2)
+torch.ones(1 << 20).sum()
+def reward(step):
+    return torch.get_num_threads() == 2 and torch.ones(1 << 20).mean().item()
+""",
+}
+
+
+def run_script(folder, setup, command="train"):
+    line = [sys.executable, "-c", SCRIPT.format(setup=THREAD + setup), command, folder]
+    options = {"capture_output": True, "text": True, "start_new_session": True}
+    return subprocess.run(line, cwd=ROOT, check=False, **options)
+
+
+@pytest.fixture(scope="module")
+def undisturbed(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("undisturbed")
+    assert run_script(folder, "reward = lambda step: 1", "train_reference").returncode == 0
+    return feeds.history(folder / "run")
+
+
+@pytest.mark.parametrize("name", REWARDS_OF_ONE)
+def test_a_reward_can_use(tmp_path, undisturbed, name):
+    if "import torch" in REWARDS_OF_ONE[name]:
+        needs.module("torch")
+    done = run_script(tmp_path, REWARDS_OF_ONE[name])
+    assert done.returncode == 0, done.stderr
+    assert feeds.history(tmp_path / "run") == undisturbed
+
+
+@pytest.mark.parametrize("mode", ["a+", "w+", "w"])
+def test_each_line_reaches_the_scripts_file_once(tmp_path, mode):
+    setup = f"""
+import atexit
+notes = open(folder / "notes", {mode!r})
+print("first", file=notes)
+atexit.register(print, "last", file=notes, flush=True)
+def reward(step):
+    print(step, file=notes)
+    return 1
+"""
+    assert run_script(tmp_path, setup).returncode == 0
+    assert (tmp_path / "notes").read_text().split() == ["first", "1", "2", "3", "last"]
+
+
+def test_a_pool_that_the_script_has_started_is_named_and_does_not_hang(tmp_path):
+    setup = """
+from concurrent.futures import ThreadPoolExecutor
+pool = ThreadPoolExecutor(1)
+def reward(step):
+    return pool.submit(int, 1).result()
+reward(0)
+"""
+    assert "Make the pool in the function" in run_script(tmp_path, setup).stderr
+
+
+@pytest.mark.parametrize("command", ["train", "train_reference"])
+def test_a_signal_that_kills_the_checker_spoils_no_reward(tmp_path, undisturbed, command):
+    setup = """
+def reward(step):
+    preempts = step == 2 and not (folder / "preempted").exists()
+    line = f"touch {folder}/preempted; env --default-signal sh -c 'kill -TERM 0; exit 1'"
+    return subprocess.run(line if preempts else "true", shell=True).returncode == 0
+"""
+    assert run_script(tmp_path, setup, command).returncode in (75, -15)
+    assert feeds.samebits.status(tmp_path / "run").saved >= 1
+    assert run_script(tmp_path, setup, command).returncode == 0
+    assert feeds.history(tmp_path / "run") == undisturbed
