@@ -7,8 +7,10 @@
 
 **Cause:** A host proved that right only when it joined.
 
-**Fix:** The leader asks each member for a new file a time-out into each generation, and then every ten minutes. It
-dismisses one that gives none in four time-outs, not counting its own outages. Training doesn't wait for the proofs.
+**Fix:** The leader asks each member for a new file a time-out into each generation, and then every ten minutes.
+Training doesn't wait for that. A host that is denied ends, and the leader dismisses one that gives no proof in the
+watchdog's time and four time-outs. I first allowed only the time-outs, which dismissed sound hosts of a slow store in
+the simulator.
 
 **Test:** `tests/cluster/protocol/test_admission.py`: `test_a_member_that_no_longer_writes_is_put_out`.
 

@@ -29,7 +29,7 @@ from samebits.graph.blocks import blocks_of
 from samebits.job import Job
 from samebits.job.amended import change_for, held_out_record
 from samebits.job.feeding import with_fed_rows
-from samebits.reference.feeding import rows_provider
+from samebits.reference.feeding import Signalled, rows_provider
 from samebits.reference.trainer import Reference
 from samebits.results.record import StepRecord, redo_difference
 from samebits.spec import Spec, differences
@@ -118,7 +118,8 @@ class ReferenceGeneration:
         policy = self._begin(last, tell)
         logged_at = saved_at = time.monotonic()
 
-        provide_rows = rows_provider(reference)
+        provide_rows = rows_provider(reference, lambda: stop.signal)
+        unsaved: StepRecord | None = None
 
         def take_step(step: int) -> StepPart:
             provide_rows(step)
@@ -139,11 +140,12 @@ class ReferenceGeneration:
                     for event in self._commit():
                         tell(event)
                     self._judge(None, record.step, text, tell)
-                self._pending.append(record)
+                self._pending.append(unsaved := record)
                 final = stop.asked or record.step == last
                 overdue = now - saved_at >= (policy.seconds or _SAVE_SECONDS)
                 if final or overdue or store.save_due(record.step, policy):
                     committed = [*self._commit(), self._save(record)]
+                    unsaved = None
                     logged_at = saved_at = time.monotonic()
                 elif now - logged_at >= _LOG_SECONDS:
                     committed, logged_at = self._commit(), now
@@ -155,6 +157,9 @@ class ReferenceGeneration:
                     tell(event)
                 if final or self.amended:
                     break
+        except Signalled:
+            for event in [*self._commit(), self._save(unsaved)] if unsaved else ():
+                tell(event)
         except NonFinite as error:  # The steps just before it are the ones that will be looked at.
             self._commit()
             if (step := reference.steps + 1) <= self._log.state.step:

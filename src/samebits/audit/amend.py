@@ -69,6 +69,8 @@ def amend(
         era = era_after(log, kept)
         draft, jump = _draft(era, after, copy.deepcopy(tables), reshuffle, checked)
         draft = replace(draft, kept=len(kept), reason=printable(reason))
+        if step is None:
+            draft = replace(draft, at_once=True)
         if state.follows_withdrawn(len(kept)):
             return replace(draft, by=None, halts=state.generation)
         if step is None and state.live:

@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from datetime import timedelta
-from functools import cached_property, partial
+from functools import cache, cached_property, partial
 from typing import TYPE_CHECKING, TypeVar
 
 import obstore
@@ -61,7 +61,6 @@ class Bucket:
     def __init__(self, url: str, timeout: float) -> None:
         self._url, self._timeout = url, timeout
         self._service = azure if url.startswith("az://") else s3
-        self._process = os.getpid()
         self._versioned: bool | None = None if self._service is s3 else False
         self._seconds = {"upload": 0.0, "read": 0.0}  # of the last transfer of each kind
 
@@ -338,8 +337,8 @@ class Bucket:
 
     @contextmanager
     def _translated(self) -> Iterator[None]:
-        if os.getpid() != self._process:
-            raise RuntimeError("A bucket client would hang after a fork. Open the store after it.")
+        if os.getpid() != _process_of_clients():
+            raise RuntimeError("A bucket can't be used after a fork, if one was used before it.")
         with self._service.translated(self._url):
             try:
                 yield
@@ -356,6 +355,12 @@ class Bucket:
                     f"No request can be made for {self._url}: {error}. Check the endpoint, the "
                     "region and the keys for stray characters."
                 ) from None
+
+
+@cache
+def _process_of_clients() -> int:
+    """obstore has one set of threads. A fork lacks them, and its requests can crash the parent."""
+    return os.getpid()
 
 
 def _is_silence(error: Exception) -> bool:

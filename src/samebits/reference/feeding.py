@@ -1,16 +1,22 @@
 """How the reference trainer gets a feed's rows: it calls the function in its own process."""
 
+import sys
 from collections.abc import Callable
 
 import numpy as np
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
+from samebits.data.dataset import Batch
 from samebits.reference.trainer import Reference
 from samebits.store.fed_rows import FedRows
 
 
-def rows_provider(reference: Reference) -> Callable[[int], object]:
+class Signalled(Exception):
+    """A stop signal came before the rows were made. It may have killed a reward's checker."""
+
+
+def rows_provider(reference: Reference, signalled: Callable[[], object]) -> Callable[[int], object]:
     """What to call before each step, so that its rows are stored. It ignores other data."""
     job, rows = reference.job, reference.job.data
     if not isinstance(rows, FedRows):
@@ -22,5 +28,15 @@ def rows_provider(reference: Reference) -> Callable[[int], object]:
             kernels.convert(copy, reference.weights_read[name])
         return working
 
-    make = job.feeder(job, weights_for) if job.feeder else None
+    if not job.feeder:
+        return lambda step: rows.provide(step, None)
+    call = job.feeder(job, weights_for)
+
+    def make(step: int) -> Batch:
+        try:
+            return call(step)
+        finally:
+            if signalled() and not isinstance(sys.exception(), KeyboardInterrupt):
+                raise Signalled
+
     return lambda step: rows.provide(step, make)

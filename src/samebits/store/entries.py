@@ -272,6 +272,7 @@ class Amended(Struct, frozen=True, tag="amended"):
     `kept` amendments stay. Release 0.3.0 didn't say, and kept all but those that begin later.
 
     If the live generation follows a withdrawn amendment, this one `halts` that generation.
+    One that was given no step holds `at_once` for the fleet, wherever the run is rewound to.
     """
 
     after: Number | None
@@ -284,6 +285,7 @@ class Amended(Struct, frozen=True, tag="amended"):
     kept: Number | None = None
     by: Number | None = None
     halts: Number | UnsetType = UNSET
+    at_once: bool | UnsetType = UNSET
 
     def describe(self) -> str:
         step = "the next step to compute" if self.after is None else f"step {self.after + 1}"
@@ -381,7 +383,12 @@ class RunState(Struct, frozen=True):
     def settings(self) -> dict[str, Any]:
         """The settings that amendments have set by now."""
         due = self.amendments_through(self.step)
-        return due[-1].settings if due else {}
+        settings = due[-1].settings if due else {}
+        for each in self.amendments[len(due) :]:
+            if each.at_once:
+                keys = (key for key in each.settings if key.startswith(("cluster.", "layout.")))
+                settings = settings | {key: each.settings[key] for key in keys}
+        return settings
 
     @property
     def amended_keys(self) -> Collection[str]:

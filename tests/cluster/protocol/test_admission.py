@@ -168,14 +168,14 @@ def test_a_member_that_no_longer_writes_is_put_out(monkeypatch, change_of_hosts)
     world = training(3)
     world.excuses.add(Unavailable)
     world.run(2 * TIMEOUT)
-    revoked, other = (host for host in world.hosts if host is not world.leader())
+    revoked, other = (host for host in world.hosts if host is not world.leader)
     prove = Follower._prove
     monkeypatch.setattr(
         Follower, "_prove", lambda it, proof: it._context.name == revoked.name or prove(it, proof)
     )
     if change_of_hosts:
         other.kill()
-    seconds = 8 * TIMEOUT + (0 if change_of_hosts else 600)
+    seconds = 8 * TIMEOUT + (600 if change_of_hosts else 1200)
     assert world.run(seconds, lambda: revoked.result)
     recovery_time(world)
     assert revoked.name not in last_hosts(world) and "no longer write" in revoked.result.text

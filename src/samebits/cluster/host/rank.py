@@ -45,7 +45,7 @@ from samebits.system.inherited import Inherited
 from samebits.system.loop import Loop
 from samebits.system.processes import Child
 from samebits.system.shared import Counters, Semaphore
-from samebits.training.feeding import FeederKilled, fork_feeder
+from samebits.training.feeders import FeederKilled, rows_maker
 from samebits.training.host_memory import HostMemory
 from samebits.training.kept_leaves.exchange import KeptLeafDiffers
 from samebits.training.loop import StepPart, is_scored, take_steps
@@ -139,6 +139,7 @@ class Rank:
         self._writer: threading.Thread | None = None
         self._increments: IncrementWriter | None = None
         self._saves = 0
+        self._make_rows = rows_maker(context.job, context.layout, context.memory, rank)
         self._ready_at = 0.0  # for the last step's totals
         self._stepped_at = 0.0  # before any held-out pass
 
@@ -148,9 +149,6 @@ class Rank:
         )
 
     def _before_threads(self) -> float:
-        """A feeder is forked first, so that it may use all of the host's cores."""
-        context = self._context
-        self._make_rows = fork_feeder(context.job, context.layout, context.memory, self._rank)
         pages.release_freed_buffers()
         return self._take_cores()
 

@@ -23,7 +23,6 @@ from samebits.store.retention import retention_of
 
 CHALLENGES = 3  # One miss could be a passing fault of the store.
 PROOF_SECONDS = 600.0  # between a member's proofs, within one generation
-PROOF_PATIENCE = STORE_PATIENCE + 1  # time-outs. A host whose writes fail gives up before.
 
 
 class Admission:
@@ -134,12 +133,15 @@ class Admission:
             self._renew_at = min(self._renew_at, context.now + context.timeout)
         if context.now >= self._renew_at:
             self._renew_at = context.now + PROOF_SECONDS
-            self._owed = dict.fromkeys(sorted(members.keys() - {context.name}), context.now)
+            for name in sorted(members.keys() - {context.name}):
+                self._owed.setdefault(name, context.now)
             self._remind_at = context.now
         if context.lacks_store or self._checking:  # The wait is not the members' doing.
             self._owed = dict.fromkeys(self._owed, context.now)
+        # A slow write may take the watchdog's time, and one that is denied ends its host sooner.
+        patience = context.setup.settings.cluster.watchdog + (STORE_PATIENCE + 1) * context.timeout
         for name, since in list(self._owed.items()):
-            is_overdue = context.now > since + PROOF_PATIENCE * context.timeout
+            is_overdue = context.now > since + patience
             if name in members and is_overdue:
                 self._lapsed.add(name)
                 self._proved.discard(name)
