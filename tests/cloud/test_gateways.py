@@ -7,6 +7,7 @@ from urllib.parse import parse_qs, quote, unquote, urlsplit
 
 import pytest
 
+from samebits.cluster.host import writers
 from samebits.data import bucket
 from samebits.data.chunks import CheckedFiles, Extent
 from samebits.errors import Damaged, Refused, Unavailable
@@ -205,6 +206,13 @@ def test_no_file_is_damaged_while_minio_lacks_drives(gateway, monkeypatch, healt
     at_first(gateway, "/log/", error(503, "SlowDownRead"), times=1000)
     with pytest.raises(verdict):
         open_store("s3://runs/a", patience=0).read("log/000000/000000003.json")
+
+
+@pytest.mark.parametrize(("status", "times"), [(403, 10**4), (403, 1), (500, 10**4)])
+def test_only_a_lasting_denial_shows_that_a_host_may_not_write(gateway, status, times):
+    at_first(gateway, "PUT", error(status, "AccessDenied" if status == 403 else "Internal"), times)
+    lasts = (status, times) == (403, 10**4)
+    assert writers.is_denied(open_store("s3://runs/a"), b"key", 0.1 if lasts else 20) == lasts
 
 
 @pytest.mark.parametrize("pools", [["a{1...8}"], ["a{1...4}", "b{1...4}"]])

@@ -7,6 +7,7 @@ import pytest
 
 from samebits.cluster.host.store_client import PROOFS
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.admission import PROOF_SECONDS
 from samebits.cluster.protocol.follower import Follower
 from samebits.cluster.protocol.terms import PROTOCOL, with_given
 from samebits.config import Settings
@@ -167,7 +168,7 @@ def test_a_joiner_that_can_only_read_the_store_is_not_admitted():
 def test_a_member_that_no_longer_writes_is_put_out(monkeypatch, change_of_hosts):
     world = training(3)
     world.excuses.add(Unavailable)
-    world.run(2 * TIMEOUT)
+    world.step_seconds = 5
     revoked, other = (host for host in world.hosts if host is not world.leader)
     prove = Follower._prove
     monkeypatch.setattr(
@@ -175,7 +176,7 @@ def test_a_member_that_no_longer_writes_is_put_out(monkeypatch, change_of_hosts)
     )
     if change_of_hosts:
         other.kill()
-    seconds = 8 * TIMEOUT + (600 if change_of_hosts else 1200)
+    seconds = 8 * TIMEOUT + PROOF_SECONDS + world.settings.cluster.watchdog
     assert world.run(seconds, lambda: revoked.result)
     recovery_time(world)
     assert revoked.name not in last_hosts(world) and "no longer write" in revoked.result.text

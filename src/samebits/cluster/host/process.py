@@ -31,7 +31,7 @@ from samebits.cluster.host.store_client import StoreClient
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.agent import Agent, Setup
 from samebits.cluster.protocol.colocation import host_shapes
-from samebits.cluster.protocol.context import Resize
+from samebits.cluster.protocol.context import STORE_PATIENCE, Resize
 from samebits.config import Settings
 from samebits.errors import Damaged, Refused, SamebitsError, Unavailable
 from samebits.graph.blocks import blocks_of
@@ -292,6 +292,7 @@ class Host:
                 self._plan, self._stepped, self._stepping = action.plan, action.plan.step, True
                 self._starting = action
                 self._starts.append(time.monotonic())
+                self._leave_if_denied()
                 if needs_change(self._launch.job, action.plan.amendments):
                     opening = partial(self._open_amended, action.plan.amendments)
                     self._in_background(opening, partial(self._start_ranks, action.plan))
@@ -323,6 +324,20 @@ class Host:
         keys = {self._pair.public, *self._gate.take_heard()}
         if self._agent and self._agent.is_leader:
             processes.in_background(partial(self._lost_keys.sweep, keys), self._loop.throw)
+
+    def _leave_if_denied(self) -> None:
+        """A host that has lost the right to write goes before the leader has to dismiss it."""
+        store, patience = self._launch.store, STORE_PATIENCE * self._timeout
+
+        def take(is_denied: bool) -> None:
+            if is_denied:
+                self._tell(m.Notice(f"This host may no longer write to {store.url}, so it leaves."))
+                self._terminate()
+
+        if len(self._starts) > 1:  # It has just proved that right, in order to join.
+            self._in_background(
+                partial(writers.is_denied, store, self._pair.public, patience), take
+            )
 
     def _open_amended(self, amendments: tuple[Amended, ...]) -> Change | m.Failure:
         key, launch = msgspec.json.encode(amendments), self._launch

@@ -4,10 +4,11 @@ Whoever can read the run has its secret, but can neither add a key nor use one t
 """
 
 import os
+import time
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 
-from samebits.errors import SamebitsError
+from samebits.errors import Rejected, SamebitsError
 from samebits.store import Store
 from samebits.transport.key_pairs import KEY_BYTES, KeyPair
 
@@ -27,6 +28,20 @@ def withdraw(store: Store, key: bytes) -> None:
     """A key that is left behind does no harm: its private half ends with its host."""
     with suppress(SamebitsError):
         store.delete(_name(key))
+
+
+def is_denied(store: Store, key: bytes, seconds: float) -> bool:
+    """Whether the store turns down this host's every write for `seconds`. An outage is no denial."""
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        try:
+            store.backend.create(_name(key), [memoryview(b"\n")], False)
+        except OSError as error:
+            if isinstance(error, Rejected | PermissionError):
+                time.sleep(seconds / 10)
+                continue
+        return False
+    return True
 
 
 class LostKeys:

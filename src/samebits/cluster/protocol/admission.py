@@ -31,8 +31,7 @@ class Admission:
     The hosts of the log's open generation have proved that already. They are the incumbents: their
     terms are the job's, even against a newcomer that happens to hold the lease.
 
-    The right to write can be taken away. So members prove it again, while they train: a time-out
-    into each generation, and then now and then.
+    The right to write can be taken away. So members prove it again now and then, as they train.
     """
 
     def __init__(self, context: Context, membership: Membership) -> None:
@@ -52,7 +51,6 @@ class Admission:
         self._doubted: set[str] = set()  # members, but asked to prove the store again
         self._doubt_ends = 0.0
         self._elsewhere: set[str] = set()  # those of them that failed
-        self._generation = context.generation
         self._renew_at = context.now + PROOF_SECONDS
         self._remind_at = 0.0
         self._owed: dict[str, float] = {}  # when each member was asked for another proof
@@ -128,9 +126,6 @@ class Admission:
 
     def _renew_proofs(self) -> None:
         context, members = self._context, self._membership.members
-        if self._generation != context.generation:
-            self._generation = context.generation
-            self._renew_at = min(self._renew_at, context.now + context.timeout)
         if context.now >= self._renew_at:
             self._renew_at = context.now + PROOF_SECONDS
             for name in sorted(members.keys() - {context.name}):

@@ -8,7 +8,14 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
-from samebits.cluster.protocol.requests import Append, LookAhead, ReadLog, Reply, Request
+from samebits.cluster.protocol.requests import (
+    Append,
+    LookAhead,
+    ReadLog,
+    Reply,
+    Request,
+    TakeProofs,
+)
 from samebits.cluster.protocol.terms import PROTOCOL, flatten, with_given
 from samebits.config import Settings
 from samebits.errors import Damaged, Refused, Unavailable
@@ -226,10 +233,10 @@ class Context:
 
     @property
     def waits_for_log(self) -> bool:
-        """A look ahead holds up no rank. In an outage, the ranks wait for the store themselves."""
+        """Looks ahead and for proofs hold up no rank. In an outage, ranks wait for the store."""
         is_outage = self._is_outage or self.now < self._excused_until
         return is_outage or any(
-            not isinstance(each[0], LookAhead) for each in self._queues["log"].waiting
+            not isinstance(each[0], LookAhead | TakeProofs) for each in self._queues["log"].waiting
         )
 
     @property
