@@ -31,7 +31,7 @@ def withdraw(store: Store, key: bytes) -> None:
 
 
 def is_denied(store: Store, key: bytes, seconds: float) -> bool:
-    """Whether the store turns down this host's every write for `seconds`. An outage is no denial."""
+    """Whether the store denies each of this host's writes for `seconds`. An outage doesn't."""
     deadline = time.monotonic() + seconds
     while time.monotonic() < deadline:
         try:

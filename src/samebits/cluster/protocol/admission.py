@@ -131,12 +131,12 @@ class Admission:
             for name in sorted(members.keys() - {context.name}):
                 self._owed.setdefault(name, context.now)
             self._remind_at = context.now
-        if context.lacks_store or self._checking:  # The wait is not the members' doing.
+        if context.lacks_store:  # The wait is not the members' doing.
             self._owed = dict.fromkeys(self._owed, context.now)
         # A slow write may take the watchdog's time, and one that is denied ends its host sooner.
         patience = context.setup.settings.cluster.watchdog + (STORE_PATIENCE + 1) * context.timeout
         for name, since in list(self._owed.items()):
-            is_overdue = context.now > since + patience
+            is_overdue = context.now > since + patience and name not in self._answers
             if name in members and is_overdue:
                 self._lapsed.add(name)
                 self._proved.discard(name)
