@@ -184,7 +184,8 @@ def _fork_feeders(job: Job, listener: socket.socket, _: socket.socket) -> None:
         if listener.fileno() in ready:
             rank = listener.accept()[0]
             if descriptors := _descriptors_from(rank):
-                main = partial(_feed, job, *descriptors, files, advice)
+                link, weights = descriptors
+                main = partial(_feed, job, link, weights, files, advice)
                 inherited = Inherited(shares_written=True, keeps=descriptors)
                 feeders[rank] = processes.fork("sb-feeder", main, inherited)
                 feeders[rank].sock.close()
