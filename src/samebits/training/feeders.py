@@ -123,10 +123,11 @@ class _FeederClient:
             if not isinstance(answer, _Ended):
                 return answer
             self._pipe = None
-            if -answer.code not in STOP_SIGNALS:
+            code, how = answer
+            if -code not in STOP_SIGNALS:
                 break
-        kind = FeederKilled if -answer.code in (signal.SIGKILL, *STOP_SIGNALS) else SamebitsError
-        raise kind(f"The process that makes the rows of step {step} {answer.how}.")
+        kind = FeederKilled if -code in (signal.SIGKILL, *STOP_SIGNALS) else SamebitsError
+        raise kind(f"The process that makes the rows of step {step} {how}.")
 
     def _ask(self, step: int) -> Batch | SamebitsError | _Ended:
         try:
