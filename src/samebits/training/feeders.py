@@ -13,6 +13,7 @@ import signal
 import socket
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass
 from functools import partial
 from multiprocessing.connection import Connection
 from typing import Any, NamedTuple
@@ -68,7 +69,8 @@ class _Ended(NamedTuple):
     how: str
 
 
-class _Served(NamedTuple):
+@dataclass(frozen=True)
+class _Served:
     """Stands for a job's `feeder` in the processes that only have the feed server's address."""
 
     address: str
