@@ -81,3 +81,12 @@ def test_a_rewind_does_not_bring_back_the_settings_of_an_earlier_fleet():
     samebits.amend("run", {"cluster.min_hosts": 3}, step=8)
     samebits.rewind("run", 3)
     assert RunLog.open("run").state.settings == {"cluster.min_hosts": 1, "eval.every": 2}
+
+
+def test_superseding_withdraws_no_amendment_unasked(tmp_path):
+    samebits.amend("run", {"optimizer.lr": 1e-4}, step=6)
+    with pytest.raises(Refused, match="--withdraw --step 6"):
+        samebits.fork("run", "job.toml", "fork", supersede=True)
+    assert not (tmp_path / "fork").exists()
+    samebits.amend("run", withdraw=True, step=6)
+    samebits.fork("run", "job.toml", "fork", supersede=True)

@@ -45,7 +45,7 @@ from samebits.store import (
 )
 from samebits.store.checkpoints import amendments_hash, manifest_name
 from samebits.store.contents import CheckpointReader
-from samebits.store.description import describe
+from samebits.store.description import describe, unplaced
 from samebits.store.doubts import STEPS_TO_LIFT_DOUBT, Doubt
 from samebits.store.entries import FOLDER_NAME, Descent
 from samebits.store.origins import doubt_about_rewound
@@ -87,6 +87,8 @@ def fork(
         _hand_on_doubts(source.state, target)
         _supersede(source, target, forked[0].step)
         return forked
+    if supersede:
+        _require_nothing_pending(source)
     by_folder = voided is not None
     voided = voided or _rewound_checkpoint(source, step)
     checkpoint = voided or source.checkpoint(step)
@@ -243,6 +245,20 @@ def _hand_on_doubts(parent: RunState, target: RunLog) -> None:
     if owed := dict.fromkeys(sorted(hostnames), STEPS_TO_LIFT_DOUBT):
         doubt = Doubt(state.step, "That was in the parent of this fork.", owed, state.step, True)
         target.append(Retired((), rechecks=Rechecks(doubts=(doubt,), suspicions=())))
+
+
+def _require_nothing_pending(source: RunLog) -> None:
+    """The end of a superseded run takes the place of its later amendments, which no fork gets."""
+    state = source.state
+    due = state.amendments_through(state.step)
+    now = unplaced(source.spec_after(due)), due[-1].settings if due else {}
+    for count, each in enumerate(state.amendments[len(due) :], len(due) + 1):
+        if (unplaced(source.spec_after(state.all_amendments[:count])), each.settings) != now:
+            raise Refused(
+                f"The parent has an amendment to come, which superseding would drop. "
+                f"{each.describe()} Withdraw it with samebits amend --withdraw --step "
+                f"{(each.after or 0) + 1}, and amend the fork if it is to hold there."
+            )
 
 
 def _supersede(source: RunLog, target: RunLog, step: int) -> None:
