@@ -6,7 +6,7 @@
 
 **Cause:** Only slow computing counted.
 
-**Fix:** Hosts report when training waits for a save. That time counts against those whose part takes four times the median's.
+**Fix:** Hosts report when training waits for a save. That time counts against those whose part takes four times as long a byte as the median's. I first compared seconds, and a tester of the fix got a host with six times the ranks left out.
 
 **Test:** `test_a_host_whose_uploads_hold_up_training_is_left_out` in `tests/cluster/protocol/test_unhelpful_hosts.py`.
 

@@ -6,7 +6,7 @@
 
 **Cause:** Nothing was compared in a job with stages.
 
-**Fix:** Hosts are compared within their stage. One that is alone there is charged once its time, against the others', is four times that of its first steps. I first took all stages to be equal, and a tester of the fix got a sound host with a large vocabulary left out. **Still open:** a lone host that is slow from a generation's start.
+**Fix:** Hosts are compared within their stage. One that is alone there is charged for taking over four times as long as the others, for the planned cost of its stage. A tester of the fix broke two earlier rules. Taking all stages to be equal left out a sound host with a large vocabulary, and going by a host's first steps kept one that was slow from the start.
 
 **Test:** `test_a_slow_host_is_left_out_in_any_layout` in `tests/cluster/protocol/test_unhelpful_hosts.py`.
 

@@ -80,7 +80,7 @@ def in_two_stages(hosts, last=2):
         (lambda hosts: {}, (0, 0.0, 2 * STEP)),
         (lambda hosts: {"tp": 2}, (0, STEP, 2 * STEP)),
         (in_two_stages, (1, 3 * STEP, 0.0)),
-        (lambda hosts: in_two_stages(hosts, last=1), (36, 8 * STEP, 0.0)),
+        (lambda hosts: in_two_stages(hosts, last=1), (12, 8 * STEP, 0.0)),
     ],
     ids=["without rows", "in a TP group", "in a stage", "alone in a stage"],
 )
@@ -93,7 +93,7 @@ def test_a_slow_host_is_left_out_in_any_layout(layout, work):
 def test_a_host_whose_stage_is_the_largest_by_far_stays():
     world = timed_job(lambda hosts: in_two_stages(hosts, last=1))
     world.work[world.hosts[3].name] = 36, 8 * STEP, 0.0
-    world.hosts[1].kill()
+    world.waits = lambda host: {"leaf_flops": 3.0 if host is world.hosts[3] else 1.0}
     world.run(200 * STEP)
     assert not any(each.quarantined for each in world.promises.generations)
 
@@ -128,14 +128,17 @@ def test_so_is_one_in_a_stage_of_two_hosts():
     assert world.run(10 * STEP, lambda: len(last_hosts(world)) == 3)
 
 
-def test_a_host_whose_uploads_hold_up_training_is_left_out():
+@pytest.mark.parametrize("part_bytes", [1, 100])
+def test_a_host_whose_uploads_hold_up_training_is_left_out(part_bytes):
+    """That is unless it has so much more to upload."""
     world = training(4, checkpoint=Checkpoints(every=2))
     slow = pick(world, "member")
     write = slow.ranks.write
     slow.ranks.write = lambda *arguments: world.after(10, slow.ranks._run, write, arguments)
-    slow.ranks.report_upload = lambda *_: slow.deliver(m.Activity(1, held_up=True))
-    assert world.run(60, lambda: slow.name not in last_hosts(world))
-    assert "slow uploads" in world.promises.generations[-1].cause
+    activity = m.Activity(1, held_up=True, part_bytes=part_bytes)
+    slow.ranks.report_upload = lambda *_: slow.deliver(activity)
+    world.run(60)
+    assert (slow.name not in last_hosts(world)) == (part_bytes == 1)
 
 
 @pytest.mark.parametrize(

@@ -15,8 +15,8 @@ _MOVES, _HELD_UP, _OPEN, _WRITTEN = 0, 1, 2, 4  # The last two have a counter fo
 class ActivityCounters:
     """One generation's. The fork server makes and samples them, and its ranks count."""
 
-    def __init__(self, generation: int) -> None:
-        self._generation = generation
+    def __init__(self, generation: int, part_bytes: int = 1) -> None:
+        self._generation, self._part_bytes = generation, part_bytes
         self._counters = Counters(6)
         self.held_up_seconds = 0.0  # of this process, until it resets them
         self._written = [0, 0]
@@ -52,7 +52,9 @@ class ActivityCounters:
             is_waiting = get(_OPEN + kind) and written == self._written[kind]
             self._waited[kind] = self._waited[kind] + TICK if is_waiting else 0.0
             self._written[kind] = written
-        return Activity(self._generation, get(_MOVES), max(self._waited), bool(get(_HELD_UP)))
+        return Activity(
+            self._generation, get(_MOVES), max(self._waited), bool(get(_HELD_UP)), self._part_bytes
+        )
 
 
 class CountedSlots:

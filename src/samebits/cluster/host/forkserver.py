@@ -38,6 +38,8 @@ from samebits.job import Job
 from samebits.job.amended import Change
 from samebits.job.feeding import with_fed_rows
 from samebits.layout.layout import Layout
+from samebits.planning.costs import checkpoint_part
+from samebits.planning.segment_costs import node_flops
 from samebits.results import digest
 from samebits.store import Store
 from samebits.store.fed_rows import LoggedRows
@@ -125,6 +127,7 @@ class ForkServer:
         self._awaited: dict[WorkingCopy, int] = {}  # the all-gathers that the last step left open
         self._is_stopping = False
         self._rotation = CpuRotation(loop, [])
+        self._leaf_flops = 1.0
         self._activity = ActivityCounters(0)
         self._report_activity(Activity())
 
@@ -163,13 +166,16 @@ class ForkServer:
             self._kill()
         self._orders = SharedOrders()
         self._orders.post(start.orders)
-        self._activity = ActivityCounters(plan.generation)
         layout = msgspec.convert(plan.layout, Layout)
         self._kept.take_over_state(plan.step if plan.chain else 0)  # A recheck has no chain.
         memory = HostMemory(
             job.spec, layout, start.host, self._kept, keeps_state=True, saves_sums=plan.saves_sums
         )
         self._copies = memory.copies
+        part_bytes = checkpoint_part(job.spec, layout, start.host)
+        self._activity = ActivityCounters(plan.generation, max(part_bytes, 1))
+        nodes = memory.stage.segment.nodes if layout.stages else ()
+        self._leaf_flops = max(sum(node_flops(job.spec.graph, node) for node in nodes), 1.0)
         self._leaves.begin(plan, job.spec, layout, memory)
         slots = self._held if all(slot.answers(self._disk_wait) for slot in self._held) else None
         is_useful = plan.saves_sums and len(plan.workers) > 1
@@ -257,7 +263,9 @@ class ForkServer:
     def _report(self, report: Report | Trouble) -> None:
         if isinstance(report, Stepped):
             self._awaited = {x: x.rounds for x in self._copies if not x.has_all_of(x.rounds)}
-            report = msgspec.structs.replace(report, awaits_weights=bool(self._awaited))
+            report = msgspec.structs.replace(
+                report, awaits_weights=bool(self._awaited), leaf_flops=self._leaf_flops
+            )
         self._agent.send(report)
         self._leaves.hear(report)
 

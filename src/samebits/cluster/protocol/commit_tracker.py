@@ -92,7 +92,7 @@ class CommitTracker:
         self._reported_at: dict[int, dict[str, float]] = {}  # when those parts came
         self.stragglers = Stragglers(plan)
         self._usual_part: m.Written | None = None  # of the oldest save: the median host's
-        self._late_at = 0.0  # from when its other parts are late
+        self._save_began = 0.0
         self.activities: dict[str, m.Activity] = {}  # by host
         self._written: dict[int, dict[str, m.Written]] = {}
 
@@ -238,16 +238,17 @@ class CommitTracker:
         return []
 
     def late_writers(self, now: float) -> list[str]:
-        """The few hosts whose part of the oldest save takes far longer than the others' did."""
-        parts = list(self._oldest_save().values())
+        """The few hosts whose part of the oldest save takes far longer a byte than the others'."""
+        parts = self._oldest_save()
         if not len(self.workers) / 2 <= len(parts) < len(self.workers):
             return []
-        usual = parts[(len(self.workers) - 1) // 2]
+        host, usual = list(parts.items())[(len(self.workers) - 1) // 2]
         if usual is not self._usual_part:
-            self._usual_part, self._late_at = usual, now + (OUTLIER - 1) * usual.seconds
-        if now < self._late_at:
-            return []
-        return sorted(set(self.workers) - self._oldest_save().keys())
+            self._usual_part, self._save_began = usual, now - usual.seconds
+        sizes = {name: self.activities.get(name, m.Activity()).part_bytes for name in self.workers}
+        due = {name: usual.seconds * max(size / sizes[host], 1.0) for name, size in sizes.items()}
+        waited = now - self._save_began
+        return [name for name in self.workers if name not in parts and waited > OUTLIER * due[name]]
 
     def _oldest_save(self) -> dict[str, m.Written]:
         """Its parts by host, in the order in which they came."""

@@ -179,6 +179,7 @@ class Stepped(Struct, frozen=True, tag=True):
     spot_checks: Round | None = None
     awaits_weights: bool = False
     since_ready: float = 0.0
+    leaf_flops: float = 1.0  # the planned cost of a leaf in this host's stage
     save_wait: float = 0.0  # seconds of the step in which a rank waited for a save
     usual_transfer: float = 0.0
     slowest_senders: dict[int, float] = {}
@@ -220,6 +221,7 @@ class Activity(Struct, frozen=True):
     moves: int = 0
     upload_wait: float = 0.0
     held_up: bool = False
+    part_bytes: int = 1  # of a full checkpoint, that this host writes
 
 
 class Stacks(Struct, frozen=True, tag=True):

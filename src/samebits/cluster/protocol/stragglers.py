@@ -10,7 +10,6 @@ from samebits.results.times import against_median
 
 SLOW = 0.5  # of the median rank's speed
 WORTH_A_RESTART = 15.0  # seconds that a host has cost the job
-FIRST_STEPS = 3
 OUTLIER = 4  # times the usual seconds of a transfer
 # A host that is not known to compute slowly may hold up this part of a step, and so many seconds.
 FAIR_SHARE, NOISE = 1 / 4, 0.05
@@ -32,7 +31,6 @@ class Stragglers:
         ]
         self._is_slow = [False] * len(plan.hosts)  # when each last computed
         self._cost = defaultdict[str, float](float)
-        self._first_ratios = defaultdict[int, list[float]](list)  # of its compute to the others'
         self._worst = defaultdict[str, float](float)  # of one step
 
     @property
@@ -50,7 +48,7 @@ class Stragglers:
         for hosts in self._stages if any(record.rows) else ():
             names = [self._plan.hosts[host].name for host in hosts]
             if len(hosts) == 1 < len(self._stages):
-                self._add(names[0], self._cost_of_a_lone_host(record, hosts[0]))
+                self._add(names[0], self._cost_of_a_lone_host(record, parts, hosts[0]))
                 continue
             ours = [parts[name] for name in names]
             working = self._costs_of_work(record, hosts, ours, [reported_at[x] for x in names])
@@ -58,14 +56,20 @@ class Stragglers:
             for name, cost, link in zip(names, working, linking, strict=True):
                 self._add(name, max(cost, _unfair(link, record)) if link > 0 else cost)
 
-    def _cost_of_a_lone_host(self, record: StepRecord, host: int) -> float:
-        """Its stage may be the largest by far, so its first steps say what is usual for it."""
-        own = record.compute[host]
-        others = max(NOISE, *record.compute[:host], *record.compute[host + 1 :])
-        if len(ratios := self._first_ratios[host]) < FIRST_STEPS:
-            ratios.append(own / others)
-            return 0.0
-        return _unfair(own - OUTLIER * max(median_low(ratios), 1.0) * others, record)
+    def _cost_of_a_lone_host(
+        self, record: StepRecord, parts: Mapping[str, Stepped], host: int
+    ) -> float:
+        """Its stage may be the largest by far, so other stages' times are scaled to its work."""
+        plan = self._plan
+        work = {
+            at: record.rows[at] * parts[each.name].leaf_flops / plan.ranks[at]
+            for at, each in enumerate(plan.hosts)
+            if record.rows[at]
+        }
+        own = work.pop(host, 0.0)
+        scaled = [record.compute[at] * max(own / work[at], 1.0) for at in work]
+        usual = median_low(scaled or [record.seconds])
+        return _unfair(record.compute[host] - OUTLIER * usual, record)
 
     def _costs_of_work(
         self, record: StepRecord, hosts: list[int], parts: list[Stepped], reported_at: list[float]
