@@ -11,3 +11,5 @@ The new search goes on if the error was a passing one, or if a spot check names 
 The recheck stays, since without it runs finished on wrong weights.
 
 **Test:** `test_a_host_that_passes_its_retry_and_errs_in_its_own_recheck_is_barred` in `tests/cluster/protocol/test_failed_self_test.py`, which is expected to fail. `test_blame_in_a_recheck.py` beside it guards against the failed fix.
+
+**Fixed later (K40):** The host now sits out its own recheck, and a failed self-test puts it in doubt. Its new steps are rechecked, and juries name it ([stored verdicts](../stored-verdicts.md)). The test is now `test_a_host_that_passes_its_retry_and_errs_is_barred_and_ends_no_job`. A lone machine needs `readmit` after a reinstall.

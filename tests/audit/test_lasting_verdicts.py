@@ -1,6 +1,7 @@
 """Only a recheck on other machines proves a step. No command and no lost entry does."""
 
 import shutil
+import time
 from contextlib import suppress
 
 import numpy as np
@@ -15,6 +16,7 @@ from samebits.reference.trainer import Reference
 from samebits.store import RunLog, Steps
 from samebits.store.contents import CheckpointReader
 from samebits.store.records import entry_name
+from samebits.trained_model import model
 from tests.frozen.open_evidence import flip
 
 
@@ -300,3 +302,33 @@ def test_a_reader_answers_for_the_log_as_it_is_at_the_end(run, meanwhile, read, 
     with pytest.raises(samebits.Refused, match=r"unproven|rewound while"):
         read(run, run.with_name("out"))
     assert not run.with_name("out").exists()
+
+
+def test_a_reader_that_moves_on_takes_the_newer_checkpoints_spec(run, monkeypatch):
+    def open_late(*arguments):
+        monkeypatch.undo()
+        samebits.amend(run, {"optimizer.lr": 0.005}, step=11)
+        train(run, "good")
+        return model.open_masters(*arguments)
+
+    preempted_at(5, run, "good")
+    monkeypatch.setattr(model, "open_masters", open_late)
+    late, fresh = model.Trained.from_run(run), model.Trained.from_run(run)
+    assert (late.step, late.spec) == (16, fresh.spec)
+
+
+def test_a_receipt_disputes_the_run_after_a_rewind_is_undone(run):
+    train(run, "bad", spoils=[6])
+    receipt = samebits.replay(run, job=job(), plain=True)
+    samebits.rewind(run, 5)
+    samebits.recover(run, 16)
+    assert samebits.report(run, receipts=[receipt]).audits.receipts[0].disputes
+
+
+def test_a_replay_on_hosts_starts_from_the_last_checkpoints_of_a_job_that_is_down(run, monkeypatch):
+    preempted_at(9, run, "good")
+    now = time.time
+    monkeypatch.setattr(time, "time", lambda: now() + 3600)
+    assert samebits.status(run).condition == "down"
+    where = {"scratch": run.with_name("scratch"), "address": "127.0.0.1"}
+    assert samebits.replay(run, 9, job=job(), ranks=1, **where).equal == 1

@@ -14,3 +14,8 @@ def test_no_step_is_cleared_and_it_resumes(tmp_path):
     samebits.train_reference(STORED / "job.toml", run)
     assert steps_of(run) == (STORED / "steps.txt").read_text()
     assert samebits.verify(run).ok
+
+
+def test_a_rewind_keeps_its_dispute(tmp_path):
+    samebits.rewind(run := shutil.copytree(STORED / "run", tmp_path / "run"), 8)
+    assert samebits.verify(run).unproven

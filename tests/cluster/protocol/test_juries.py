@@ -3,15 +3,16 @@
 import pytest
 
 from samebits.config import Checkpoints, Cluster
-from samebits.errors import Diverged, NonFinite, Refused
+from samebits.errors import Diverged, NonFinite, Refused, Unavailable
 from samebits.store import Rewound, RunLog
 from samebits.store.faults import machine_of
 from tests.cluster.protocol.test_after_a_void import kill_all
 from tests.cluster.protocol.test_doubts import passes, state_of, wrong_steps_that_pass
 from tests.cluster.protocol.test_search import on_machine
 from tests.cluster.protocol.test_voiding import run_to
-from tests.cluster.protocol.test_wrong_hosts import SWEEP, notices
-from tests.cluster.simulation.scenes import ENDLESS, TIMEOUT, goes_on_undisturbed
+from tests.cluster.protocol.test_wrong_hosts import SWEEP, checked, notices
+from tests.cluster.simulation.machines import Site, make_world
+from tests.cluster.simulation.scenes import ENDLESS, TIMEOUT, goes_on_undisturbed, members
 from tests.cluster.simulation.world import World, place
 
 
@@ -142,3 +143,41 @@ def test_a_rewound_step_with_another_result_is_never_committed_as_proven():
         assert not wrong_steps_that_pass(world)
     assert "than before it was rewound" in notices(hosts[1]) and world.promises.barred == {"bad"}
     assert goes_on_undisturbed(world, TIMEOUT) and not world.promises.wrong_steps
+
+
+def stopped_with_a_finding_in_an_outage():
+    world = checked(3, checkpoint=Checkpoints(every=1000))
+    world.excuses.add(Unavailable)
+    world.wrong[members(world)[0].address] = world.hosts[0].ranks.step % SWEEP
+    assert world.run(TIMEOUT, lambda: world.promises.wrong_steps)
+    world.fail_store("down", 100 * TIMEOUT, None)
+    world.run(TIMEOUT / 2)
+    for host in world.hosts:
+        host.terminate()
+    world.finish(20 * TIMEOUT)
+    return world
+
+
+def test_hosts_that_end_before_a_finding_is_logged_tell_of_it():
+    world = stopped_with_a_finding_in_an_outage()
+    assert not world.promises.faults
+    assert all("computes wrongly" in notices(host) for host in world.hosts)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the hosts' output has it.")
+def test_the_next_job_learns_of_that_finding():
+    world = stopped_with_a_finding_in_an_outage()
+    world.run(100 * TIMEOUT)
+    world.launch(3, joining=True)
+    world.run(TIMEOUT)
+    assert world.promises.barred
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="One machine can't outvote another.")
+def test_two_sound_hosts_of_one_machine_go_on_without_a_bad_host_of_another():
+    world = make_world(0)
+    site = Site(world)
+    site.add(2)
+    world.promises.bad, world.promises.kind = site.add(1), 0
+    world.run(4 * TIMEOUT, lambda: world.promises.faults)
+    assert not world.promises.faults[0].stops
