@@ -48,6 +48,7 @@ from samebits.store.contents import CheckpointReader
 from samebits.store.description import describe, unplaced
 from samebits.store.doubts import STEPS_TO_LIFT_DOUBT, Doubt
 from samebits.store.entries import FOLDER_NAME, Descent
+from samebits.store.incoming import finish_incoming
 from samebits.store.origins import doubt_about_rewound
 from samebits.store.reading import open_named, read_whole, verdict_on, when_kept
 from samebits.store.rechecks import Rechecks
@@ -81,6 +82,9 @@ def fork(
     `supersede` ends the parent at that step, so that no host goes on training it.
     """
     source, voided = open_named(parent, step)
+    if supersede and not voided:  # It writes to the parent, which may be a backup that was cut off.
+        finish_incoming(source.store)
+        source, voided = open_named(parent, step)
     source = with_lasting_head(source)
     target = RunLog(open_store(run))
     if supersede and (forked := _forked_already(source, target, voided, step, job, overrides)):
