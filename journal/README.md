@@ -96,6 +96,8 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [What a step loses besides its slowest host](beyond-the-slowest-host.md)
 - [Cheaper bytes, with no bit changed](cheap-bytes.md)
 - [Integer sums, and rows that are claimed during the step](integer-sums.md)
+- [Integer sums without bias](unbiased-sums.md)
+- [Balancing follows the traced loss](balancing-by-the-loss.md)
 - [One step late](one-step-late.md)
 - [The cost model in `plan`](cost-model.md)
 - [Replicas take turns on the cores](taking-turns.md)

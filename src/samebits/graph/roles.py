@@ -63,8 +63,11 @@ def stacked_vectors(nodes: Sequence[Node], types: Sequence[Type]) -> frozenset[s
             in_products.update(i for i in node.inputs if not types[i].batch)
     matrices = {types[index].parameter for index in in_products}
     names = {kind.parameter for kind in types if kind.parameter and len(kind.shape) > 1}
-    return frozenset(filter(_is_named_as_a_vector, names - matrices))
+    tables = {types[node.inputs[1]].parameter for node in nodes if node.op == "embedding"}
+    biases = {name for name in names if name.endswith("bias")}
+    gains = set(filter(_is_named_as_a_norm, names - tables))
+    return frozenset((biases | gains) - matrices)
 
 
-def _is_named_as_a_vector(name: str) -> bool:
-    return name.endswith("bias") or "norm" in name.removesuffix(".weight").split(".")[-1].lower()
+def _is_named_as_a_norm(name: str) -> bool:
+    return "norm" in name.removesuffix(".weight").split(".")[-1].lower()

@@ -1,0 +1,49 @@
+# Integer sums without bias
+
+**Decisions:** each step draws its offsets. A gradient of zeros leaves the quanta alone. The optimizer's moments bound each row's quantum on both sides. The key is `unbiased_sums`.
+
+## Offsets
+
+A term rounds without bias if its offset is uniform. A step's error is smallest if the offsets cancel. Both hold if a parameter's offsets are evenly spaced, and each step shuffles and shifts them.
+An offset for each element would need other kernels. So all elements of a term share one, and a step in which only some leaves have a gradient errs a little more or less as a whole.
+
+## Quanta
+
+The range is 31 bits, and three needs compete for it.
+
+| Need | Rule |
+|---|---|
+| A reward may come after many steps without one. | A parameter whose sums are all zero keeps its quanta. |
+| It may come after many steps with a tiny penalty. | A row doesn't fall under what leaves room for 1,024 times the term that its moments remember. A row of zeros stops at 2^-8 of the peak. |
+| AdamW needs each weight's own gradient. | A row's quantum is at most twice its smallest remembered term. |
+
+The moments are already state, and their owner sets the quanta. So there is no new state and no new message, and a fork of an earlier run can take the new rules.
+
+Two other designs were weighed and not built. A quantum for each column would serve small inputs in fewer bytes, but needs a reduction across owners in every step.
+A flag that tells exact zeros from rounded ones would let the second kind shrink the quanta, and a tiny penalty would then do just that.
+
+Two limits remain. If all of a parameter's gradient drops suddenly to far under its quanta, they fall only in the rare steps in which a term rounds up.
+And a row without any recent gradient has room for `cap / 256` times the parameter's last peak at most, so a far larger step is capped there, and reported as `saturated`.
+
+## How it learns
+
+`experiments/unbiased_sums.py` trains a Llama of 71,000 parameters on bytes, for 300 steps of 8 leaves. These are the mean training losses of the last 50 steps, for seeds 0 to 2.
+With sparse rewards, about one step in five has a gradient, and the loss is the unweighted one. The preference task uses each weight twice, and is too easy to tell the rules apart.
+
+| Task | Optimizer | Float sums | Fixed offsets | Drawn offsets | Bits a value, fixed and drawn |
+|---|---|---|---|---|---|
+| language | AdamW | 2.641, 2.696, 2.679 | 2.572, 2.697, 2.665 | 2.629, 2.686, 2.705 | 5.9, 5.5 |
+| | Muon | 2.498, 2.492, 2.503 | 2.507, 2.495, 2.507 | 2.503, 2.496, 2.508 | 5.9, 5.4 |
+| | Muon, delayed | | 2.510, 2.497, 2.514 | 2.508, 2.503, 2.513 | 5.9, 5.5 |
+| sparse rewards | AdamW | 3.344, 3.408, 3.391 | 4.159, 4.133, 4.063 | 3.340, 3.404, 3.399 | 25.5, 5.8 |
+| | Muon | 3.140, 3.229, 3.255 | 4.557, 4.452, 4.459 | 3.138, 3.228, 3.259 | 25.5, 5.6 |
+| | Muon, delayed | | 4.191, 4.408, 4.440 | 3.134, 3.229, 3.263 | 25.5, 5.6 |
+| preference | AdamW | 0.009, 0.010, 0.010 | 0.004, 0.006, 0.009 | 0.008, 0.008, 0.010 | 7.0, 6.8 |
+| | Muon | 0.005, 0.007, 0.006 | 0.006, 0.007, 0.007 | 0.005, 0.007, 0.006 | 6.9, 6.7 |
+| | Muon, delayed | | 0.006, 0.007, 0.006 | 0.006, 0.007, 0.006 | 6.9, 6.6 |
+
+## What it costs
+
+- **Bytes.** DistilGPT-2 with AdamW and 4 leaves took 4.30 bits a value in steps 17 to 20, and now 4.40. A row with an input that is always zero gets the finest quantum, and takes several times that.
+- **Time.** Setting the next quanta takes 0.53 ns a value under AdamW, where it took 0.35. A Llama of width 1,024 and 2 layers, in int8 with 4 rows of 1,024 tokens, took a median of 6.93 s a step on 0.5.0
+  and 6.91 s with these rules. That was the reference trainer on one core with AVX2, in three alternate runs each, which ranged from 6.91 to 7.31 s and from 6.72 to 7.78 s.
