@@ -320,7 +320,8 @@ def logistic_losses(logits: Tensor, target: Tensor, gain: Operand | None = None)
         first, second = (1.0 - target) * logits, softplus(-logits)
         return first + (second if gain is None else as_tensor(gain) * second)
     positive = target if gain is None else target + (as_tensor(gain) - 1.0)
-    return (1.0 - target) * softplus(logits) + positive * softplus(-logits)
+    losses = (1.0 - target) * softplus(logits) + positive * softplus(-logits)
+    return losses + where(logits == -math.inf, math.nan, 0.0)  # as in PyTorch
 
 
 def mse_loss(prediction: Tensor, target: Tensor, mask: Tensor | None = None) -> Loss:
