@@ -6,6 +6,6 @@
 
 **Cause:** transformers 5 rewrites it as `rope_parameters`.
 
-**Fix:** The export has both forms.
+**Fix:** The export has both forms. A first version wrote `rope_scaling` for every family, and a sweep of transformers' configs showed that it replaces the settings of Gemma 4 and others. Families with settings for each type of layer now get the earlier keys only if transformers 4 had them.
 
 **Test:** `test_the_config_suits_every_reader` in `tests/exporting/test_as_loaded.py`.

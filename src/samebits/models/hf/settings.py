@@ -10,7 +10,9 @@ _THETA, _PART = "rope_theta", "partial_rotary_factor"
 _TWO_BASES = {
     "gemma3": (_THETA, "rope_local_base_freq"),
     "modernbert": ("global_rope_theta", "local_rope_theta"),
+    "olmo3": (_THETA, _THETA),
 }
+_LAYER_TYPES = ("full_attention", "sliding_attention")
 _NEOX = {_THETA: "rotary_emb_base", _PART: "rotary_pct"}
 EARLIER_ROPE_KEYS = frozenset({"rope_scaling", *_NEOX, *_NEOX.values()}).union(*_TWO_BASES.values())
 
@@ -30,21 +32,26 @@ def positions_in(config: Table) -> int:
 
 def earlier_rope_keys(config: Table) -> Table:
     """`rope_parameters` under the keys that transformers 4, and servers after it, read instead."""
-    if not (rope := config.get(ROPE)):
+    rope, family = config.get(ROPE) or {}, str(config.get("model_type"))
+    if _THETA in rope:
+        keys = _as_separate_keys(rope)
+        return {_NEOX.get(k, k): x for k, x in keys.items()} if "gpt_neox" in family else keys
+    # Other families with settings for each type of layer came after transformers 4.
+    names = next((x for start, x in _TWO_BASES.items() if family.startswith(start)), None)
+    full, sliding = (_as_separate_keys(rope.get(kind) or {}) for kind in _LAYER_TYPES)
+    if not names or _THETA not in full or sliding.keys() != {_THETA}:
         return {}
-    family = str(config.get("model_type"))
-    full = dict(rope.get("full_attention") or rope)
-    if _THETA not in full:
+    if family.startswith("modernbert") and "rope_scaling" in full:  # It would apply to both.
         return {}
-    keys = {key: full.pop(key) for key in (_THETA, _PART) if key in full}
-    keys["rope_scaling"] = None if full in ({}, {"rope_type": "default"}) else full
-    if family.startswith("gpt_neox"):
-        return {_NEOX.get(key, key): value for key, value in keys.items()}
-    for start, (of_full, of_sliding) in _TWO_BASES.items():
-        if family.startswith(start) and (sliding := rope.get("sliding_attention")):
-            keys[of_full] = keys.pop(_THETA)
-            keys[of_sliding] = sliding[_THETA]
-    return keys
+    if names[0] == names[1] and full[_THETA] != sliding[_THETA]:
+        return {}
+    return {names[0]: full.pop(_THETA), names[1]: sliding[_THETA], **full}
+
+
+def _as_separate_keys(rope: Table) -> Table:
+    keys = {key: rope[key] for key in (_THETA, _PART) if key in rope}
+    scaling = {key: value for key, value in rope.items() if key not in keys}
+    return keys if scaling in ({}, {"rope_type": "default"}) else keys | {"rope_scaling": scaling}
 
 
 def without_lost_layers(config: Table) -> Table:

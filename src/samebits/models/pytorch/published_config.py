@@ -65,7 +65,9 @@ def _without_derived(published: Any, written: Table, keys: Table, where: str) ->
     elif (asked := EARLIER_ROPE_KEYS & keys.keys()) and getattr(published, ROPE, None):
         earlier = earlier_rope_keys(published.to_dict())
         kept = earlier | {key: value for key, value in kept.items() if key != ROPE}
-        if not _gives_the_same(published, kept, ROPE):
+        new = {key: keys[key] for key in asked if keys[key] != kept.get(key)}
+        is_ignored = new and _gives_the_same(published, kept | new, ROPE)
+        if is_ignored or not _gives_the_same(published, kept, ROPE):
             raise Refused(f"This model has no {min(asked)} of its own. Set {where}.{ROPE}.")
     return kept
 
