@@ -255,9 +255,11 @@ def _require_nothing_pending(source: RunLog) -> None:
     """The end of a superseded run takes the place of its later amendments, which no fork gets."""
     state = source.state
     due = state.amendments_through(state.step)
-    now = unplaced(source.spec_after(due)), due[-1].settings if due else {}
+    spec = unplaced(source.spec_after(due))
+    settings = due[-1].settings if due else {}
     for count, each in enumerate(state.amendments[len(due) :], len(due) + 1):
-        if (unplaced(source.spec_after(state.all_amendments[:count])), each.settings) != now:
+        later = unplaced(source.spec_after(state.all_amendments[:count]))
+        if replace(later, amends=spec.amends) != spec or each.settings != settings:
             raise Refused(
                 f"The parent has an amendment to come, which superseding would drop. "
                 f"{each.describe()} Withdraw it with samebits amend --withdraw --step "
