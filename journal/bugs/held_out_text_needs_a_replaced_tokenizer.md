@@ -6,7 +6,9 @@
 
 **Cause:** The record of those files has the tokenizer's old path.
 
-**Fix:** Fixed for a tokenizer that gives the same tokens: a set is known by its fingerprint, so the amended tokenizer serves if it gives that. If it gives other tokens and the old folder is gone,
-nothing can show that the files are unchanged. One start that names both then mends the run.
+**Fix:** A set is known by its fingerprint, so the amended tokenizer serves if it gives that. If it gives other tokens and the old folder is gone,
+nothing can show that the files are unchanged. That stayed a refusal in 0.5.0 (K65). Now the text is read with the amended tokenizer, and gets a new fingerprint.
 
-**Test:** `tests/audit/test_moved_tokenizer.py`.
+**Test:** `tests/audit/test_moved_tokenizer.py`, and `test_they_need_no_tokenizer_that_an_amendment_has_replaced` in `tests/audit/test_amended_data.py`.
+
+**Cost:** That one start can't notice an edit of the text.

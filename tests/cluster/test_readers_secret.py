@@ -9,7 +9,7 @@ import msgspec
 import pytest
 
 from samebits.cluster.host import writers
-from samebits.cluster.host.secret import NAME
+from samebits.cluster.host.secret import NAME, agree_on_secret
 from samebits.cluster.protocol import messages as m
 from samebits.store import open_store
 from samebits.system.loop import Loop
@@ -75,6 +75,26 @@ def test_a_reader_cant_end_a_job_and_a_writer_can(anywhere):
         assert run.goes_on().generation == 1
         Caller(stack, run, writers.enrol(open_store(run.url))).say(DISMISS)
         assert "The caller said so." in launcher.ends_with(2)
+
+
+def test_a_key_that_came_with_a_copy_of_the_run_is_no_way_in(anywhere, tmp_path):
+    run, theirs = anywhere, open_store(tmp_path / "theirs")
+    agree_on_secret(theirs, None)
+    writers.drop_foreign_keys(theirs)
+    pair = writers.enrol(theirs)
+    writers.drop_foreign_keys(theirs)
+    made = (tmp_path / "theirs/cluster/secret").stat().st_ctime_ns
+    while tmp_path.stat().st_ctime_ns <= made:  # The file system's clock moves in ticks.
+        os.utime(tmp_path)
+    for name in "cluster/secret", writers.HOME, f"{writers.KEYS}/{pair.public.hex()}":
+        open_store(run.url).claim(name, theirs.read(name))
+    run.join(1)
+    run.goes_on()
+    with ExitStack() as stack:
+        giver = Caller(stack, run, pair)
+        giver.say(m.Hello())
+        assert b"OtherStore" in giver.hear()
+    run.stop()
 
 
 def test_a_readers_malformed_message_ends_only_its_link(run):

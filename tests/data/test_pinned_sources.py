@@ -118,7 +118,9 @@ def test_a_scripts_run_goes_on_too(tmp_path, hub):
 def test_a_run_that_began_under_the_first_rules_keeps_its_tokens(tmp_path):
     needs.module("tokenizers")
     home = shutil.copytree(FIRST_RULES, tmp_path / "home")
-    samebits.train(home / "job.toml", home / "run", ranks=1)
+    events = []
+    samebits.train(home / "job.toml", home / "run", ranks=1, on_event=events.append)
+    assert "data.tokenizer_rules = 4" in str(events)
     assert digests(home / "run")[-1] == ITS_LAST_DIGEST
     moved = [f'data.files="{home}/chats.jsonl"', f'data.tokenizer="{home}/tokenizer"']
     assert samebits.replay(home / "run", ranks=1, overrides=moved).difference is None

@@ -269,7 +269,7 @@ def job_for(
         on_event(Notice(_RETRACED))
     elif is_retraced:
         warnings.warn(_RETRACED, stacklevel=2)
-    if on_event and (flaws := kept_flaws(resumed.spec, job.graph)):
+    if on_event and (flaws := kept_flaws(resumed.spec, job.graph, job.sources)):
         on_event(Notice(flaws))
     if (since := log.state.amendments[len(jobs_era.amendments) :]) and on_event:
         changes = " ".join(each.describe() for each in since)

@@ -160,6 +160,9 @@ class Bucket:
     def size(self, name: str) -> int | None:
         return head["size"] if (head := self._head(name)) else None
 
+    def stamp(self, name: str) -> str | None:
+        return head["last_modified"].isoformat() if (head := self._head(name)) else None
+
     def etag(self, name: str) -> str | None:
         return head["e_tag"] if (head := self._head(name)) else None
 

@@ -8,6 +8,8 @@ from msgspec.structs import replace
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.machine import using_threads
 from samebits.arithmetic.tree import Span
+from samebits.config import Table
+from samebits.data.table import has_earlier_rules
 from samebits.errors import Refused
 from samebits.graph.graph import NEWEST_RULES, Graph
 from samebits.job import comparison
@@ -157,7 +159,7 @@ def forking(job: Job, parent: Spec) -> Job:
     return job
 
 
-def kept_flaws(stored: Spec, retraced: Graph) -> str | None:
+def kept_flaws(stored: Spec, retraced: Graph, sources: Table) -> str | None:
     """What to tell the user of a run that keeps arithmetic which a later release has mended."""
     graph, mended = stored.graph, stored.graph.with_rules(NEWEST_RULES)
     trained = [{x.name for x in each.parameters if x.trainable} for each in (graph, retraced)]
@@ -168,6 +170,9 @@ def kept_flaws(stored: Spec, retraced: Graph) -> str | None:
         "a softmax that gives 0 under 3e-17, or layers' earlier roles": mended.rules > graph.rules,
         "an earlier form of its routers": balances and retraced.nodes != graph.nodes,
         "LoRA on other layers than its patterns now mean": stored.lora and trained[0] != trained[1],
+        "a way to tokenize, which a fork leaves by data.tokenizer_rules = 4": has_earlier_rules(
+            sources.get("data", {})
+        ),
         "a mixture that can lose a row of a source at each change of its weights": (
             len(changes) > _FEW_CHANGES and not stored.carried_shares
         ),

@@ -38,6 +38,9 @@ class Backend(Protocol):
 
     def size(self, name: str) -> int | None: ...
 
+    def stamp(self, name: str) -> str | None:
+        """When the file came to be here, by a clock that no copying can set."""
+
     def list(self, folder: str, prefixes: bool) -> list[str]:
         """The names directly in `folder`. A bucket's folders count only with `prefixes`."""
 

@@ -88,6 +88,10 @@ class Directory:
         with self._opened(name) as file:
             return None if file is None else os.fstat(file).st_size
 
+    def stamp(self, name: str) -> str | None:
+        with self._opened(name) as file:
+            return None if file is None else str(os.lstat(self._root / name).st_ctime_ns)
+
     def list(self, folder: str, prefixes: bool) -> list[str]:
         self._require_mounted(folder)
         try:

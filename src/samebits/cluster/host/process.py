@@ -166,7 +166,9 @@ class Host:
             probe(store)
         if self._launch.joining:
             self._require_amended_data()
-        return agree_on_secret(store, self._launch.secret), writers.enrol(store)
+        secret = agree_on_secret(store, self._launch.secret)
+        writers.drop_foreign_keys(store)
+        return secret, writers.enrol(store)
 
     def _require_amended_data(self) -> None:
         """A host that lacks it is refused now, before a running job has stopped for it."""

@@ -8,13 +8,27 @@ import time
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 
+from samebits.cluster.host import secret
 from samebits.errors import Rejected, SamebitsError
 from samebits.store import Store
 from samebits.transport.key_pairs import KEY_BYTES, KeyPair
 
 KEYS = "cluster/keys"
+HOME = "cluster/home"  # the stamp of the secret, in the copy of the run that the keys are from
 LOOKS = 3  # One miss could be a passing fault of the store.
 SWEEP_EVERY = 16  # generations
+
+
+def drop_foreign_keys(store: Store) -> None:
+    """Deletes the keys that came with a copy of the run. Their hosts could write only elsewhere.
+
+    A host does this before it enrols, so a key from here is listed only after `HOME` is right.
+    """
+    keys = store.files(KEYS)
+    here = str(store.retry("read", secret.NAME, lambda: store.backend.stamp(secret.NAME))).encode()
+    if store.appeared(HOME) != here:
+        store.each(store.delete, [f"{KEYS}/{name}" for name in keys])
+        store.retry("write", HOME, lambda: store.backend.replace(HOME, here))
 
 
 def enrol(store: Store) -> KeyPair:
