@@ -332,3 +332,27 @@ def test_a_replay_on_hosts_starts_from_the_last_checkpoints_of_a_job_that_is_dow
     assert samebits.status(run).condition == "down"
     where = {"scratch": run.with_name("scratch"), "address": "127.0.0.1"}
     assert samebits.replay(run, 9, job=job(), ranks=1, **where).equal == 1
+
+
+@pytest.fixture
+def fork_of_a_restored_parent(spoiled, tmp_path):
+    child = fork_of(spoiled, tmp_path)
+    older = shutil.copytree(spoiled / "log", tmp_path / "log")
+    dispute(spoiled)
+    samebits.rewind(spoiled, 5)
+    samebits.readmit(spoiled, ["bad", "good"])
+    for until in 12, 16:
+        train(spoiled, "third", until)
+    shutil.rmtree(spoiled / "log")
+    shutil.copytree(older, spoiled / "log")
+    return child
+
+
+def test_a_parents_restored_log_proves_no_fork_of_rewound_steps(fork_of_a_restored_parent):
+    assert is_refused(fork_of_a_restored_parent)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`recover` keeps both histories.")
+def test_nor_does_recovering_that_log(fork_of_a_restored_parent, run):
+    samebits.recover(run)
+    assert is_refused(fork_of_a_restored_parent)

@@ -80,7 +80,8 @@ def test_nobody_builds_on_an_entry_that_was_read_and_then_forgotten(power, slot)
     assert entries(power.store) == before
     reader.refresh()
     assert reader.append(Rewound(1))
-    assert entries(power.store) == [*before, Rewound(1)]
+    *earlier, last = entries(power.store)
+    assert (earlier, last) == (before, Rewound(1, rechecks=last.rechecks))
 
 
 def test_skipping_damage_never_builds_on_a_forgotten_entry(power):

@@ -487,3 +487,16 @@ def test_a_note_that_its_void_could_not_write_comes_with(by, prepare, run, tmp_p
         require_consistent(log.store)
     replace_folder(backup, run, "log")
     assert recovered(run, prepare, "lacks a void").step == 4
+
+
+def test_a_voids_note_reaches_a_fork_of_over_a_hundred_generations_ago(prepare, job, run, tmp_path):
+    prepare(run, 4)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    prepare(run, 6)
+    samebits.fork(run, job, tmp_path / "fork")
+    log = RunLog.open(run)
+    for _ in range(101):
+        assert log.append(Generation(log.state.generation + 1, "a", (), log.state.latest))
+    void_after_step_4(run, ())
+    replace_folder(backup, run, "log")
+    assert samebits.verify(tmp_path / "fork").unproven

@@ -90,7 +90,8 @@ def test_no_follower_of_steps_shows_a_rewind_that_is_then_forgotten(power, monke
 
     polls = [lambda: None, lose_it_and_go_on]
     monkeypatch.setattr(history, "time", SimpleNamespace(sleep=lambda _: polls.pop(0)()))
-    assert next(history.follow(follower)) == Rewound(2)
+    shown = next(history.follow(follower))
+    assert shown == Rewound(2, rechecks=shown.rechecks)
 
 
 def test_no_audit_names_a_head_that_is_then_forgotten(power, tmp_path):

@@ -9,17 +9,19 @@ from functools import cached_property
 from typing import NamedTuple
 
 from samebits.errors import Damaged, Refused, SamebitsError
+from samebits.store.checkpoints import VOIDED
 from samebits.store.departed import Departed, digests_in
 from samebits.store.description import read_sources
-from samebits.store.entries import Checkpoint, Descent, RunState
+from samebits.store.entries import Checkpoint, Descent, RunState, checkpoint_folder
 from samebits.store.faults import Fault
 from samebits.store.files import Store, open_store
-from samebits.store.folders import checkpoint_in, list_folders
+from samebits.store.folders import checkpoint_in, list_folders, saved_past_the_log
 from samebits.store.intents import Outcome
 from samebits.store.log import RunLog
 from samebits.store.lost_evidence import unlogged_evidence
 from samebits.store.marks import is_marked_wrong
 from samebits.store.records import Flaw, Record, read_record
+from samebits.store.self_description import intact_description
 from samebits.store.survey import last_good_state, survey
 from samebits.store.unproven import why_unproven
 from samebits.store.void_notes import has_fault, lost_faults, noted_faults
@@ -91,11 +93,11 @@ class _Parent:
 
     def __init__(self, origin: Origin, child: Store) -> None:
         self._origin = origin
-        self.store = open_store(origin.url)
         self.unread: SamebitsError | None = None
         self._log: RunLog | None = None
         with suppress(Damaged):  # `_history` then reads what is left of it.
             self._log = RunLog.open(origin.url)
+        self.store = self._log.store if self._log else open_store(origin.url)
         self.state = self._log.state if self._log else last_good_state(self._history)
         if origin.spec and self.state.start and self.state.start.spec != origin.spec:
             raise Refused(f"{origin.url} holds another run now.")
@@ -151,9 +153,26 @@ class _Parent:
             for fault in self._noted_faults(store):
                 if not self._was_redone(store, fault):
                     return f"a wrong result may have voided that step. {fault.text}"
+            if self._was_rewound_in_lost_entries(store):
+                return "that step was rewound after a wrong result, in entries that its log lacks."
         except SamebitsError as error:  # The disk of its checkpoints may be gone.
             self.unread = error
         return None
+
+    def _was_rewound_in_lost_entries(self, store: Store) -> bool:
+        """Whether only a mark tells of its rewind, and a machine has been suspected since."""
+        if not (descent := self._origin.descent):
+            return False
+        place = self._origin.step, descent.saved_by
+        folders = (checkpoint_folder(*place, is_increment) for is_increment in (False, True))
+        if any(each.place == place for each in self.state.voided):
+            return False
+        if not any(VOIDED in store.files(folder) for folder in folders):
+            return False
+        later = (intact_description(store, x) for _, x in saved_past_the_log(store, self.state))
+        states = [self.state, *(each.state for each in later if each)]
+        generations = (each for state in states for each in state.rechecks.accused.values())
+        return max(generations, default=-1) >= descent.saved_by
 
     def _noted_faults(self, store: Store) -> Iterator[Fault]:
         step, descent = self._origin.step, self._origin.descent
