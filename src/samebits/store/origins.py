@@ -167,7 +167,8 @@ class _Parent:
         folders = (checkpoint_folder(*place, is_increment) for is_increment in (False, True))
         if any(each.place == place for each in self.state.voided):
             return False
-        if not any(VOIDED in store.files(folder) for folder in folders):
+        marked = (folder for folder in folders if VOIDED in store.files(folder))
+        if all(is_marked_wrong(store, folder) for folder in marked):  # A void has its note.
             return False
         later = (intact_description(store, x) for _, x in saved_past_the_log(store, self.state))
         states = [self.state, *(each.state for each in later if each)]
