@@ -451,7 +451,7 @@ def training_goes_on(history):
 def the_store_holds_what_the_log_says(history):
     """formats.md: no save lacks a shard, and at the end just the unretired ones have files.
 
-    So has one that those are built on, or that was retired as damaged. Each void has one note.
+    So has one that was retired as damaged, and all that those are built on. Each void has one note.
     """
     saved = {folder(entry["checkpoint"]) for entry in history.logged("saved")}
     dropped = [entry for entry in history.logged("retired") if not entry.get("damage")]
@@ -469,12 +469,9 @@ def the_store_holds_what_the_log_says(history):
         gone = [each for each in fault["checkpoints"] if each not in fault["set_aside"]]
         names = {folder({"step": s, "generation": g}) for s, g in gone}
         retired |= names | {f"{name}-sums" for name in names}
-    broken = {
-        folder(c) for e in history.logged("retired") if e.get("damage") for c in e["checkpoints"]
-    }
     chains = parts(history)
     readable = [e["checkpoint"] for e in history.logged("saved")]
-    readable = [each for each in readable if folder(each) not in retired | broken]
+    readable = [each for each in readable if folder(each) not in retired]
     retired -= {folder(part) for each in readable for part in chains[identity(each)]}
     retired |= voided & {each["folder"] for each in history.of["deleted"]}  # by the user
     planted = {fault["file"].partition("/")[2] for fault in history.damaged.values()}

@@ -10,6 +10,7 @@ import pytest
 import samebits
 from samebits.errors import Damaged, Refused
 from samebits.store import RunLog
+from samebits.store.chains import kept_folders
 from samebits.store.directory import Directory
 from tests.frozen import format4
 from tests.store.test_random_restores import digests
@@ -74,6 +75,7 @@ class Operator:
             spec = log.spec_after(log.state.amendments_before(step))
             assert spec.optimizer.lr == rate_of(rates, step)
         assert samebits.verify(run).problems == ()
+        assert not any((run / folder / "voided").exists() for folder in kept_folders(log.state))
 
     def with_a_kill(self, command):
         """Half of the commands are first killed at one of their writes, and then given again."""
@@ -102,7 +104,8 @@ class Operator:
             self.before_rewind = None
 
     def amend(self):
-        first, rate = self.saved + self.choose.randint(1, 3), self.choose.choice([0.01, 0.02, 0.03])
+        first = state_of(self.run).step + self.choose.randint(1, 3)
+        rate = self.choose.choice([0.01, 0.02, 0.03])
 
         def command():
             try:
@@ -115,7 +118,8 @@ class Operator:
 
     def rewind(self):
         step = self.choose.choice(kept(self.run))
-        self.with_a_kill(lambda: samebits.rewind(self.run, step))
+        command = self.choose.choice([samebits.rewind, samebits.recover])
+        self.with_a_kill(lambda: command(self.run, step))
         self.before_rewind = (self.saved, self.rates, self.pins) if step < self.saved else None
         self.saved, self.pins = step, {pin for pin in self.pins if pin <= step}
 
@@ -146,8 +150,7 @@ class Operator:
         replace_folder(self.choose.choice(self.logs), self.run, "log")
         self.saved = self.with_a_kill(lambda: samebits.recover(self.run)).step
         self.pins, self.before_rewind = {pin for pin in self.pins if pin <= self.saved}, None
-        self.logs, self.folder = [], self.folder / "restored"
-        self.copy, self.backed_up = self.folder / "copy", None
+        self.copy, self.backed_up = self.folder / f"copy-{len(self.logs)}", None
 
     def damage(self):
         """One file rots, in the run or in its backup, and the other has it."""
@@ -169,14 +172,14 @@ class Operator:
 
 
 def require_right_bits(run, saved, rates, fresh):
-    """Compares with a new run that is given the model's amendments, and nothing else."""
+    """Compares with a run from step 0 that is given the model's amendments, and nothing else."""
     as_advised(run, lambda: train(run, saved + 4))
     assert state_of(run).saved == saved + 4
-    train(fresh, 1)
+    samebits.rewind(shutil.copytree(format4.STORED / "increments", fresh), 0)
     for first, rate in rates:
         with suppress(Refused):
             samebits.amend(fresh, {"optimizer.lr": rate}, step=first)
-    samebits.train_reference(format4.job("increments"), fresh, until=saved + 4)
+    samebits.train_reference(format4.job("increments"), fresh, until=state_of(run).step)
     assert digests(run).items() <= digests(fresh).items()
 
 

@@ -1,12 +1,16 @@
 """`recover` judges every folder afresh, and the log outranks a folder's marks."""
 
 import errno
+import itertools
 import shutil
 
 import pytest
 
 import samebits
+from samebits.errors import Refused
 from samebits.store import open_store
+from samebits.store.lease import Lease
+from samebits.store.records import entry_name
 from samebits.store.restores import require_consistent
 from tests.store.test_restores import (  # noqa: F401
     SAVING,
@@ -16,6 +20,7 @@ from tests.store.test_restores import (  # noqa: F401
     recovered,
     replace_folder,
     run,
+    spoil,
     state_of,
 )
 from tests.store.writer import Writer, flip, spied
@@ -96,3 +101,23 @@ def test_a_run_that_has_moved_marks_what_it_rewinds_behind_its_link(prepare, run
     samebits.rewind(run, 2)
     replace_folder(backup, run, "log")
     assert recovered(run, prepare, "lacks a rewind").step == 2
+
+
+def test_a_refusal_skips_no_entry_or_says_that_it_has(prepare, run):
+    prepare(run, 4)
+    flip(run / entry_name(2), 100)
+    with pytest.raises(Refused, match="no whole checkpoint of step 3"):
+        samebits.recover(run, 3)
+    assert not state_of(run).lost
+    spoil(run, 2)
+    with pytest.raises(Refused, match="Skipped: Log entry 2"):
+        samebits.recover(run, 2)
+
+
+def test_no_entry_is_skipped_under_another_releases_job(prepare, run, monkeypatch):
+    prepare(run, 4)
+    flip(run / entry_name(2), 100)
+    renewals = (Lease(number, "old", protocol="0.4") for number in itertools.count(1))
+    monkeypatch.setattr("samebits.store.lease.read_lease", lambda _: next(renewals))
+    with pytest.raises(Refused, match="Another release"):
+        samebits.skip_damaged(run)

@@ -95,3 +95,17 @@ def test_nor_does_a_skipped_entry_revive_what_it_withdrew(prepare, run, backup):
     samebits.skip_damaged(run)
     recovered(run, prepare, "amendment")
     assert state_of(run).amendments == amendments
+
+
+@pytest.mark.parametrize("amended_first", [False, True])
+def test_it_outlasts_a_second_restore(prepare, run, backup, amended_first):
+    prepare(run, 8)
+    if amended_first:
+        samebits.amend(run, {"optimizer.lr": 0.05})
+    restore(backup, run)
+    samebits.recover(run)
+    if not amended_first:
+        samebits.amend(run, {"optimizer.lr": 0.05})
+    shutil.rmtree(run / "log")
+    samebits.recover(run)
+    assert [each.after for each in state_of(run).amendments] == [8]

@@ -106,3 +106,13 @@ def test_nor_an_amendment_that_it_dropped(prepare, run, tmp_path):
     with pytest.raises(Damaged, match="samebits recover"):
         prepare(run)
     assert samebits.recover(run).step == 7 and not state_of(run).amendments
+
+
+def test_a_recovery_that_was_undone_marks_nothing_again(prepare, run):
+    prepare(run, 6)
+    for step in 4, 6:
+        samebits.recover(run, step)
+    prepare(run, 6)
+    assert not list(run.glob("checkpoints/*/voided"))
+    shutil.rmtree(run / "log")
+    assert samebits.recover(run).step == 6

@@ -2,6 +2,7 @@
 
 import shlex
 import time
+import warnings
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
@@ -111,9 +112,12 @@ def _back_up(source: Store, target: Store) -> Backup:
         target.each(target.delete, [f"{name}/{VOIDED}" for name in marked])
         if log.state.latest not in lacking:
             collect_garbage(target, log.state)
+    problems = list(dict.fromkeys(problems))
+    for problem in problems:
+        warnings.warn(f"A file is not sound, so the backup lacks it. {problem}", stacklevel=3)
     steps = {each.step for each in log.state.checkpoints if each not in lacking}
     missed = sorted(each.step for each in lacking)
-    return Backup(log.head, tuple(sorted(steps)), tuple(missed), tuple(dict.fromkeys(problems)))
+    return Backup(log.head, tuple(sorted(steps)), tuple(missed), tuple(problems))
 
 
 def _require_own_copy(source: Store, target: Store) -> None:

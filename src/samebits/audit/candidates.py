@@ -13,6 +13,8 @@ from samebits.store.faults import Fault
 from samebits.store.fed_rows import last_common_step
 from samebits.store.folders import committed_checkpoints, is_past_the_log, list_folders
 from samebits.store.histories import last_same_step
+from samebits.store.intents import Outcome
+from samebits.store.lost_amendments import amendment_intents
 from samebits.store.marks import is_marked_wrong, is_voided
 from samebits.store.restores import doubts
 from samebits.store.self_description import intact_description
@@ -97,7 +99,7 @@ class Candidates:
         if step is not None:
             order = [each for each in later + own + self._sound if each.checkpoint.step == step]
         elif any(doubts(log.store, log.state)):
-            order = self._unvoided(later + own)
+            order = self._unvoided(self._since_the_last_choice(later) + later + own)
         else:  # Nothing speaks against the log's history, so the run stays in it.
             onward = [each for each in self.newer_than(state.saved) if self._is_on_course(each)]
             last = [each for each in own if each.checkpoint == state.latest]
@@ -163,6 +165,14 @@ class Candidates:
             if self.is_the_logs(each.checkpoint) or self.has_known_amendments(each)
         )
         return max((each.step for each in usable if self.is_whole(each)), default=0)
+
+    def _since_the_last_choice(self, later: list[Candidate]) -> list[Candidate]:
+        """Those saved since an amendment or a recovery that the log lacks, and the last before."""
+        found = []
+        for _, then in amendment_intents(self._log.store, Outcome.LOST):
+            found += [each for each in later if is_past_the_log(then, each.checkpoint)]
+            found += [each for each in self._sound if each.checkpoint == then.latest]
+        return found
 
     def _was_set_aside(self, candidate: Candidate) -> bool:
         checkpoint = candidate.checkpoint

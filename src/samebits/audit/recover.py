@@ -99,12 +99,27 @@ def recover(run: Run, step: int | None = None, *, same_amendments: bool = False)
     finish_incoming(store)
     stored = committed_checkpoints(store, list_folders(store))
     descriptions = (intact_description(store, manifest) for _, manifest in stored)
-    changes = list(_restore_files(store, list(filter(None, descriptions))))
-    changes += _finish_intents(store)
-    changes += [f"Skipped: {problem}" for problem in skip_damaged(run)]
+    repairs = list(_restore_files(store, list(filter(None, descriptions))))
+    try:
+        repairs += _finish_intents(store)
+        if step and all(folder.step != step for folder in list_folders(store)):
+            steps = ", ".join(map(str, sorted({each.step for each, _ in stored}))) or "none"
+            raise Refused(f"{store.url} has no whole checkpoint of step {step}. It has: {steps}.")
+        repairs += [f"Skipped: {problem}" for problem in skip_damaged(run)]
+        recovery = _choose_and_go_on(store, step, same_amendments)
+    except (Refused, Damaged) as error:
+        if not repairs:
+            raise
+        raise type(error)(
+            "\n  ".join([f"{error} These repairs were made first:", *repairs])
+        ) from None
+    return replace(recovery, changes=(*repairs, *recovery.changes))
+
+
+def _choose_and_go_on(store: Store, step: int | None, same_amendments: bool) -> Recovery:
     log = RunLog.open(store.url)
     found = find_candidates(log)
-    changes += _rebuild_frozen_shards(log, found)
+    changes = list(_rebuild_frozen_shards(log, found))
     lost = lost_faults(store, log.state, newest_with_a_manifest(store, log.state))
     state = log.state
     for fault in lost:

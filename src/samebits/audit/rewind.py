@@ -5,6 +5,7 @@ import warnings
 
 from samebits.audit.interject import interject
 from samebits.audit.status import Run
+from samebits.cluster.protocol.terms import PROTOCOL
 from samebits.errors import Refused
 from samebits.store import Rewound, RunLog, open_store
 from samebits.store.enclosures import files_named_in
@@ -48,7 +49,7 @@ def rewind(run: Run, step: int, reason: str = "") -> int:
 def skip_damaged(run: Run) -> list[str]:
     """Lets a run go on without its damaged log entries. Returns what was wrong with each."""
     store = open_store(run)
-    flaws = skip_damage(store)
+    flaws = skip_damage(store, PROTOCOL)
     specs = {f"specs/{name}" for name in store.files("specs")}
     if flaws and specs - files_named_in(RunLog(store).state):
         warnings.warn(

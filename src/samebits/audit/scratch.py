@@ -22,7 +22,7 @@ from samebits.store import Checkpoint, Generation, Manifest, RunLog, Store, open
 from samebits.store.borrowing import BorrowingStore
 from samebits.store.checkpoints import manifest_name
 from samebits.store.hashed import decode_hashed
-from samebits.store.records import entry_name
+from samebits.store.records import last_index
 from samebits.store.shards import FROZEN_FOLDER
 from samebits.system import local_disk, machine
 from samebits.training.local import Start
@@ -48,7 +48,7 @@ def agree_on_head(scratch: Store, ours: Request, runs: Iterable[str]) -> Request
     for run in runs:
         if _resolved(scratch.url).startswith(_resolved(run)):
             raise Refused(f"A replay never writes to the run. Choose a --scratch outside {run}.")
-    if scratch.size(entry_name(0)) is not None:
+    if last_index(scratch) >= 0:
         raise Refused(f"{scratch.url} holds a run. Choose an empty place for --scratch.")
     try:
         first = msgspec.json.decode(

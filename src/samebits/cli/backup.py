@@ -4,7 +4,7 @@ import click
 
 from samebits.audit.backup import backup
 from samebits.errors import Damaged, Unavailable
-from samebits.text import count, printable
+from samebits.text import count
 
 
 @click.command()
@@ -15,14 +15,16 @@ def command(run: str, to: str) -> None:
     copy = backup(run, to)
     last = f", the last of step {copy.checkpoints[-1]}" if copy.checkpoints else ""
     click.echo(f"The backup has {count(len(copy.checkpoints), 'checkpoint')}{last}.")
+    for step in copy.lacking:
+        click.echo(f"It lacks that of step {step}, which is damaged or was deleted meanwhile.")
     click.echo(f"head {copy.head}")
-    steps = ", ".join(map(str, dict.fromkeys(copy.lacking)))
-    if copy.problems:
-        lacks = f", and lacks the checkpoints of steps {steps}" if steps else ""
-        advice = "Put those files back in the run, or `samebits recover` it. Then back up again."
-        lines = f"The backup in {to} is not whole{lacks}:", *copy.problems, advice
-        raise Damaged(printable("\n  ".join(lines)))
+    if copy.problems:  # A warning has named each.
+        raise Damaged(
+            f"The backup in {to} is not whole. Put those files back in the run, or run `samebits "
+            "recover` on it. Then back up again."
+        )
     if copy.lacking:
+        steps = ", ".join(map(str, dict.fromkeys(copy.lacking)))
         raise Unavailable(
             f"The backup can be resumed, but lacks the checkpoints of steps {steps}, which the run "
             "deleted first. Back up again, from nearer the store or with a higher checkpoint.keep."

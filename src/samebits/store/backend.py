@@ -28,7 +28,7 @@ class Backend(Protocol):
         """False if a log entry's writer is known not to have finished `settle`. It only reads."""
 
     def replace(self, name: str, data: bytes) -> None:
-        """Overwrites the file atomically. Only a shard must be durable, once it is settled."""
+        """Overwrites the file atomically. In `checkpoints/`, `settle` then makes it durable."""
 
     def read(self, name: str, most: int) -> bytes | None:
         """The file's first `most` bytes, or None if there is no such file."""

@@ -69,7 +69,7 @@ class Directory:
         with self._hidden(path, 0o666) as (hidden, file):
             _transfer(os.pwritev, file, 0, [memoryview(data)])
             os.close(os.dup(file))  # Makes NFS send the bytes before the new name can be seen.
-            if name.endswith(".shard"):
+            if name.startswith("checkpoints/"):
                 os.fsync(file)
             os.replace(hidden, path)
 

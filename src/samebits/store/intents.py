@@ -11,6 +11,7 @@ from enum import Enum, auto
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.store.entries import Amended, Entry, Retired, Rewound
@@ -23,11 +24,16 @@ INTENT_PREFIX = "checkpoints/intent-"
 
 
 class Intent(Struct, frozen=True):
-    """The `record` for the log, and the `folders` to mark and `notes` to write after it."""
+    """The `record` for the log, and the `folders` to mark and `notes` to write after it.
+
+    Of two that set amendments, the later has the higher `number`, whichever logs they were for.
+    """
 
     record: Record
     folders: tuple[Folder, ...]
     notes: tuple[bytes, ...]
+    number: int = 0
+    took_effect: bool = False
 
     @property
     def name(self) -> str:
@@ -49,9 +55,8 @@ def evidence_in(entry: Entry) -> Retired | None:
 
 
 def sets_amendments(entry: Entry) -> bool:
-    """Whether it is an amendment, or a recovery of the history that the user chose."""
-    is_chosen = isinstance(entry, Rewound) and bool(entry.adopted and entry.outdated)
-    return is_chosen or isinstance(entry, Amended)
+    """Whether it is an amendment or a recovery."""
+    return isinstance(entry, Amended) or (isinstance(entry, Rewound) and bool(entry.adopted))
 
 
 def intent_name(head: str) -> str:
@@ -99,6 +104,32 @@ def delete_intent(store: Store, intent: Intent) -> None:
         store.replace(intent.name, b"")
 
 
+def close_intent(store: Store, intent: Intent) -> None:
+    """For an intent whose notes and marks are written. They must never be written again.
+
+    One that sets amendments stays without them, in place of all earlier such intents.
+    `lost_amendments` says when it may go.
+    """
+    if not sets_amendments(intent.record.entry):
+        delete_intent(store, intent)
+        return
+    earlier = [each for each in choices_of_history(store) if each.number < intent.number]
+    files = {name: x for each in (*earlier, intent) for name, x in each.record.files.items()}
+    closed = Intent(replace(intent.record, files=files), (), (), intent.number, took_effect=True)
+    if closed != intent and store.size(intent.name):  # A later one may have taken its place.
+        store.replace(intent.name, encode_hashed(closed)[0])
+        store.settled(intent.name)
+    for each in earlier:
+        if not each.folders:
+            delete_intent(store, each)
+
+
+def choices_of_history(store: Store) -> list[Intent]:
+    """The intents that set amendments, whatever became of them."""
+    intents = (read_intent(store, name) for name in intent_names(store))
+    return [each for each in intents if each and sets_amendments(each.record.entry)]
+
+
 def read_intent(store: Store, name: str) -> Intent | None:
     """The intent in a file, unless that is missing, empty or damaged."""
 
@@ -129,5 +160,6 @@ def outcome_of(store: Store, intent: Intent) -> Outcome:
                 return Outcome.PENDING
         elif (found := read_record(store, ours.index)).previous == ours.previous:
             is_same = msgspec.json.encode(found.entry) == msgspec.json.encode(ours.entry)
-            return Outcome.LOGGED if is_same else Outcome.OVERTAKEN
+            if is_same or not intent.took_effect:
+                return Outcome.LOGGED if is_same else Outcome.OVERTAKEN
     return Outcome.LOST

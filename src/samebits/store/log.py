@@ -153,7 +153,7 @@ class RunLog:
                 self._unmark(f"{saved.folder}/{PENDING}")
         self._accept(record)
         self._written = record.hash
-        if isinstance(entry, Rewound) and (intent or voided or entry.fault):
+        if isinstance(entry, Rewound | Amended):
             notes_after_entry(self.store, self.state, voided, intent)
         return True
 

@@ -6,6 +6,7 @@ its entry's intent stays beside the checkpoints.
 
 from collections.abc import Iterator
 from contextlib import suppress
+from operator import attrgetter
 
 from samebits.errors import Damaged
 from samebits.store.checkpoints import Manifest, amendments_hash
@@ -34,6 +35,8 @@ def lost_amendments(store: Store, state: RunState) -> Iterator[str]:
     for _, then in amendment_intents(store, Outcome.LOST):
         if _lacks(store, state, then):
             yield f"lacks an amendment, or its undoing, that was logged at step {then.step}."
+        if (last := then.latest) and last in state.voided and not is_voided(store, state, last):
+            yield f"lacks the recovery that took back the checkpoint of step {last.step}."
 
 
 def newest_witness(store: Store, state: RunState) -> RunState | None:
@@ -41,7 +44,8 @@ def newest_witness(store: Store, state: RunState) -> RunState | None:
     past = (intact_description(store, manifest) for _, manifest in all_past_the_log(store, state))
     states = [each.state for each in past if each and not each.is_in_the_log(store)]
     states += [then for _, then in amendment_intents(store, Outcome.LOST)]
-    newest = max(states, key=lambda each: (each.generation, each.entries), default=None)
+    # A recovery may shorten the log, but it raises `outdated`.
+    newest = max(states, key=attrgetter("generation", "outdated", "entries"), default=None)
     return newest if newest and _lacks(store, state, newest) else None
 
 

@@ -16,6 +16,7 @@ from samebits.store.incoming import finish_incoming
 from samebits.store.intents import (
     Outcome,
 )
+from samebits.store.lease import require_no_other_release
 from samebits.store.log import no_run
 from samebits.store.records import (
     Flaw,
@@ -53,10 +54,11 @@ def last_good_state(found: Iterable[Record | Flaw]) -> RunState:
     return state
 
 
-def skip_damage(store: Store) -> tuple[Flaw, ...]:
+def skip_damage(store: Store, protocol: str | None = None) -> tuple[Flaw, ...]:
     """Appends an entry that gives up on the damaged ones, and returns what was wrong with them.
 
     The run goes on from the last state that is certain. Steps after it are done again.
+    A caller that doesn't know the run to be idle gives its hosts' `protocol`.
     """
     finish_incoming(store)
     finish_intents(store, Outcome.PENDING)
@@ -65,6 +67,8 @@ def skip_damage(store: Store) -> tuple[Flaw, ...]:
     flaws = tuple(flaw for flaw in found if isinstance(flaw, Flaw))
     if not flaws:
         return ()
+    if protocol:
+        require_no_other_release(store, protocol)
     state = last_good_state(found)
     if not state.entries:
         raise Damaged(f"{flaws[0].problem} No entry that describes the run is left.")

@@ -25,7 +25,9 @@ from samebits.store.hashed import decode_hashed, encode_hashed
 from samebits.store.intents import (
     Intent,
     Outcome,
+    choices_of_history,
     claim_intent,
+    close_intent,
     delete_intent,
     evidence_in,
     intent_name,
@@ -69,8 +71,7 @@ def notes_before_entry(store: Store, record: Record) -> tuple[list[Folder], Inte
     entry = record.entry
     if isinstance(entry, Rewound) and not entry.repeats:
         voided = _given_up(store, entry)  # Listed before the run can save anew.
-        if voided or not entry.adopted:
-            return voided, _write_intent(store, record, voided)
+        return voided, _write_intent(store, record, voided)
     needs_one = sets_amendments(entry) or evidence_in(entry)
     return [], _write_intent(store, record, []) if needs_one else None
 
@@ -90,8 +91,8 @@ def notes_after_entry(
     """Writes notes and marks in place of the intent. The entry counts even if that fails."""
     with suppress(Refused, Unavailable):
         is_marked = _may_write_notes(store) and mark_voided(store, voided, state)
-        if is_marked and intent and not sets_amendments(intent.record.entry):
-            delete_intent(store, intent)
+        if is_marked and intent:
+            close_intent(store, intent)
 
 
 def _may_write_notes(store: Store) -> bool:
@@ -120,6 +121,9 @@ def _write_intent(store: Store, record: Record, folders: Sequence[Folder]) -> In
     if has_own_disk:
         store = store.with_patience(min(store.patience, _MARK_PATIENCE))
     with suppress(Refused, Unavailable) if has_own_disk else suppress(Full):
+        if sets_amendments(record.entry):
+            last = max((each.number for each in choices_of_history(store)), default=0)
+            intent = replace(intent, number=last + 1)
         if (first := claim_intent(store, intent)) is not intent:
             finish_intent(store, first)
     return intent
@@ -141,15 +145,12 @@ def finish_intent(store: Store, intent: Intent) -> bool:
     outcome = outcome_of(store, intent)
     if outcome is Outcome.PENDING:  # The store has just lost the slot's entry.
         return False
-    if outcome is not Outcome.OVERTAKEN:
-        if evidence_in(record.entry):  # `lost_evidence` says when that may go.
-            return True
-        notes = list(_notes_of([intent]))
-        if not mark_voided(store, intent.folders, record.state, notes):
+    if outcome is Outcome.OVERTAKEN:
+        delete_intent(store, intent)
+    elif not evidence_in(record.entry):  # `lost_evidence` says when that may go.
+        if not mark_voided(store, intent.folders, record.state, list(_notes_of([intent]))):
             return False
-        if sets_amendments(record.entry):  # `lost_amendments` says when that may go.
-            return True
-    delete_intent(store, intent)
+        close_intent(store, intent)
     return True
 
 
