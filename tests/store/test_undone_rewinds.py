@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 import samebits
-from samebits.errors import Damaged
+from samebits.store import Retired, RunLog
 from tests.store.test_random_restores import digests
 from tests.store.test_restores import (  # noqa: F401
     SAVING,
@@ -95,17 +95,18 @@ def test_a_restored_log_doesnt_bring_back_what_a_recovery_gave_up(prepare, run, 
     assert recovered(run, prepare, "lacks a rewind").step == 4
 
 
-def test_nor_an_amendment_that_it_dropped(prepare, run, tmp_path):
+@pytest.mark.parametrize("until", [6, 7])
+def test_nor_an_amendment_that_it_dropped(prepare, run, tmp_path, until):
     prepare(run, 6)
     samebits.rewind(run, 4)
     samebits.amend(run, {"optimizer.lr": 0.5})
-    backup = shutil.copytree(run, tmp_path / "backup")
+    backup = shutil.copytree(run, tmp_path / "backup", ignore=shutil.ignore_patterns("voided"))
+    assert RunLog.open(run).append(Retired(()))
     samebits.recover(run, 6)
-    prepare(run, 7)
-    replace_folder(backup, run, "log")
-    with pytest.raises(Damaged, match="samebits recover"):
-        prepare(run)
-    assert samebits.recover(run).step == 7 and not state_of(run).amendments
+    prepare(run, until)
+    shutil.rmtree(run / "log")
+    shutil.copytree(backup, run, dirs_exist_ok=True)  # with the amendment's intent
+    assert recovered(run, prepare, "amendment").step == until and not state_of(run).amendments
 
 
 def test_a_recovery_that_was_undone_marks_nothing_again(prepare, run):

@@ -140,8 +140,9 @@ def _choose_and_go_on(store: Store, step: int | None, same_amendments: bool) -> 
     changes += _unmark(log)
     changes += _repeat_evidence(log)
     changes += _left_behind(log, goal)
-    for intent, _ in amendment_intents(store, Outcome.LOST):
-        delete_intent(store, intent)
+    for intent, then in amendment_intents(store, Outcome.LOST):
+        if then.all_amendments != log.state.all_amendments:  # They were left behind.
+            delete_intent(store, intent)
     return Recovery(log.state.saved, tuple(changes))
 
 

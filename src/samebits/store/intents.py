@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.store.entries import Amended, Entry, Retired, Rewound
 from samebits.store.files import Store, read_twice
-from samebits.store.folders import Folder
+from samebits.store.folders import Folder, last_generation
 from samebits.store.hashed import decode_hashed, encode_hashed
 from samebits.store.records import Record, entry_name, read_record
 
@@ -26,13 +26,14 @@ INTENT_PREFIX = "checkpoints/intent-"
 class Intent(Struct, frozen=True):
     """The `record` for the log, and the `folders` to mark and `notes` to write after it.
 
-    Of two that set amendments, the later has the higher `number`, whichever logs they were for.
+    Of two that set amendments, the later has the higher `order`, whichever logs they were for:
+    the last generation that had a folder by then, and a count.
     """
 
     record: Record
     folders: tuple[Folder, ...]
     notes: tuple[bytes, ...]
-    number: int = 0
+    order: tuple[int, int] = (0, 0)
     took_effect: bool = False
 
     @property
@@ -55,8 +56,10 @@ def evidence_in(entry: Entry) -> Retired | None:
 
 
 def sets_amendments(entry: Entry) -> bool:
-    """Whether it is an amendment or a recovery."""
-    return isinstance(entry, Amended) or (isinstance(entry, Rewound) and bool(entry.adopted))
+    """Whether it is an amendment, or a recovery that may have chosen between histories."""
+    if isinstance(entry, Rewound) and entry.adopted:
+        return bool(entry.outdated or entry.found or entry.adopted.amendments)
+    return isinstance(entry, Amended)
 
 
 def intent_name(head: str) -> str:
@@ -113,9 +116,9 @@ def close_intent(store: Store, intent: Intent) -> None:
     if not sets_amendments(intent.record.entry):
         delete_intent(store, intent)
         return
-    earlier = [each for each in choices_of_history(store) if each.number < intent.number]
+    earlier = [each for each in _choices_of_history(store) if each.order < intent.order]
     files = {name: x for each in (*earlier, intent) for name, x in each.record.files.items()}
-    closed = Intent(replace(intent.record, files=files), (), (), intent.number, took_effect=True)
+    closed = Intent(replace(intent.record, files=files), (), (), intent.order, took_effect=True)
     if closed != intent and store.size(intent.name):  # A later one may have taken its place.
         store.replace(intent.name, encode_hashed(closed)[0])
         store.settled(intent.name)
@@ -124,7 +127,12 @@ def close_intent(store: Store, intent: Intent) -> None:
             delete_intent(store, each)
 
 
-def choices_of_history(store: Store) -> list[Intent]:
+def next_order(store: Store) -> tuple[int, int]:
+    generation, count = max((each.order for each in _choices_of_history(store)), default=(0, 0))
+    return max(generation, last_generation(store)), count + 1
+
+
+def _choices_of_history(store: Store) -> list[Intent]:
     """The intents that set amendments, whatever became of them."""
     intents = (read_intent(store, name) for name in intent_names(store))
     return [each for each in intents if each and sets_amendments(each.record.entry)]

@@ -9,8 +9,8 @@ from contextlib import suppress
 from operator import attrgetter
 
 from samebits.errors import Damaged
-from samebits.store.checkpoints import Manifest, amendments_hash
-from samebits.store.entries import RunState
+from samebits.store.checkpoints import Manifest, amendments_hash, manifest_name
+from samebits.store.entries import Checkpoint, RunState
 from samebits.store.files import Store
 from samebits.store.folders import all_past_the_log
 from samebits.store.intents import Intent, Outcome, delete_intent, read_intents, sets_amendments
@@ -33,9 +33,9 @@ def lost_amendments(store: Store, state: RunState) -> Iterator[str]:
         elif not (_accounts_for(store, state, manifest) or is_voided(store, state, checkpoint)):
             yield f"may lack {where}"
     for _, then in amendment_intents(store, Outcome.LOST):
-        if _lacks(store, state, then):
+        if then.all_amendments != state.all_amendments:
             yield f"lacks an amendment, or its undoing, that was logged at step {then.step}."
-        if (last := then.latest) and last in state.voided and not is_voided(store, state, last):
+        if (last := then.latest) and _was_taken_back(store, state, last):
             yield f"lacks the recovery that took back the checkpoint of step {last.step}."
 
 
@@ -43,17 +43,27 @@ def newest_witness(store: Store, state: RunState) -> RunState | None:
     """The run's latest state past the log's end, if the log lacks its amendments."""
     past = (intact_description(store, manifest) for _, manifest in all_past_the_log(store, state))
     states = [each.state for each in past if each and not each.is_in_the_log(store)]
-    states += [then for _, then in amendment_intents(store, Outcome.LOST)]
+    chosen = [then for _, then in amendment_intents(store, Outcome.LOST)]
     # A recovery may shorten the log, but it raises `outdated`.
-    newest = max(states, key=attrgetter("generation", "outdated", "entries"), default=None)
-    return newest if newest and _lacks(store, state, newest) else None
+    newest = max(chosen + states, key=attrgetter("generation", "outdated", "entries"), default=None)
+    if newest is None or newest.all_amendments == state.all_amendments:
+        return None
+    return newest if newest in chosen or _lacks(store, state, newest) else None
+
+
+def _was_taken_back(store: Store, state: RunState, checkpoint: Checkpoint) -> bool:
+    if checkpoint not in state.voided or store.size(manifest_name(checkpoint)) is None:
+        return False
+    return not is_voided(store, state, checkpoint)
 
 
 def _lacks(store: Store, state: RunState, witness: RunState) -> bool:
-    """Whether the log has other amendments than a state past its end, unless amended since."""
+    """Whether the log has other amendments than a later checkpoint, unless amended since."""
     if state.all_amendments == witness.all_amendments:
         return False
-    return not (any(amendment_intents(store, Outcome.LOGGED)) and has_had(store, state, witness))
+    logged = (intent for intent, _ in amendment_intents(store, Outcome.LOGGED))
+    is_amended_since = any(each.order[0] >= witness.generation for each in logged)
+    return not (is_amended_since and has_had(store, state, witness))
 
 
 def has_had(store: Store, state: RunState, other: RunState) -> bool:

@@ -25,13 +25,13 @@ from samebits.store.hashed import decode_hashed, encode_hashed
 from samebits.store.intents import (
     Intent,
     Outcome,
-    choices_of_history,
     claim_intent,
     close_intent,
     delete_intent,
     evidence_in,
     intent_name,
     is_taken,
+    next_order,
     outcome_of,
     read_intent,
     read_intents,
@@ -71,7 +71,8 @@ def notes_before_entry(store: Store, record: Record) -> tuple[list[Folder], Inte
     entry = record.entry
     if isinstance(entry, Rewound) and not entry.repeats:
         voided = _given_up(store, entry)  # Listed before the run can save anew.
-        return voided, _write_intent(store, record, voided)
+        if voided or not entry.adopted:
+            return voided, _write_intent(store, record, voided)
     needs_one = sets_amendments(entry) or evidence_in(entry)
     return [], _write_intent(store, record, []) if needs_one else None
 
@@ -122,8 +123,7 @@ def _write_intent(store: Store, record: Record, folders: Sequence[Folder]) -> In
         store = store.with_patience(min(store.patience, _MARK_PATIENCE))
     with suppress(Refused, Unavailable) if has_own_disk else suppress(Full):
         if sets_amendments(record.entry):
-            last = max((each.number for each in choices_of_history(store)), default=0)
-            intent = replace(intent, number=last + 1)
+            intent = replace(intent, order=next_order(store))
         if (first := claim_intent(store, intent)) is not intent:
             finish_intent(store, first)
     return intent
