@@ -108,3 +108,16 @@ def test_an_increment_that_would_be_kept_for_good_is_saved_in_full(run, hosts):
         train(run, 54)
     assert 52 in [each.step for each in state_of(run).full_checkpoints]
     assert not list(run.glob("checkpoints/*-sums")) and samebits.verify(run).ok
+
+
+def test_a_backup_keeps_a_chain_until_it_has_the_full_save_that_replaced_it(run, tmp_path):
+    increment = state_of(run).latest
+    samebits.backup(run, copy := tmp_path / "copy")
+    samebits.amend(run, {"optimizer.lr": 0.01})
+    train(run, 54)
+    spoil(run, 52)
+    with pytest.warns(UserWarning, match="the backup lacks it"):
+        assert samebits.backup(run, copy).lacking == (52,)
+    samebits.recover(run)
+    assert samebits.backup(run, copy).ok
+    require_readable(copy, increment)

@@ -6,6 +6,7 @@ import pytest
 
 import samebits
 from samebits.errors import Damaged
+from tests.jobs import small_job
 from tests.store.test_restores import (  # noqa: F401
     job,
     prepare,
@@ -109,3 +110,14 @@ def test_it_outlasts_a_second_restore(prepare, run, backup, amended_first):
     shutil.rmtree(run / "log")
     samebits.recover(run)
     assert [each.after for each in state_of(run).amendments] == [8]
+
+
+def test_a_new_run_ignores_the_amendment_of_a_deleted_one(run, backup, tmp_path):
+    samebits.amend(run, {"optimizer.lr": 0.05})
+    new = tmp_path / "new"
+    shutil.copytree(
+        run / "checkpoints", new / "checkpoints", ignore=shutil.ignore_patterns("step-*")
+    )
+    for until in 1, 2:
+        samebits.train_reference(small_job(train__seed=7), new, until=until)
+    assert samebits.recover(new).changes == () and not state_of(new).amendments

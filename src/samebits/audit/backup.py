@@ -42,7 +42,7 @@ from samebits.store.restores import pending_rewind, require_current
 from samebits.store.settling import open_settled, with_lasting_head
 from samebits.store.soundness import Depth, FileCheck
 from samebits.store.survey import last_good_state, survey
-from samebits.store.sweep import delete_unneeded
+from samebits.store.sweep import delete_unneeded, stands_in_for_its_twin
 from samebits.store.void_notes import sound_notes
 
 _ROUNDS_FOR_ALL = 3  # after which the log's last checkpoint is enough
@@ -178,6 +178,8 @@ def _delete_given_up(source: Store, target: Store, folders: list[Folder]) -> boo
     run = open_settled(source).state
 
     def is_the_runs(folder: Folder) -> bool:
+        if stands_in_for_its_twin(target, run, folder):
+            return True
         with suppress(Damaged):
             return checkpoint_in(target, folder.name)[0] in run.with_files
         return any(each.folder == folder.name for each in run.with_files)
@@ -256,7 +258,7 @@ def _log_to_copy(source: Store) -> RunLog:
     if pending := pending_rewind(source, log.state.step):
         raise Unavailable(f"Can't back up {source.url} yet, since {pending}")
     for _ in range(ATTEMPTS):  # Its writer may be alive.
-        if not any(amendment_intents(source, Outcome.PENDING)):
+        if not any(amendment_intents(source, log.state, Outcome.PENDING)):
             return log
         time.sleep(_LOOK_SECONDS)
     raise Unavailable(

@@ -169,7 +169,7 @@ class Candidates:
     def _since_the_last_choice(self, later: list[Candidate]) -> list[Candidate]:
         """Those saved since an amendment or a recovery that the log lacks, and the last before."""
         found = []
-        for _, then in amendment_intents(self._log.store, Outcome.LOST):
+        for _, then in amendment_intents(self._log.store, self._state, Outcome.LOST):
             found += [each for each in later if is_past_the_log(then, each.checkpoint)]
             found += [each for each in self._sound if each.checkpoint == then.latest]
         return found

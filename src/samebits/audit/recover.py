@@ -140,7 +140,7 @@ def _choose_and_go_on(store: Store, step: int | None, same_amendments: bool) -> 
     changes += _unmark(log)
     changes += _repeat_evidence(log)
     changes += _left_behind(log, goal)
-    for intent, then in amendment_intents(store, Outcome.LOST):
+    for intent, then in amendment_intents(store, log.state, Outcome.LOST):
         if then.all_amendments != log.state.all_amendments:  # They were left behind.
             delete_intent(store, intent)
     return Recovery(log.state.saved, tuple(changes))
@@ -149,8 +149,10 @@ def _choose_and_go_on(store: Store, step: int | None, same_amendments: bool) -> 
 def _restore_files(store: Store, descriptions: Sequence[SelfDescription]) -> Iterator[str]:
     """Writes the specs and sources that are missing or damaged, and a lost log's first entry."""
     copies = {name: copy for each in descriptions for name, copy in each.files.items()}
-    for intent, _ in amendment_intents(store, *Outcome):
-        copies |= intent.record.files
+    for intent in read_intents(store, *Outcome):
+        then = intent.record.state
+        if then and all(each.state.start == then.start for each in descriptions[:1]):
+            copies |= intent.record.files
     for name in sorted(copies):
         is_safe = name.count("/") == 1 and name.startswith(("specs/", "sources/"))
         if is_safe and (data := unpacked(copies, name)) and store.read(name) != data:

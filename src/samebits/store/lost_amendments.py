@@ -32,7 +32,7 @@ def lost_amendments(store: Store, state: RunState) -> Iterator[str]:
                 yield f"lacks {where}"
         elif not (_accounts_for(store, state, manifest) or is_voided(store, state, checkpoint)):
             yield f"may lack {where}"
-    for _, then in amendment_intents(store, Outcome.LOST):
+    for _, then in amendment_intents(store, state, Outcome.LOST):
         if then.all_amendments != state.all_amendments:
             yield f"lacks an amendment, or its undoing, that was logged at step {then.step}."
         if (last := then.latest) and _was_taken_back(store, state, last):
@@ -43,7 +43,7 @@ def newest_witness(store: Store, state: RunState) -> RunState | None:
     """The run's latest state past the log's end, if the log lacks its amendments."""
     past = (intact_description(store, manifest) for _, manifest in all_past_the_log(store, state))
     states = [each.state for each in past if each and not each.is_in_the_log(store)]
-    chosen = [then for _, then in amendment_intents(store, Outcome.LOST)]
+    chosen = [then for _, then in amendment_intents(store, state, Outcome.LOST)]
     # A recovery may shorten the log, but it raises `outdated`.
     newest = max(chosen + states, key=attrgetter("generation", "outdated", "entries"), default=None)
     if newest is None or newest.all_amendments == state.all_amendments:
@@ -61,7 +61,7 @@ def _lacks(store: Store, state: RunState, witness: RunState) -> bool:
     """Whether the log has other amendments than a later checkpoint, unless amended since."""
     if state.all_amendments == witness.all_amendments:
         return False
-    logged = (intent for intent, _ in amendment_intents(store, Outcome.LOGGED))
+    logged = (intent for intent, _ in amendment_intents(store, state, Outcome.LOGGED))
     is_amended_since = any(each.order[0] >= witness.generation for each in logged)
     return not (is_amended_since and has_had(store, state, witness))
 
@@ -79,17 +79,23 @@ def has_had(store: Store, state: RunState, other: RunState) -> bool:
     return any(has_them(each.state) for each in found if isinstance(each, Record))
 
 
-def amendment_intents(store: Store, *outcomes: Outcome) -> Iterator[tuple[Intent, RunState]]:
-    """The intents of amendments with these outcomes, each with the state after its entry."""
+def amendment_intents(
+    store: Store, state: RunState, *outcomes: Outcome
+) -> Iterator[tuple[Intent, RunState]]:
+    """The run's intents that set amendments, each with the state after its entry.
+
+    A linked folder may still hold those of a run that was deleted.
+    """
     for intent in read_intents(store, *outcomes):
-        if sets_amendments(intent.record.entry) and intent.record.state:
-            yield intent, intent.record.state
+        then = intent.record.state
+        if then and then.start == state.start and sets_amendments(intent.record.entry):
+            yield intent, then
 
 
 def delete_described_amendments(store: Store, state: RunState) -> None:
     """Deletes the intents of the amendments that the last checkpoint describes."""
     if state.latest and (state.amendments or state.outdated):
-        for intent, then in amendment_intents(store, Outcome.LOGGED, Outcome.LOST):
+        for intent, then in amendment_intents(store, state, Outcome.LOGGED, Outcome.LOST):
             if then.generation < state.latest.generation:
                 delete_intent(store, intent)
 

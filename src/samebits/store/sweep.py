@@ -92,6 +92,13 @@ def delete_unneeded(
     return unneeded
 
 
+def stands_in_for_its_twin(store: Store, state: RunState, folder: Folder) -> bool:
+    """Whether it is an increment whose full save has replaced it, but isn't whole in this store."""
+    full = (*state.full_checkpoints, *(each for each in state.damaged if not each.is_increment))
+    twins = [each for each in full if folder.is_increment and each.step == folder.step]
+    return bool(twins) and not any(map(FileCheck(store, Depth.HEADERS).is_whole, twins))
+
+
 def _chain_of(
     store: Store, state: RunState, increment: Folder, folders: Sequence[Folder]
 ) -> list[str]:
@@ -162,7 +169,9 @@ class _Judge:
         if in_part or not entry_that_saved(store, state, folder):
             return failed
         is_replaced = folder.step <= state.saved and self._has_newest
-        return is_replaced and was_retired_here(store, state, folder)
+        if not is_replaced or stands_in_for_its_twin(store, state, folder):
+            return False
+        return was_retired_here(store, state, folder)
 
     def _has_come_back(self, folder: Folder) -> bool:
         """Whether it was gone after the last sweep. If it was committed, it is being restored."""
