@@ -352,7 +352,6 @@ def test_a_parents_restored_log_proves_no_fork_of_rewound_steps(fork_of_a_restor
     assert is_refused(fork_of_a_restored_parent)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`recover` keeps both histories.")
 def test_nor_does_recovering_that_log(fork_of_a_restored_parent, run):
     samebits.recover(run)
     assert is_refused(fork_of_a_restored_parent)

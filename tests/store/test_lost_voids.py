@@ -9,7 +9,16 @@ import pytest
 import samebits
 from samebits.audit.history import step_record
 from samebits.reference.trainer import Reference
-from samebits.store import Generation, Host, Rewound, RunLog, Steps, collect_garbage, open_store
+from samebits.store import (
+    Generation,
+    Host,
+    Rewound,
+    RunLog,
+    Steps,
+    appending,
+    collect_garbage,
+    open_store,
+)
 from samebits.store.directory import Directory
 from samebits.store.faults import Fault, Suspect
 from samebits.store.records import entry_name
@@ -447,7 +456,9 @@ def test_a_run_never_trains_on_from_steps_that_such_a_host_got_wrong(
         patch.setattr(Reference, "_update", lambda *given: update(*given[:-1], given[-1] * 1.5))
         prepare(run, 8)
     backup = shutil.copytree(run, tmp_path / "backup")
-    samebits.rewind(run, 4)
+    with monkeypatch.context() as patch:  # A rewind by 0.5.0 kept no results to compare with.
+        patch.setattr(appending, "with_rechecks", lambda entry, state: entry)
+        samebits.rewind(run, 4)
     prepare(run, 5)
     void_after_step_4(run, BAD_HOSTS)
     replace_folder(backup, run, "log")

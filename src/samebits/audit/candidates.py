@@ -49,6 +49,11 @@ class Candidate(NamedTuple):
             last_common_step(log, described, self.checkpoint.step),
             *(each.kept for each in described.checks.faults if not has_fault(state, each)),
         ]
+        # Steps that were rewound after a wrong result have been redone to other bits.
+        suspected = max(described.rechecks.accused.values(), default=-1)
+        if any(c in described.voided and c.generation <= suspected for c in state.checkpoints):
+            shared = (c.step for c in state.checkpoints if c in described.checkpoints)
+            partings.append(max(shared, default=0))
         return max(state.first_step, min(partings))
 
     def rewound_steps(self, log: RunLog, after: int) -> list[StepRecord]:
