@@ -13,7 +13,7 @@ The range is 31 bits, and three needs compete for it.
 
 | Need | Rule |
 |---|---|
-| A reward may come after many steps without one. | A parameter whose sums are all zero keeps its quanta. |
+| A reward may come after many steps without one. | A parameter whose sums are all zero keeps its quanta, if the loss is 0. |
 | It may come after many steps with a tiny penalty. | A row doesn't fall under what leaves room for 1,024 times the term that its moments remember. A row of zeros stops at 2^-8 of the peak. |
 | AdamW needs each weight's own gradient. | A row's quantum is at most twice its smallest remembered term. |
 
@@ -22,7 +22,12 @@ The moments are already state, and their owner sets the quanta. So there is no n
 Two other designs were weighed and not built. A quantum for each column would serve small inputs in fewer bytes, but needs a reduction across owners in every step.
 A flag that tells exact zeros from rounded ones would let the second kind shrink the quanta, and a tiny penalty would then do just that.
 
-Two limits remain. If all of a parameter's gradient drops suddenly to far under its quanta, they fall only in the rare steps in which a term rounds up.
+At first, zeros never moved a quantum. A gradient that dropped to a millionth for good was then rounded away for all of the 80 steps that were watched.
+So in a step that has a loss, the quanta of a parameter without a gradient fall by a 64th, as far as 2^-8 of the model's peak.
+Doing so only while the whole model had no gradient failed: the first parameter to recover left the others behind. That finds such a gradient in about the time that AdamW takes to forget the old one. A step without rewards has a loss of 0.
+
+Three limits remain. If a constant keeps such steps' loss from 0, rewards that are hundreds of steps apart can be capped.
+If one parameter's gradient alone drops suddenly to far under its quanta and the others' gradients, they fall only in the rare steps in which a term rounds up.
 And a row without any recent gradient has room for `cap / 256` times the parameter's last peak at most, so a far larger step is capped there, and reported as `saturated`.
 
 ## How it learns

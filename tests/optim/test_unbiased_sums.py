@@ -113,3 +113,17 @@ def test_the_quanta_follow_a_gradient_that_shrinks_for_good(kind, delay):
     found, wanted = summed(data, kind, delay), exact(data)
     for name in found:
         assert (norms(found[name] - wanted[name]) / norms(wanted[name]))[-8:].max() < 0.15, name
+
+
+def test_the_quanta_find_a_gradient_that_drops_far_under_them():
+    data = rows(600, 4)
+    data["y"][SETTLED:] *= 1e-7
+    found, wanted = (each(data)["layer.weight"][-10:] for each in (summed, exact))
+    assert (norms(found - wanted) / norms(wanted)).max() < 0.15
+
+
+def test_a_gradient_arrives_whole_after_a_long_time_without_any():
+    data = rows(1200, 2)
+    data["y"][SETTLED:-1] = 0
+    found, wanted = (each(data)["layer.weight"][-1:] for each in (summed, exact))
+    assert norms(found - wanted) < 0.15 * norms(wanted)

@@ -38,8 +38,9 @@ class Decision(NamedTuple):
     applies: bool
     scale: float = 0.0
     lr_fraction: float = 0.0
-    floors: Mapping[str, float] = {}  # for integer sums, unless the quanta stay as they are
+    floors: Mapping[str, float] = {}  # for integer sums, of each parameter that has a gradient
     uses: Mapping[str, int] = {}  # with the floors: `quanta.uses_apart`
+    rest: float = 0.0  # for the parameters without a floor: `quanta.resting`
 
 
 def is_muon(spec: Spec, info: ParameterInfo) -> bool:
@@ -138,7 +139,8 @@ def decide(
     applies = step not in spec.train.skip
     floors = quanta.floors(spec, peaks) if peaks and applies and count else {}
     uses = quanta.uses_apart(spec) if floors else {}
-    return Decision(step, mean, _single(norm), applies, scale, fraction, floors, uses)
+    rest = quanta.resting(spec, peaks) if peaks and applies and mean else 0.0
+    return Decision(step, mean, _single(norm), applies, scale, fraction, floors, uses, rest)
 
 
 def direction(
@@ -181,6 +183,8 @@ def update(
             summed = quanta.Summed(decision.step, decision.uses[info.name], floor, decision.scale)
             moments = arrays[1 : 1 + rule_for(spec, info).moments]
             coming[:, -1] = quanta.following(spec, coming[:, -1], gradient, moments, summed)
+        elif decision.rest and info.name not in spec.graph.router_biases:
+            coming[:, -1] = quanta.drifting(coming[:, -1], decision.rest)
 
 
 def update_alone(

@@ -26,6 +26,7 @@ _FRACTION = 0.25  # of a term's usual value. The sum then errs by 7% of its size
 _MOST_RISE = F32(2)  # in a step, or a spike would leave the next gradient coarse
 _FIRST_RISE = F32(32)  # in step 1, whose quanta are finer than most rows need
 _MOST_FALL = F32(0.25)  # or a sum that happens to cancel would leave the next no room
+_DRIFT = F32(63 / 64)  # about as slowly as AdamW forgets a large gradient
 _HEADROOM = 8  # a leaf may be this many times the peak of the whole last gradient
 _WAKING = 2.0**-6  # a parameter whose gradient is zero expects this part of the model's peak
 _FIRST = 2.0**-13  # of a leaf's peak, before any row's size is known
@@ -150,6 +151,17 @@ def floors(spec: Spec, peaks: Peaks) -> dict[str, float]:
     }
 
 
+def resting(spec: Spec, peaks: Peaks) -> float:
+    """The quantum that parameters without a gradient drift down to, in a step that has a loss."""
+    top = max(_expected(spec.graph, peaks).values(), default=0.0)
+    return _bounded(top * _RESTING) if spec.unbiased_sums else 0.0
+
+
+def drifting(last: Array, rest: float) -> Array:
+    """After sums of zeros, which may stand for a gradient that has become far smaller."""
+    return np.minimum(last, np.maximum(last * _DRIFT, F32(rest)))
+
+
 class Summed(NamedTuple):
     """What a step's decision says of one parameter's sums."""
 
@@ -173,9 +185,9 @@ def following(
         to_a_term = _bounded(1 / max(abs(summed.scale) * root, _LEAST))
         finest, coarsest = _of_use(moments, to_a_term, cap)
         peak = summed.floor * cap / _HEADROOM
-        resting = np.where(totals == 0, F32(_bounded(peak * _RESTING)), F32(0))
+        rest = np.where(totals == 0, F32(_bounded(peak * _RESTING)), F32(0))
         wanted = np.minimum(wanted, coarsest)
-        wanted = np.maximum(wanted, np.minimum(last, np.maximum(finest, resting)))
+        wanted = np.maximum(wanted, np.minimum(last, np.maximum(finest, rest)))
     wanted = np.maximum(wanted, last * _MOST_FALL)
     if summed.step > 1:
         wanted = np.minimum(wanted, last * _MOST_RISE)
