@@ -127,6 +127,15 @@ def test_no_token_parts_a_text_from_its_start_or_its_prompt(row, mask, cause):
         assert samebits.train_reference(made, "run", until=1).step == 1
 
 
+def test_nor_in_a_later_file_whose_prompts_are_longer_than_a_row():
+    saved("t1.npy", np.tile([5] * 19 + [1], 4))
+    saved("t2.npy", np.tile([6] * 19 + [1], 4))
+    saved("m1.npy", np.ones(80, bool))
+    saved("m2.npy", np.arange(80) % 40 >= 20)
+    made = job(tokens("t?.npy", mask="m?.npy", documents=1))
+    require_only_new_runs_refused(made, r"prompts in .*t2\.npy")
+
+
 def test_an_answer_is_scored_with_its_question_by_a_run_that_cuts_at_a_token():
     tokenizers.byte_level(Path("tok"))
     Path("tok/chat_template.jinja").write_text(tokenizers.CHAT)

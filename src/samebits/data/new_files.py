@@ -10,7 +10,7 @@ import numpy as np
 
 from samebits.data.bucket import File
 from samebits.data.dataset import Dataset
-from samebits.data.document_starts import HEAD, has_start_tokens
+from samebits.data.document_starts import has_start_tokens
 from samebits.data.formats import (
     ArrayFile,
     documents_beside,
@@ -24,6 +24,7 @@ from samebits.data.masks import require_own_masks
 from samebits.data.tokens import Tokens, head_of
 from samebits.errors import Refused
 
+_MOST_FILES = 16  # of a dataset, evenly spread, whose first documents are looked at
 _OWN_BOUNDARIES = "Prepare it with --pack, and set documents = true for it."
 
 
@@ -50,7 +51,9 @@ def _require_sound(tokens: Tokens) -> None:
         require_own_masks(tokens.arrays, tokens.mask_arrays)
     if tokens.masks and tokens.end is not None and not tokens.is_callers:
         _require_starts_kept(tokens, tokens.end)
-        _require_prompts_kept(tokens)
+        pairs = list(zip(tokens.arrays, tokens.mask_arrays, strict=True))
+        for array, mask in pairs[:: -(-len(pairs) // _MOST_FILES)]:
+            _require_prompts_kept(array, mask, tokens.end)
 
 
 def _require_no_mask(array: ArrayFile) -> None:
@@ -78,22 +81,18 @@ def _require_starts_kept(tokens: Tokens, end: int) -> None:
         )
 
 
-def _require_prompts_kept(tokens: Tokens) -> None:
+def _require_prompts_kept(array: ArrayFile, mask: ArrayFile, end: int) -> None:
     """In a chat the end token follows every turn, so about every other part has no target."""
-    seq = tokens.fields["inputs"].shape[0]
-    parts = prompts = 0
-    batch = tokens.read(np.arange(min(len(tokens), HEAD // seq + 1)))
-    for documents, mask in zip(batch["documents"], batch["mask"], strict=True):
-        # Parts behind the last target, or of one end token, may be padding.
-        counted = documents[mask]
-        if len(counted):
-            is_text = np.bincount(documents)[: counted[-1] + 1] > 1
-            parts += int(is_text.sum())
-            prompts += int((is_text & (np.bincount(counted) == 0)).sum())
-    if 3 * prompts > parts:
+    is_first = head_of(array)[:-1] == end
+    parts = is_first.cumsum()[~is_first]  # of each token that could be a target
+    counted = parts[head_of(mask)[1:][~is_first] != 0]
+    # What follows the last target may be padding.
+    if len(counted) and 3 * len(np.unique(counted)) < 2 * len(
+        np.unique(parts[parts <= counted[-1]])
+    ):
         raise Refused(
-            f"Token {tokens.end} ends the prompts in {tokens.paths[0]} too, as in chats, so "
-            f"documents = {tokens.end} would hide each from its answer. {_OWN_BOUNDARIES}"
+            f"Token {end} ends the prompts in {array.extent.path} too, as in chats, so "
+            f"documents = {end} would hide each from its answer. {_OWN_BOUNDARIES}"
         )
 
 
