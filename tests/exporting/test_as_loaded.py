@@ -5,6 +5,7 @@ import pytest
 
 import samebits
 from samebits import LoRA, export, from_torch, pretrained
+from samebits.exporting import contents
 from samebits.job.kept_rows import kept_rows
 from tests import needs
 from tests.data.tokenizers import byte_level
@@ -97,7 +98,7 @@ def test_a_multimodal_model_keeps_its_processor(tmp_path):
     assert config_in(out, "preprocessor_config.json") == {"size": 16}
 
 
-@pytest.mark.parametrize("kind", ["qwen3_moe", "mixtral"])
+@pytest.mark.parametrize("kind", ["qwen3_moe", "mixtral", "granitemoe"])
 def test_experts_have_their_published_tensors(tmp_path, kind):
     base = saved(module := with_experts(kind), tmp_path / "base")
     run = trained(tmp_path / "run", *pretrained(base))
@@ -181,3 +182,18 @@ def test_the_rows_for_the_comparison_have_only_the_padding_of_real_ones():
     for name in ("input_ids", "labels"):
         same = kept[name] == data[name]
         assert same[mask == 0].all() and same[mask == 1].mean() < 0.2
+
+
+def test_an_adapter_that_lacks_a_trained_tensor_is_not_written(tmp_path, monkeypatch):
+    needs.module("peft")
+    whole = contents.for_peft
+
+    def without_a_factor(*given):
+        tensors, config = whole(*given)
+        del tensors[max(name for name in tensors if "lora_B" in name)]
+        return tensors, config
+
+    monkeypatch.setattr(contents, "for_peft", without_a_factor)
+    run = trained(tmp_path / "run", *from_torch(small("llama")), lora=LoRA(rank=2))
+    with pytest.raises(samebits.Refused, match="doesn't compute the trained model"):
+        export(run, tmp_path / "out", adapter=True)

@@ -58,6 +58,7 @@ class Comparison:
     trained: Trained
     class_name: str
     rows: Sequence[Batch]
+    adapter: Path | None = None  # a folder for PEFT to load onto the stock model
 
     def difference(
         self, config: bytes, weights: Path, dtype: tensors.FloatName, loaded_in: str = "float32"
@@ -93,6 +94,8 @@ class Comparison:
         (folder / "model").mkdir()
         (folder / "model" / CONFIG).write_bytes(config)
         (folder / "model" / WEIGHTS).symlink_to(weights.absolute())
+        if self.adapter:
+            (folder / "adapter").symlink_to(self.adapter)
         model_bytes = 4 * sum(info.real_size for info in self.trained.graph.parameters)
         if 2 * model_bytes > machine.available_memory():
             (folder / "parameters").mkdir()

@@ -192,6 +192,11 @@ def _adapter_contents(
         new = {names[name] for name in new & names.keys()}
         resized = {names[name] for name in resized & names.keys()}
     named, config = for_peft(trained, places, new, buffers, resized)
+    if edition < 4:  # Those adapters lacked the biases that `bias_rate` moves.
+        biases = {
+            PREFIX + name for name in trained.graph.router_biases if not name.endswith(".bias")
+        }
+        named = {name: x for name, x in named.items() if name not in biases}
     config |= _task(merged, chosen, bool(built_in))
     return ExportContents(named, config=config, merged=merged, prefix=prefix)
 

@@ -1,9 +1,9 @@
 """Writes a checkpoint's weights as a folder that transformers loads, or as plain safetensors."""
 
 import os
-import tempfile
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from importlib.util import find_spec
 from pathlib import Path
 
 import msgspec
@@ -27,7 +27,8 @@ from samebits.models.hf import folder, gpt2, llama, tensors
 from samebits.models.hf.common import SPECIAL_TOKENS
 from samebits.models.hf.load import WEIGHTS
 from samebits.store import open_store
-from samebits.trained_model.combining import combined
+from samebits.system import local_disk
+from samebits.trained_model.combining import combined, frozen_part
 from samebits.trained_model.lineage import CONTEXT, inherited_length, longest_row, published_folder
 from samebits.trained_model.model import Trained
 from samebits.userfiles import destination, expanded, whole_output
@@ -88,7 +89,7 @@ def export(
     if contents.config and contents.claims_stock:
         check = StockCheck(combined(checkpoints), contents.config, dataset)
     if contents.merged:
-        _compare_merged(contents.merged, combined(checkpoints), dataset, notes)
+        _compare_adapter(contents, trained, dataset, notes)
     weights = folder.ADAPTER_WEIGHTS if adapter else WEIGHTS
     # transformers and PEFT take a folder without its config for no model at all.
     config = folder.ADAPTER_CONFIG if adapter else folder.CONFIG
@@ -127,17 +128,30 @@ def export(
     return Exported(trained.step or 0, files, tuple(notes))
 
 
-def _compare_merged(
-    merged: ExportContents, trained: Trained, data: Dataset | None, notes: list[str]
+def _compare_adapter(
+    adapter: ExportContents, trained: Trained, data: Dataset | None, notes: list[str]
 ) -> None:
-    """An adapter is for a stock class only if that class computes the merged model."""
-    if merged.config and merged.claims_stock:
-        check = StockCheck(trained, merged.config, data)
-        with tempfile.NamedTemporaryFile(prefix="samebits-") as file:
-            file.writelines(merged.encoded("float32", lambda done, total: None))
-            file.flush()
-            config = folder.encoded(merged.config)
-            notes.append(check.require_same(config, Path(file.name), "float32"))
+    """Has PEFT load it onto the run's frozen weights. Without PEFT, the merged model stands in."""
+    model = adapter.merged
+    if not (model and model.config and model.claims_stock):
+        return
+    check, config = (
+        StockCheck(combined([trained]), model.config, data),
+        folder.encoded(model.config),
+    )
+    with local_disk.temporary_folder() as name:
+        if find_spec("peft"):
+            model = contents_of([frozen_part(trained)], False, None, [])
+            Path(name, folder.ADAPTER_CONFIG).write_bytes(folder.encoded(adapter.config or {}))
+            _write(adapter, Path(name, folder.ADAPTER_WEIGHTS))
+        _write(model, weights := Path(name, WEIGHTS))
+        adapted = Path(name) if model is not adapter.merged else None
+        notes.append(check.require_same(config, weights, "float32", adapted))
+
+
+def _write(contents: ExportContents, path: Path) -> None:
+    with path.open("wb") as file:
+        file.writelines(contents.encoded("float32", lambda done, total: None))
 
 
 @contextmanager

@@ -2,6 +2,7 @@
 unpatched, computes the trained function, or if the user has named it.
 """
 
+import dataclasses
 from contextlib import suppress
 from importlib.util import find_spec
 from pathlib import Path
@@ -44,8 +45,11 @@ class StockCheck:
             raise self._cannot_compare(reason) from None
         self._comparison = Comparison(trained, self._name, rows)
 
-    def require_same(self, config: bytes, weights: Path, dtype: tensors.FloatName) -> str:
-        """Gives a note on what was compared."""
+    def require_same(
+        self, config: bytes, weights: Path, dtype: tensors.FloatName, adapter: Path | None = None
+    ) -> str:
+        """Gives a note on what was compared. PEFT loads the folder `adapter` onto the model."""
+        self._comparison = dataclasses.replace(self._comparison, adapter=adapter)
         try:
             gap = self._comparison.difference(config, weights, dtype)
             if gap > TOLERANCE and self._loaded_in in ("bfloat16", "float16"):

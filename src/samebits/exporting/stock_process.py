@@ -3,6 +3,7 @@
 It runs in a process of its own, which has none of the user's patches, and doesn't import samebits.
 Its folder has the model in `model`, and the arguments of each pass in `N.npz`. It writes the
 outputs of that pass to `N.OUTPUT.npy`. With experts, `choices.N.npz` has those that samebits chose.
+PEFT loads any `adapter` onto the model.
 If there is a folder `parameters`, memory is short, and the model is kept in files there.
 """
 
@@ -33,6 +34,9 @@ def main(folder: Path, class_name: str, loaded_in: str) -> None:
         model = stock.from_pretrained(folder / "model", **options)
     if loaded_in != "float32":
         _round_constants(model, getattr(torch, loaded_in))
+    if (folder / "adapter").exists():
+        peft = importlib.import_module("peft")
+        model = peft.PeftModel.from_pretrained(model, folder / "adapter").get_base_model()
     for path in folder.glob("[0-9]*.npz"):
         _run_pass(model.eval(), path)
 

@@ -20,6 +20,11 @@ def combined(checkpoints: Sequence[Trained]) -> Trained:
     return dataclasses.replace(checkpoints[-1], weights=weights)
 
 
+def frozen_part(trained: Trained) -> Trained:
+    """The model with zeros for all that trains, which an adapter has to supply."""
+    return dataclasses.replace(trained, weights=_Frozen(trained))
+
+
 def read_factors(trained: Trained, weight: str) -> tuple[Floats, Floats]:
     """An adapter's A as [rank, inputs], and its B as [outputs, rank]."""
     rows = trained.rows
@@ -52,6 +57,16 @@ class _Merged:
             own = np.ascontiguousarray(left[first:end])
             kernels.matmul(product[first - start : end - start], own, rights[expert])
         return rows + product
+
+
+@dataclass(frozen=True)
+class _Frozen:
+    trained: Trained
+
+    def read(self, name: str, start: int, stop: int) -> Floats:
+        rows = self.trained.weights.read(name, start, stop)
+        trains = any(x.name == name and x.trainable for x in self.trained.graph.parameters)
+        return np.zeros_like(rows) if trains else rows
 
 
 @dataclass(frozen=True)

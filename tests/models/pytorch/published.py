@@ -34,7 +34,7 @@ def deepseek():
 
 
 def with_experts(kind):
-    sizes = {"num_experts": 4, "moe_intermediate_size": 8} if kind != "mixtral" else {}
+    sizes = {"num_experts": 4, "moe_intermediate_size": 8} if kind == "qwen3_moe" else {}
     return small(kind, num_hidden_layers=1, num_experts_per_tok=2, **HEADS | sizes)
 
 

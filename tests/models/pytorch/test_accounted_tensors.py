@@ -108,3 +108,9 @@ def test_a_missing_buffer_is_refused(tmp_path):
     with pytest.raises(Refused, match=f"have no {BIAS}"):
         job_of(*samebits.pretrained(tmp_path))
     job_of(*samebits.pretrained(tmp_path, ignore=[BIAS]))
+
+
+def test_the_text_model_is_tied_if_the_multimodal_one_is(tmp_path):
+    saved(multimodal("llava", small("llama"), tie_word_embeddings=True), tmp_path)
+    module = samebits.pretrained(tmp_path, architectures=["LlamaForCausalLM"])[0].module
+    assert module.lm_head.weight is module.model.embed_tokens.weight

@@ -155,6 +155,8 @@ def _text_model(
     names = {x: x.replace(text, f"{kind.base_model_prefix}.", 1) for x in every}
     given = [x for x in every.keys() - found["missing_keys"] if x.startswith(text) or x == HEAD]
     tensors = {names[name]: every[name].detach() for name in given}
+    is_tied = whole.get_output_embeddings().weight is whole.get_input_embeddings().weight
+    setattr(config.text_config, TIED, is_tied)  # The outer config may be the one that says so.
     module, report = _loaded(kind, None, config=config.text_config, state_dict=tensors)
     left = {x.replace(text, f"{kind.base_model_prefix}.", 1) for x in found["unexpected_keys"]}
     return module, report | {"unexpected_keys": left, "mismatched_keys": found["mismatched_keys"]}

@@ -20,12 +20,11 @@ def recorded_names(module: Any) -> Table:
 
 def _saved_names(model: Any) -> dict[str, list[str]]:
     fused = {k: len(x) for k, x in model.named_parameters() if x.ndim == 3 and ".experts." in k}
-    names = {name: _parts(model, name, experts) for name, experts in fused.items()}
-    if not names or not all(names.values()):
+    if not fused:
         return {}
-    return names | {
-        own: [saved] for saved, own in names_by_saved_name(model).items() if own != saved
-    }
+    names = {own: [saved] for saved, own in names_by_saved_name(model).items() if own != saved}
+    names |= {name: _parts(model, name, fused[name]) for name in fused if name not in names}
+    return names if all(names.values()) else {}
 
 
 def _parts(model: Any, name: str, experts: int) -> list[str]:
