@@ -146,10 +146,11 @@ def test_it_never_reads_an_entry_that_the_run_skipped(prepare, run, tmp_path, mo
     assert samebits.verify(copy).ok and has_log(copy)
 
 
-def test_it_knows_its_copy_though_the_last_common_entry_is_damaged(prepare, run, tmp_path):
+@pytest.mark.parametrize("until", [2, 4])
+def test_it_knows_its_copy_though_the_last_common_entry_is_damaged(prepare, run, tmp_path, until):
     prepare(run, 2)
     samebits.backup(run, copy := tmp_path / "copy")
-    prepare(run, 4)
+    prepare(run, until)
     flip(run / entry_name(state_of(copy).entries - 1), 100)
     samebits.recover(run)
     assert samebits.backup(run, copy).ok and samebits.verify(copy).ok

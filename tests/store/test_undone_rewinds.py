@@ -17,6 +17,7 @@ from tests.store.test_restores import (  # noqa: F401
     run,
     state_of,
 )
+from tests.store.writer import flip
 
 # ruff: noqa: F811
 
@@ -117,3 +118,11 @@ def test_a_recovery_that_was_undone_marks_nothing_again(prepare, run):
     assert not list(run.glob("checkpoints/*/voided"))
     shutil.rmtree(run / "log")
     assert samebits.recover(run).step == 6
+
+
+def test_a_flipped_bit_in_a_mark_bars_no_undoing(prepare, run):
+    prepare(run, 4)
+    samebits.rewind(run, 2)
+    (mark,) = run.glob("checkpoints/*/voided")
+    flip(mark, 90)
+    assert samebits.recover(run, 4).step == 4 and not mark.exists()

@@ -50,9 +50,9 @@ def is_voided(store: Store, state: RunState, checkpoint: Checkpoint) -> bool:
 
 
 def is_marked_wrong(store: Store, folder: str) -> bool:
-    """Whether a wrong result gave it up. A damaged mark may have said so."""
-    data = _void_mark(store, folder)
-    return bool(data) and as_rewind_mark(data) is None
+    """Whether a wrong result gave it up. A damaged mark counts, unless it has a rewind's keys."""
+    data = _void_mark(store, folder) or b""
+    return bool(data) and not any(key in data for key in (b',"manifest":"', b'","entries":'))
 
 
 def as_rewind_mark(data: bytes | None) -> RewindMark | None:

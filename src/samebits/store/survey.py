@@ -22,6 +22,7 @@ from samebits.store.records import (
     Flaw,
     Record,
     last_index,
+    read_record,
     scan,
 )
 from samebits.store.rules import fold
@@ -37,7 +38,13 @@ def survey(store: Store) -> list[Record | Flaw]:
     if not entries:
         raise no_run(store)
     found = list(scan(store, entries))
-    lost = [gap for gap in last_good_state(found).lost if gap.index + gap.count < entries]
+    state = last_good_state(found)
+    if isinstance(last := found[-1], Flaw) and last.intact:
+        # One that skipped the entry before it doesn't follow that, if the store has it again.
+        skipping = read_record(store, last.index)
+        if skipping.state and not skipping.previous:
+            state = skipping.state
+    lost = [gap for gap in state.lost if gap.index + gap.count < entries]
     return list(scan(store, entries, lost)) if lost else found
 
 
