@@ -202,6 +202,27 @@ def test_a_leaver_waits_out_only_its_notice_in_an_outage(role):
     assert leaver.result.reason == "stopped"
 
 
+def test_ctrl_c_in_a_short_outage_still_saves():
+    world = training(1, checkpoint=Checkpoints(every=1000))
+    world.fail_store("down", 14)
+    (host,) = world.hosts
+    host.told_to_leave = True
+    host.deliver(m.Terminate(interrupted=True))
+    world.finish()
+    assert host.result.saved == world.promises.step
+
+
+@pytest.mark.xfail(strict=True, reason="Ranks agree on a save only with a step's totals.")
+def test_sigterm_in_a_step_that_hangs_saves_the_steps_before():
+    world = training(2, checkpoint=Checkpoints(every=1000), cluster=WATCHFUL)
+    world.hosts[0].illness = HANGS
+    world.run(2)
+    for host in world.hosts:
+        host.terminate()
+    world.finish()
+    assert world.hosts[0].result.saved == world.promises.step
+
+
 def test_a_backup_calls_none_of_the_originals_hosts():
     world = training(2)
     for host in world.hosts:

@@ -172,9 +172,12 @@ class Follower:
             context.actions.append(m.Show(m.Notice(text)))
 
     def _has_waited_out_its_notice(self) -> bool:
-        """Whether the leader has lacked the store for as long as a leaver can wait."""
+        """Whether the leader has lacked the store for as long as a leaver can wait.
+
+        Ctrl-C sets no deadline, and a second one quits.
+        """
         context = self._context
-        if self._ping and self._ping.lacks_store:
+        if self._ping and self._ping.lacks_store and not self._interrupted:
             self._gives_up_at = min(self._gives_up_at, context.now + context.setup.usable_notice)
         else:
             self._gives_up_at = float("inf")
