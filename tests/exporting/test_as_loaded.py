@@ -127,6 +127,8 @@ def test_an_adapter_has_the_bias_of_a_router_that_trained(tmp_path):
     lora = LoRA(rank=2, layers=["o_proj"], train=["mlp.gate"])
     run = trained(tmp_path / "run", *from_torch(deepseek(), bias_rate=0.05), lora=lora)
     assert_same_logits(run, with_adapter(run, deepseek()))
+    earlier = contents.contents_of([samebits.load(run).trained], True, None, [], edition=3)
+    assert not any(name.endswith(BIAS) for name in earlier.named)  # So those exports still verify.
 
 
 @pytest.mark.parametrize("change", ["sliding_window", "ignore"])

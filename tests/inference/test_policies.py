@@ -60,3 +60,11 @@ def test_the_rows_of_any_dataset_are_no_prompts_and_answers(tmp_path):
 def test_a_bare_pair_is_not_taken_for_two_items(tmp_path, pair):
     with pytest.raises(Refused, match="a prompt and its answer, or two items"):
         loaded(tmp_path, Policy()).score(pair)
+
+
+def test_a_run_without_a_record_of_its_output_predicts_no_scaled_logits_unasked(tmp_path):
+    model = loaded(tmp_path, Policy(temperature=2.0))
+    model.predict(ROWS)
+    del model.trained.sources["output"]
+    with pytest.raises(Refused, match="output=N"):
+        model.predict(ROWS)

@@ -29,6 +29,7 @@ from samebits.models import LanguageModel
 from samebits.models.hf import tensors
 from samebits.models.hf.llama import sparse_family
 from samebits.models.llama import Llama
+from samebits.models.lora import layer_of
 from samebits.models.peft import PREFIX
 from samebits.models.places import SourceRows
 from samebits.models.pytorch.saved_experts import SAVED_AS
@@ -192,11 +193,9 @@ def _adapter_contents(
         new = {names[name] for name in new & names.keys()}
         resized = {names[name] for name in resized & names.keys()}
     named, config = for_peft(trained, places, new, buffers, resized)
-    if edition < 4:  # Those adapters lacked the biases that `bias_rate` moves.
-        biases = {
-            PREFIX + name for name in trained.graph.router_biases if not name.endswith(".bias")
-        }
-        named = {name: x for name, x in named.items() if name not in biases}
+    if edition < 4:  # Those adapters had no parameters of a layer but its weight and its bias.
+        others = {PREFIX + x.tensor for x in places.values() if layer_of(x.tensor) == x.tensor}
+        named = {name: x for name, x in named.items() if name not in others}
     config |= _task(merged, chosen, bool(built_in))
     return ExportContents(named, config=config, merged=merged, prefix=prefix)
 

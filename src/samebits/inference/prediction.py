@@ -13,10 +13,11 @@ from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
 from samebits.graph.graph import Graph, needed_nodes
 from samebits.graph.nodes import Field, Node
-from samebits.inference.choices import chosen_output, with_output
+from samebits.inference.choices import chosen_output, require_no_temperature, with_output
 from samebits.inference.masks import Unread, require_plain, unread_fields
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, StrPath, runner_for
+from samebits.nn.tape import OUTPUT
 from samebits.runtime.program import Forward
 from samebits.system import shared
 from samebits.trained_model.model import Trained
@@ -40,6 +41,8 @@ def predict(
     runner = runner_for(source, step=step, ranks=ranks, tp=tp, threads=threads)
     trained, dataset = runner.trained, runner.as_read(datasets.as_dataset(data))
     graph = runner.graph_for(_as_in_training(trained, runner.fields_of(dataset)))
+    if output is None and OUTPUT not in trained.sources:  # Its release recorded no choice.
+        require_no_temperature(trained)
     node = chosen_output(trained, graph, output)
     if graph is trained.graph:  # A built-in or published model's other graphs have one output.
         trained = with_output(trained, node)

@@ -1,12 +1,14 @@
-"""Imports that are known to train otherwise than PyTorch."""
+"""Imports that are known to train, resume or export otherwise than they should."""
 
 import numpy as np
 import pytest
 
 import samebits
-from tests.models.pytorch.modules import torch
+from samebits.exporting.loss_terms import why_unclear
+from samebits.job.script import is_only_upgraded
+from tests.models.pytorch.modules import VOCAB, small, torch
 from tests.models.pytorch.peers import agrees
-from tests.models.pytorch.published import trained
+from tests.models.pytorch.published import WithLoss, job_of, trained
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -34,3 +36,48 @@ def test_a_score_can_outweigh_a_finite_mask():
     x = torch.rand(4, 3, 8)
     x[:, 2] *= 1e5
     agrees(Attention(8, 8), {"x": x})
+
+
+def is_refused(action):
+    try:
+        action()
+    except samebits.Refused:
+        return True
+    return False
+
+
+def test_a_forward_that_reads_a_mapped_file_is_refused(tmp_path):
+    weight = np.memmap(tmp_path / "weight", np.float32, "w+", shape=1)
+
+    class Weighted(torch.nn.Linear):
+        def forward(self, x):
+            return (1 + float(weight[0])) * super().forward(x).square().mean()
+
+    start = samebits.from_torch(Weighted(3, 2))
+    assert is_refused(lambda: trained(tmp_path / "run", *start, data={"x": np.eye(4, 3)}))
+
+
+def test_a_librarys_variable_that_no_argument_sets_is_told_from_an_upgrade(monkeypatch):
+    module, entropy = WithLoss(small("llama")), torch.nn.functional.cross_entropy
+    first = job_of(*samebits.from_torch(module)).sources
+    defaults = tuple(0 if x == -100 else x for x in entropy.__defaults__)
+    monkeypatch.setattr(entropy, "__defaults__", defaults)
+    monkeypatch.setattr(samebits, "__version__", "later")
+    assert not is_only_upgraded(first, job_of(*samebits.from_torch(module)).sources)
+
+
+def test_a_very_small_edit_is_no_stock_model(tmp_path):
+    module = small("llama")
+    module.lm_head.register_forward_hook(lambda _, x, logits: logits * 1.0005)
+    run = trained(tmp_path / "run", *samebits.from_torch(module))
+    assert is_refused(lambda: samebits.export(run, tmp_path / "out"))
+
+
+class Mixed(WithLoss):
+    def forward(self, inputs, targets):
+        own = self.policy(input_ids=inputs).logits.softmax(-1)
+        return -(own.gather(-1, targets[..., None]) / 2 + 1 / (2 * VOCAB)).log().mean()
+
+
+def test_probabilities_that_change_after_their_softmax_are_not_the_logits():
+    assert why_unclear(job_of(*samebits.from_torch(Mixed(small("llama")))).graph)

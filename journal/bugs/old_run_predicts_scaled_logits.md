@@ -1,0 +1,11 @@
+# An old run predicted at its loss's temperature
+
+**Found by:** a model that read the documents (K27).
+
+**How it showed:** A distilled student of 0.4.0 or earlier could give divided logits.
+
+**Cause:** Such a run has no record of its output.
+
+**Fix:** Its scaled logits must be named, as for `generate`.
+
+**Test:** `test_a_run_without_a_record_of_its_output_predicts_no_scaled_logits_unasked` in `tests/inference/test_policies.py`.
