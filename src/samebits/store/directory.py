@@ -13,6 +13,7 @@ from pathlib import Path
 
 from samebits.errors import Refused
 from samebits.store.witnesses import FIRST_ENTRY
+from samebits.userfiles import sync_folder
 
 MOST_BUFFERS = 1024  # IOV_MAX
 MOST_CACHED_BYTES = 1 << 20
@@ -53,12 +54,12 @@ class Directory:
                 os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
             created = self._link(hidden, path)
         # The loser syncs too: the name may be from its own attempt that failed at this point.
-        _sync(path.parent)
+        sync_folder(path.parent)
         self._require_mounted(name)
         return created
 
     def settle(self, name: str) -> None:
-        _sync((self._root / name).parent)  # A file's bytes are synced before it has a name.
+        sync_folder((self._root / name).parent)  # A file's bytes are synced before it has a name.
 
     def is_settled(self, name: str) -> bool:
         return True
@@ -111,7 +112,7 @@ class Directory:
                 else:
                     path.unlink()
                 if top in ("checkpoints", "log", "log-incoming"):  # A mark's absence counts too.
-                    _sync(path.parent)
+                    sync_folder(path.parent)
                 return
 
     @contextmanager
@@ -198,7 +199,7 @@ class Directory:
             raise FileNotFoundError(errno.ENOENT, "Its directory has disappeared")
         self._make(folder.parent)
         folder.mkdir(exist_ok=True)
-        _sync(folder.parent)
+        sync_folder(folder.parent)
         self._durable.add(folder)
 
 
@@ -255,14 +256,6 @@ def is_mount_point(path: str) -> bool:
 def _mount_id(folder: str) -> list[str]:
     with _held_open(Path(folder)) as held, open(f"/proc/self/fdinfo/{held.name}") as lines:
         return [line for line in lines if line.startswith("mnt_id")]
-
-
-def _sync(folder: Path) -> None:
-    file = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        os.fsync(file)
-    finally:
-        os.close(file)
 
 
 def _write_direct(file: int, data: memoryview) -> int:
