@@ -1,5 +1,6 @@
 """An amendment of a step that the ranks haven't begun should cost no step."""
 
+import os
 import threading
 import time
 from pathlib import Path
@@ -10,13 +11,14 @@ from tests.training.test_inherited import Line, Rows
 
 
 class Waiting(Rows):
-    """A rank's read of the rows that no check samples lasts until the run has been amended."""
+    """A rank's read of a row that only scoring needs lasts until the run has been amended."""
 
     def __init__(self, folder):
         self.folder = folder
+        self.script = os.getpid()
 
     def read(self, index):
-        if index == 1:
+        if index == 1 and os.getpid() != self.script:
             Path(self.folder, "scoring").touch()
             wait_for(Path(self.folder, "amended").exists, "the amendment")
         return super().read(index)
