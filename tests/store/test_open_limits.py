@@ -5,9 +5,13 @@ import shutil
 import pytest
 
 import samebits
-from samebits.errors import Damaged
+from samebits.errors import Damaged, Unavailable
 from samebits.store import RunLog, commit, open_store, read_manifest
+from samebits.store.records import entry_name
+from samebits.store.restores import require_consistent
 from samebits.store.shards import Draft
+from samebits.store.soundness import Depth, FileCheck
+from tests.cluster.protocol.test_chains import calm
 from tests.frozen import format4
 from tests.store.test_recover import older_backup  # noqa: F401
 from tests.store.test_restores import job, prepare, run, spoil, state_of  # noqa: F401
@@ -52,3 +56,30 @@ def test_the_frozen_weights_of_a_failed_first_save_are_deleted(run):
     writer = Writer(open_store(run))
     unused = Draft([(0, [b"weights"])]).write_frozen(writer.store)
     assert Writer(writer.store).save(1, 2).store.size(unused.name) is None
+
+
+@known_issue("No rank is left to save in full.")
+def test_a_stopping_job_calls_no_step_saved_whose_chain_has_just_lost_a_file():
+    world = calm(200)
+    world.excuses.add(Unavailable)
+    world.run(100, lambda: len(RunLog(world.store).state.checkpoints) > 2)
+    world.damage(RunLog(world.store).state.checkpoints[0])
+    for host in world.hosts:
+        host.terminate()
+    world.run(100, lambda: not any(host.alive for host in world.hosts))
+    claimed = max(getattr(host.result, "saved", 0) for host in world.hosts)
+    files = FileCheck(world.store, Depth.BLOCKS)
+    assert not claimed or files.is_whole(RunLog(world.store).checkpoint(claimed))
+
+
+@pytest.mark.xfail(strict=True, raises=Damaged, reason="Only its own writer closes the hole.")
+def test_a_restore_by_files_resumes_though_the_leader_was_killed_meanwhile(run):
+    writer = Writer(store := open_store(run), keep=9).save(1)
+    backup = writer.log.state
+    listed = writer.save(2).log.state
+    writer.train(3)
+    store.delete(listed.latest.folder)
+    for index in range(backup.entries, listed.entries):
+        store.delete(entry_name(index))
+    require_consistent(store)
+    assert Writer(store).log.state.latest == backup.latest

@@ -289,11 +289,13 @@ def test_a_copy_with_a_linked_folder_harms_no_original(
         assert is_finished(each, digests)
 
 
-def test_a_finished_run_is_cleared_of_what_came_too_late(job, train, run, tmp_path):
+@pytest.mark.parametrize("was_swept", [False, True])
+def test_a_finished_run_is_cleared_of_what_came_too_late(job, train, run, tmp_path, was_swept):
     backup = backup_at(job, run, 4, tmp_path / "backup", until=None)
     there = sorted(run.glob("checkpoints/*"))
-    shutil.copytree(backup / "checkpoints", run / "checkpoints", dirs_exist_ok=True)
-    (run / SWEPT).unlink()  # as if no sweep had come to its end
+    if not was_swept:
+        shutil.copytree(backup / "checkpoints", run / "checkpoints", dirs_exist_ok=True)
+        (run / SWEPT).unlink()
     write_shards(open_store(run), 7, 1, 0, [(0, [b"late"])])
     assert train(run).reason == "finished" and sorted(run.glob("checkpoints/*")) == there
 
