@@ -355,3 +355,83 @@ def test_a_parents_restored_log_proves_no_fork_of_rewound_steps(fork_of_a_restor
 def test_nor_does_recovering_that_log(fork_of_a_restored_parent, run):
     samebits.recover(run)
     assert is_refused(fork_of_a_restored_parent)
+
+
+def test_a_rewound_step_that_is_no_longer_finite_has_had_two_results(run):
+    train(run, "good", 12)
+    samebits.rewind(run, 4)
+    with pytest.raises(samebits.Diverged, match="Step 6 has another result"):
+        train(run, "bad", spoils=[6], error=np.nan)
+
+
+def test_a_machine_that_rechecks_older_steps_still_may_not_train_the_disputed_one_alone(run):
+    train(run, "good", 4)
+    samebits.amend(run, {"train.steps": 32})
+    train(run, "good", 28)
+    samebits.rewind(run, 24)
+    for reason in "Step 25 has another result", "may not train alone":
+        with pytest.raises(samebits.Diverged, match=reason):
+            train(run, "bad", spoils=[25])
+
+
+def test_a_fork_of_a_disputed_run_doubts_both_sides(run, tmp_path):
+    train(run, "first", 4)
+    preempted_at(9, run, "bad", spoils=[9])
+    dispute(run)
+    assert samebits.status(fork_of(run, tmp_path, step=4)).doubted == ("bad", "good")
+
+
+class Rows:
+    """Its rows are not finite while a step reads them, if it is `broken`."""
+
+    fingerprint, broken = "rows", False
+
+    def __len__(self):
+        return 10**8
+
+    def __getitem__(self, index):
+        x = np.full(4, np.nan if Rows.broken else index % 7 / 7, np.float32)
+        return {"x": x, "y": x[:1]}
+
+
+def test_mending_a_row_that_is_not_finite_accuses_no_machine(run, monkeypatch):
+    def on_step(record):
+        monkeypatch.setattr(Rows, "broken", record.step == 4)
+
+    own = samebits.Job(Line(), Rows(), samebits.Train(8, 4))
+    with pytest.raises(samebits.NonFinite, match="Row "):
+        samebits.train_reference(own, run, on_step=on_step, overrides={"checkpoint.every": 1})
+    monkeypatch.undo()
+    assert samebits.train_reference(own, run).reason == "finished" and not is_refused(run)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="No recheck reaches a parent's steps."
+)
+def test_a_fork_that_catches_a_machine_doubts_its_steps_in_the_parent(run, tmp_path):
+    train(run, "bad", 8, spoils=[6])
+    preempted_at(9, fork := fork_of(run, tmp_path), "bad", spoils=[9])
+    dispute(fork)
+    samebits.rewind(fork, 8)
+    assert is_refused(fork)
+
+
+@pytest.mark.xfail(strict=True, raises=samebits.Refused, reason="No recheck reaches rewound steps.")
+def test_a_sound_fork_can_be_proven_after_its_parent_has_taken_another_path(run, tmp_path):
+    preempted_at(9, run, "good")
+    fork = fork_of(run, tmp_path)
+    dispute(run, "bad", spoils=[9])
+    samebits.rewind(run, 4)
+    samebits.amend(run, {"optimizer.lr": 0.005})
+    train(run, "third")
+    train(fork, "third")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`readmit` says that it is repaired.")
+def test_a_readmitted_machine_that_is_still_bad_does_not_prove_its_own_steps(spoiled):
+    dispute(spoiled)
+    samebits.rewind(spoiled, 8)
+    samebits.readmit(spoiled, ["bad"])
+    with suppress(samebits.Diverged):
+        train(spoiled, "bad", spoils=[6])
+    assert is_refused(spoiled)

@@ -115,6 +115,9 @@ def test_a_difference_disputes_the_run_until_the_step_is_redone(run, config, tmp
     assert done.returncode == 4 and "differs at step 6" in done.stderr
     assert "A replay differs" in (tmp_path / "report.html").read_text()
     samebits.rewind(run, 5)
+    with pytest.raises(samebits.Diverged, match="Step 6 has another result"):
+        samebits.train_reference(config, run, until=8)
+    samebits.readmit(run, samebits.status(run).doubted)
     samebits.train_reference(config, run, until=8)
     audits = samebits.report(run, receipts=[tmp_path / "a.json"]).audits
     assert not audits.receipts[0].disputes and ranges(audits.not_recomputed) == [(6, 8)]

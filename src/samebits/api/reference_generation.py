@@ -35,7 +35,7 @@ from samebits.results.record import StepRecord, redo_difference
 from samebits.spec import Spec, differences
 from samebits.store.authors import with_authors
 from samebits.store.commit import write_manifest
-from samebits.store.earlier_tries import results_to_repeat
+from samebits.store.earlier_tries import NO_DIGEST, results_to_repeat
 from samebits.store.faults import Gap, Suspect, hostname_of
 from samebits.store.fed_rows import LoggedRows
 from samebits.store.folders import last_generation
@@ -162,9 +162,9 @@ class ReferenceGeneration:
                 tell(event)
         except NonFinite as error:  # The steps just before it are the ones that will be looked at.
             self._commit()
-            if (step := reference.steps + 1) <= self._log.state.step:
+            if (step := reference.steps + 1) in logged and logged[step].digest != NO_DIGEST:
                 self._judge(None, step, search.not_finite(step), tell)
-            entry = search.not_finite_try(self._log.state, step, [_hostname()])
+            entry = search.not_finite_try(self._log.state, step, str(error), [_hostname()])
             if entry and not reference.spec.fed:
                 self._append(entry)
             self._append(store.Ended(self._number, "failed", str(error), error.exit_code))

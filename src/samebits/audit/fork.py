@@ -56,6 +56,7 @@ from samebits.store.restores import has_the_logs_amendments
 from samebits.store.settling import with_lasting_head
 from samebits.store.starting import keep_weights
 from samebits.store.steps import committed
+from samebits.store.unproven import suspected_hostnames
 from samebits.store.void_notes import descent_of, lost_faults
 from samebits.text import printable
 from samebits.trained_model import lineage
@@ -237,7 +238,7 @@ def _has_the_same_state(
 
 
 def _hand_on_doubts(parent: RunState, target: RunLog) -> None:
-    """Puts the parent's barred and doubted machines in doubt in a new fork.
+    """Puts the parent's barred and suspected machines in doubt in a new fork.
 
     A user who named a folder has chosen to go on with whichever machines there are.
     """
@@ -245,8 +246,7 @@ def _hand_on_doubts(parent: RunState, target: RunLog) -> None:
     parentage = state.start.parent if state.start else None
     if state.entries > 1 or not parentage or parentage.by_folder:
         return
-    hostnames = parent.rechecks.doubted | {host.hostname for host in parent.checks.suspects}
-    if owed := dict.fromkeys(sorted(hostnames), STEPS_TO_LIFT_DOUBT):
+    if owed := dict.fromkeys(sorted(suspected_hostnames(parent)), STEPS_TO_LIFT_DOUBT):
         doubt = Doubt(state.step, "That was in the parent of this fork.", owed, state.step, True)
         target.append(Retired((), rechecks=Rechecks(doubts=(doubt,), suspicions=())))
 

@@ -33,3 +33,8 @@ def naming_bad_data(spec: Spec, data: Dataset, step: int) -> Iterator[None]:
                         'that out, mend the data or set train.non_finite = "skip" in a new run.'
                     ) from None
         raise
+
+
+def names_bad_data(text: str) -> bool:
+    """Whether a failure's text is that of `naming_bad_data`. Only its text leaves a rank."""
+    return "no weight was updated. Row " in text

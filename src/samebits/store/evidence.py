@@ -123,7 +123,12 @@ def _after_right_steps(state: RunState, proved: Iterable[Gap]) -> RunState:
         counts = Counter[str]()
         for stay in joined(stays_in_doubt(state, doubt) + rechecked):
             counts[stay.machine] += len(steps & steps_in([stay]))
-        doubts.append(doubt.after_right_steps(counts) if doubt.firm else doubt)
+        owed = doubt.after_right_steps(counts).owed if doubt.firm else doubt.owed
+        # The fault may show only in that very step, so no doubt ends before the run has passed it.
+        least = min(doubt.step - state.step, STEPS_TO_LIFT_DOUBT)
+        if least > 0:
+            owed = {hostname: max(owed.get(hostname, 0), least) for hostname in doubt.owed}
+        doubts.append(replace(doubt, owed=owed))
     return _with_doubts(state, doubts)
 
 
@@ -193,13 +198,22 @@ def _after_rewind(state: RunState, entry: Rewound) -> RunState:
     if dispute and dispute.step > kept:
         rechecks = replace(rechecks, dispute=None)
     state = fold(state, replace(entry, rechecks=rechecks))
-    state = _with(state, (renewed(each, state) for each in _stored(state)))
+    state = _with(state, (renewed(_explained(each, barred), state) for each in _stored(state)))
     if fault and fault.hosts:
         hostnames = [host.hostname for host in fault.hosts]
         return _plus(state, suspicion_of(state, hostnames, fault.cause))
     if fault and not (dispute and dispute.confirmed):  # A restored log has lost that dispute.
         return _plus(state, suspicion_of(state, [ANY_MACHINE], fault.cause))
     return state
+
+
+def _explained(suspicion: Suspicion, barred: list[str]) -> Suspicion:
+    """Once one of its suspects is barred, the evidence is against that machine alone."""
+    culprits = tuple(name for name in suspicion.suspects if _is_among(name, barred))
+    if not culprits or (suspicion.disputed and suspicion.difference == LOGGED):
+        return suspicion
+    steps = tuple(gap for gap in suspicion.steps if gap.machine in culprits)
+    return Suspicion(suspicion.cause, culprits, steps)
 
 
 def _after_adopting(state: RunState, entry: Rewound, adopted: RunState) -> RunState:

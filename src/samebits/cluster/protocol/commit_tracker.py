@@ -192,6 +192,10 @@ class CommitTracker:
                 self.moved_at = now
             self.activities[host] = activity
 
+    def result_to_repeat(self, step: int) -> StepRecord | None:
+        """The earlier result of a step that is not whole yet, if it has one."""
+        return self._logged.get(step)
+
     def is_scored(self, step: int) -> bool:
         """Whether a held-out pass comes before the step is reported."""
         return self._has_held_out and is_due(self.plan.evaluation, step, self._length)

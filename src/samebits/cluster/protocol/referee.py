@@ -17,6 +17,7 @@ from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.recheck_tracker import RecheckTracker
 from samebits.errors import Diverged, NonFinite, Refused
+from samebits.store.earlier_tries import NO_DIGEST
 from samebits.store.entries import Checkpoint, Retired
 from samebits.store.faults import Gap
 from samebits.store.rechecks import Agreement, Dispute
@@ -193,7 +194,7 @@ class Referee:
                 return True
         if tracker.difference:
             self._act_on(self._judge(plan, None, tracker.whole_step + 1, tracker.difference))
-        elif step := self._not_finite_redo(plan, verdict):
+        elif step := self._not_finite_redo(tracker, verdict):
             self._policy.quarantine.acquit(plan.workers)  # Juries find which of them it was.
             self._act_on(self._judge(plan, None, step, search.not_finite(step)))
         elif dispute := self._leaf_with_two_results(plan):
@@ -221,16 +222,23 @@ class Referee:
         if not (tracker and state.current) or self._context.setup.fed:
             return None
         for trouble in self._troubles_in(tracker.plan):
-            if trouble.failure.exit_code == NonFinite.exit_code:
-                return search.not_finite_try(state, trouble.step + 1, state.current.workers)
+            step, failure = trouble.step + 1, trouble.failure
+            if failure.exit_code == NonFinite.exit_code and not self._was_finite(tracker, step):
+                return search.not_finite_try(state, step, failure.text, state.current.workers)
         return None
 
-    def _not_finite_redo(self, plan: m.GenerationPlan, verdict: Verdict) -> int:
-        """The committed step that a host of this generation found not to be finite, or 0."""
-        failures = [(each.step + 1, each.failure) for each in self._troubles_in(plan)]
+    def _was_finite(self, tracker: CommitTracker, step: int) -> bool:
+        """Whether the step is committed, or has a rewound result to repeat."""
+        earlier = tracker.result_to_repeat(step)
+        return step <= self._log.state.step or bool(earlier and earlier.digest != NO_DIGEST)
+
+    def _not_finite_redo(self, tracker: CommitTracker, verdict: Verdict) -> int:
+        """The step that was finite before, and that a host has now found not to be, or 0."""
+        failures = [(each.step + 1, each.failure) for each in self._troubles_in(tracker.plan)]
         failures += [(verdict.step, verdict.end)] if verdict.end else []
         steps = (step for step, failure in failures if failure.exit_code == NonFinite.exit_code)
-        return min((step for step in steps if 0 < step <= self._log.state.step), default=0)
+        begun = (step for step in steps if 0 < step <= self._log.state.step + 1)
+        return min((step for step in begun if self._was_finite(tracker, step)), default=0)
 
     def _judge(
         self, plan: m.GenerationPlan, agreed: Agreement | None, step: int, difference: str | None

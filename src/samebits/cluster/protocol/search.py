@@ -33,6 +33,7 @@ from samebits.cluster.protocol.juries import (
     wrong_results_of,
 )
 from samebits.errors import Diverged
+from samebits.results.non_finite import names_bad_data
 from samebits.results.record import StepRecord, redo_difference
 from samebits.store.authors import authors_of
 from samebits.store.entries import Amended, Checkpoint, Retired, RunState
@@ -285,10 +286,15 @@ def _against_an_earlier_try(state: RunState, redo: Dispute, present: Jury) -> Ru
     return Ruling(Retired((), disputed=redo), m.Failure(text, Diverged.exit_code))
 
 
-def not_finite_try(state: RunState, step: int, hostnames: Iterable[str]) -> Retired | None:
-    """The entry that records that a new step was not finite, unless the log knows."""
+def not_finite_try(
+    state: RunState, step: int, text: str, hostnames: Iterable[str]
+) -> Retired | None:
+    """The entry that records that a new step was not finite, unless the log knows.
+
+    There is none if the failure's `text` names a row as the cause, since the user may mend that.
+    """
     is_known = any(each.last == step and not each.finite for each in state.rechecks.earlier)
-    if step <= state.step or is_known:
+    if step <= state.step or is_known or names_bad_data(text):
         return None
     earlier = EarlierTry(state.entries, tuple(Gap(step, step, x) for x in hostnames), finite=False)
     return Retired((), rechecks=all_stored(state).rechecks.plus_try(earlier))
