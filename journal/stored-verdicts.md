@@ -26,6 +26,7 @@ Juries also name machines, which only spot checks could before. A machine that g
 - That two disjoint juries always suffice to void. In the simulator, two bad hosts with one fault sat in two juries and voided a sound step. The other redos already showed two bad machines, so in that case it now takes more.
 - That a bar by juries need void nothing, since rechecks find the wrong steps. The simulator's promise that no wrong step outlasts a bar is simpler to keep than to weaken.
 - That a readmitted machine is as good as any. Two that were readmitted together, one of them still bad, proved their own steps. They now take turns if the job can spare them.
+- That a stored suspicion should never shrink. Storm 10107 then ran out of time: the bad machine was barred, and three sound ones went on rechecking 49 steps for a redo that it had spoiled. A bar now explains that result, as it does for doubts.
 
 ## What it costs
 
