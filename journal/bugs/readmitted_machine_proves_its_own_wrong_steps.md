@@ -6,6 +6,8 @@
 
 **Cause:** `readmit` states that it is repaired, and a lone sound machine must be able to go on after one.
 
-**Open.** The log can't tell the two cases apart. With any other machine in the job, it sits out.
+**Fix:** The author of a disputed step never proves its own steps, and nor does a machine that trained them in doubt.
 
-**Test:** `test_a_readmitted_machine_that_is_still_bad_does_not_prove_its_own_steps` in `tests/audit/test_lasting_verdicts.py`, which is expected to fail.
+**Still open** for a machine that failed a self-test or spot check, or whose redo differed: the log can't tell it from a sound or repaired one. With any other machine in the job, it sits out.
+
+**Test:** `test_a_readmitted_machine_that_is_still_bad_does_not_prove_its_own_steps` in `tests/audit/test_lasting_verdicts.py`, one of whose two cases is expected to fail.

@@ -427,11 +427,20 @@ def test_a_sound_fork_can_be_proven_after_its_parent_has_taken_another_path(run,
     train(fork, "third")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`readmit` says that it is repaired.")
-def test_a_readmitted_machine_that_is_still_bad_does_not_prove_its_own_steps(spoiled):
-    dispute(spoiled)
-    samebits.rewind(spoiled, 8)
-    samebits.readmit(spoiled, ["bad"])
+REPAIRED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be the sound one.")
+
+
+@pytest.mark.parametrize("author", ["bad", pytest.param("good", marks=REPAIRED)])
+def test_a_readmitted_machine_that_is_still_bad_does_not_prove_its_own_steps(run, author):
+    train(run, "bad", 8, spoils=[6])
+    if author == "bad":
+        preempted_at(9, run, "bad", spoils=[9])
+        dispute(run, "good")
+    else:
+        preempted_at(9, run, "good")
+        dispute(run, "bad", spoils=[9])
+    samebits.rewind(run, 8)
+    samebits.readmit(run, ["bad"])
     with suppress(samebits.Diverged):
-        train(spoiled, "bad", spoils=[6])
-    assert is_refused(spoiled)
+        train(run, "bad", spoils=[6])
+    assert is_refused(run)

@@ -74,7 +74,8 @@ class Suspicion(Struct, frozen=True, omit_defaults=True):
 
     A machine's step stays here until a recheck without that machine has given the log's digest.
     The suspects' `cleared` steps need no recheck, but are unproven as long as any other is.
-    A machine that has been `readmitted` since may take part in its own recheck.
+    A machine that has been `readmitted` since may take part in its own recheck, unless that
+    `needs_others`: the suspects computed a disputed step for the log, or trained while in doubt.
 
     If the suspects gave one of a `disputed` step's results, which has this `difference`, the
     suspicion ends as soon as that result is known to be the right one.
@@ -87,6 +88,7 @@ class Suspicion(Struct, frozen=True, omit_defaults=True):
     readmitted: tuple[str, ...] = ()
     disputed: Count = 0
     difference: str = LOGGED
+    needs_others: bool = False
 
 
 class EarlierTry(Struct, frozen=True):

@@ -59,7 +59,7 @@ def suspicion_of_the_log(state: RunState, step: int, suspects: Iterable[str]) ->
     own = [Gap(step, step, hostname) for hostname in authors_of(state, step)]
     suspicion = suspicion_of(state, suspects, two_results(step))
     steps = joined((*suspicion.steps, *(not_rechecked(own, state) or own)))
-    return replace(suspicion, steps=steps, disputed=step)
+    return replace(suspicion, steps=steps, disputed=step, needs_others=True)
 
 
 def after_agreement(suspicion: Suspicion, agreed: Agreement, state: RunState) -> Suspicion:
@@ -92,7 +92,7 @@ def after_agreement(suspicion: Suspicion, agreed: Agreement, state: RunState) ->
 
 def repaired_in(suspicion: Suspicion) -> tuple[str, ...]:
     """The hostnames that may recheck their own steps. None may decide its own dispute."""
-    return () if suspicion.disputed else suspicion.readmitted
+    return () if suspicion.disputed or suspicion.needs_others else suspicion.readmitted
 
 
 def with_suspicions(rechecks: Rechecks, suspicions: Iterable[Suspicion]) -> Rechecks:

@@ -35,7 +35,7 @@ def _trained_in_doubt(state: RunState) -> Suspicion:
         steps += without([stay], (Gap(each.first, each.last) for each in rechecks))
     names = first_few(sorted({gap.machine for gap in steps}), 3)
     cause = f"{names} had a part in a wrong result that nothing has explained"
-    return Suspicion(cause, (), joined(steps))
+    return Suspicion(cause, (), joined(steps), needs_others=True)
 
 
 def stays_in_doubt(state: RunState, doubt: Doubt) -> list[Gap]:

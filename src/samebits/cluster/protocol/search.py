@@ -105,7 +105,7 @@ class Recheck(NamedTuple):
             f"It takes another machine {self.cause}. {why}, so the run stays unproven. Start the"
             " job on other machines, or add enough of them to hold it."
         )
-        if not disputed_step(state):
+        if not any(each.needs_others for each in suspicions(state)):
             text += "".join(_advice_to_readmit(machine, state) for machine in suspects[:3])
         if state.latest:
             text += (
