@@ -107,6 +107,7 @@ class FailurePolicy:
         self._link_ends: set[str] = set()
         self._turn = 0
         self._unsaved = 0  # generations whose ranks have failed since the last save
+        self._wasted = 0  # how many of them had trained
         self.saves_early_until = 0  # a step that several generations have lost their work before
 
     def restore(self, savers: Iterable[str]) -> None:
@@ -117,7 +118,7 @@ class FailurePolicy:
         self._membership.note_first_save(set(workers) - self._proven)
         self._proven, self._link_ends = set(workers), set()
         self.spares = Spares()
-        self._unsaved = 0
+        self._unsaved = self._wasted = 0
         self._cases = {key: c for key, c in self._cases.items() if not RULES[key[0]].until_saved}
 
     def checkpoint(self, state: RunState) -> Checkpoint | None:
@@ -227,7 +228,8 @@ class FailurePolicy:
         if trouble.kind == "paused":
             return Verdict(cause + self.on_absence(alike, text))
         self._unsaved += 1
-        if self._unsaved >= UNSAVED_BEFORE_EARLY_SAVES:
+        self._wasted += state.position > plan.step
+        if self._wasted >= UNSAVED_BEFORE_EARLY_SAVES:
             self.saves_early_until = state.step
         if self._unsaved >= MOST_UNSAVED:
             text = f"{self._unsaved} generations failed without a save. The last time, {cause}."
