@@ -444,3 +444,17 @@ def test_a_readmitted_machine_that_is_still_bad_does_not_prove_its_own_steps(run
     with suppress(samebits.Diverged):
         train(run, "bad", spoils=[6])
     assert is_refused(run)
+
+
+def test_rechecks_of_the_steps_that_replaced_a_checkpoints_own_do_not_prove_it(run):
+    train(run, "first", 4)
+    train(run, "bad", 6, spoils=[6])
+    train(run, "other", 8)
+    samebits.rewind(run, 4)
+    with pytest.raises(samebits.Diverged, match="Step 6 has another result"):
+        train(run, "good")
+    train(run, "third", 7)
+    samebits.recover(run, 8)
+    with suppress(samebits.Diverged):
+        train(run, "fourth", 8)
+    assert is_refused(run)

@@ -234,6 +234,8 @@ def _after_adopting(state: RunState, entry: Rewound, adopted: RunState) -> RunSt
     adopted = replace(adopted, rechecks=both)
     since = [name for name, number in ours.accused.items() if number >= found.generation]
     new = suspicion_of(adopted, since, f"a wrong result followed the save of step {found.step}")
+    if since and entry.step < found.step:  # The log's steps may not be those that led to it.
+        new = replace(new, steps=(*new.steps, Gap(entry.step + 1, entry.step + 1, ANY_MACHINE)))
     carried = (renewed(each, adopted) for each in _stored(own))
     return _with(adopted, [*_stored(adopted), new, *carried])
 
