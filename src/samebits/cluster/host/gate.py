@@ -39,6 +39,7 @@ class Gate:
         self._missed_until = 0.0  # while answers may come from hosts that didn't find our key
         self._trusted: set[bytes] = set()
         self._heard: set[bytes] = set()
+        self.foreign: set[str] = set()  # in hex: the keys that came with a copy of the run
         self._strangers: list[Link] = []  # that we accepted, the oldest first
         self._waiting: dict[Link, Envelope] = {}
         self._looking = False
@@ -77,9 +78,15 @@ class Gate:
         if link.peer_key in self._trusted:
             self._heard.add(link.peer_key)
             self._pass_on(envelope)
+        elif isinstance(envelope.body, OtherStore) and self._is_the_originals(link):
+            self._pass_on(envelope)
         else:
             self._waiting[link] = envelope
             self._check()
+
+    def _is_the_originals(self, link: Link) -> bool:
+        """Whether this host dialed one of the run that was copied, which may say only that."""
+        return link.peer_key.hex() in self.foreign and link not in self._strangers
 
     def _pass_on(self, envelope: Envelope) -> None:
         """Delivers a message, but `OtherStore` only if this host's key has been in its store.

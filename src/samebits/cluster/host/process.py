@@ -167,7 +167,7 @@ class Host:
         if self._launch.joining:
             self._require_amended_data()
         secret = agree_on_secret(store, self._launch.secret)
-        writers.drop_foreign_keys(store)
+        self._foreign_keys = writers.drop_foreign_keys(store)
         return secret, writers.enrol(store)
 
     def _require_amended_data(self) -> None:
@@ -246,6 +246,7 @@ class Host:
         self._withdraw = partial(writers.withdraw, store.with_patience(0), me.key)
         self._lost_keys = writers.LostKeys(store.with_patience(0))
         self._gate = Gate(me, store.url, self._timeout, look_up, self._events.append)
+        self._gate.foreign = self._foreign_keys
         self._channel = ControlChannel(
             self._loop,
             self._listener,
@@ -321,6 +322,7 @@ class Host:
     def _note_keys(self, plan: m.GenerationPlan) -> None:
         """Only the leader hears from every living host, and so knows whose keys are lost."""
         self._gate.trust(host.key for host in plan.hosts)
+        self._gate.foreign.clear()  # This copy is now a run of its own.
         if plan.generation % writers.SWEEP_EVERY:
             return
         keys = {self._pair.public, *self._gate.take_heard()}

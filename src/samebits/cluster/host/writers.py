@@ -14,21 +14,26 @@ from samebits.store import Store
 from samebits.transport.key_pairs import KEY_BYTES, KeyPair
 
 KEYS = "cluster/keys"
-HOME = "cluster/home"  # the stamp of the secret, in the copy of the run that the keys are from
+HOME = "cluster/home"  # the secret's stamp in this copy of the run, and the keys that came with it
 LOOKS = 3  # One miss could be a passing fault of the store.
 SWEEP_EVERY = 16  # generations
 
 
-def drop_foreign_keys(store: Store) -> None:
-    """Deletes the keys that came with a copy of the run. Their hosts could write only elsewhere.
+def drop_foreign_keys(store: Store) -> set[str]:
+    """Deletes the keys that came with a copy of the run, and returns them in hex.
 
-    A host does this before it enrols, so a key from here is listed only after `HOME` is right.
+    Their hosts could write only elsewhere. A host does this before it enrols, so until `HOME` is
+    right, the store has just the keys that came.
     """
     keys = store.files(KEYS)
-    here = str(store.retry("read", secret.NAME, lambda: store.backend.stamp(secret.NAME))).encode()
-    if store.appeared(HOME) != here:
-        store.each(store.delete, [f"{KEYS}/{name}" for name in keys])
-        store.retry("write", HOME, lambda: store.backend.replace(HOME, here))
+    here = str(store.retry("read", secret.NAME, lambda: store.backend.stamp(secret.NAME)))
+    stamp, *foreign = os.fsdecode(store.appeared(HOME) or b"").split("\n")
+    if stamp != here:
+        foreign = keys
+        record = os.fsencode("\n".join([here, *keys]))
+        store.retry("write", HOME, lambda: store.backend.replace(HOME, record))
+    store.each(store.delete, [f"{KEYS}/{name}" for name in keys if name in foreign])
+    return set(foreign)
 
 
 def enrol(store: Store) -> KeyPair:
