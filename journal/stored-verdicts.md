@@ -27,6 +27,7 @@ Juries also name machines, which only spot checks could before. A machine that g
 - That a bar by juries need void nothing, since rechecks find the wrong steps. The simulator's promise that no wrong step outlasts a bar is simpler to keep than to weaken.
 - That a readmitted machine is as good as any. Two that were readmitted together, one of them still bad, proved their own steps. They now take turns if the job can spare them.
 - That a stored suspicion should never shrink. Storm 10107 then ran out of time: the bad machine was barred, and three sound ones went on rechecking 49 steps for a redo that it had spoiled. A bar now explains that result, as it does for doubts.
+  Its next run failed too: a void that barred a disputed step's author left the other side in doubt, since the dispute was closed before the bar counted.
 
 ## What it costs
 

@@ -17,6 +17,7 @@ from samebits.store import RunLog, Steps
 from samebits.store.contents import CheckpointReader
 from samebits.store.records import entry_name
 from samebits.trained_model import model
+from tests.audit.test_voids import void
 from tests.frozen.open_evidence import flip
 
 
@@ -458,3 +459,9 @@ def test_rechecks_of_the_steps_that_replaced_a_checkpoints_own_do_not_prove_it(r
     with suppress(samebits.Diverged):
         train(run, "fourth", 8)
     assert is_refused(run)
+
+
+def test_a_bar_of_a_disputed_steps_author_leaves_the_other_side_in_no_doubt(spoiled):
+    dispute(spoiled)
+    void(RunLog.open(spoiled), 9, "bad")
+    assert samebits.status(spoiled).step == 8 and not samebits.status(spoiled).doubted

@@ -152,13 +152,14 @@ def _after_dispute(state: RunState, dispute: Dispute) -> RunState:
     return _decided(state, step, dispute.difference) if dispute.confirmed else state
 
 
-def _decided(state: RunState, step: int, right: str | None) -> RunState:
+def _decided(state: RunState, step: int, right: str | None, barred: Iterable[str] = ()) -> RunState:
     """The state once a dispute is over. `right` is the right result's difference, if it is known.
 
     The machines behind every other result stay in doubt, and their steps stay unproven.
     """
     doubts = [doubt for doubt in state.rechecks.doubts if doubt.firm or doubt.step != step]
-    is_explained = bool(accused_authors(state, step))
+    has_a_barred_author = any(_is_among(name, barred) for name in authors_of(state, step))
+    is_explained = has_a_barred_author or bool(accused_authors(state, step))
     if right is not None or not is_explained:
         doubts += [
             replace(doubt, firm=True, alone=doubt.alone and right is not None)
@@ -189,9 +190,9 @@ def _firm_doubt(state: RunState, step: int, text: str, hostnames: Iterable[str])
 def _after_rewind(state: RunState, entry: Rewound) -> RunState:
     """A rewind checks nothing, so a dispute outlasts its step as evidence against both sides."""
     kept, fault, dispute = entry.step, entry.fault, state.rechecks.dispute
-    for step in sorted({each.disputed for each in _stored(state) if each.disputed > kept}):
-        state = _decided(state, step, None)
     barred = [host.hostname for host in fault.hosts if host.confirmed] if fault else []
+    for step in sorted({each.disputed for each in _stored(state) if each.disputed > kept}):
+        state = _decided(state, step, None, barred)
     unexplained = (doubt for doubt in state.rechecks.doubts if not doubt.names_any(barred))
     rechecks = state.rechecks.with_doubts(replace(d, after=min(d.after, kept)) for d in unexplained)
     rechecks = rechecks.with_agreements(each.through(kept) for each in rechecks.agreements)

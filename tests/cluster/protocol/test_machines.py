@@ -41,7 +41,12 @@ def take_any_hosts_for_witnesses(patch):
 
 
 def suspect_no_machine(patch):
-    patch(search.Recheck, "juries", lambda self, names, *_: [search.machines_in(names)])
+    def juries(self, hostnames, *more):
+        present = search.machines_in(hostnames)
+        return [present] if len(present) == 1 else real(self, hostnames, *more)
+
+    real = search.Recheck.juries
+    patch(search.Recheck, "juries", juries)
     patch(search.Agreement, "was_without", lambda self, hostname: True)
 
 
