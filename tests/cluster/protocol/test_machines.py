@@ -3,9 +3,13 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from samebits.cluster.protocol import search, wrong_hosts
-from samebits.store.faults import Checks
+from samebits.cluster.protocol.messages import Finding
+from samebits.config import Checkpoints
+from samebits.store import RunLog
+from samebits.store.faults import Checks, Suspect
 from tests.cluster.simulation import machines
 from tests.cluster.simulation.promises import Broken
 
@@ -77,8 +81,36 @@ def test_a_machine_that_another_has_contradicted_cannot_clear_itself(seed):
     assert not (world.promises.state.is_finished(world.steps) and world.promises.wrong_steps)
 
 
-@pytest.mark.parametrize("seed", [1320, 1368])
-def test_the_simulator_notices_if_it_can(seed, monkeypatch):
+def go_on_alone_after_a_redo_differed(site):
+    site.stop("m0")
+    site.add(1)
+    site.world.finish(60)
+    site.start("m0")
+
+
+def go_on_after_a_bar_of_one_host(site):
+    log = RunLog(site.world.store)
+    barred, *others = (host.name for host in log.state.current.hosts)
+    suspect = Suspect(barred, "m0", True, tuple(others))
+    finding = Finding(log.state.generation, log.state.step + 1, (suspect,), "It is wrong.")
+    assert log.append(wrong_hosts.void_for_finding(finding, log.state))
+
+
+@pytest.mark.parametrize(
+    "scene", [go_on_alone_after_a_redo_differed, go_on_after_a_bar_of_one_host]
+)
+def test_the_simulator_notices_if_it_can(scene, monkeypatch):
+    """The scenes are scripted, since any change of the protocol shifts a seed's schedule."""
+
+    def play():
+        site = machines.Site(world := machines.make_world(0))
+        world.settings = replace(world.settings, checkpoint=Checkpoints(every=20))
+        world.promises.bad = site.add(3)
+        assert world.run(60, lambda: world.promises.step >= 30)
+        scene(site)
+        world.run(30)
+
+    play()
     suspect_no_machine(monkeypatch.setattr)
     with pytest.raises(Broken, match="proved its own wrong step"):
-        machines.run(machines.make_world(seed))
+        play()
