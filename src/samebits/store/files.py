@@ -355,6 +355,9 @@ def open_store(url: str | os.PathLike[str], patience: float = PATIENCE) -> Store
 def probe(store: Store) -> None:
     """Refuses a store on which two writers can both create the same file."""
     name = f"probes/{os.urandom(8).hex()}"
+    *racers, late = (bytes([writer]) for writer in range(5))
+    seen = {*in_threads(lambda data: store.claim(name, data), racers), store.claim(name, late)}
+    store.delete(name)
     has_pools = getattr(store.backend, "has_several_pools", None)
     if has_pools and store.retry("write", name, lambda: has_pools(name)):
         raise Refused(
@@ -362,9 +365,6 @@ def probe(store: Store) -> None:
             "with several pools does, so it can't keep one history. Use a MinIO with one pool. "
             "samebits backup copies a run to another store."
         )
-    *racers, late = (bytes([writer]) for writer in range(5))
-    seen = {*in_threads(lambda data: store.claim(name, data), racers), store.claim(name, late)}
-    store.delete(name)
     if len(seen) > 1:
         raise Refused(
             f"The store {store.url} let {len(seen)} writers create the same file, so it can't keep "
