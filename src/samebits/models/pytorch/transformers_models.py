@@ -144,8 +144,11 @@ def names_by_saved_name(module: Any) -> dict[str, str]:
     saving = sys.modules.get("transformers.modeling_utils")
     if not saving or not isinstance(module, saving.PreTrainedModel):
         return {}
-    empty_like = sys.modules["torch"].empty_like
-    state = {name: empty_like(x, device="meta") for name, x in unread_state(module).items()}
+    empty = sys.modules["torch"].empty  # `empty_like` would read a lazy tensor.
+    state = {
+        name: empty(x.shape, dtype=x.dtype, device="meta")
+        for name, x in unread_state(module).items()
+    }
     names = {id(x): name for name, x in state.items()}
     try:
         saved = saving.revert_weight_conversion(module, state)
