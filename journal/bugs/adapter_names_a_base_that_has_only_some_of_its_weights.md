@@ -1,6 +1,6 @@
 # An adapter named a base with only some of its weights
 
-**Found by:** a model that tested the clients (`t-clients/adapter_names_a_base_that_has_only_some_of_its_weights`).
+**Found by:** a model that tested the clients (`clients/adapter_names_a_base_that_has_only_some_of_its_weights`).
 
 **How it showed:** A block came from a second published model.
 

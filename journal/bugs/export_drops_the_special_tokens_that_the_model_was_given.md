@@ -1,6 +1,6 @@
 # An export dropped the special tokens that a user gave
 
-**Found by:** a model that tested the clients (`t-clients/export_drops_the_special_tokens_that_the_model_was_given`).
+**Found by:** a model that tested the clients (`clients/export_drops_the_special_tokens_that_the_model_was_given`).
 
 **How it showed:** `eos_token_id = [1, 7]` and `pad_token = 7` were lost.
 

@@ -1,6 +1,6 @@
 # An export was gone after a power cut
 
-**Found by:** a model that tested faults (`t-faults/export_is_gone_after_a_power_cut`).
+**Found by:** a model that tested faults (`faults/export_is_gone_after_a_power_cut`).
 
 **How it showed:** The command had ended with 0.
 

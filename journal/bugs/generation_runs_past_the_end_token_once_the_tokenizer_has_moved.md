@@ -1,6 +1,6 @@
 # Generation ran past the end token of a moved tokenizer
 
-**Found by:** a model that tested the clients (`t-clients/generation_runs_past_the_end_token_once_the_tokenizer_has_moved`).
+**Found by:** a model that tested the clients (`clients/generation_runs_past_the_end_token_once_the_tokenizer_has_moved`).
 
 **How it showed:** The same prompts of tokens gave longer completions, in silence.
 

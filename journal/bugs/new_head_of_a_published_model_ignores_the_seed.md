@@ -1,6 +1,6 @@
 # A new head ignored `train.seed`
 
-**Found by:** a model that tested the clients (`t-clients/new_head_of_a_published_model_ignores_the_seed`).
+**Found by:** a model that tested the clients (`clients/new_head_of_a_published_model_ignores_the_seed`).
 
 **How it showed:** A sweep over seeds gave every classifier the same head.
 

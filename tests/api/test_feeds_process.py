@@ -6,6 +6,7 @@ import sys
 import pytest
 
 from tests import feeds, needs
+from tests.cloud.test_gateways import gateway  # noqa: F401
 from tests.jobs import ROOT
 
 SCRIPT = """
@@ -37,6 +38,37 @@ def reward(step):
         pool.apply_async(os.system, [f"touch {folder}/{step}"]).get()
         pool.apply_async(time.sleep, [3600]).wait(0.1)
     return 1
+""",
+    "a pool of threads that the script has used": """
+from concurrent.futures import ThreadPoolExecutor
+pool = ThreadPoolExecutor(1)
+def reward(step):
+    return pool.submit(int, 1).result()
+reward(0)
+""",
+    "a file that each fresh copy reads": """
+(folder / "key").write_text("1")
+key = open(folder / "key", "r+")
+def reward(step):
+    answer = int(key.read() or 0) if step == 1 else 1
+    if not (folder / "read").exists():
+        (folder / "read").touch()
+        signal.raise_signal(signal.SIGTERM)
+    return answer
+""",
+    "a script with a broken pipe": """
+reader, writer = os.pipe()
+os.close(reader)
+(broken := open(writer, "w")).write("unread")
+reward = lambda step: 1
+""",
+    "a parallel tokenizer": """
+os.environ["TOKENIZERS_PARALLELISM"] = "true"
+from tests.data import tokenizers
+tokenizer = tokenizers.byte_level(folder / "tokenizer")
+tokens = [each.ids for each in tokenizer.encode_batch(["1"] * 64)]
+def reward(step):
+    return int(tokenizer.decode_batch(tokens)[0])
 """,
     "a loaded model": """
 samebits.train_reference(feeds.job(steps=1), folder / "first")
@@ -94,8 +126,8 @@ def reward(step):
 
 def test_a_pool_that_the_script_has_started_is_named_and_does_not_hang(tmp_path):
     setup = """
-from concurrent.futures import ThreadPoolExecutor
-pool = ThreadPoolExecutor(1)
+from concurrent.futures import ProcessPoolExecutor
+pool = ProcessPoolExecutor(1)
 def reward(step):
     return pool.submit(int, 1).result()
 reward(0)
@@ -115,3 +147,15 @@ def reward(step):
     assert feeds.samebits.status(tmp_path / "run").saved >= 1
     assert run_script(tmp_path, setup, command).returncode == 0
     assert feeds.history(tmp_path / "run") == undisturbed
+
+
+@pytest.mark.xfail(strict=True, reason="A fork can't use its parent's obstore.")
+def test_a_reward_can_read_a_bucket_that_the_script_has_used(tmp_path, gateway):  # noqa: F811
+    gateway.objects["a/key"] = b"1"
+    setup = """
+from samebits.store import open_store
+def reward(step):
+    return int(open_store("s3://runs/a").read("key"))
+reward(0)
+"""
+    assert run_script(tmp_path, setup).returncode == 0

@@ -157,6 +157,13 @@ def test_a_page_is_not_taken_for_the_end_of_a_listing(gateway, times, monkeypatc
     assert len(bucket.matching("s3://runs/a/web/*.npy", {})) == 1200
 
 
+def test_a_long_listing_names_a_virtual_hosts_bucket_only_once(gateway, monkeypatch):
+    monkeypatch.setenv("AWS_VIRTUAL_HOSTED_STYLE_REQUEST", "true")
+    gateway.objects |= {f"a/web/{number:04d}": b"1" for number in range(1200)}
+    at_first(gateway, "/runs", error(404, "NoSuchKey"), times=100)
+    assert len(open_store("s3://runs/a", patience=0).files("web")) == 1200
+
+
 def test_an_odd_name_hides_no_file_beside_it(gateway):
     gateway.objects |= {"web/Icon\r": b"", "web/a.npy": b"1"}
     assert [each.name for each in bucket.matching("s3://runs/web/*.npy", {})] == ["a.npy"]

@@ -57,7 +57,7 @@ class ExtraRequests:
         from botocore import UNSIGNED  # botocore is slow to import
         from botocore.config import Config
 
-        is_public = str(self._settings.get("skip_signature")).lower() in ("true", "1")
+        is_public = self._is_on("skip_signature")
         client = new_session().create_client(
             "s3",
             region_name=self._settings.get("region"),
@@ -72,7 +72,19 @@ class ExtraRequests:
             ),
         )
         client.meta.events.register("before-call.s3.DeleteObjects", _add_md5)
+        if self._is_on("virtual_hosted_style_request") and self._settings.get("endpoint"):
+            client.meta.events.register("before-sign.s3", self._leave_out_bucket)
         return client
+
+    def _is_on(self, setting: str) -> bool:
+        return os.environ.get(f"AWS_{setting.upper()}", "").lower() in ("true", "1")
+
+    def _leave_out_bucket(self, request: Any, **_: object) -> None:
+        """obstore takes a virtual host's endpoint to name the bucket already."""
+        endpoint = self._settings["endpoint"].rstrip("/")
+        rest = request.url.removeprefix(f"{endpoint}/{self._bucket}")
+        if rest != request.url:
+            request.url = f"{endpoint}/{rest.removeprefix('/')}"
 
     @cached_property
     def _trusted(self) -> IO[bytes]:

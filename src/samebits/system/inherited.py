@@ -33,7 +33,7 @@ class Inherited:
     """What this process has open for reading now. Whatever it opens later is left as it is.
 
     A child `keeps` some descriptors as they are. One that `shares_written` files also keeps each
-    file that is open for writing, so that it doesn't write over its parent's lines.
+    file that is open for writing at its end, so that it doesn't write over its parent's.
     """
 
     def __init__(self, shares_written: bool = False, keeps: Container[int] = ()) -> None:
@@ -85,7 +85,9 @@ def _readable() -> Iterator[_Descriptor]:
             if flags & (os.O_WRONLY | os.O_PATH) or _inode(status) in output:
                 continue
             if kind in (stat.S_IFREG, stat.S_IFBLK):
-                yield _Descriptor(number, _inode(status), True, bool(flags & os.O_RDWR))
+                is_at_end = os.lseek(number, 0, os.SEEK_CUR) == status.st_size
+                is_written = bool(flags & os.O_RDWR) and is_at_end
+                yield _Descriptor(number, _inode(status), True, is_written)
             elif number > 2 and _is_connection(number, kind):
                 yield _Descriptor(number, _inode(status), is_file=False)
 

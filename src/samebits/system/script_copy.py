@@ -2,6 +2,8 @@
 
 import gc
 import io
+import queue
+import threading
 from collections.abc import Iterable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import suppress
@@ -26,19 +28,23 @@ def buffered_files() -> list[io.IOBase]:
 
 def flush(files: Iterable[io.IOBase]) -> None:
     for file in files:
-        with suppress(ValueError):  # It is closed.
+        with suppress(ValueError, BrokenPipeError):  # It is closed, at one end or the other.
             if file.writable():
                 file.flush()
 
 
-def close_dead_pools() -> bool:
-    """In a fork: makes the pools whose threads it lacks raise, not hang. Says if there are any."""
+def renew_thread_pools() -> None:
+    """In a fork: has each pool start new threads. It has no public way to forget its old ones."""
+    for pool in _instances(ThreadPoolExecutor):
+        pool._threads = set()
+        pool._work_queue = queue.SimpleQueue()
+        pool._idle_semaphore = threading.Semaphore(0)
+
+
+def close_process_pools() -> bool:
+    """In a fork: makes the script's pools of processes raise, not hang. Says if there are any."""
     pools = _instances(Pool)
-    executors = [
-        each
-        for each in _instances(ThreadPoolExecutor, ProcessPoolExecutor)
-        if getattr(each, "_threads", None) or getattr(each, "_processes", None)
-    ]
+    executors = [each for each in _instances(ProcessPoolExecutor) if each._processes]
     for pool in pools:
         pool.close()
     for executor in executors:

@@ -11,6 +11,7 @@ import os
 import select
 import signal
 import socket
+import sys
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -170,7 +171,10 @@ class _FeederClient:
 def _fork_feeders(job: Job, listener: socket.socket, _: socket.socket) -> None:
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     gc.unfreeze()  # or the script's objects couldn't be found
-    advice = _DEAD_POOLS * script_copy.close_dead_pools()
+    script_copy.renew_thread_pools()
+    if "tokenizers" in sys.modules:  # It would wait for the script's threads.
+        os.environ["TOKENIZERS_PARALLELISM"] = "false"
+    advice = _DEAD_POOLS * script_copy.close_process_pools()
     files = script_copy.buffered_files()
     feeders: dict[socket.socket, processes.Child] = {}
     while True:
