@@ -179,6 +179,13 @@ def test_a_page_turns_no_sync_off(gateway, sign, status):
     assert gateway.synced == ["a/new"] and not left
 
 
+@pytest.mark.parametrize("answer", [error(405, "MethodNotAllowed"), own(501)])
+def test_a_store_without_tags_works_behind_a_proxy_that_hides_the_health_page(gateway, answer):
+    answers = {"health": page(status=404), "tagging": answer}
+    gateway.rule = lambda request: next((answers[x] for x in answers if x in request.path), None)
+    assert open_store("s3://runs/a", patience=0).create("new", [b"1"])
+
+
 @pytest.mark.parametrize("first", [b"ours", b"another's"])
 def test_one_misread_does_not_change_who_has_claimed_a_file(gateway, first):
     gateway.objects["a/slot"] = first

@@ -216,7 +216,7 @@ class Bucket:
 
     def _sync(self, name: str) -> None:
         if self._has_several_drives is not False:
-            minio.sync(self._extra_requests, name)
+            minio.sync(self._extra_requests, name, is_minio=bool(self._has_several_drives))
 
     @cached_property
     def _has_several_drives(self) -> bool | None:

@@ -14,6 +14,7 @@ from urllib.error import HTTPError
 from samebits.cloud.extra_requests import Answer, ExtraRequests
 from samebits.errors import Rejected
 
+_NO_TAGS = ("NotImplemented", "MethodNotAllowed", "405", "501")
 _QUORUM = "X-Minio-Write-Quorum"
 
 
@@ -37,11 +38,12 @@ def has_every_quorum(endpoint: str, wait: float) -> bool:
     return reply.status == 200 and _QUORUM in reply.headers
 
 
-def sync(requests: ExtraRequests, name: str) -> None:
+def sync(requests: ExtraRequests, name: str, is_minio: bool) -> None:
+    """A server that isn't known to be MinIO needs no sync if it has no tags."""
     try:
         reply = requests.send("delete_object_tagging", Key=requests.key(name))
     except Answer as answer:
-        if answer.code == "NotImplemented":  # It is no MinIO.
+        if answer.code in _NO_TAGS and not is_minio:
             return
         if answer.code == "AccessDenied":
             raise Rejected(
