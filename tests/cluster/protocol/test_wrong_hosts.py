@@ -307,8 +307,11 @@ def void_only_the_step_that_was_caught(patch):
 
 
 def clear_a_step_too_many(patch):
+    def void(finding, kept, *rest):  # A disputed step that stayed would be voided for ever.
+        return real(finding, kept + bool(finding.hosts), *rest)
+
     real = wrong_hosts._void
-    patch(wrong_hosts, "_void", lambda finding, kept, *rest: real(finding, kept + 1, *rest))
+    patch(wrong_hosts, "_void", void)
 
 
 def take_a_barred_host_back(patch):
