@@ -11,3 +11,5 @@
 **Test:** `test_a_leaver_hands_over_its_state_before_it_goes` and the next test in `tests/cluster/protocol/test_spot_fleet.py`.
 
 **Cost:** One more generation for each leave of a job with saved sums in a bucket. With stages or without saved sums there is no handover, and progress needs leavers that outlive a load.
+
+**Since:** The script failed on d7a5f331, on crowded cores, with 6 steps in 56 s. The cause wasn't traced, so the row stays open.
