@@ -132,6 +132,12 @@ def never_let_a_lease_lapse(patch):
     patch(Election, "_note", note)
 
 
+def only_cost_a_save(world, error):
+    """The job may notice a deleted shard before its commit. The search must find worse."""
+    causes = (each.cause for each in world.promises.generations)
+    return "lost a step" in str(error) and any("The store has lost" in cause for cause in causes)
+
+
 @pytest.mark.parametrize(
     ("plant", "finding"),
     [
@@ -150,4 +156,10 @@ def test_a_planted_bug_is_found(plant, finding, monkeypatch):
     plant(monkeypatch.setattr)
     with pytest.raises(Broken, match=finding):
         for seed in range(SCHEDULES):
-            run(make_world(seed))
+            try:
+                run(world := make_world(seed))
+            except Broken as error:
+                if not (
+                    plant is delete_whatever_is_not_committed and only_cost_a_save(world, error)
+                ):
+                    raise
