@@ -8,6 +8,7 @@ from typing import Any
 from samebits import nn
 from samebits.graph.ops.base import require
 from samebits.models.pytorch.calls import Call
+from samebits.nn import tape
 from samebits.nn.functional import logistic_losses
 from samebits.nn.tensor import as_tensor
 
@@ -43,8 +44,21 @@ def _single(function: Callable[[Any], Any]) -> Rule:
 
 
 def _elu(c: Call) -> Any:
-    below = (c[0].clamp(None, 0) * c["input_scale"]).exp() - 1
+    x = c[0].clamp(None, 0) * c["input_scale"]
+    below = x.exp() - 1
+    if tape.current().rules > 1:  # Near 0, that difference cancels.
+        near = x.clamp(-0.02)
+        below = nn.where(x > -0.02, near * (1 + near * (1 / 2 + near * (1 / 6 + near / 24))), below)
     return nn.where(c[0] > 0, c[0], below * c["alpha"]) * c["scale"]
+
+
+def _lerp(c: Call) -> Any:
+    """From the nearer end, so that a weight of 1 gives just that."""
+    start, end, weight = c[0], c[1], c[2]
+    from_start = start + weight * (end - start)
+    if tape.current().rules == 1:
+        return from_start
+    return nn.where(weight < 0.5, from_start, end - (1 - weight) * (end - start))
 
 
 def _hardtanh(x: nn.Tensor, low: float, high: float) -> nn.Tensor:
@@ -133,7 +147,7 @@ ELEMENTWISE: Mapping[str, Rule] = {
     "clamp_max": lambda c: c[0].clamp(None, c[1]),
     "hardtanh": lambda c: _hardtanh(c[0], c[1], c[2]),
     "relu6": lambda c: _hardtanh(c[0], 0.0, 6.0),
-    "lerp": lambda c: c[0] + c[2] * (c[1] - c[0]),
+    "lerp": _lerp,
     "addcmul": lambda c: c[0] + c["value"] * c[1] * c[2],
     "isnan": lambda c: c[0] != c[0],
     "isinf": lambda c: c[0].abs() == math.inf,
