@@ -6,6 +6,8 @@
 
 **Cause:** `nn/counted_tokens.py` follows no zeros through a product or a softmax, and loses the data's part of a mask that also reads results.
 
-**Fix:** None yet. The guide's way round is to give the router its mask.
+**Fix:** `nn/support.py` works out, forwards, which elements the data makes zero, false or hidden from a softmax. The search asks it at every node that can ignore a part of its input.
 
-**Test:** `test_padding_is_no_load_however_the_loss_hides_it`.
+**Test:** `test_balancing_is_the_mean_over_the_tokens_that_the_loss_reads`, with seven kinds of weights in four kinds of pooling. 27 of its new cases failed before.
+
+**Cost:** A few bool nodes in such a model's graph.

@@ -1,5 +1,8 @@
 """Equal losses give equal balancing, however they are written."""
 
+from functools import partial
+from itertools import product
+
 import numpy as np
 import pytest
 
@@ -70,7 +73,46 @@ LOSSES = {
     "first token": (lambda z, b: nn.cross_entropy(z[:, 0], b["targets"][:, 0]), ALL, False),
     "last token": (lambda z, b: nn.cross_entropy(at_the_last(z, b), b["last"][:, 0]), REAL, False),
     "a mask of results": (lambda z, b: nn.Loss(each(z, b), each(z, b) > 0), ALL, True),
+    "results and a mask": (
+        lambda z, b: nn.Loss(each(z, b), (each(z, b) > 0) & b["real"]),
+        REAL,
+        True,
+    ),
+    "filled by results too": (
+        lambda z, b: each(z, b).masked_fill((each(z, b) < 0) | ~b["real"], 0).mean(),
+        REAL,
+        False,
+    ),
 }
+# Each gives weights that are 0 in the padding, from scores and the mask.
+WEIGHTS = {
+    "a mask": lambda s, m: m.float(),
+    "shares": lambda s, m: m / m.sum(1, keepdim=True),
+    "gates": lambda s, m: s.sigmoid() * m,
+    "a filled softmax": lambda s, m: s.masked_fill(~m, -np.inf).softmax(1),
+    "a lowered softmax": lambda s, m: (s + (1 - m.float()) * -1e4).softmax(1),
+    "a cooled softmax": lambda s, m: ((s - 1e9 * ~m) / 2).unsqueeze(2).softmax(1).squeeze(2),
+    "powers": lambda s, m: (0.5 * nn.where(m, s, -1e9)).exp(),
+}
+POOLS = {
+    "a sum": lambda w, z: (w.unsqueeze(-1) * z).sum(1),
+    "an expanded sum": lambda w, z: (w.unsqueeze(-1).expand_as(z) * z).sum(1),
+    "a left product": lambda w, z: (w.unsqueeze(1) @ z).squeeze(1),
+    "a right product": lambda w, z: (z.mT @ w.unsqueeze(-1)).squeeze(-1),
+}
+
+
+def pooled(weights, pool, z, b):
+    return nn.cross_entropy(pool(weights(z.mean(-1), b["real"]), z), b["targets"][:, 0])
+
+
+def largest(lowering, z):
+    return (z + lowering.unsqueeze(-1)).amax(1)
+
+
+LOSSES["the largest"] = partial(pooled, lambda s, m: ~m * -1e9, largest), REAL, False
+for (first, weights), (second, pool) in product(WEIGHTS.items(), POOLS.items()):
+    LOSSES[f"{second} by {first}"] = partial(pooled, weights, pool), REAL, False
 
 
 class Sparse(nn.Module):
@@ -126,7 +168,9 @@ def test_a_pooled_row_counts_the_tokens_that_attention_sees(name):
     assert_balances(LOSSES[name][0], REAL, False, hides=True)
 
 
-@pytest.mark.parametrize("name", ["shifted labels", "a mask of results"])
+@pytest.mark.parametrize(
+    "name", ["shifted labels", "a mask of results", "a left product by a lowered softmax"]
+)
 def test_ranks_and_the_plain_interpreter_have_the_references_bits(name):
     own = job(LOSSES[name][0], 0.1, own_weights=True)
     expected = reference(own, 2)

@@ -12,7 +12,8 @@ from msgspec.structs import replace
 
 from samebits.graph import ops
 from samebits.graph.nodes import Node
-from samebits.nn.counted_tokens import CountedTokens, EarlyData, gradient_path, same_token_readers
+from samebits.nn.counted_tokens import CountedTokens, gradient_path, same_token_readers
+from samebits.nn.early_data import EarlyData
 from samebits.nn.functional import gather
 from samebits.nn.loss import by_row
 from samebits.nn.metrics import metric
