@@ -13,22 +13,25 @@ The range is 31 bits, and three needs compete for it.
 
 | Need | Rule |
 |---|---|
-| A reward may come after many steps without one. | A parameter whose sums are all zero keeps its quanta, if the loss is 0. |
+| A reward may come after many steps without one. | A parameter whose terms are all zero keeps its quanta. |
 | It may come after many steps with a tiny penalty. | A row doesn't fall under what leaves room for 1,024 times the term that its moments remember. A row of zeros stops at 2^-8 of the peak. |
 | AdamW needs each weight's own gradient. | A row's quantum is at most twice its smallest remembered term. |
 
 The moments are already state, and their owner sets the quanta. So there is no new state and no new message, and a fork of an earlier run can take the new rules.
 
-Two other designs were weighed and not built. A quantum for each column would serve small inputs in fewer bytes, but needs a reduction across owners in every step.
-A flag that tells exact zeros from rounded ones would let the second kind shrink the quanta, and a tiny penalty would then do just that.
+A quantum for each column was weighed and not built. It would serve small inputs in fewer bytes, but needs a reduction across owners in every step.
 
 At first, zeros never moved a quantum. A gradient that dropped to a millionth for good was then rounded away for all of the 80 steps that were watched.
-So in a step that has a loss, the quanta of a parameter without a gradient fall by a 64th, as far as 2^-8 of the model's peak.
-Doing so only while the whole model had no gradient failed: the first parameter to recover left the others behind. That finds such a gradient in about the time that AdamW takes to forget the old one. A step without rewards has a loss of 0.
+The second try let quanta fall in any step whose loss wasn't 0, which [was a wrong guess](bugs/integer_sums_take_no_gradient_for_a_small_one.md).
+Now the kernels tell exact zeros from rounded ones, and after the second kind the quanta fall by a 64th. That finds such a gradient in about the time that AdamW takes to forget the old one.
 
-Three limits remain. If a constant keeps such steps' loss from 0, rewards that are hundreds of steps apart can be capped.
-If one parameter's gradient alone drops suddenly to far under its quanta and the others' gradients, they fall only in the rare steps in which a term rounds up.
-And a row without any recent gradient has room for `cap / 256` times the parameter's last peak at most, so a far larger step is capped there, and reported as `saturated`.
+Two limits remain, and each can only be traded for the other. A quantum is fixed before its step's terms are known, and two steps before with the delay.
+A gradient that has dropped for good and a tiny penalty between rewards have the same past. A faster fall would serve the first, and cap the second's next reward.
+
+- After a sudden drop by 10,000 or more, the sums are unbiased but noisy for up to hundreds of steps. Their error is no larger than it was before the drop.
+- A row without any recent gradient has room for `cap / 256` times the parameter's last peak at most. A far larger step is capped there, and reported as `saturated`.
+
+Only computing such a step again with other quanta would lift both. The guide's bound has both exceptions.
 
 ## How it learns
 

@@ -40,7 +40,10 @@ class Preference(Llama):
 
 
 def preference():
-    return Preference(CONFIG), {"chosen": text(), "rejected": text()[:, ::-1]}
+    """The rejected text has two pairs of neighbours swapped."""
+    order = np.arange(LENGTH + 1)
+    order[[10, 11, 22, 23]] = 11, 10, 23, 22
+    return Preference(CONFIG), {"chosen": text(), "rejected": text()[:, order]}
 
 
 class Rewarded(Llama):

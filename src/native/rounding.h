@@ -37,9 +37,13 @@ INLINE int any_over(Words sizes, float limit) {
 
 // Threads may have other columns of the same row.
 INLINE void raise_flags(const Rounder *r, char *flags) {
-    if (__builtin_expect(!any_over(r->top_term, r->cap), 1) || !flags) return;
-    const int raised = SATURATED | (any_over(r->top_value, FLT_MAX) ? NOT_FINITE : 0);
-    __atomic_fetch_or((int32_t *)flags, raised, __ATOMIC_RELAXED);
+    if (!flags) return;
+    int raised = 0;
+    if (!(__atomic_load_n((int32_t *)flags, __ATOMIC_RELAXED) & NOT_ZERO))
+        raised = any_over(r->top_value, 0) ? NOT_ZERO : 0;
+    if (__builtin_expect(any_over(r->top_term, r->cap), 0))
+        raised |= SATURATED | (any_over(r->top_value, FLT_MAX) ? NOT_FINITE : 0);
+    if (raised) __atomic_fetch_or((int32_t *)flags, raised, __ATOMIC_RELAXED);
 }
 
 static int add_rounded(const Job *job) {

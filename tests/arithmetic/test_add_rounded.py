@@ -8,7 +8,7 @@ from samebits.arithmetic.machine import ORACLE
 from tests.arithmetic.cases import AWKWARD, F32, NON_FINITE, Draw
 from tests.arithmetic.machine import INSTRUCTION_SETS
 
-SATURATED, NOT_FINITE = 1, 2
+SATURATED, NOT_FINITE, NOT_ZERO = 1, 2, 4
 EVERYWHERE = (*INSTRUCTION_SETS, ORACLE)
 
 
@@ -47,7 +47,8 @@ def rounded(values, cap, offset=0.0, quantum=1.0):
     sums, flags = np.full(x.shape, 99, np.int32), np.zeros(len(x), np.int32)
     kernels.add_rounded(sums, flags, x, np.full(len(x), quantum, F32), F32([offset]), cap, True)
     assert not sums[:, :-1].any()
-    return sums[:, -1].tolist(), flags.tolist()
+    assert (flags & NOT_ZERO != 0).tolist() == [bool(each) for each in values]
+    return sums[:, -1].tolist(), (flags & ~NOT_ZERO).tolist()
 
 
 @pytest.mark.parametrize("isa", EVERYWHERE)
@@ -73,3 +74,9 @@ def test_values_that_are_not_finite_are_flagged_and_give_fixed_integers(isa):
     nans = np.uint32([0x7FC00000, 0xFFC00000, 0x7F800001, 0xFFFFFFFF]).view(F32)
     found = rounded(np.concatenate([F32([np.inf, -np.inf]), nans]), 7)
     assert found == ([7, *[-7] * 5], [SATURATED | NOT_FINITE] * 6)
+
+
+@pytest.mark.parametrize("isa", EVERYWHERE)
+def test_a_value_that_is_rounded_away_is_told_from_zero(isa):
+    kernels.configure(isa)
+    assert rounded([0.0, -0.0, 1e-45, -1e-9], 7, offset=0.3) == ([0] * 4, [0] * 4)

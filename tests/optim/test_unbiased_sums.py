@@ -15,7 +15,7 @@ OPTIMIZERS = [("adamw", 0), ("sgd", 0), ("muon", 0), ("muon", 1)]
 
 
 class Bilinear(nn.Module):
-    """Its weights hardly move, so its gradients follow from the rows alone."""
+    """Its weights hardly move, so its gradients follow from the rows alone. Its loss isn't 0."""
 
     def __init__(self):
         self.layer = nn.Linear(WIDTH, WIDTH, bias=False)
@@ -25,7 +25,7 @@ class Bilinear(nn.Module):
     def forward(self, batch):
         uses = zip(batch["x"].unbind(1), batch["y"].unbind(1), strict=True)
         total = sum((self.head(self.layer(x)) * y).sum(-1) for x, y in uses)
-        return nn.Loss(total + (self.table(batch["id"]) * batch["y"][:, 0]).sum(-1))
+        return nn.Loss(1 + total + (self.table(batch["id"]) * batch["y"][:, 0]).sum(-1))
 
 
 def rows(steps, leaves, uses=1, seed=0):
@@ -127,3 +127,10 @@ def test_a_gradient_arrives_whole_after_a_long_time_without_any():
     data["y"][SETTLED:-1] = 0
     found, wanted = (each(data)["layer.weight"][-1:] for each in (summed, exact))
     assert norms(found - wanted) < 0.15 * norms(wanted)
+
+
+def test_the_quanta_find_one_parameters_gradient_that_drops_far_under_the_others():
+    data = rows(600, 4)
+    data["x"][SETTLED:] *= 1e-7
+    found, wanted = (each(data)["layer.weight"][-10:] for each in (summed, exact))
+    assert (norms(found - wanted) / norms(wanted)).max() < 0.15

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+import samebits
 from samebits import nn
 from samebits.arithmetic.tree import Span
 from samebits.config import Optimizer, Train
@@ -10,7 +11,7 @@ from samebits.errors import Refused
 from samebits.job import Job
 from samebits.models import LoRA
 from samebits.reference.trainer import Reference
-from samebits.store import open_store
+from samebits.store import RunLog, open_store
 from samebits.store.contents import CheckpointReader
 from tests.training.harness import (
     commit,
@@ -26,6 +27,7 @@ from tests.training.harness import (
 from tests.training.speeds import set_leaf_seconds
 
 MUON = Optimizer("muon", lr=3e-3)
+SAVED_SUMS = ["checkpoint.sums=true", "checkpoint.every=1000000"]
 LAYOUTS = {
     "one rank": layout_of([1], micro_batch=1),
     "replicas of one host": layout_of([3], micro_batch=1),
@@ -209,6 +211,47 @@ def test_quanta_that_are_far_too_coarse_become_fine_enough():
     assert norms[0] == 0 and norms[-1] == pytest.approx(
         Reference(trainer.job).step().grad_norm, 0.2
     )
+
+
+class Scaled(Line):
+    def forward(self, batch):
+        return nn.Loss(1 + super().forward(batch).values * batch["scale"])
+
+
+def fading_job(precision="fp32", delay=0):
+    """Step 2 has no gradient. From step 3 on only the first leaf has one, which is rounded away."""
+    data = {"x": np.tile(np.linspace(-1, 1, 8), (48, 1)), "y": np.ones((48, 1))}
+    data["scale"] = np.zeros((48, 1))
+    train = Train(10**6, 8, max_tp=2, gradients="integer", precision=precision, delay=delay)
+    order = Job(Scaled(), data, train, MUON).spec.order(data["y"], Span(0, 48))
+    data["scale"][order[:8]], data["scale"][order[16::8]] = 1, 1e-12
+    return Job(Scaled(), data, train, MUON)
+
+
+@pytest.mark.parametrize(("precision", "delay"), [("fp32", 0), ("int8", 1)])
+def test_all_ranks_tell_a_gradient_that_is_rounded_away_from_none(precision, delay):
+    job = fading_job(precision, delay)
+    trainer, sizes = Reference(job), []
+    for _ in range(3):
+        trainer.step()
+        sizes.append(trainer.arrays["up.weight"][-1][:, -1].copy())
+    assert (sizes[1] == sizes[0]).all() and (sizes[2] == sizes[1] * np.float32(63 / 64)).all()
+    assert sharded(job, layout_of([2, 2], tp=2, micro_batch=1), range(1, 7)) == reference(job, 6)
+
+
+def test_so_does_a_resume_from_saved_sums(tmp_path):
+    def stop(record):
+        if record.step >= 4:
+            raise InterruptedError
+
+    with pytest.raises(InterruptedError):
+        samebits.train(fading_job(), tmp_path, ranks=2, overrides=SAVED_SUMS, on_step=stop)
+    last = RunLog(open_store(tmp_path)).state.checkpoints[-1]
+    assert last.is_increment and last.base == (1, 1)
+    samebits.train(fading_job(), tmp_path, ranks=1, until=last.step + 1, overrides=SAVED_SUMS)
+    trainer = Reference(fading_job())
+    found = [step.digest for step in samebits.committed_steps(tmp_path)]
+    assert found == [trainer.step().digest for _ in range(last.step + 1)]
 
 
 def test_saturation_is_in_the_step_s_record():

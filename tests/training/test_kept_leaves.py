@@ -36,7 +36,7 @@ from tests.processes import wait_for
 from tests.training.harness import job_of, layout_of, llama, staged
 from tests.training.speeds import even_claims
 from tests.training.test_experts import sparse_job
-from tests.training.test_integer_sums import line_job
+from tests.training.test_integer_sums import fading_job, line_job
 
 STEP = 3  # the one that is cut short
 LAYOUTS = [
@@ -238,6 +238,11 @@ def test_leaves_are_kept_through_a_stage_that_has_only_frozen_weights():
     layout = staged(job, [1, 1], [[0], [1]], nodes=[min(Cuts(job.spec.graph).legal)])
     assert not stages_of(job.spec.graph, layout)[0].summed
     assert leaves_computed(job, [Cut(layout, 0.7)], layout)[0] < 11
+
+
+def test_a_kept_leaf_whose_gradient_was_rounded_away_moves_the_quanta():
+    job, layout = fading_job(), layout_of([2], tp=2, micro_batch=1)
+    assert leaves_computed(job, [Cut(layout, 1.0)], LAYOUTS[0])[0] < job.spec.graph.leaves
 
 
 def test_a_kept_leaf_s_saturation_is_in_the_record():

@@ -1,7 +1,7 @@
 """From a step's totals to new weights: whether to update, by which rule, and at what rates."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from fnmatch import fnmatchcase
 from typing import Any, NamedTuple
 
@@ -40,7 +40,7 @@ class Decision(NamedTuple):
     lr_fraction: float = 0.0
     floors: Mapping[str, float] = {}  # for integer sums, of each parameter that has a gradient
     uses: Mapping[str, int] = {}  # with the floors: `quanta.uses_apart`
-    rest: float = 0.0  # for the parameters without a floor: `quanta.resting`
+    rounded_away: tuple[str, ...] = ()  # the parameters that had one, but lost it
 
 
 def is_muon(spec: Spec, info: ParameterInfo) -> bool:
@@ -114,6 +114,7 @@ def decide(
     count: float,
     squares: int | None,
     peaks: quanta.Peaks | None = None,
+    nonzero: Collection[str] = (),
 ) -> Decision:
     """Settle a step from its batch's totals. Raises NonFinite if the spec says to stop on it.
 
@@ -139,8 +140,8 @@ def decide(
     applies = step not in spec.train.skip
     floors = quanta.floors(spec, peaks) if peaks and applies and count else {}
     uses = quanta.uses_apart(spec) if floors else {}
-    rest = quanta.resting(spec, peaks) if peaks and applies and mean else 0.0
-    return Decision(step, mean, _single(norm), applies, scale, fraction, floors, uses, rest)
+    lost = quanta.rounded_away(spec, peaks, nonzero) if peaks and applies and count else ()
+    return Decision(step, mean, _single(norm), applies, scale, fraction, floors, uses, lost)
 
 
 def direction(
@@ -183,8 +184,8 @@ def update(
             summed = quanta.Summed(decision.step, decision.uses[info.name], floor, decision.scale)
             moments = arrays[1 : 1 + rule_for(spec, info).moments]
             coming[:, -1] = quanta.following(spec, coming[:, -1], gradient, moments, summed)
-        elif decision.rest and info.name not in spec.graph.router_biases:
-            coming[:, -1] = quanta.drifting(coming[:, -1], decision.rest)
+        elif info.name in decision.rounded_away:
+            coming[:, -1] = quanta.drifting(coming[:, -1])
 
 
 def update_alone(

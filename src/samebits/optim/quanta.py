@@ -8,7 +8,7 @@ row's last gradient, and is never so fine that a leaf near the parameter's peak 
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from itertools import islice
 from statistics import median_low
 from typing import NamedTuple
@@ -20,7 +20,7 @@ from samebits.arithmetic.floats import F32, Array
 from samebits.graph.graph import Graph
 from samebits.spec import Spec
 
-SATURATED, NOT_FINITE = 1, 2  # the flags of `kernels.add_rounded`
+SATURATED, NOT_FINITE, NOT_ZERO = 1, 2, 4  # the flags of `kernels.add_rounded`
 
 _FRACTION = 0.25  # of a term's usual value. The sum then errs by 7% of its size.
 _MOST_RISE = F32(2)  # in a step, or a spike would leave the next gradient coarse
@@ -39,6 +39,10 @@ _LEAST, _MOST = 2.0**-100, 2.0**100
 _MOST_TERMS = 2**14  # The floor alone then makes a sum err by up to 0.5% of the parameter's peak.
 
 Peaks = Mapping[str, float]  # the largest magnitude in each parameter's gradient
+
+
+def flagged(flags: Mapping[str, int], flag: int) -> frozenset[str]:
+    return frozenset(name for name, raised in flags.items() if raised & flag)
 
 
 def caps(graph: Graph) -> dict[str, int]:
@@ -151,15 +155,15 @@ def floors(spec: Spec, peaks: Peaks) -> dict[str, float]:
     }
 
 
-def resting(spec: Spec, peaks: Peaks) -> float:
-    """The quantum that parameters without a gradient drift down to, in a step that has a loss."""
-    top = max(_expected(spec.graph, peaks).values(), default=0.0)
-    return _bounded(top * _RESTING) if spec.unbiased_sums else 0.0
+def rounded_away(spec: Spec, peaks: Peaks, nonzero: Collection[str]) -> tuple[str, ...]:
+    """The parameters whose sums are all zero, although they had `nonzero` terms."""
+    names = set(nonzero).difference(spec.graph.router_biases) if spec.unbiased_sums else ()
+    return tuple(sorted(name for name in names if not peaks.get(name)))
 
 
-def drifting(last: Array, rest: float) -> Array:
-    """After sums of zeros, which may stand for a gradient that has become far smaller."""
-    return np.minimum(last, np.maximum(last * _DRIFT, F32(rest)))
+def drifting(last: Array) -> Array:
+    """The quanta after a gradient that was rounded away."""
+    return np.maximum(last * _DRIFT, F32(_LEAST))
 
 
 class Summed(NamedTuple):

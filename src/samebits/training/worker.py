@@ -384,8 +384,8 @@ class Worker:
             self._totals.all_reduce(Totals(f"the check after step {step}", self.rank))
         try:
             with naming_bad_data(spec, self.job.data, step):
-                squares = total.exact_sum
-                return optimizer.decide(spec, step, total.loss, divisor, squares, total.peaks)
+                gradient = total.exact_sum, total.peaks, total.nonzero
+                return optimizer.decide(spec, step, total.loss, divisor, *gradient)
         except SamebitsError:
             self._all_gather_for(step).cancel()
             raise

@@ -190,11 +190,14 @@ class IntegerCompute(ABC):
         flags = self._accumulator.end_step()
         self._note(ledger.Closed(flags))
         self._idle_since = time.perf_counter()
-        saturated = frozenset(name for name in flags if flags[name] & quanta.SATURATED)
-        self._not_finite[step] = {name for name in flags if flags[name] & quanta.NOT_FINITE}
-        finite = not self._not_finite[step]
+        self._not_finite[step] = set(quanta.flagged(flags, quanta.NOT_FINITE))
         # `reduce` fills in the sum of squares. None stands for a gradient that is not finite.
-        return replace(part, squares="0" if finite else None, saturated=saturated)
+        return replace(
+            part,
+            squares=None if self._not_finite[step] else "0",
+            saturated=quanta.flagged(flags, quanta.SATURATED),
+            nonzero=quanta.flagged(flags, quanta.NOT_ZERO),
+        )
 
     def _ship(self, send: Callable[[], None]) -> None:
         try:

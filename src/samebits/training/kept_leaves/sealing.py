@@ -96,7 +96,8 @@ class Sealer:
             terms={leaf: offers.to_bytes(uses) for leaf, uses in terms.items()},
             passed=passed,
             inputs=inputs,
-            saturated=frozenset(name for name, each in flags.items() if each & quanta.SATURATED),
+            saturated=quanta.flagged(flags, quanta.SATURATED),
+            nonzero=quanta.flagged(flags, quanta.NOT_ZERO),
             seconds=max(notes.seconds for notes in opened),
         )
         return SealedSums(offer, [*sent, *coded], [*tapes, *outboxes])
