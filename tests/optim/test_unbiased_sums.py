@@ -134,3 +134,24 @@ def test_the_quanta_find_one_parameters_gradient_that_drops_far_under_the_others
     data["x"][SETTLED:] *= 1e-7
     found, wanted = (each(data)["layer.weight"][-10:] for each in (summed, exact))
     assert (norms(found - wanted) / norms(wanted)).max() < 0.15
+
+
+SET_BEFORE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Quanta are set before a step's terms are known."
+)
+
+
+@SET_BEFORE
+def test_a_sudden_drop_is_followed_within_ten_steps():
+    data = rows(SETTLED + 10, 4)
+    data["y"][SETTLED:] *= 1e-5
+    found, wanted = (each(data)["layer.weight"][-1:] for each in (summed, exact))
+    assert norms(found - wanted) < 0.15 * norms(wanted)
+
+
+@SET_BEFORE
+def test_a_burst_without_precedent_arrives_whole():
+    data = rows(SETTLED + 1, 64)
+    data["y"][-1] *= 1e8
+    found, wanted = (each(data)["layer.weight"][-1:] for each in (summed, exact))
+    assert norms(found - wanted) < 0.15 * norms(wanted)
