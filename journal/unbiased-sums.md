@@ -36,7 +36,8 @@ Only computing such a step again with other quanta would lift both. The guide's 
 ## How it learns
 
 `experiments/unbiased_sums.py` trains a Llama of 71,000 parameters on bytes, for 300 steps of 8 leaves. These are the mean training losses of the last 50 steps, for seeds 0 to 2.
-With sparse rewards, about one step in five has a gradient, and the loss is the unweighted one. The preference task uses each weight twice, and is too easy to tell the rules apart.
+With sparse rewards, about one step in five has a gradient, and the loss is the unweighted one. The preference task uses each weight twice, and rejects a text with two pairs of bytes swapped. It begins at 0.693.
+It shows that drawn offsets learn as float sums do, but hardly tells them from fixed ones. A first version, which rejected reversed text, ended under 0.01 with every rule.
 
 | Task | Optimizer | Float sums | Fixed offsets | Drawn offsets | Bits a value, fixed and drawn |
 |---|---|---|---|---|---|
@@ -46,12 +47,14 @@ With sparse rewards, about one step in five has a gradient, and the loss is the 
 | sparse rewards | AdamW | 3.344, 3.408, 3.391 | 4.159, 4.133, 4.063 | 3.340, 3.404, 3.399 | 25.5, 5.8 |
 | | Muon | 3.140, 3.229, 3.255 | 4.557, 4.452, 4.459 | 3.138, 3.228, 3.259 | 25.5, 5.6 |
 | | Muon, delayed | | 4.191, 4.408, 4.440 | 3.134, 3.229, 3.263 | 25.5, 5.6 |
-| preference | AdamW | 0.009, 0.010, 0.010 | 0.004, 0.006, 0.009 | 0.008, 0.008, 0.010 | 7.0, 6.8 |
-| | Muon | 0.005, 0.007, 0.006 | 0.006, 0.007, 0.007 | 0.005, 0.007, 0.006 | 6.9, 6.7 |
-| | Muon, delayed | | 0.006, 0.007, 0.006 | 0.006, 0.007, 0.006 | 6.9, 6.6 |
+| preference | AdamW | 0.249, 0.258, 0.250 | 0.256, 0.265, 0.261 | 0.257, 0.259, 0.250 | 6.7, 6.3 |
+| | Muon | 0.222, 0.229, 0.230 | 0.222, 0.228, 0.230 | 0.222, 0.228, 0.229 | 6.6, 6.3 |
+| | Muon, delayed | | 0.222, 0.227, 0.231 | 0.222, 0.227, 0.231 | 6.6, 6.3 |
 
 ## What it costs
 
 - **Bytes.** DistilGPT-2 with AdamW and 4 leaves took 4.30 bits a value in steps 17 to 20, and now 4.40. A row with an input that is always zero gets the finest quantum, and takes several times that.
 - **Time.** Setting the next quanta takes 0.53 ns a value under AdamW, where it took 0.35. A Llama of width 1,024 and 2 layers, in int8 with 4 rows of 1,024 tokens, took a median of 6.93 s a step on 0.5.0
   and 6.91 s with these rules. That was the reference trainer on one core with AVX2, in three alternate runs each, which ranged from 6.91 to 7.31 s and from 6.72 to 7.78 s.
+- **The flag for values that aren't zero.** With 4 rows of 512 tokens, three alternate runs took 3.83, 3.61 and 4.77 s a step before it, and 4.51, 4.16 and 4.65 s after. So the median is 17% higher, but within the earlier range.
+  The rounding product alone, 1,024 by 128 by 1,024 on a busy core, took at best 1.60 ms before and 1.51 ms after. A cost of a few percent can't be ruled out.
