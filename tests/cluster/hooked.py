@@ -208,6 +208,7 @@ def install(traps):
     chain_tracker.LONG_CHAIN = 2 if (traps / "interim saves").exists() else 10**9
     slow_down_last_weights(traps / "slow weights")
     hook(Worker, "step", hold_until_abandoned)
+    hook(increments.IncrementWriter, "after_step", lambda *given: given[-1] and "last increment")
     hook(held_out, "whole_leaves", lambda *_: "held-out batch")
     hook(Ledger, "note", count_leaves)
     hook(LeafKeeper, "seal", flip_weights_read)
@@ -223,7 +224,17 @@ def install(traps):
     hook(optimizer, "decide", lambda *_, **__: "vote")
     hook(optimizer, "update", lambda *_, **__: "update")
     hook(muon, "polynomial", lambda *_, **__: "orthogonalize")
-    for call in "create", "settle", "replace", "read", "read_into", "size", "list", "delete":
+    for call in (
+        "create",
+        "settle",
+        "replace",
+        "read",
+        "read_into",
+        "size",
+        "list",
+        "details",
+        "delete",
+    ):
         hook(Directory, call, lose_the_mount)
     hook(Directory, "create", create)
     hook(Directory, "delete", lambda _, name: name.startswith("checkpoints/") and "prune")

@@ -129,6 +129,21 @@ def test_a_lost_file_of_the_chain_gets_a_full_save_and_costs_no_step(run):
     assert state.generation == 1 and samebits.verify(run.url).checkpoints[-1] == state.step
 
 
+@pytest.mark.parametrize("overrides", [INTEGER, DELAYED])
+def test_so_does_one_that_is_lost_just_as_the_job_stops(run, overrides):
+    run.overrides = overrides
+    launcher = run.train(2, 2, **SUMS)
+    base = with_increments(run, 1).checkpoints[0]
+    run.arm("last increment")
+    launcher.terminate()
+    run.caught("last increment")
+    min(Path(run.url, base.folder).glob("*.shard")).unlink()
+    run.release("last increment")
+    launcher.ends_with(75)
+    state = run.state
+    assert not state.latest.is_increment and state.saved == state.step
+
+
 def test_a_chain_goes_forward_across_an_amendment_with_each_steps_own_spec(run):
     run.overrides = INTEGER
     run.train(2, 2, **SUMS)

@@ -168,7 +168,17 @@ def shaky_mount(config):
         meet_the_outage()
         return result
 
-    for name in "create", "settle", "replace", "read", "read_into", "size", "list", "delete":
+    for name in (
+        "create",
+        "settle",
+        "replace",
+        "read",
+        "read_into",
+        "size",
+        "list",
+        "details",
+        "delete",
+    ):
         setattr(Directory, name, partialmethod(call_shakily, getattr(Directory, name)))
 
 

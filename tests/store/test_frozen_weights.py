@@ -7,8 +7,8 @@ import pytest
 
 import samebits
 from samebits.store import RunLog, read_manifest
-from samebits.store.commit import ShardLost
 from samebits.store.frozen import FrozenWeights, frozen_share
+from samebits.store.scrub import ShardLost
 from samebits.store.shards import FROZEN_FOLDER
 from tests.jobs import SMALLER, TINY, small_job
 

@@ -1,16 +1,19 @@
 """No file goes while an increment is built on it, and none is confirmed without its chain."""
 
+import itertools
+import os
 import shutil
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 import samebits
-from samebits.store import Rewound, RunLog, Saved, read_manifest, write_manifest
-from samebits.store.commit import ShardLost
+from samebits.store import Rewound, RunLog, Saved, read_manifest, scrub, write_manifest
 from samebits.store.contents import CheckpointReader
+from samebits.store.scrub import ShardLost
 from tests.frozen import format4
 from tests.store.test_restores import kept, spoil, state_of
 from tests.store.test_sweep import cut_log
@@ -41,6 +44,81 @@ def test_no_increment_is_committed_on_a_chain_that_lacks_a_file(run, step, file,
     harm(max((run / log.checkpoint(step).folder).glob(file)))
     with pytest.raises(ShardLost, match=log.checkpoint(step).folder):
         write_manifest(log.store, manifest)
+
+
+@pytest.fixture
+def large_chain(run, store, monkeypatch):
+    """The last increment's manifest in `store`, of whose chain a commit has no time to read any."""
+    monkeypatch.setattr(scrub, "READ_SECONDS", 0)
+    for path in sorted(run.rglob("*"), key=lambda path: path.name == "manifest.json"):
+        if path.is_file():
+            store.create(str(path.relative_to(run)), [path.read_bytes()])
+    return read_manifest(store, state_of(run).latest)
+
+
+def rewrite(store, step, change):
+    """Writes a shard again, once the store's clock has moved on."""
+
+    def now():
+        store.replace("clock/now", b"")
+        return store.backend.details("clock")
+
+    before = now()
+    while now() == before:
+        pass
+    name = read_manifest(store, RunLog(store).checkpoint(step)).shards[-1].name
+    data = bytearray(store.read(name))
+    data[100] ^= change
+    store.replace(name, bytes(data))
+    return name
+
+
+@pytest.mark.parametrize("step", [2, 15, 34])
+@pytest.mark.parametrize("is_a_new_leader", [False, True])
+def test_nor_on_a_large_chain_whose_file_has_changed(store, large_chain, step, is_a_new_leader):
+    (scrubber := scrub.Scrubber(store)).require_files(large_chain)
+    name = rewrite(store, step, change=1)
+    if not store.backend.remote:
+        os.utime(store.path(name), (0, 0))
+    for _ in range(2):
+        with pytest.raises(ShardLost, match=name):
+            write_manifest(store, large_chain, scrubber=None if is_a_new_leader else scrubber)
+
+
+def test_rot_that_no_listing_shows_is_found_within_one_pass(store, large_chain, monkeypatch):
+    """The link is so slow that each commit has time for one short read."""
+    clock = itertools.count()
+    monkeypatch.setattr(scrub, "time", SimpleNamespace(monotonic=lambda: next(clock)))
+    monkeypatch.setattr(scrub, "READ_SECONDS", 2)
+    monkeypatch.setattr(scrub, "_FIRST_BYTES", 1)
+    monkeypatch.setattr(store, "details", cache(store.details))
+    scrub.Scrubber(store).require_files(large_chain)
+    name, scrubber = rewrite(store, 15, change=1), scrub.Scrubber(store)
+    shards = [x for part in large_chain.chain for x in read_manifest(store, part).shards]
+    passes = 0
+    with pytest.raises(ShardLost, match=name):
+        for _ in range(sum(len(shard.blocks) for shard in shards)):
+            scrubber.require_files(large_chain)
+            passes += 1
+    assert passes
+
+
+def test_a_file_that_was_only_copied_is_read_once(store, large_chain, monkeypatch):
+    (scrubber := scrub.Scrubber(store)).require_files(large_chain)
+    rewrite(store, 2, change=0)
+    scrubber.require_files(large_chain)
+    monkeypatch.setattr(scrub, "MOST_CHANGED_BYTES", 0)
+    scrubber.require_files(large_chain)
+    rewrite(store, 2, change=0)
+    with pytest.raises(ShardLost, match="copied or changed"):
+        scrubber.require_files(large_chain)
+
+
+def test_a_shard_that_is_cut_short_before_its_own_commit_is_not_committed(store, large_chain):
+    name = large_chain.shards[0].name
+    store.replace(name, store.read(name)[:-1])
+    with pytest.raises(ShardLost, match=name):
+        write_manifest(store, large_chain)
 
 
 @pytest.mark.parametrize("file", ["*.shard", "manifest.json"])

@@ -5,13 +5,11 @@ import shutil
 import pytest
 
 import samebits
-from samebits.errors import Damaged, Unavailable
-from samebits.store import RunLog, commit, open_store, read_manifest
+from samebits.errors import Damaged
+from samebits.store import open_store
 from samebits.store.records import entry_name
 from samebits.store.restores import require_consistent
 from samebits.store.shards import Draft
-from samebits.store.soundness import Depth, FileCheck
-from tests.cluster.protocol.test_chains import calm
 from tests.frozen import format4
 from tests.store.test_recover import older_backup  # noqa: F401
 from tests.store.test_restores import job, prepare, run, spoil, state_of  # noqa: F401
@@ -34,17 +32,6 @@ def test_an_increment_in_mid_chain_that_is_kept_for_good_gets_a_full_save(run):
     assert 34 in [each.step for each in state_of(run).full_checkpoints]
 
 
-@known_issue("A commit reads only a part of a large chain.")
-def test_no_increment_is_committed_on_a_large_chain_that_has_rotted(run, monkeypatch):
-    log = RunLog.open(shutil.copytree(format4.STORED / "increments", run))
-    monkeypatch.setattr(commit, "SCRUB_BYTES", 1)
-    for step in 2, 15, 34:
-        spoil(run, step)
-        with pytest.raises(commit.ShardLost):
-            commit.write_manifest(log.store, read_manifest(log.store, log.state.latest))
-        spoil(run, step)
-
-
 @known_issue("It takes the user's word.")
 def test_a_false_statement_of_the_same_amendments_is_refused(older_backup):
     with pytest.raises(Damaged):
@@ -56,20 +43,6 @@ def test_the_frozen_weights_of_a_failed_first_save_are_deleted(run):
     writer = Writer(open_store(run))
     unused = Draft([(0, [b"weights"])]).write_frozen(writer.store)
     assert Writer(writer.store).save(1, 2).store.size(unused.name) is None
-
-
-@known_issue("No rank is left to save in full.")
-def test_a_stopping_job_calls_no_step_saved_whose_chain_has_just_lost_a_file():
-    world = calm(200)
-    world.excuses.add(Unavailable)
-    world.run(100, lambda: len(RunLog(world.store).state.checkpoints) > 2)
-    world.damage(RunLog(world.store).state.checkpoints[0])
-    for host in world.hosts:
-        host.terminate()
-    world.run(100, lambda: not any(host.alive for host in world.hosts))
-    claimed = max(getattr(host.result, "saved", 0) for host in world.hosts)
-    files = FileCheck(world.store, Depth.BLOCKS)
-    assert not claimed or files.is_whole(RunLog(world.store).checkpoint(claimed))
 
 
 @pytest.mark.xfail(strict=True, raises=Damaged, reason="Only its own writer closes the hole.")

@@ -7,10 +7,10 @@ import pytest
 from samebits.cluster.host.store_client import StoreClient
 from samebits.cluster.protocol.requests import ReadLease, WriteLease
 from samebits.store import RunLog, open_store
-from samebits.store.commit import ShardLost
 from samebits.store.entries import checkpoint_folder
 from samebits.store.lease import LEASES, Lease
 from samebits.store.records import entry_name
+from samebits.store.scrub import ShardLost
 from tests.store.servers import BUCKET
 from tests.store.writer import Writer, load, spied
 

@@ -167,7 +167,15 @@ class Bucket:
         return head["e_tag"] if (head := self._head(name)) else None
 
     def listing(self, folder: str) -> tuple[dict[str, int], Sequence[str]]:
-        """The sizes of a folder's files by their whole names, and its folders.
+        """The sizes of a folder's files by their whole names, and its folders."""
+        files, folders = self._listing(folder)
+        return {path: size for path, (size, _) in files.items()}, folders
+
+    def details(self, folder: str) -> listings.Files:
+        return {path.rpartition("/")[2]: each for path, each in self._listing(folder)[0].items()}
+
+    def _listing(self, folder: str) -> tuple[listings.Files, Sequence[str]]:
+        """A folder's files by their whole names, and its folders.
 
         obstore takes a gateway's page for an empty listing. So that counts only if it comes again,
         just after the store itself has answered. It takes one for the end of a long listing too,
@@ -183,11 +191,15 @@ class Bucket:
             return listings.checked_listing(self._extra_requests, folder)
         return found
 
-    def _listed(self, folder: str) -> tuple[dict[str, int], Sequence[str]]:
+    def _listed(self, folder: str) -> tuple[listings.Files, Sequence[str]]:
         with self._translated():
             found = obstore.list_with_delimiter(self._client, folder or None)
         # A console's marker `folder/` is listed without its slash.
-        files = {item["path"]: item["size"] for item in found["objects"] if item["path"] != folder}
+        files = {
+            item["path"]: (item["size"], item["last_modified"].timestamp())
+            for item in found["objects"]
+            if item["path"] != folder
+        }
         return files, found["common_prefixes"]
 
     def list(self, folder: str, prefixes: bool) -> list[str]:

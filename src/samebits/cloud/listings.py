@@ -2,13 +2,15 @@
 
 from samebits.cloud.extra_requests import ExtraRequests
 
+Files = dict[str, tuple[int, float]]  # by name: the size, and the time of the last change
+
 PAGE = 1000  # names in a full reply
 
 
-def checked_listing(requests: ExtraRequests, folder: str) -> tuple[dict[str, int], list[str]]:
-    """The sizes of a folder's files by their whole names, and its folders."""
+def checked_listing(requests: ExtraRequests, folder: str) -> tuple[Files, list[str]]:
+    """A folder's files by their whole names, and its folders."""
     root, prefix = requests.key(""), requests.key(f"{folder}/" if folder else "")
-    files: dict[str, int] = {}
+    files: Files = {}
     folders: list[str] = []
     place: dict[str, str] = {}
     while True:
@@ -17,7 +19,8 @@ def checked_listing(requests: ExtraRequests, folder: str) -> tuple[dict[str, int
             raise OSError("A gateway's page came in place of a listing")
         for item in page.get("Contents", []):
             if item["Key"] != prefix:  # A console's marker of the folder is no file.
-                files[item["Key"].removeprefix(root)] = item["Size"]
+                details = (item["Size"], item["LastModified"].timestamp())
+                files[item["Key"].removeprefix(root)] = details
         for item in page.get("CommonPrefixes", []):
             folders.append(item["Prefix"].removeprefix(root).removesuffix("/"))
         if not page["IsTruncated"]:

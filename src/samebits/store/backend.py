@@ -44,5 +44,8 @@ class Backend(Protocol):
     def list(self, folder: str, prefixes: bool) -> list[str]:
         """The names directly in `folder`. A bucket's folders count only with `prefixes`."""
 
+    def details(self, folder: str) -> dict[str, tuple[int, float]]:
+        """The size of each file in `folder`, and when it last changed, by the clock of `stamp`."""
+
     def delete(self, name: str) -> None:
         """Removes a file, or a folder and all in it, if it exists."""

@@ -4,20 +4,16 @@ Shards and manifests count for nothing until a log entry names them, so a crash 
 either the old checkpoint or the new one, and at worst garbage, which is collected later.
 """
 
-import os
-import random
 from collections.abc import Callable, Generator
-from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
 
-from samebits.errors import Damaged, Refused, Unavailable
+from samebits.errors import Damaged, Refused
 from samebits.store.checkpoints import (
     PENDING,
     Manifest,
     manifest_name,
-    manifests_of,
     problem_with,
 )
 from samebits.store.entries import (
@@ -30,21 +26,15 @@ from samebits.store.files import MAX_DOCUMENT_BYTES, Store
 from samebits.store.hashed import CHECKPOINT_FORMAT, encode_hashed
 from samebits.store.log import RunLog
 from samebits.store.retention import to_retire
-from samebits.store.self_description import SelfDescription, description_name, file_names
-from samebits.store.shards import Shard, batches, check_shard
+from samebits.store.scrub import Scrubber
+from samebits.store.self_description import SelfDescription, description_name
 from samebits.store.sweep import collect_garbage
 
 Commit = Generator[Manifest | Saved | Retired | RunState, Any, None]
 
-SCRUB_BYTES = 32 << 20
-
 
 class Incomplete(Refused):
     """No manifest can be made of the shards. That is no fault of the host that finds it."""
-
-
-class ShardLost(Unavailable):
-    """The store has forgotten a shard that it took. Only a new save can help, not a retry."""
 
 
 def commit_protocol(state: RunState, manifest: Manifest, final: bool = False) -> Commit:
@@ -81,6 +71,7 @@ def write_manifest(
     manifest: Manifest,
     blocks: int | None = None,
     description: SelfDescription | None = None,
+    scrubber: Scrubber | None = None,
 ) -> Checkpoint:
     """Stores the manifest of durable shards, which must hold each of `blocks` blocks once."""
     ordered = sorted(manifest.shards, key=lambda shard: (shard.rank, shard.part))
@@ -98,39 +89,8 @@ def write_manifest(
     store.create(f"{checkpoint.folder}/{PENDING}", [b"\n"])
     if store.claim(manifest_name(checkpoint), data) != data:
         raise Damaged(f"{store.path(manifest_name(checkpoint))} was made by another writer.")
-    _require_files(store, manifest)
+    (scrubber or Scrubber(store)).require_files(manifest)
     return checkpoint
-
-
-def _require_files(store: Store, manifest: Manifest) -> None:
-    """Raises `ShardLost` unless the store has the manifest's files, and those of its chain.
-
-    A store may have lost power since it took a shard, or its writer may see another store.
-    """
-    try:
-        chain = manifests_of(store, manifest)[:-1]
-        earlier = [shard for part in chain for shard in part.shards]
-        names = [*file_names(manifest), *(shard.name for shard in earlier)]
-        if lost := _missing(store, manifest, names):
-            raise ShardLost(f"The store has lost {store.path(lost[0])}, so it wasn't saved.")
-        store.each(partial(check_shard, store), _to_scrub(earlier, manifest.step))
-    except Damaged as error:
-        raise ShardLost(f"{error} So step {manifest.step} wasn't saved.") from None
-
-
-def _to_scrub(shards: list[Shard], step: int) -> list[Shard]:
-    """The shards of a chain that this step's commit reads again, in case they have rotted."""
-    drawn = random.Random(step).sample(shards, len(shards))
-    return drawn[next(batches([shard.size for shard in drawn], SCRUB_BYTES), slice(0))]
-
-
-def _missing(store: Store, manifest: Manifest, names: list[str]) -> list[str]:
-    folders = sorted({manifest.folder, *map(os.path.dirname, names)})
-    listings = zip(folders, store.each(store.files, folders), strict=True)
-    listed = {f"{folder}/{name}" for folder, files in listings for name in files}
-    # NFS can show an old listing, but looks up a name that it was never asked for.
-    unlisted = (name for name in names if name not in listed)
-    return [name for name in unlisted if store.backend.remote or store.size(name) is None]
 
 
 def retired_between(before: RunState, after: RunState) -> frozenset[str]:

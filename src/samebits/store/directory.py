@@ -101,6 +101,14 @@ class Directory:
             self._require_target(folder)
             return []
 
+    def details(self, folder: str) -> dict[str, tuple[int, float]]:
+        found = {}
+        for name in self.list(folder, False):
+            with suppress(FileNotFoundError):
+                status = os.stat(f"{self._root}/{folder}/{name}")
+                found[name] = (status.st_size, status.st_ctime)
+        return found
+
     def delete(self, name: str) -> None:
         top, _, rest = name.partition("/")
         path = self._pinned[top] / rest if rest and top in self._pinned else self._root / name

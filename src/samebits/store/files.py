@@ -13,7 +13,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from functools import cached_property, wraps
 from pathlib import Path
-from typing import Any, Literal, ParamSpec, TypeAlias, TypeVar
+from typing import Any, Literal, NamedTuple, ParamSpec, TypeAlias, TypeVar
 
 from numpy.typing import NDArray
 
@@ -38,6 +38,13 @@ MOST_AHEAD = 96  # requests under way. More would only queue for the interpreter
 _WRONG_PATH = (errno.ENAMETOOLONG, errno.ELOOP)
 _NO_SPACE = (errno.ENOSPC, errno.EDQUOT)
 _BUCKETS = ("s3://", "az://")
+
+
+class Details(NamedTuple):
+    """A file in a listing. `changed_at` is by a clock that no copying can set."""
+
+    size: int
+    changed_at: float
 
 
 class _Unreadable(Damaged):
@@ -201,6 +208,13 @@ class Store:
         with suppress(_Unreadable):  # A checkpoint whose folder is damaged has lost its files.
             return sorted(self._look("list", folder, lambda: self.backend.list(folder, False), []))
         return []
+
+    def details(self, folder: str) -> dict[str, Details]:
+        """`files`, with the size of each and the time of its last change."""
+        with suppress(_Unreadable):
+            found = self._look("list", folder, lambda: self.backend.details(folder), {})
+            return {name: Details(*each) for name, each in found.items()}
+        return {}
 
     def list(self, folder: str) -> list[str]:
         """The names of the files and folders directly in `folder`, sorted."""

@@ -6,6 +6,7 @@ from samebits.cluster.protocol.chain_tracker import LONG_CHAIN, STEPS_A_FULL_SAV
 from samebits.config import Checkpoints
 from samebits.errors import Damaged, Unavailable
 from samebits.store import RunLog, Saved, chains, retention, rules
+from samebits.store.soundness import Depth, FileCheck
 from tests.cluster.simulation.chains import KINDS, SummingRanks, run, with_sums
 from tests.cluster.simulation.promises import Broken
 from tests.cluster.simulation.scenes import last_hosts, members
@@ -155,3 +156,16 @@ def test_a_kept_leaf_that_differs_leaves_no_host_out_and_is_evidence(has_spoiled
     assert not any(each.quarantined for each in world.promises.generations)
     assert not world.promises.wrong_steps and not world.promises.barred
     assert RunLog(world.store).state.rechecks.doubted == {bad.address}
+
+
+@pytest.mark.parametrize("saves", [3, 4, 9])
+def test_a_job_whose_chain_loses_a_file_as_it_stops_saves_every_step_in_full(saves):
+    world = calm(200)
+    world.run(100, lambda: len(RunLog(world.store).state.checkpoints) >= saves)
+    world.damage(RunLog(world.store).state.full_checkpoints[-1])
+    for host in world.hosts:
+        host.terminate()
+    assert world.run(100, lambda: not any(host.alive for host in world.hosts))
+    state = RunLog(world.store).state
+    assert {host.result.saved for host in world.hosts} == {state.saved} == {state.step}
+    assert FileCheck(world.store, Depth.BLOCKS).is_whole(state.latest)

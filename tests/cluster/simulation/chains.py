@@ -99,8 +99,18 @@ class SummingRanks(Ranks):
         self.sums, self.after, self.cut_at = [], step, now
         if in_full:
             self.snapshot(last)
-        elif not last:
+        elif last:
+            self.await_commit()
+        else:
             self.vote()
+
+    def await_commit(self):
+        if self.orders.reached >= self.step:
+            return
+        if self.orders.save > self.snapped:
+            self.snapshot(True)
+        else:
+            self.waiting = (self.await_commit,)
 
     def upload(self, step, sums, last, since):
         if self.falls_ill("save"):

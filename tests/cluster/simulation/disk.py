@@ -88,6 +88,10 @@ class Mount:
         self._reach()
         return list(self.disk.folders[folder])
 
+    def details(self, folder):
+        found = {name: self.disk.files.get(f"{folder}/{name}") for name in self.list(folder, False)}
+        return {name: (len(data), 0.0) for name, data in found.items() if data is not None}
+
     def delete(self, name):
         self._reach()
         self.disk.watcher.on_delete(name)

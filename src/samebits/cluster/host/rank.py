@@ -69,10 +69,10 @@ class Stopping(msgspec.Struct, frozen=True):
 class SharedOrders:
     """The leader's latest orders, in memory that the fork server shares with its ranks."""
 
-    LIMIT, SAVE, STOP, TRIAL, OUTAGES, UPLOADS, REACHED, ABANDON = range(8)
+    LIMIT, SAVE, STOP, TRIAL, OUTAGES, UPLOADS, REACHED, ABANDON, POSTS = range(9)
 
     def __init__(self) -> None:
-        self._counters = Counters(8)
+        self._counters = Counters(9)
 
     def post(self, orders: Orders) -> None:
         self._counters.set(self.ABANDON, orders.abandon)
@@ -83,6 +83,7 @@ class SharedOrders:
         self._counters.set(self.UPLOADS, orders.uploads)
         self._counters.set(self.REACHED, orders.reached)
         self._counters.set(self.LIMIT, min(orders.limit, 2**31 - 1))
+        self._counters.add(self.POSTS)
 
     def outages(self) -> int:
         """A count that grows while the leader can't reach the store."""
@@ -97,6 +98,14 @@ class SharedOrders:
 
     def wait_until_saved(self, step: int) -> None:
         self._counters.wait(self.REACHED, step)
+
+    def is_saved_without_more(self, step: int, last_saved: int) -> bool:
+        """Waits until the step's increment is committed, or a full save is ordered."""
+        while True:
+            posts = self._counters.get(self.POSTS)
+            if (is_saved := self.reached() >= step) or self.flags(last_saved) & SAVE:
+                return is_saved
+            self._counters.wait(self.POSTS, posts + 1)
 
     def wait_to_upload(self, ticket: int) -> None:
         self._counters.wait(self.UPLOADS, ticket + 1)
@@ -299,6 +308,12 @@ class Rank:
             if last:
                 break
         worker.close()
+        # If the chain turns out to have lost a file, only the ranks have the state.
+        is_an_increment = self._increments and self._last_saved < self._step
+        if is_an_increment and not context.orders.is_saved_without_more(
+            self._step, self._last_saved
+        ):
+            self._save(worker, self._step, last=True)
 
     def _with_waits(self, stepped: Stepped, mesh: Mesh) -> Stepped:
         """Adds what tells the leader which host the step waited for."""

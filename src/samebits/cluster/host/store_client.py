@@ -14,13 +14,14 @@ from samebits.cluster.protocol.requests import Reply, Request
 from samebits.errors import Damaged, Full, SamebitsError, Unavailable
 from samebits.results.times import Times
 from samebits.store import Entry, Generation, RunLog, RunState, Store
-from samebits.store.commit import Incomplete, ShardLost, write_manifest
+from samebits.store.commit import Incomplete, write_manifest
 from samebits.store.downtime import times_at
 from samebits.store.earlier_tries import results_to_repeat
 from samebits.store.folders import last_generation
 from samebits.store.held_out import HeldOut, with_held_out
 from samebits.store.lease import read_lease, write_lease
 from samebits.store.records import entry_name
+from samebits.store.scrub import Scrubber, ShardLost
 from samebits.store.spares import find_spares, set_aside_for_rechecks
 from samebits.store.sweep import collect_garbage
 
@@ -45,6 +46,7 @@ class StoreClient:
         self._sources = sources
         self._blocks = blocks
         self._held_out = held_out
+        self._scrubber = Scrubber(store)
         self._log: RunLog
 
     def perform(self, request: Request) -> Reply:
@@ -97,7 +99,9 @@ class StoreClient:
                 return self._look_ahead() if self._log.state.entries == slot else None
             case requests.WriteManifest(manifest):
                 description = self._log.self_description()
-                return write_manifest(self._store, manifest, self._blocks, description)
+                return write_manifest(
+                    self._store, manifest, self._blocks, description, self._scrubber
+                )
             case requests.ChooseLayout(choose):
                 return choose()
             case requests.CollectGarbage(state, retired):

@@ -65,10 +65,9 @@ class ChainTracker(CommitTracker):
         """The checkpoint at which one begins is kept for good, so it had better be a full one."""
         self._is_amended = state.is_amended_before(self.last_step)
 
-    def begin_new_chain(self) -> bool:
-        """Holds all increments back for a full save. False if the ranks have stopped already."""
+    def begin_new_chain(self) -> None:
+        """Holds all increments back for a full save, which even stopped ranks can make."""
         self._is_broken = True
-        return self._awaits_a_base()
 
     def ask_for_save(self, now: float) -> bool:
         if self.saving_since or not self.ready or not self.chain:
@@ -95,7 +94,7 @@ class ChainTracker(CommitTracker):
         """An increment goes before a full save, and so before its twin. It waits for its base."""
         step = min(self._summed, default=0)
         parts = self._summed.get(step, {})
-        has_base = self.chain and not (self._awaits_a_base() or self._gave_up)
+        has_base = self.chain and not (self._is_broken or self._gave_up)
         if has_base and step <= self.committed and self._is_whole(parts):
             return [parts[name] for name in self.workers]
         return super().whole_checkpoint()
@@ -136,10 +135,6 @@ class ChainTracker(CommitTracker):
     def _drop_saves(self) -> None:
         super()._drop_saves()
         self._summed = {}
-
-    def _awaits_a_base(self) -> bool:
-        reports = (report for parts in self._summed.values() for report in parts.values())
-        return self._is_broken and not any(report.last for report in reports)
 
     def _is_affordable(self) -> bool:
         """Whether the chain and another full save are within their steps' share of bytes."""

@@ -117,7 +117,9 @@ class Committer:
     def _on_lost_increment(self, tracker: ChainTracker, step: int, failure: m.Failure) -> None:
         """The ranks still have the whole state, so a full save makes up for any lost file."""
         is_lost = failure.exit_code == Unavailable.exit_code
-        if is_lost and self.monitor.running and tracker.begin_new_chain():
+        if is_lost and self.monitor.running:
+            tracker.begin_new_chain()
+            self._membership.ping(*self.monitor.heartbeat)
             self._membership.tell_all(m.Notice(f"{failure.text} A full save follows."))
         else:
             self._on_lost_save(step, failure)
