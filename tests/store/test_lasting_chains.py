@@ -47,10 +47,11 @@ def test_no_increment_is_committed_on_a_chain_that_lacks_a_file(run, step, file,
 
 
 @pytest.fixture
-def large_chain(run, store, monkeypatch):
+def large_chain(store, monkeypatch):
     """The last increment's manifest in `store`, of whose chain a commit has no time to read any."""
     monkeypatch.setattr(scrub, "READ_SECONDS", 0)
-    for path in sorted(run.rglob("*"), key=lambda path: path.name == "manifest.json"):
+    run = format4.STORED / "increments"
+    for path in sorted(run.rglob("*"), key=lambda path: (path.name == "manifest.json", path)):
         if path.is_file():
             store.create(str(path.relative_to(run)), [path.read_bytes()])
     return read_manifest(store, state_of(run).latest)
