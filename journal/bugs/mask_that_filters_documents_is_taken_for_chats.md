@@ -4,8 +4,11 @@
 
 **How it showed:** A new run with `documents = TOKEN`, whose mask dropped 40% of the documents, was refused. 0.5.0 trained it. The advice, `prepare --pack`, is of no use for one's own tokens.
 
-**Cause:** `_require_prompts_kept` takes every part without a target for a prompt.
+**Cause:** `_require_prompts_kept` took every part without a target for a prompt.
 
-**Fix:** None yet. At the least, the refusal should name the file of boundaries that `documents = true` reads.
+**Fix:** Parts must also take turns: over three quarters of the answers follow one to four parts without targets. A filter that drops documents at random gives at most 54%, whatever its rate.
+A mask that drops exactly every other document can't be told from chats, and is still refused. The refusal now names the file of boundaries that `documents = true` reads.
 
-**Test:** `test_documents_without_targets_are_not_taken_for_chats`, expected to fail.
+**Test:** `tests/data/test_filtering_masks.py`.
+
+**Cost:** Chats without headers pass if they are mixed with many plain texts in one file.

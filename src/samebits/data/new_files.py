@@ -5,8 +5,10 @@ dataset, and never stand in the way of a run that has begun.
 """
 
 from collections.abc import Iterable
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from samebits.data.bucket import File
 from samebits.data.dataset import Dataset
@@ -25,6 +27,7 @@ from samebits.data.tokens import Tokens, head_of
 from samebits.errors import Refused
 
 _MOST_FILES = 16  # of a dataset, evenly spread, whose first documents are looked at
+_MOST_PROMPTS = 4  # turns before an answer, such as those of the system, the user and tools
 _OWN_BOUNDARIES = "Prepare it with --pack, and set documents = true for it."
 
 
@@ -82,18 +85,33 @@ def _require_starts_kept(tokens: Tokens, end: int) -> None:
 
 
 def _require_prompts_kept(array: ArrayFile, mask: ArrayFile, end: int) -> None:
-    """In a chat the end token follows every turn, so about every other part has no target."""
-    is_first = head_of(array)[:-1] == end
-    parts = is_first.cumsum()[~is_first]  # of each token that could be a target
-    counted = parts[head_of(mask)[1:][~is_first] != 0]
-    # What follows the last target may be padding.
-    if len(counted) and 3 * len(np.unique(counted)) < 2 * len(
-        np.unique(parts[parts <= counted[-1]])
-    ):
+    if _takes_turns(head_of(array), head_of(mask), end):
+        path = array.extent.path
         raise Refused(
-            f"Token {end} ends the prompts in {array.extent.path} too, as in chats, so "
-            f"documents = {end} would hide each from its answer. {_OWN_BOUNDARIES}"
+            f"Token {end} ends the prompts in {path} too, as in chats, so documents = {end} would "
+            f"hide each from its answer. {_OWN_BOUNDARIES} For tokens of your own, mark each "
+            f"document's first in an array of booleans, saved as {documents_beside(path).name}."
         )
+
+
+def _takes_turns(tokens: NDArray[Any], mask: NDArray[Any], end: int) -> bool:
+    """Whether nearly every answer follows a few parts without targets, which are its prompts.
+
+    A mask that drops documents at random, at any rate, does that for at most 54% of the rest.
+    """
+    is_first = tokens[:-1] == end
+    is_target = mask[1:][~is_first] != 0
+    if not is_target.any():
+        return False
+    starts = np.flatnonzero(np.diff(is_first.cumsum()[~is_first], prepend=-1))
+    kept = np.flatnonzero(np.logical_or.reduceat(is_target, starts))
+    dropped = np.diff(kept, prepend=-1) - 1  # before each part with targets
+    is_prompted = (dropped > 0) & (dropped <= _MOST_PROMPTS)
+    # Among plain texts, answers are known by a header that is no target.
+    has_header = ~is_target[starts[kept]]
+    if 2 * is_prompted[has_header].sum() > is_prompted.sum():
+        is_prompted = is_prompted[has_header]
+    return bool(2 * dropped.sum() > len(kept) and is_prompted.mean() > 0.75)
 
 
 def require_boundaries_read(training: Dataset, sets: Iterable[Dataset]) -> None:
