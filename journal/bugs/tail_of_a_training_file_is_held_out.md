@@ -6,7 +6,7 @@
 
 **Cause.** The [search for a file's head](head_of_a_training_file_is_held_out.md) read only from the start.
 
-**Fix.** It also reads from the end. Rows that are split off the training data don't count. A file's middle isn't looked for.
+**Fix.** It also reads from the end. Rows that are split off the training data don't count. [A file's middle](middle_of_a_training_file_is_held_out.md) came later.
 
 **Test.** `tests/audit/test_held_out_apart.py`: `test_nor_is_its_tail`.
 

@@ -17,6 +17,7 @@ from samebits.data.formats import identity
 from samebits.data.mixture import Joined, Mixture
 from samebits.data.shares import with_a_weight
 from samebits.data.tokens import InMemoryTokens, Tokens
+from samebits.data.window_index import WINDOW, WindowIndex
 from samebits.errors import Refused
 
 _OPENING, _COMPARED = 64, 1 << 16  # tokens by which files are paired, and that are read at a time
@@ -24,6 +25,9 @@ _MOST_FILES = 16  # of a held-out set's first files, and of its longest, that ar
 _FEW_SHARED = 1 << 10  # tokens that may lead a set
 _MOST_SHARED = 1 << 16  # tokens: more than any licence has
 _SAMPLED = 64  # rows that show whether two datasets have the same
+_INDEXED = 1 << 22  # held-out tokens that are looked for anywhere in the training files
+_PROBES_A_FILE = 16  # training windows in a held-out file's length, since some may be padding
+_LOCAL_PROBES, _REMOTE_PROBES = 1 << 17, 1 << 12  # the most windows that are read of one source
 _EDGE = 8  # A text that was cut ends in other tokens.
 
 
@@ -144,40 +148,86 @@ def require_no_copies(
 def require_other_tokens(training: Dataset, held_out: Sequence[Dataset]) -> None:
     """Refuses held-out files that have training files' tokens until one of the two ends.
 
-    Such are a file's head or tail, and a text with other line ends, which no sample of bytes shows.
+    Such are any slice of a file, and a text with other line ends, which no sample of bytes shows.
     A few files may hold nothing but a licence. So the tokens must be many, or most of a source's
     held-out ones, or most of its first ones, which are those that training scores.
     """
     for backwards in (False, True) if held_out else ():
-        trained: dict[bytes, list[_File]] = defaultdict(list)
+        by_opening: dict[bytes, list[_File]] = defaultdict(list)
         for file in (each for part in ranges_of(training) for each in _files(*part, backwards)):
-            trained[file.opening].append(file)
-        for part in (each for dataset in held_out for each in ranges_of(dataset)):
-            _require_few_shared(list(_files(*part, backwards)), trained, backwards)
+            by_opening[file.opening].append(file)
+        for files in _compared_files(held_out, backwards):
+            matches = {x: [(other, 0) for other in by_opening.get(x.opening, ())] for x in files}
+            _require_few_shared(matches, "ends with" if backwards else "begins with")
+    sources = _compared_files(held_out, backwards=False)
+    inner = _inner_matches(training, [file for files in sources for file in files])
+    for files in sources:
+        _require_few_shared({file: inner.get(file, ()) for file in files}, "holds")
 
 
-def _require_few_shared(
-    files: list["_File"], trained: Mapping[bytes, list["_File"]], backwards: bool
-) -> None:
-    longest = sorted(files, key=lambda file: -file.span.size)[:_MOST_FILES]
-    compared = list(dict.fromkeys([*files[:_MOST_FILES], *longest]))
+def _compared_files(held_out: Iterable[Dataset], backwards: bool) -> list[list["_File"]]:
+    """The first and the longest files of each source."""
+    compared = []
+    for part in (each for dataset in held_out for each in ranges_of(dataset)):
+        files = list(_files(*part, backwards))
+        longest = sorted(files, key=lambda file: -file.span.size)[:_MOST_FILES]
+        compared.append(list(dict.fromkeys([*files[:_MOST_FILES], *longest])))
+    return compared
+
+
+def _inner_matches(training: Dataset, files: Sequence["_File"]) -> "_Matches":
+    """Looks up evenly spread windows of the training tokens in the first tokens of `files`."""
+    if not files:
+        return {}
+    sizes = [min(file.span.size, max(_INDEXED // len(files), _COMPARED)) for file in files]
+    index = WindowIndex(
+        file.read(file.span.lo, file.span.lo + size, backwards=False)[0]
+        for file, size in zip(files, sizes, strict=True)
+    )
+    matches: dict[_File, dict[tuple[_File, int], None]] = defaultdict(dict)
+    for part in ranges_of(training):
+        probes = _spread(list(_files(*part, backwards=False)), min(sizes) // _PROBES_A_FILE)
+        for first in range(0, len(probes), _REMOTE_PROBES):
+            some = probes[first : first + _REMOTE_PROBES]
+            windows = some[0][0].dataset.stretches([(x.name, at) for x, at in some], WINDOW)
+            for probe, number, place in index.find(windows):
+                (other, at), file = some[probe], files[number]
+                matches[file][other, at - file.span.lo - place] = None
+    return matches
+
+
+def _spread(files: Sequence["_File"], stride: int) -> list[tuple["_File", int]]:
+    """Places of windows, `stride` tokens apart unless those would be too many."""
+    most = _REMOTE_PROBES if any(file.dataset.remote for file in files) else _LOCAL_PROBES
+    stride = max(stride, WINDOW, sum(file.span.size for file in files) // most) | 1
+    places, start = [], 0
+    for file in files:
+        places += [(file, x) for x in range(file.span.lo + start, file.span.hi - WINDOW, stride)]
+        start = (start - file.span.size) % stride
+    return places
+
+
+def _require_few_shared(matches: "_Matches", how: str) -> None:
     shared = total = 0
     leaks = []
-    for file in compared:
-        others = (x for x in trained.get(file.opening, ()) if x.name != file.name)
-        counts = {other.name: _shared_tokens(file, other, backwards) for other in others}
-        leaks += [(file.name, name) for name, count in counts.items() if count]
-        count = max(counts.values(), default=0)
+    for number, (file, others) in enumerate(matches.items(), 1):
+        counts = [
+            (other.name, _shared_tokens(file, other, shift, backwards=how == "ends with"))
+            for other, shift in others
+            if other.name != file.name
+        ]
+        leaks += [(file.name, name) for name, count in counts if count]
+        count = max((count for _, count in counts), default=0)
         shared += count
-        leads = 2 * shared > total + (file.span.size if backwards else count)
+        leads = 2 * shared > total + (count if how == "begins with" else file.span.size)
         total += file.span.size
-        is_most = 2 * shared > total and file is compared[-1]
+        is_most = 2 * shared > total and number == len(matches)
         if is_most or shared > (_FEW_SHARED if leads else _MOST_SHARED):
             name, source = leaks[0]
             raise Refused(
                 f"The held-out rows of {name} would be trained on, since the training file "
-                f"{source} {'ends' if backwards else 'begins'} with the same tokens. Take them out "
-                "of that file, or hold out other data."
+                f"{source} {how} the same tokens. Take them out of that file, or hold out other "
+                "data."
             )
 
 
@@ -193,6 +243,10 @@ class _File(NamedTuple):
     def read(self, start: int, stop: int, backwards: bool) -> NDArray[np.int32]:
         first = self.length - stop if backwards else start
         return self.dataset.stretches([(self.name, first)], stop - start)
+
+
+# For each held-out file, the training files that may have its tokens, and how many places later.
+_Matches = Mapping[_File, Iterable[tuple[_File, int]]]
 
 
 def _files(whole: Dataset, rows: Span, backwards: bool) -> Iterator[_File]:
@@ -213,13 +267,19 @@ def _files(whole: Dataset, rows: Span, backwards: bool) -> Iterator[_File]:
         yield _File(whole, each.file, length, span, opening.tobytes())
 
 
-def _shared_tokens(first: _File, second: _File, backwards: bool) -> int:
-    """How many tokens both files use, if they agree in all of them. Else 0."""
-    start, stop = max(first.span.lo, second.span.lo), min(first.span.hi, second.span.hi)
-    end = min(stop, min(first.length, second.length) - _EDGE)
-    if start >= end:
+def _shared_tokens(first: _File, second: _File, shift: int, backwards: bool) -> int:
+    """How many tokens both files use, if they agree in all of them. Else 0.
+
+    A token of the first file lies `shift` places later in the second.
+    """
+    start = max(first.span.lo, second.span.lo - shift)
+    stop = min(first.span.hi, second.span.hi - shift)
+    begin = max(start, _EDGE + max(-shift, 0)) if shift else start
+    end = min(stop, min(first.length, second.length - shift) - _EDGE)
+    if begin >= end:
         return 0
-    for part in pairwise([*range(start, end, _COMPARED), end]):
-        if not np.array_equal(first.read(*part, backwards), second.read(*part, backwards)):
+    for low, high in pairwise([*range(begin, end, _COMPARED), end]):
+        theirs = second.read(low + shift, high + shift, backwards)
+        if not np.array_equal(first.read(low, high, backwards), theirs):
             return 0
     return stop - start
