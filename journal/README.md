@@ -191,7 +191,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [A review of the source's style, by a model](style-review.md)
 - [One job a folder, and what could not be removed](one-job-a-folder.md)
 - [A run that takes its rows as they come](fed-rows.md)
-- [A feed's function runs in a fork of the script](feeds-in-a-fork.md)
+- [A feed's function runs in the script's own process](where-a-feed-runs.md)
 - [One decoder for all of a model's sequences](one-decoder.md)
 - [Shared prefixes, and the time of a token](sampling-speed.md)
 

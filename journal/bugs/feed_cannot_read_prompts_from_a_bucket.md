@@ -6,10 +6,8 @@
 
 **Cause:** obstore can't be used in a fork of a process that has used it.
 
-**Fix:** None yet. The fork stays, since the bugs that it mends gave wrong rewards in silence. A fork could make its
-requests with botocore.
+**Fix:** The function runs in the script's own process. See [the decision](../where-a-feed-runs.md).
 
-**Test:** `tests/api/test_feeds_process.py`: `test_a_reward_can_read_a_bucket_that_the_script_has_used`, an expected
-failure.
+**Test:** `tests/api/test_feeds_process.py`: `test_a_reward_can_read_a_bucket_that_the_script_has_used`.
 
-**Cost:** None.
+**Cost:** In the decision.

@@ -6,8 +6,8 @@
 
 **Cause:** My fork of the script shut down every pool that had been started.
 
-**Fix:** A `ThreadPoolExecutor` forgets its threads in the fork, and starts new ones. A started pool of processes is
-still refused.
+**Fix:** A `ThreadPoolExecutor` forgets its threads in the fork, and starts new ones. A started pool of processes was
+refused until [the fork was given up](../where-a-feed-runs.md).
 
 **Test:** `tests/api/test_feeds_process.py`: `test_a_reward_can_use`.
 

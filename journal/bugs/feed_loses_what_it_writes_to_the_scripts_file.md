@@ -6,8 +6,7 @@
 
 **Cause:** cloudpickle turned the file into a `StringIO`.
 
-**Fix:** The function now runs in a fork of the script, and is never pickled. See [the decision](../feeds-in-a-fork.md).
-Files are flushed before the fork and after each call, and share their offsets.
+**Fix:** The function now runs in the script's own process, and is never pickled. See [the decision](../where-a-feed-runs.md).
 
 **Test:** `tests/api/test_feeds_process.py`: `test_each_line_reaches_the_scripts_file_once`.
 

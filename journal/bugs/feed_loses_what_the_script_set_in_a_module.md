@@ -6,7 +6,7 @@
 
 **Cause:** A new interpreter imported the module afresh.
 
-**Fix:** The function now runs in a fork of the script, and is never pickled. See [the decision](../feeds-in-a-fork.md).
+**Fix:** The function now runs in the script's own process, and is never pickled. See [the decision](../where-a-feed-runs.md).
 
 **Test:** `tests/api/test_feeds_process.py`: `test_a_reward_can_use`.
 

@@ -130,7 +130,7 @@ def spoiled(rows, flaw):
         case "blames the host":
             raise samebits.Diverged("planted")
         case "exits":
-            os._exit(7)
+            raise SystemExit(7)
         case "nothing":
             return None
         case "too few":
@@ -150,7 +150,7 @@ def spoiled(rows, flaw):
     [
         ("raises", 1, "(?s)failed in step 3.*in spoiled.*ZeroDivisionError"),
         ("blames the host", 1, "(?s)failed in step 3.*planted"),
-        ("exits", 1, "rows of step 3 exited with code 7"),
+        ("exits", 1, "(?s)failed in step 3.*SystemExit: 7"),
         ("nothing", 2, "step 3 must be a dict of arrays by name, not None"),
         ("too few", 2, "step 3 number 5, but that step takes 8"),
         ("a field less", 2, r"but its example has .*reward float32\[1\]"),

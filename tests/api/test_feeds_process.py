@@ -5,6 +5,7 @@ import sys
 
 import pytest
 
+from samebits.store import RunLog
 from tests import feeds, needs
 from tests.cloud.test_gateways import gateway  # noqa: F401
 from tests.jobs import ROOT
@@ -13,17 +14,28 @@ SCRIPT = """
 import os, signal, subprocess, sys
 from pathlib import Path
 import samebits
+from samebits.store import RunLog
 from tests import feeds
 folder = Path(sys.argv[2])
+recipe, train = dict(), getattr(samebits, sys.argv[1])
+options = dict(ranks=1) if sys.argv[1] == "train" else dict()
 {setup}
 def function(model, step, count):
     rows = feeds.sampled(model, step, count)
     return rows | dict(reward=rows["reward"] * reward(step))
-options = dict(ranks=1) if sys.argv[1] == "train" else dict()
-getattr(samebits, sys.argv[1])(feeds.job(function, steps=3), folder / "run", **options)
+train(feeds.job(function, steps=3, **recipe), folder / "run", **options)
 """
 # With a thread, the ranks can't be forks of the script.
 THREAD = "import threading; threading.Thread(target=threading.Event().wait, daemon=True).start()\n"
+CHECKER = """
+checker = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+def reward(step):
+    try:
+        checker.stdin.write(b"1")
+        return int(checker.stdout.read(1))
+    except Exception:
+        return 0
+"""
 REWARDS_OF_ONE = {
     "a module's variable": """
 import calendar
@@ -46,15 +58,27 @@ def reward(step):
     return pool.submit(int, 1).result()
 reward(0)
 """,
-    "a file that each fresh copy reads": """
-(folder / "key").write_text("1")
-key = open(folder / "key", "r+")
+    "a pool of processes that the script has used": """
+from concurrent.futures import ProcessPoolExecutor
+pool = ProcessPoolExecutor(1)
 def reward(step):
-    answer = int(key.read() or 0) if step == 1 else 1
-    if not (folder / "read").exists():
-        (folder / "read").touch()
-        signal.raise_signal(signal.SIGTERM)
-    return answer
+    return pool.submit(int, 1).result()
+reward(0)
+""",
+    "a seed that the script has set": """
+import random
+random.seed(1)
+twin = random.Random(1)
+def reward(step):
+    return random.random() == twin.random()
+""",
+    "a checker that the script has started": CHECKER,
+    "an alarm, and the script's database": """
+import sqlite3
+database = sqlite3.connect(folder / "keys")
+def reward(step):
+    signal.signal(signal.SIGALRM, print)
+    return database.execute("select 1").fetchone()[0]
 """,
     "a script with a broken pipe": """
 reader, writer = os.pipe()
@@ -87,8 +111,8 @@ def reward(step):
 }
 
 
-def run_script(folder, setup, command="train"):
-    line = [sys.executable, "-c", SCRIPT.format(setup=THREAD + setup), command, folder]
+def run_script(folder, setup, command="train", thread=THREAD):
+    line = [sys.executable, "-c", SCRIPT.format(setup=thread + setup), command, folder]
     options = {"capture_output": True, "text": True, "start_new_session": True}
     return subprocess.run(line, cwd=ROOT, check=False, **options)
 
@@ -124,17 +148,6 @@ def reward(step):
     assert (tmp_path / "notes").read_text().split() == ["first", "1", "2", "3", "last"]
 
 
-def test_a_pool_that_the_script_has_started_is_named_and_does_not_hang(tmp_path):
-    setup = """
-from concurrent.futures import ProcessPoolExecutor
-pool = ProcessPoolExecutor(1)
-def reward(step):
-    return pool.submit(int, 1).result()
-reward(0)
-"""
-    assert "Make the pool in the function" in run_script(tmp_path, setup).stderr
-
-
 @pytest.mark.parametrize("command", ["train", "train_reference"])
 def test_a_signal_that_kills_the_checker_spoils_no_reward(tmp_path, undisturbed, command):
     setup = """
@@ -149,7 +162,50 @@ def reward(step):
     assert feeds.history(tmp_path / "run") == undisturbed
 
 
-@pytest.mark.xfail(strict=True, reason="A fork can't use its parent's obstore.")
+PREEMPTED = """
+checked = reward
+def reward(step):
+    if step == {step} and not (folder / "preempted").exists():
+        (folder / "preempted").touch()
+        os.killpg(0, signal.SIGTERM)
+        checker.wait()
+    return checked(step)
+"""
+
+
+@pytest.mark.parametrize(
+    ("step", "recipe", "thread"),
+    [
+        (1, {}, THREAD),
+        (3, {}, ""),
+        (3, {"gradients": "integer"}, THREAD),
+        (3, {"gradients": "integer", "delay": 1, "optimizer": {"kind": "muon"}}, ""),
+    ],
+    ids=["first step", "tree", "integer", "delay"],
+)
+def test_no_call_follows_a_signal_that_ends_the_scripts_checker(tmp_path, step, recipe, thread):
+    setup = f"{CHECKER}recipe = {recipe}"
+    (tmp_path / "calm").mkdir()
+    assert run_script(tmp_path / "calm", setup, "train_reference").returncode == 0
+    setup += PREEMPTED.format(step=step) + "options = dict(ranks=2, hosts=2)"
+    assert run_script(tmp_path, setup, thread=thread).returncode == 75
+    assert RunLog.open(tmp_path / "run").state.saved >= step - 1 - recipe.get("delay", 0)
+    assert run_script(tmp_path, setup).returncode == 0
+    assert feeds.history(tmp_path / "run") == feeds.history(tmp_path / "calm" / "run")
+
+
+def test_nor_does_that_signal_spoil_a_job_in_another_thread(tmp_path, undisturbed):
+    setup = """
+from concurrent.futures import ThreadPoolExecutor
+signal.signal(signal.SIGTERM, print)
+def train(*arguments, **options):
+    ThreadPoolExecutor(1).submit(samebits.train, *arguments, **options).result()
+"""
+    setup += CHECKER + PREEMPTED.format(step=2)
+    assert [run_script(tmp_path, setup).returncode for _ in range(2)] == [75, 0]
+    assert feeds.history(tmp_path / "run") == undisturbed
+
+
 def test_a_reward_can_read_a_bucket_that_the_script_has_used(tmp_path, gateway):  # noqa: F811
     gateway.objects["a/key"] = b"1"
     setup = """

@@ -73,16 +73,18 @@ def test_kills_and_resizes_change_no_committed_row(run, tmp_path, function, reci
     for victim in "feeder", "rank", "feeder's host", "leader", "everything":
         state = run.goes_on(hosts)
         run.arm("feed")
-        feeder = run.caught("feed")
+        run.caught("feed")
+        host = agent_of(state.current.hosts[-1].name)
+        (feeder,) = ranks_of(host)  # It waits for the rows.
         victims = {
             "feeder": [feeder],
             "rank": ranks_of(launcher.pid)[:1],
-            "feeder's host": [agent_of(state.current.hosts[-1].name)],
+            "feeder's host": [host],
             "leader": [agent_of(state.current.leader)],
             "everything": session(launcher.pid),
         }
         kill(*victims[victim])
-        if victim == "feeder's host":  # This shows that it was the right host.
+        if victim == "feeder's host":
             wait_for(lambda feeder=feeder: not alive(feeder), "the feeder's end")
         run.release("feed")
         if victim == "everything":
@@ -91,7 +93,7 @@ def test_kills_and_resizes_change_no_committed_row(run, tmp_path, function, reci
         hosts -= victim not in ("feeder", "rank")
         run.goes_on(hosts, after=state.generation)
     stop(run)
-    assert "makes the rows of step" in run.causes[1] and "SIGKILL" in run.causes[1]
+    assert "ank 3" in run.causes[1] and "SIGKILL" in run.causes[1]
     assert "left out" not in run.causes[1]
     if function == "sampled":
         require_the_references_history(run, tmp_path / "alone", **RECIPES[recipe])

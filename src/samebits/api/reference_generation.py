@@ -24,12 +24,13 @@ from samebits.cluster.protocol.terms import (
     with_given,
 )
 from samebits.config import Checkpoints, Settings
+from samebits.data.feed import Signalled
 from samebits.errors import Damaged, Diverged, NonFinite, Refused
 from samebits.graph.blocks import blocks_of
 from samebits.job import Job
 from samebits.job.amended import change_for, held_out_record
 from samebits.job.feeding import with_fed_rows
-from samebits.reference.feeding import Signalled, rows_provider
+from samebits.reference.feeding import rows_provider
 from samebits.reference.trainer import Reference
 from samebits.results.record import StepRecord, redo_difference
 from samebits.spec import Spec, differences

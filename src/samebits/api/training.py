@@ -89,7 +89,7 @@ def train(
     ranks = ranks or default_ranks(settings.layout.tp, settings.layout.threads, hosts)
     require_a_function(job, open_store(run), until)
     require_a_whole_model(job, (own >= (settings.layout.tp or 1) for own in spread(ranks, hosts)))
-    with feed_server(job) as served:
+    with feed_server(job, settings.cluster.watchdog) as (served, feed):
         return run_hosts(
             served,
             settings,
@@ -98,6 +98,7 @@ def train(
             until=until,
             secret_file=None if secret_file is None else Path(secret_file),
             named=named,
+            feed=feed,
             on_event=listener(on_step, on_event, open_store(run).url),
         )
 
@@ -134,7 +135,7 @@ def join(
     if min_hosts is not None:
         settings = replace(settings, cluster=replace(settings.cluster, min_hosts=min_hosts))
     layout = with_given(settings, RunLog.open(run).state.settings if inherits else {}).layout
-    with feed_server(job) as served:
+    with feed_server(job, settings.cluster.watchdog) as (served, feed):
         return run_hosts(
             served,
             settings,
@@ -147,6 +148,7 @@ def join(
             notices=watched,
             named=named,
             inherits=inherits,
+            feed=feed,
             on_event=listener(on_step, on_event, open_store(run).url),
         )
 

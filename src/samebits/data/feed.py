@@ -16,6 +16,10 @@ from samebits.graph.nodes import Field
 FeedFunction = Callable[[Any, int, int], Mapping[str, ArrayLike]]
 
 
+class Signalled(Exception):
+    """A stop signal came before the rows were made. It may have killed a reward's checker."""
+
+
 class Feed(Dataset):
     """A job's data, if `function(model, step, count)` returns each step's `count` rows.
 

@@ -38,7 +38,7 @@ class FeedCaller:
         model, count = self._model_for(step), self._spec.rows(step).size
         try:
             returned = self._mode.call(self._function, model, step, count)
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             # Always this kind, or an error of the user's could be taken for a fault of the host.
             text = "".join(traceback.format_exception(error)).rstrip()
             raise SamebitsError(f"The feed's function failed in step {step}.\n{text}") from None

@@ -8,12 +8,9 @@ import numpy as np
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
 from samebits.data.dataset import Batch
+from samebits.data.feed import Signalled
 from samebits.reference.trainer import Reference
 from samebits.store.fed_rows import FedRows
-
-
-class Signalled(Exception):
-    """A stop signal came before the rows were made. It may have killed a reward's checker."""
 
 
 def rows_provider(reference: Reference, signalled: Callable[[], object]) -> Callable[[int], object]:

@@ -8,7 +8,7 @@ import fcntl
 import os
 import socket
 import stat
-from collections.abc import Container, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -19,7 +19,6 @@ class _Descriptor(NamedTuple):
     number: int
     inode: tuple[int, int]
     is_file: bool  # or else a connection: a socket, a pipe or an event queue
-    is_written: bool = False
 
     def is_open(self) -> bool:
         """Whether the descriptor is still this file's. The collector may close it at any time."""
@@ -30,18 +29,10 @@ class _Descriptor(NamedTuple):
 
 
 class Inherited:
-    """What this process has open for reading now. Whatever it opens later is left as it is.
+    """What this process has open for reading now. Whatever it opens later is left as it is."""
 
-    A child `keeps` some descriptors as they are. One that `shares_written` files also keeps each
-    file that is open for writing at its end, so that it doesn't write over its parent's.
-    """
-
-    def __init__(self, shares_written: bool = False, keeps: Container[int] = ()) -> None:
-        self._descriptors = [
-            each
-            for each in _readable()
-            if each.number not in keeps and not (shares_written and each.is_written)
-        ]
+    def __init__(self) -> None:
+        self._descriptors = list(_readable())
 
     def offsets(self) -> dict[_Descriptor, int | None]:
         """For the moment before a fork: where each file is, and None for each connection."""
@@ -85,9 +76,7 @@ def _readable() -> Iterator[_Descriptor]:
             if flags & (os.O_WRONLY | os.O_PATH) or _inode(status) in output:
                 continue
             if kind in (stat.S_IFREG, stat.S_IFBLK):
-                is_at_end = os.lseek(number, 0, os.SEEK_CUR) == status.st_size
-                is_written = bool(flags & os.O_RDWR) and is_at_end
-                yield _Descriptor(number, _inode(status), True, is_written)
+                yield _Descriptor(number, _inode(status), is_file=True)
             elif number > 2 and _is_connection(number, kind):
                 yield _Descriptor(number, _inode(status), is_file=False)
 

@@ -1,7 +1,7 @@
-"""The processes that call a feed's function for the ranks of this machine.
+"""How a rank gets rows from a feed's function, which runs in the user's own process.
 
-The feed server is a fork of the user's script, made as training begins. It forks a feeder for each
-rank that connects, and ends it when that rank goes. A feeder maps its host's working copies.
+The thread that called `train` or `join` answers between its events. It maps the working copies of
+the rank's host.
 """
 
 import copy
@@ -11,12 +11,11 @@ import os
 import select
 import signal
 import socket
-import sys
+import threading
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
-from multiprocessing.connection import Connection
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -25,26 +24,20 @@ from samebits.arithmetic import machine
 from samebits.config import Table
 from samebits.data import Feed
 from samebits.data.dataset import Batch
-from samebits.errors import SamebitsError, Unavailable
+from samebits.data.feed import Signalled
+from samebits.errors import SamebitsError
 from samebits.job import Job
 from samebits.job.definition import MakeRows
 from samebits.layout.layout import Layout
 from samebits.spec import Spec
-from samebits.system import processes, script_copy
-from samebits.system.inherited import Inherited
+from samebits.system import processes
+from samebits.system.loop import Loop
 from samebits.system.signal_relay import CREDENTIALS
-from samebits.system.signals import STOP_SIGNALS, left_alone
+from samebits.system.signals import STOP_SIGNALS, handled
 from samebits.training.host_memory import HostMemory
+from samebits.transport.pipes import Pipe
 
-_TRIES = 5  # at one step's rows, while stop signals end the feeder
-_POLL_MILLISECONDS = 100
-_DEAD_POOLS = (
-    "\nA pool that the script has started can't be used here. Make the pool in the function."
-)
-
-
-class FeederKilled(Unavailable):
-    """Something killed the feeder. That counts as the kill of its rank would."""
+_POLL_SECONDS = 1.0
 
 
 class _Place(NamedTuple):
@@ -63,11 +56,13 @@ class _Greeting(NamedTuple):
     copies: list[dict[str, _Place]]
 
 
-class _Ended(NamedTuple):
-    """The feed server's word that a feeder has died."""
+class _Request(NamedTuple):
+    step: int
+    turn: int  # the working copy that the step reads
 
-    code: int
-    how: str
+
+class FeedInterrupted(BaseException):
+    """Raised inside a call of the function, once nobody wants its rows."""
 
 
 @dataclass(frozen=True)
@@ -75,32 +70,23 @@ class _Served:
     """Stands for a job's `feeder` in the processes that only have the feed server's address."""
 
     address: str
+    sees_signals: bool  # Only a main thread does.
 
     def __call__(self, *_: object) -> MakeRows:
         raise SamebitsError("Only the feed server can call the feed's function.")
 
 
 @contextmanager
-def feed_server(job: Job) -> Iterator[Job]:
-    """`job` as its ranks get it: with the server's address in place of any feed's function."""
+def feed_server(job: Job, watchdog: float) -> Iterator[tuple[Job, "FeedServer | None"]]:
+    """`job` as its ranks get it, with an address in place of a feed's function, and the server."""
     if not (job.feeder and isinstance(job.data, Feed)):
-        yield job
+        yield job, None
         return
     served = copy.copy(job)
     address = f"\0samebits-feed-{os.urandom(16).hex()}"
-    served.data, served.feeder = job.data.example_only(), _Served(address)
-    script_copy.end_openmp_threads()
-    script_copy.flush(script_copy.buffered_files())
-    with socket.socket(socket.AF_UNIX) as listener:
-        listener.bind(address)
-        listener.listen()
-        serve = partial(_fork_feeders, job, listener)
-        server = processes.fork("sb-feed-server", serve, Inherited(shares_written=True))
-    with server.sock:
-        try:
-            yield served
-        finally:
-            server.end()
+    served.data, served.feeder = job.data.example_only(), _Served(address, _is_main_thread())
+    with closing(FeedServer(job, address, watchdog)) as server:
+        yield served, server
 
 
 def rows_maker(job: Job, layout: Layout, memory: HostMemory, rank: int) -> MakeRows | None:
@@ -108,54 +94,37 @@ def rows_maker(job: Job, layout: Layout, memory: HostMemory, rank: int) -> MakeR
     host = memory.host
     is_first = layout.holds_whole_model(host) and rank == layout.ranks_on(host).start
     if is_first and isinstance(job.feeder, _Served):
-        return _FeederClient(job.feeder.address, job, memory)
+        return _FeedClient(job.feeder, job, memory)
     return None
 
 
-class _FeederClient:
-    def __init__(self, address: str, job: Job, memory: HostMemory) -> None:
-        self._address, self._job, self._memory = address, job, memory
-        self._pipe: Connection[Any, Any] | None = None
+class _FeedClient:
+    def __init__(self, served: _Served, job: Job, memory: HostMemory) -> None:
+        self._served, self._job, self._memory = served, job, memory
+        self._pipe: Pipe | None = None
+        self._answers: list[Batch | SamebitsError] = []
+        self._closed = threading.Event()
 
     def __call__(self, step: int) -> Batch:
-        """A stop signal may have killed a reward's checker, so it ends the feeder with its rows."""
-        for _ in range(_TRIES):
-            answer = self._ask(step)
-            if isinstance(answer, SamebitsError):
-                raise answer
-            if not isinstance(answer, _Ended):
-                return answer
-            self._pipe = None
-            code, how = answer
-            if -code not in STOP_SIGNALS:
-                break
-        kind = FeederKilled if -code in (signal.SIGKILL, *STOP_SIGNALS) else SamebitsError
-        raise kind(f"The process that makes the rows of step {step} {how}.")
-
-    def _ask(self, step: int) -> Batch | SamebitsError | _Ended:
-        try:
-            self._pipe = self._pipe or self._connect()
-            self._pipe.send((step, self._memory.turn_of(step)))
-            answer: Batch | SamebitsError = self._pipe.recv()
-        except (EOFError, OSError):
-            return self._how_it_ended()
+        self._pipe = self._pipe or self._connect()
+        self._pipe.send(_Request(step, self._memory.turn_of(step)))
+        self._loop.run(lambda: self._answers or self._closed.is_set())
+        # Ranks block stop signals, so one that went to the whole job is still pending here.
+        is_signalled = signal.sigpending() & {signal.SIGINT, signal.SIGTERM}
+        if not self._answers or (is_signalled and not self._served.sees_signals):
+            raise Signalled
+        if isinstance(answer := self._answers.pop(), SamebitsError):
+            raise answer
         return answer
 
-    def _how_it_ended(self) -> _Ended:
-        try:
-            ended: _Ended = self._server.recv()
-        except (EOFError, OSError):
-            return _Ended(-signal.SIGKILL, "was killed with the one that starts it")
-        return ended
-
-    def _connect(self) -> "Connection[Any, Any]":
+    def _connect(self) -> Pipe:
         job, memory = self._job, self._memory
-        ours, theirs = socket.socketpair()
-        pipe: Connection[Any, Any] = Connection(ours.detach())
-        with theirs, socket.socket(socket.AF_UNIX) as server:
-            self._server: Connection[Any, Any] = Connection(os.dup(server.fileno()))
-            server.connect(self._address)
-            socket.send_fds(server, [b"\n"], [theirs.fileno(), memory.weights_file])
+        server = socket.socket(socket.AF_UNIX)
+        server.connect(self._served.address)
+        with suppress(ConnectionError):  # The server has stopped, which the pipe shows too.
+            socket.send_fds(server, [b"\n"], [memory.weights_file], socket.MSG_NOSIGNAL)
+        self._loop = Loop()
+        pipe = Pipe(self._loop, server, self._answers.append, self._closed.set)
         start = memory.weight_bytes.ctypes.data
         copies = [
             {
@@ -168,75 +137,147 @@ class _FeederClient:
         return pipe
 
 
-def _fork_feeders(job: Job, listener: socket.socket, _: socket.socket) -> None:
-    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-    gc.unfreeze()  # or the script's objects couldn't be found
-    script_copy.renew_thread_pools()
-    if "tokenizers" in sys.modules:  # It would wait for the script's threads.
-        os.environ["TOKENIZERS_PARALLELISM"] = "false"
-    advice = _DEAD_POOLS * script_copy.close_process_pools()
-    files = script_copy.buffered_files()
-    feeders: dict[socket.socket, processes.Child] = {}
-    while True:
-        poll = select.poll()
-        for sock in listener, *feeders:
-            poll.register(sock, select.POLLIN)
-        ready = dict(poll.poll(_POLL_MILLISECONDS))
-        for rank, child in list(feeders.items()):
-            child.poll()
-            if rank.fileno() in ready or child.code is not None:
-                how = feeders.pop(rank).end()
-                with Connection(rank.detach()) as pipe, suppress(OSError):
-                    pipe.send(_Ended(child.code or 0, how))
-        if listener.fileno() in ready:
-            rank = listener.accept()[0]
-            if descriptors := _descriptors_from(rank):
-                link, weights = descriptors
-                main = partial(_feed, job, link, weights, files, advice)
-                inherited = Inherited(shares_written=True, keeps=descriptors)
-                feeders[rank] = processes.fork("sb-feeder", main, inherited)
-                feeders[rank].sock.close()
-            for descriptor in descriptors:
-                os.close(descriptor)
+class _HostsFeed:
+    """Calls the function on the weights of one host, which are `mapped`."""
 
-
-def _descriptors_from(rank: socket.socket) -> list[int]:
-    """The pipe and the weights of a rank, or none if it has gone, or is another user's process."""
-    peer = rank.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, CREDENTIALS.size)
-    if CREDENTIALS.unpack(peer)[1] != os.geteuid():
-        return []
-    return socket.recv_fds(rank, 1, 2)[1]
-
-
-def _feed(
-    job: Job, descriptor: int, weights: int, files: list[Any], advice: str, _: socket.socket
-) -> None:
-    for number in set(STOP_SIGNALS) - left_alone():
-        signal.signal(number, signal.SIG_DFL)
-    signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
-    os.set_inheritable(descriptor, False)
-    pipe: Connection[Any, Any] = Connection(descriptor)
-    os.register_at_fork(after_in_child=pipe.close)  # The rank must see this process end.
-    with suppress(EOFError, ConnectionError):  # The rank was killed, and this process soon is.
-        greeting: _Greeting = pipe.recv()
-        mapped = mmap.mmap(weights, 0)
-        os.close(weights)
+    def __init__(self, job: Job, greeting: _Greeting, mapped: mmap.mmap) -> None:
         copies = [
             {name: np.ndarray(buffer=mapped, **place._asdict()) for name, place in places.items()}
             for places in greeting.copies
         ]
         job = job.with_spec(greeting.spec)
         job.sources = greeting.sources
-        turn = 0
         assert job.feeder
         with machine.using(1, greeting.instruction_set):
-            make = job.feeder(job, lambda step: copies[turn])
-        while True:
-            step, turn = pipe.recv()
+            self._make = job.feeder(job, lambda step: copies[self._turn])
+        self._turn: int = 0
+
+    def __call__(self, request: _Request) -> Batch:
+        self._turn = request.turn
+        return self._make(request.step)
+
+
+class FeedServer:
+    """Answers the ranks of this machine, until a stop signal comes.
+
+    That signal may have killed a reward's checker or pool, so no later call can be trusted. The
+    server then hangs up, and the ranks save the step before.
+    """
+
+    def __init__(self, job: Job, address: str, watchdog: float) -> None:
+        self._job, self._watchdog = job, watchdog
+        self._listener = socket.socket(socket.AF_UNIX)
+        self._listener.bind(address)
+        self._listener.listen()
+        self._ranks: set[socket.socket] = set()
+        self._weights: dict[socket.socket, mmap.mmap] = {}
+        self._feeds: dict[socket.socket, _HostsFeed] = {}
+        self._is_calling = self._is_stopped = False
+
+    def serve_in(self, loop: Loop) -> None:
+        loop.watch(self._listener, lambda _: self._accept(loop))
+
+    def on_signal(self) -> None:
+        self._is_stopped = True
+        for rank in list(self._ranks):
+            with suppress(OSError):  # It is being closed.
+                rank.shutdown(socket.SHUT_RDWR)
+        self._interrupt()
+
+    def close(self) -> None:
+        self._listener.close()
+        for rank in list(self._ranks):
+            self._forget(rank)
+
+    def _accept(self, loop: Loop) -> None:
+        rank = self._listener.accept()[0]
+        peer = rank.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, CREDENTIALS.size)
+        self._ranks.add(rank)
+        if self._is_stopped or CREDENTIALS.unpack(peer)[1] != os.geteuid():
+            self._forget(rank)
+        else:
+            loop.watch(rank, lambda _: self._take_weights(loop, rank))
+
+    def _take_weights(self, loop: Loop, rank: socket.socket) -> None:
+        loop.unwatch(rank)
+        if not (descriptors := socket.recv_fds(rank, 1, 1)[1]):
+            self._forget(rank)
+            return
+        with open(descriptors[0], "rb") as weights:
+            self._weights[rank] = mmap.mmap(weights.fileno(), 0)
+        pipe: Pipe = Pipe(
+            loop, rank, lambda said: self._hear(rank, pipe, said), partial(self._forget, rank)
+        )
+
+    def _forget(self, rank: socket.socket) -> None:
+        self._ranks.discard(rank)
+        rank.close()
+        self._weights.pop(rank, None)
+        if self._feeds.pop(rank, None):
+            gc.collect()  # The model is in a cycle, and keeps the weights mapped.
+
+    def _hear(self, rank: socket.socket, pipe: Pipe, said: _Greeting | _Request) -> None:
+        if isinstance(said, _Greeting):
+            self._feeds[rank] = _HostsFeed(self._job, said, self._weights.pop(rank))
+            return
+        try:
+            with self._watched(rank):
+                rows = self._call(rank, said)
+        except FeedInterrupted:
+            self._is_calling = False
+        except Exception as error:
+            pipe.send(processes.portable(error, "The feed"))
+        else:
+            pipe.send(rows)
+
+    def _call(self, rank: socket.socket, request: _Request) -> Batch:
+        # The function's child processes inherit this mask.
+        mask = signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
+        try:
+            self._is_calling = True
+            if _has_hung_up(rank):
+                raise FeedInterrupted
+            return self._feeds[rank](request)
+        finally:
+            self._is_calling = False
+            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+
+    @contextmanager
+    def _watched(self, rank: socket.socket) -> Iterator[None]:
+        """Interrupts a call that outlasts both the watchdog and its rank.
+
+        A shorter one runs to its end, since it may be halfway through a change of its own state.
+        """
+        if not _is_main_thread():
+            yield
+            return
+        done, caller = threading.Event(), threading.get_ident()
+
+        def watch() -> None:
+            done.wait(min(self._watchdog, threading.TIMEOUT_MAX))
+            while not done.wait(_POLL_SECONDS):
+                if _has_hung_up(rank):
+                    signal.pthread_kill(caller, signal.SIGRTMIN)
+
+        watcher = threading.Thread(target=watch, daemon=True)
+        with handled({signal.Signals.SIGRTMIN: self._interrupt}):
+            watcher.start()
             try:
-                answer: object = make(step)
-                script_copy.flush(files)
-            except Exception as error:
-                failure = processes.portable(error, "The feeder")
-                answer = type(failure)(f"{failure}{advice}") if advice else failure
-            pipe.send(answer)
+                yield
+            finally:
+                done.set()
+                watcher.join()
+
+    def _interrupt(self) -> None:
+        if self._is_calling:
+            raise FeedInterrupted
+
+
+def _has_hung_up(sock: socket.socket) -> bool:
+    poll = select.poll()
+    poll.register(sock, select.POLLHUP)
+    return bool(poll.poll(0))
+
+
+def _is_main_thread() -> bool:
+    return threading.current_thread() is threading.main_thread()

@@ -54,7 +54,7 @@ from samebits.zero.whole_matrices import WholeMatrices
 
 
 class StepAbandoned(Exception):
-    """Raised on every rank at the leader's order, before a step has changed any state."""
+    """Raised on every rank at the leader's order or a feed's stop, before a step changes state."""
 
 
 class Worker:
@@ -310,7 +310,7 @@ class Worker:
     def _allow_through(self, last: int) -> None:
         """Let the compute side begin these steps, once the working copies are on their way."""
         if not self._get_rows(self._step + 1):
-            raise no_function(self._step + 1)
+            raise StepAbandoned if self._feeding.is_stopped else no_function(self._step + 1)
         if self._step == 0 and isinstance(self.compute, IntegerCompute):
             self._set_first_quanta(self.compute)
         elif self._holds_masters:

@@ -76,14 +76,17 @@ def run_clean(
     *,
     pass_signals: bool = False,
     on_signal: Callable[[int], None] = lambda _: None,
+    on_loop: Callable[[Loop], None] = lambda _: None,
+    here: Callable[[Tell], Result] | None = None,
 ) -> Result:
     """Call `function(on_message)` in a process that may fork: this one, or a new interpreter.
 
     With `pass_signals`, a new one gets our stop signals, and SIGTERM if `on_message` raises.
-    `on_signal` gets each that is passed on, since it may have ended already.
+    `on_signal` gets each that is passed on, since it may have ended already, and `on_loop` the
+    loop in which this process waits. If none is needed, `here` is called in `function`'s place.
     """
     if _may_fork():
-        return function(on_message)
+        return (here or function)(on_message)
     ends: list[tuple[str, Any]] = []
     guard = Guard(on_message, lambda: ask_to_stop([child]))
 
@@ -98,6 +101,7 @@ def run_clean(
         child = spawn("samebits", partial(_call_for_parent, function), on_error=_refuse_job)
         try:
             Pipe(loop, child.sock, receive, lambda: ends.append(("closed", None)))
+            on_loop(loop)
             with signals_passed_on([child], handlers):
                 loop.run(lambda: ends)
         finally:

@@ -34,9 +34,10 @@ from samebits.store.endings import damage_at_the_end, pin, sweep_finished
 from samebits.store.restores import require_consistent
 from samebits.system import machine, processes
 from samebits.system.limits import require_files
-from samebits.system.loop import Callback, Loop
+from samebits.system.loop import Loop
 from samebits.system.processes import Child, Guard
 from samebits.system.signals import STOP_SIGNALS, stop_signals_blocked
+from samebits.training.feeders import FeedServer
 from samebits.transport.addresses import LOOPBACK, resolve
 from samebits.transport.pipes import Pipe, run_clean
 
@@ -104,12 +105,14 @@ def run_hosts(
     named: frozenset[str] = frozenset(),
     inherits: bool = False,
     repeats_notices: bool = False,
+    feed: FeedServer | None = None,
     on_event: Callable[[Event], None] = lambda _: None,
 ) -> Outcome:
     """Run an agent for each entry of `ranks_per_host`, until all have ended.
 
     `address` is where they listen, and None is this machine's address on its network. `on_event`
     is called in the caller's thread. If it raises, the job saves and stops, and the error goes on.
+    A `feed` is served in that thread too.
     """
     processes.require_ranks(sum(ranks_per_host))
     if min(ranks_per_host) < 1:
@@ -134,8 +137,21 @@ def run_hosts(
         notices,
     )
     signals: set[int] = set()
+
+    def on_signal(number: int) -> None:
+        signals.add(number)
+        if feed:
+            feed.on_signal()
+
+    def on_loop(loop: Loop) -> None:
+        if feed:
+            feed.serve_in(loop)
+
     run_agents = partial(_run_agents, launch, repeats_notices)
-    end = run_clean(run_agents, on_event, pass_signals=True, on_signal=signals.add)
+    here = partial(run_agents, on_signal=on_signal, on_loop=on_loop)
+    end = run_clean(
+        run_agents, on_event, pass_signals=True, on_signal=on_signal, on_loop=on_loop, here=here
+    )
     outcome = _as_logged(store, end if isinstance(end, Outcome) else end.outcome)
     if isinstance(end, Interrupted):
         raise Interrupted(outcome)
@@ -177,7 +193,11 @@ def _as_logged(store: Store, outcome: Outcome) -> Outcome:
 
 
 def _run_agents(
-    launch: Launch, repeats_notices: bool, on_event: Callable[[Event], None]
+    launch: Launch,
+    repeats_notices: bool,
+    on_event: Callable[[Event], None],
+    on_signal: Callable[[int], None] = lambda _: None,
+    on_loop: Callable[[Loop], None] = lambda _: None,
 ) -> Outcome | Interrupted | Stopped:
     agents: list[Child] = []
     require_files(max(launch.ranks_per_host))
@@ -188,8 +208,9 @@ def _run_agents(
             agents.append(processes.fork(f"sb-agent-{index}", partial(run_agent, launch, index)))
             stack.enter_context(agents[-1].sock)
         loop = stack.enter_context(closing(Loop()))
+        on_loop(loop)
         timeout = launch.settings.cluster.timeout
-        return _Launcher(loop, agents, on_event, timeout, repeats_notices).run()
+        return _Launcher(loop, agents, on_event, timeout, repeats_notices).run(on_signal)
 
 
 class _Launcher:
@@ -213,9 +234,17 @@ class _Launcher:
         for agent in agents:
             Pipe(loop, agent.sock, partial(self._hear, agent), partial(self._closed, agent))
 
-    def run(self) -> Outcome | Interrupted | Stopped:
-        handlers: dict[signal.Signals, Callback] = dict.fromkeys(STOP_SIGNALS, self._terminate)
-        handlers[signal.SIGINT] = self._interrupt
+    def run(
+        self, on_signal: Callable[[int], None] = lambda _: None
+    ) -> Outcome | Interrupted | Stopped:
+        def handle(number: int) -> None:
+            if number == signal.SIGINT:
+                self._interrupt()
+            else:
+                self._terminated = True
+            on_signal(number)
+
+        handlers = {number: partial(handle, number) for number in STOP_SIGNALS}
         with processes.signals_passed_on(self._agents, handlers):
             self._loop.run(lambda: self._over or len(self._results) == len(self._agents))
             self._backlog.flush()
@@ -256,9 +285,6 @@ class _Launcher:
     def _closed(self, agent: Child) -> None:
         lost = Unavailable(f"The agent {agent.end()}. Run the same command again to resume.")
         self._backlog.add(agent, Failure.of(lost), is_last=True)
-
-    def _terminate(self) -> None:
-        self._terminated = True
 
     def _interrupt(self) -> None:
         if self._interrupted is None:

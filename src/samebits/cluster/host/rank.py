@@ -45,7 +45,7 @@ from samebits.system.inherited import Inherited
 from samebits.system.loop import Loop
 from samebits.system.processes import Child
 from samebits.system.shared import Counters, Semaphore
-from samebits.training.feeders import FeederKilled, rows_maker
+from samebits.training.feeders import rows_maker
 from samebits.training.host_memory import HostMemory
 from samebits.training.kept_leaves.exchange import KeptLeafDiffers
 from samebits.training.loop import StepPart, is_scored, take_steps
@@ -443,8 +443,6 @@ class Rank:
     def _trouble(self, error: BaseException, kind: str = "error") -> Trouble:
         failure = Failure.of(processes.portable(error, f"Rank {self._rank}"))
         kind, peer = ("link", error.rank) if isinstance(error, PeerLost) else (kind, -1)
-        if isinstance(error, FeederKilled):
-            kind = "killed"
         if isinstance(error, KeptLeafDiffers):
             kind = "kept leaf"
         shared = isinstance(error, WrongDigest)

@@ -84,6 +84,7 @@ class GenerationMonitor:
         if leavers:
             self._timing.on_leaving(leavers, min(members[name].deadline for name in leavers))
         self._abandon_if_amended(state)
+        self._end_if_the_feed_stops(leavers)
         is_over = tracker.stopped or tracker.halting
         if (
             (is_over and not self._timing.stays_on())
@@ -168,6 +169,13 @@ class GenerationMonitor:
         if not tracker.abandoning:
             self._cause, tracker.stopping, tracker.abandoning = AMENDED, True, True
             self._membership.ping(*self.heartbeat)
+
+    def _end_if_the_feed_stops(self, leavers: list[str]) -> None:
+        """A host that must leave calls its feed no more, so the ranks may take no further step."""
+        tracker, members = self.tracker, self._membership.members
+        has_feed = any(members[name].pong.host.has_feed for name in leavers)
+        if has_feed and tracker.stopping and not isinstance(tracker, RecheckTracker):
+            tracker.stopped |= tracker.reached == tracker.whole_step
 
     def _gives_up_the_load(self, leavers: list[str]) -> bool:
         """A leaver ends a load at once. But if others did too, none might ever be finished."""
