@@ -97,6 +97,29 @@ def test_a_key_that_came_with_a_copy_of_the_run_is_no_way_in(anywhere, tmp_path)
     run.stop()
 
 
+@pytest.mark.parametrize("is_old", [False, True])
+def test_nor_is_one_that_was_merged_into_a_run_with_its_own_secret(anywhere, tmp_path, is_old):
+    ours, theirs = open_store(anywhere.url), open_store(tmp_path / "theirs")
+    agree_on_secret(ours, None)
+    writers.drop_foreign_keys(ours)
+    if not is_old:
+        theirs.replace(writers.HOME, b"elsewhere")
+    key = writers.enrol(theirs).public
+    ours.claim(name := f"{writers.KEYS}/{key.hex()}", theirs.read(name))
+    writers.drop_foreign_keys(ours)
+    own = writers.enrol(ours).public
+    assert writers.look_up(ours, own, [key]) == {own: True, key: False}
+
+
+def test_hosts_still_join_after_the_secrets_mode_was_set_under_the_job(run):
+    run.join(1)
+    run.goes_on()
+    Path(run.url, NAME).chmod(0o400)
+    run.join(1)
+    run.goes_on(2)
+    run.stop()
+
+
 def test_a_readers_malformed_message_ends_only_its_link(run):
     """Some releases of msgspec raise a TypeError or a plain ValueError for these."""
     run.join(1)

@@ -17,22 +17,25 @@ KEYS = "cluster/keys"
 HOME = "cluster/home"  # the secret's stamp in this copy of the run, and the keys that came with it
 LOOKS = 3  # One miss could be a passing fault of the store.
 SWEEP_EVERY = 16  # generations
+_UNSTAMPED = b"\n"
 
 
 def drop_foreign_keys(store: Store) -> set[str]:
     """Deletes the keys that came with a copy of the run, and returns them in hex.
 
     Their hosts could write only elsewhere. A host does this before it enrols, so until `HOME` is
-    right, the store has just the keys that came.
+    right, the store has just the keys that came. One of release 0.5.0 doesn't say where it was
+    written, so it goes at every start. A host that can write here puts its own back.
     """
-    keys = store.files(KEYS)
+    keys = store.details(KEYS)
     here = str(store.retry("read", secret.NAME, lambda: store.backend.stamp(secret.NAME)))
-    stamp, *foreign = os.fsdecode(store.appeared(HOME) or b"").split("\n")
+    stamp, *foreign = _home(store)
     if stamp != here:
-        foreign = keys
+        foreign = list(keys)
         record = os.fsencode("\n".join([here, *keys]))
         store.retry("write", HOME, lambda: store.backend.replace(HOME, record))
-    store.each(store.delete, [f"{KEYS}/{name}" for name in keys if name in foreign])
+    doubted = [x for x, file in keys.items() if x in foreign or file.size == len(_UNSTAMPED)]
+    store.each(store.delete, [f"{KEYS}/{name}" for name in doubted])
     return set(foreign)
 
 
@@ -54,7 +57,7 @@ def is_denied(store: Store, key: bytes, seconds: float) -> bool:
     deadline = time.monotonic() + seconds
     while time.monotonic() < deadline:
         try:
-            store.backend.create(_name(key), [memoryview(b"\n")], False)
+            store.backend.create(_name(key), [memoryview(_UNSTAMPED)], False)
         except OSError as error:
             if isinstance(error, Rejected | PermissionError):
                 time.sleep(seconds / 10)
@@ -82,13 +85,15 @@ class LostKeys:
 def look_up(store: Store, own: bytes, keys: Sequence[bytes]) -> dict[bytes, bool]:
     """Whether each of `keys`, and our `own`, was there. While the store fails there are no answers.
 
-    Their hosts will look for ours in turn, so it is put back if it has been deleted.
+    Their hosts will look for ours in turn, so it is put back if it has been deleted. A key
+    with the stamp of another copy of the run doesn't count.
     """
 
     def is_there(key: bytes) -> bool:
-        return any(store.appeared(_name(key)) is not None for _ in range(LOOKS))
+        return any(store.appeared(_name(key)) in (stamped, _UNSTAMPED) for _ in range(LOOKS))
 
     try:
+        stamped = _stamped(store)
         found = dict(zip([own, *keys], store.each(is_there, [own, *keys]), strict=True))
         if not found[own]:
             _write(store, own)
@@ -98,7 +103,17 @@ def look_up(store: Store, own: bytes, keys: Sequence[bytes]) -> dict[bytes, bool
 
 
 def _write(store: Store, key: bytes) -> None:
-    store.claim(_name(key), b"\n")
+    if store.claim(_name(key), stamped := _stamped(store)) != stamped:
+        store.replace(_name(key), stamped)
+
+
+def _stamped(store: Store) -> bytes:
+    """What a key's file holds if it was written in this copy of the run."""
+    return os.fsencode(_home(store)[0]) + _UNSTAMPED
+
+
+def _home(store: Store) -> list[str]:
+    return os.fsdecode(store.appeared(HOME) or b"").split("\n")
 
 
 def _name(key: bytes) -> str:
