@@ -11,6 +11,7 @@ from msgspec.structs import replace
 import samebits
 from samebits import nn
 from samebits.api import reference_generation
+from samebits.arithmetic import selftest
 from samebits.audit.rewind import skip_damaged
 from samebits.reference.trainer import Reference
 from samebits.store import RunLog, Steps
@@ -181,7 +182,8 @@ def test_the_sound_machine_goes_on_after_a_rewind_and_a_readmit(run):
     dispute(run)
     samebits.rewind(run, 8)
     samebits.readmit(run, ["good"])
-    assert train(run, "good").reason == "finished" and not is_refused(run)
+    assert train(run, "good").reason == "finished" and is_refused(run)
+    assert train(run, "third").reason == "finished" and not is_refused(run)
 
 
 def test_a_rewind_after_a_decided_dispute_reopens_nothing(run):
@@ -428,10 +430,7 @@ def test_a_sound_fork_can_be_proven_after_its_parent_has_taken_another_path(run,
     train(fork, "third")
 
 
-REPAIRED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be the sound one.")
-
-
-@pytest.mark.parametrize("author", ["bad", pytest.param("good", marks=REPAIRED)])
+@pytest.mark.parametrize("author", ["bad", "good"])
 def test_a_readmitted_machine_that_is_still_bad_does_not_prove_its_own_steps(run, author):
     train(run, "bad", 8, spoils=[6])
     if author == "bad":
@@ -442,9 +441,66 @@ def test_a_readmitted_machine_that_is_still_bad_does_not_prove_its_own_steps(run
         dispute(run, "bad", spoils=[9])
     samebits.rewind(run, 8)
     samebits.readmit(run, ["bad"])
-    with suppress(samebits.Diverged):
-        train(run, "bad", spoils=[6])
-    assert is_refused(run)
+    assert train(run, "bad", spoils=[6]).reason == "finished" and is_refused(run)
+    with pytest.raises(samebits.Diverged, match="Step 6 was redone"):
+        train(run, "third")
+
+
+def test_nor_do_its_new_steps_pass_with_the_old_ones(run):
+    train(run, "bad", 8)
+    preempted_at(9, run, "bad", spoils=[9])
+    dispute(run)
+    samebits.rewind(run, 8)
+    samebits.readmit(run, ["bad"])
+    train(run, "bad", spoils=[9])
+    with pytest.raises(samebits.Diverged, match="Step 9 was redone"):
+        train(run, "third")
+
+
+def test_a_machine_that_only_a_redo_caught_is_rechecked_after_a_readmit(in_doubt):
+    samebits.readmit(in_doubt, ["bad"])
+    assert not samebits.status(in_doubt).doubted
+    train_in_doubt(in_doubt, 12)
+    with pytest.raises(samebits.Diverged, match="Step 11 was redone"):
+        train(in_doubt, "third")
+
+
+def fail_a_self_test(run, machine):
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(samebits.Diverged, match="self-test"):
+        patch.setitem(selftest.KNOWN, "rows", "")
+        train(run, machine)
+
+
+def test_a_machine_with_no_step_is_in_doubt_after_a_failed_self_test(run):
+    train(run, "good", 4)
+    fail_a_self_test(run, "new")
+    with pytest.raises(samebits.Diverged, match="new may not train alone"):
+        train(run, "new", spoils=[6])
+    samebits.readmit(run, ["new"])
+    assert train(run, "new").reason == "finished" and not is_refused(run)
+
+
+def test_a_failed_self_test_acquits_no_other_author_of_a_wrong_step(run):
+    train(run, "bad", 4, spoils=[2])
+    train(run, "bad", 8, spoils=[6], beside=["flaky"])
+    fail_a_self_test(run, "flaky")
+    for machine in "good", "third", "fourth":
+        with suppress(samebits.Diverged):
+            train(run, machine)
+    assert not is_refused(run) and samebits.replay(run, job=job(), plain=True).ok
+
+
+def test_no_recheck_from_before_a_doubt_helps_to_end_it(run):
+    train(run, "a", 1, beside=["b"])
+    samebits.amend(run, {"train.steps": 32})
+    train(run, "a", 28, beside=["b"])
+    for machine in "a", "b":
+        fail_a_self_test(run, machine)
+    samebits.readmit(run, ["a"])
+    train(run, "a", 28)
+    fail_a_self_test(run, "a")
+    train(run, "third", 28)
+    assert not is_refused(run) and "a" in samebits.status(run).doubted
 
 
 def test_rechecks_of_the_steps_that_replaced_a_checkpoints_own_do_not_prove_it(run):

@@ -114,7 +114,7 @@ def test_nothing_builds_on_the_wrong_steps_of_a_reference_that_failed(train, tmp
 
 @trainers
 @pytest.mark.parametrize("spec", [{}, DELAYED], ids=["plain", "delayed"])
-def test_a_bad_install_costs_the_reference_no_checkpoint(train, spec, tmp_path):
+def test_a_bad_install_costs_the_reference_no_checkpoint(train, spec, tmp_path, monkeypatch):
     job, events = jobs.small_job(**spec), []
     samebits.train_reference(job, tmp_path, until=1)
     samebits.amend(tmp_path, {"optimizer.lr": 0.0123})
@@ -126,6 +126,9 @@ def test_a_bad_install_costs_the_reference_no_checkpoint(train, spec, tmp_path):
     assert train(job, tmp_path, on_event=events.append).reason == "finished"
     assert "to recheck steps 2 to 3" in str(events)
     assert kept in RunLog.open(tmp_path).state.checkpoints
+    assert samebits.verify(tmp_path).unproven
+    monkeypatch.setenv("NODE_NAME", "another")
+    assert train(job, tmp_path).reason == "finished"
     assert samebits.verify(tmp_path).ok and samebits.replay(tmp_path).ok
 
 

@@ -16,7 +16,7 @@ from samebits.cluster.host.launch import (
     ECHO_SECONDS,
 )
 from samebits.cluster.protocol import search, self_tests, wrong_hosts
-from samebits.cluster.protocol.juries import Turns, machines_in
+from samebits.cluster.protocol.juries import Turns, juries_for_steps, machines_in
 from samebits.cluster.protocol.terms import (
     amended_settings,
     not_default,
@@ -37,7 +37,7 @@ from samebits.spec import Spec, differences
 from samebits.store.authors import with_authors
 from samebits.store.commit import write_manifest
 from samebits.store.earlier_tries import NO_DIGEST, results_to_repeat
-from samebits.store.faults import Gap, Suspect, hostname_of
+from samebits.store.faults import Gap, Suspect, hostname_of, machine_of
 from samebits.store.fed_rows import LoggedRows
 from samebits.store.folders import last_generation
 from samebits.store.frozen import FrozenWeights
@@ -45,6 +45,7 @@ from samebits.store.heartbeat import Heartbeat
 from samebits.store.held_out import with_held_out
 from samebits.store.rechecks import Agreement, Dispute
 from samebits.store.retention import is_owed_a_full_save
+from samebits.store.spans import without
 from samebits.store.spares import (
     Spares,
     best_first,
@@ -53,7 +54,7 @@ from samebits.store.spares import (
     none_whole,
     set_aside_for_rechecks,
 )
-from samebits.store.unproven import unproven_steps
+from samebits.store.unproven import unproven_gaps, urgent_gaps
 from samebits.system import machine
 from samebits.training.loop import StepPart, take_steps
 
@@ -108,7 +109,10 @@ class ReferenceGeneration:
 
     @property
     def has_unproven_steps(self) -> bool:
-        return bool(unproven_steps(self._log.state, self._put_off))
+        """Whether any await a redo on this machine."""
+        state, own = self._log.state, machine_of(_hostname())
+        others = (gap for gap in unproven_gaps(state) if machine_of(gap.machine) != own)
+        return bool(without((*urgent_gaps(state), *others), self._put_off))
 
     def train(self, until: int, stop: StopRequest, tell: OnEvent, heartbeat: Heartbeat) -> None:
         """Takes the steps up to `until`, or to the next amendment, and tells what is committed."""
@@ -214,7 +218,12 @@ class ReferenceGeneration:
         while recheck := search.next_recheck(log.state, damaged, self._put_off, mended):
             if stop.asked:
                 return
-            obstacle = recheck.obstacle
+            obstacle, present = recheck.obstacle, machines_in([_hostname()])
+            has_a_jury = juries_for_steps(log.state, recheck.first, recheck.last, present)
+            if recheck.can_wait(log.state) and not has_a_jury:
+                self._put_off.append(recheck.steps)
+                tell(events.Notice(recheck.lack_of_a_jury(present, log.state)))
+                continue
             try:
                 if not obstacle:
                     self._require_of_this_machine(partial(recheck.juries, turns=Turns()))

@@ -21,6 +21,8 @@ class Doubt(Struct, frozen=True, omit_defaults=True):
     `owed` has, by hostname, how many right steps each has yet to show. Those that it trains later
     than step `after` are unproven. The doubt is `firm` once that result can't be found right.
     With `alone`, one machine has given that result in a redo of its own.
+
+    Readmitted machines are on `probation`: their steps are rechecked, but they may train alone.
     """
 
     step: Count
@@ -29,6 +31,7 @@ class Doubt(Struct, frozen=True, omit_defaults=True):
     after: Count
     firm: bool = False
     alone: bool = False
+    probation: bool = False
 
     def names_any(self, hostnames: Iterable[str]) -> bool:
         return any(share_cores(one, other) for one in hostnames for other in self.owed)

@@ -10,7 +10,7 @@ changing what a stored log adds up to.
 """
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
@@ -39,6 +39,8 @@ from samebits.store.unproven import (
     suspicions,
     unproven_gaps,
 )
+
+_FAILED_A_TEST = "It has failed a self-test."
 
 
 def with_rechecks(entry: Entry, state: RunState) -> Entry:
@@ -76,10 +78,9 @@ def all_stored(state: RunState) -> RunState:
 
 
 def accused_authors(state: RunState, step: int) -> set[str]:
-    """The hostnames that computed `step`, and that a bar or a failed self-test points at."""
+    """The hostnames that computed `step`, and that a bar points at."""
     hosts = [*state.checks.suspects, *(host for void in open_voids(state) for host in void.hosts)]
     accused = [host.hostname for host in hosts if host.confirmed]
-    accused += [test.host.hostname for test in state.self_tests.failed]
     return {name for name in authors_of(state, step) if _is_among(name, accused)}
 
 
@@ -89,17 +90,31 @@ def _after_readmitting(state: RunState, hostnames: tuple[str, ...]) -> RunState:
         named = {*each.suspects, *(gap.machine for gap in each.steps)}
         repaired = {name for name in named if _is_among(name, hostnames)}
         marked.append(replace(each, readmitted=tuple(sorted(repaired.union(each.readmitted)))))
-    return _with(replace(state, rechecks=state.rechecks.without_doubts_about(hostnames)), marked)
+    others = state.rechecks.without_doubts_about(hostnames).doubts
+    of_redos = [doubt for doubt in state.rechecks.doubts if doubt.difference != _FAILED_A_TEST]
+    return _with(_with_doubts(state, [*others, _probation(of_redos, hostnames, state)]), marked)
+
+
+def _probation(doubts: Iterable[Doubt], hostnames: Collection[str], state: RunState) -> Doubt:
+    """What is left of `doubts` for these machines. Only a redo may see that a repair has failed."""
+    theirs = [doubt for doubt in doubts if doubt.names_any(hostnames)]
+    names = {name for doubt in theirs for name in doubt.owed if _is_among(name, hostnames)}
+    step = max((doubt.step for doubt in theirs), default=0)
+    return replace(_firm_doubt(state, step, "It is on probation.", names), probation=True)
 
 
 def _after_failed_test(state: RunState, test: FailedTest) -> RunState:
     """Unsaved steps may never be redone, so the machine's last saved one is rechecked too."""
     new = suspicion_of(state, [test.host.hostname], test.cause)
     saved = not_rechecked(last_step_of(steps_of(state, new.suspects), test.step), state)
-    if not (test.guessed or state.rechecks.owed_by(new.suspects)):  # It may pass its next test.
-        doubt = _firm_doubt(state, test.step, "It has failed a self-test.", new.suspects)
-        state = _with_doubts(state, [*state.rechecks.doubts, doubt])
-    return _plus(state, replace(new, steps=new.steps + saved))
+    doubt = _firm_doubt(state, test.step, _FAILED_A_TEST, new.suspects)  # It may pass its next.
+    state = _plus(state, replace(new, steps=new.steps + saved))
+    others = (
+        each
+        for each in state.rechecks.doubts
+        if (each.difference, each.owed.keys()) != (doubt.difference, doubt.owed.keys())
+    )
+    return _with_doubts(state, [*others, doubt])
 
 
 def _after_agreement(before: RunState, agreed: Agreement) -> RunState:
@@ -111,13 +126,13 @@ def _after_agreement(before: RunState, agreed: Agreement) -> RunState:
         if not any(results_of(state, step).get(LOGGED, ())):
             state = _decided(state, step, LOGGED if step <= agreed.compared else None)
     proved = without(unproven_gaps(before), unproven_gaps(state))
-    return _after_right_steps(state, between(proved, agreed.first, agreed.proven))
+    return _after_right_steps(state, between(proved, agreed.first, agreed.proven), agreed)
 
 
-def _after_right_steps(state: RunState, proved: Iterable[Gap]) -> RunState:
+def _after_right_steps(state: RunState, proved: Iterable[Gap], agreed: Agreement) -> RunState:
     """Newly proved steps count for the machines in doubt that trained or rechecked them."""
     steps = steps_in(proved)
-    rechecked = [Gap(a.first, a.proven, x) for a in state.rechecks.agreements for x in a.machines]
+    rechecked = [Gap(agreed.first, agreed.proven, hostname) for hostname in agreed.machines]
     doubts = []
     for doubt in state.rechecks.doubts:
         counts = Counter[str]()
@@ -193,8 +208,10 @@ def _after_rewind(state: RunState, entry: Rewound) -> RunState:
     barred = [host.hostname for host in fault.hosts if host.confirmed] if fault else []
     for step in sorted({each.disputed for each in _stored(state) if each.disputed > kept}):
         state = _decided(state, step, None, barred)
-    unexplained = (doubt for doubt in state.rechecks.doubts if not doubt.names_any(barred))
-    rechecks = state.rechecks.with_doubts(replace(d, after=min(d.after, kept)) for d in unexplained)
+    doubts = [doubt for doubt in state.rechecks.doubts if not doubt.names_any(barred)]
+    own = (doubt for doubt in state.rechecks.doubts if doubt.alone or doubt.probation)
+    doubts.append(_probation(own, barred, state))
+    rechecks = state.rechecks.with_doubts(replace(d, after=min(d.after, kept)) for d in doubts)
     rechecks = rechecks.with_agreements(each.through(kept) for each in rechecks.agreements)
     if dispute and dispute.step > kept:
         rechecks = replace(rechecks, dispute=None)

@@ -74,8 +74,8 @@ class Suspicion(Struct, frozen=True, omit_defaults=True):
 
     A machine's step stays here until a recheck without that machine has given the log's digest.
     The suspects' `cleared` steps need no recheck, but are unproven as long as any other is.
-    A machine that has been `readmitted` since may take part in its own recheck, unless that
-    `needs_others`: the suspects computed a disputed step for the log, or trained while in doubt.
+    A machine that was `readmitted` since may redo its own steps, which can only show them wrong.
+    Once it has `repeated` them, a job that has no other machine for them trains on.
 
     If the suspects gave one of a `disputed` step's results, which has this `difference`, the
     suspicion ends as soon as that result is known to be the right one.
@@ -88,7 +88,7 @@ class Suspicion(Struct, frozen=True, omit_defaults=True):
     readmitted: tuple[str, ...] = ()
     disputed: Count = 0
     difference: str = LOGGED
-    needs_others: bool = False
+    repeated: tuple[Gap, ...] = ()
 
 
 class EarlierTry(Struct, frozen=True):
@@ -125,7 +125,7 @@ class Rechecks(Struct, frozen=True, omit_defaults=True):
 
     @property
     def doubted(self) -> set[str]:
-        return {hostname for doubt in self.doubts for hostname in doubt.owed}
+        return {name for doubt in self.doubts if not doubt.probation for name in doubt.owed}
 
     def owed_by(self, hostnames: Collection[str]) -> int:
         """The most right steps that any of these has yet to show, or 0 if none is in doubt."""

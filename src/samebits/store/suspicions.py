@@ -28,7 +28,10 @@ def renewed(suspicion: Suspicion, state: RunState) -> Suspicion:
         steps += not_rechecked([*without(own, checked), *last_step_of(own, state.step)], state)
         cleared += not_rechecked(checked, state)
     return replace(
-        suspicion, steps=between(steps, 0, state.step), cleared=between(cleared, 0, state.step)
+        suspicion,
+        steps=between(steps, 0, state.step),
+        cleared=between(cleared, 0, state.step),
+        repeated=between(suspicion.repeated, 0, state.step),
     )
 
 
@@ -59,20 +62,15 @@ def suspicion_of_the_log(state: RunState, step: int, suspects: Iterable[str]) ->
     own = [Gap(step, step, hostname) for hostname in authors_of(state, step)]
     suspicion = suspicion_of(state, suspects, two_results(step))
     steps = joined((*suspicion.steps, *(not_rechecked(own, state) or own)))
-    return replace(suspicion, steps=steps, disputed=step, needs_others=True)
+    return replace(suspicion, steps=steps, disputed=step)
 
 
 def after_agreement(suspicion: Suspicion, agreed: Agreement, state: RunState) -> Suspicion:
     """The suspicion without the steps that `agreed` proves. `state` has that agreement."""
-    span, repaired = [Gap(agreed.first, agreed.last)], repaired_in(suspicion)
-
-    # While suspects take turns to sit out, a repaired one awaits its turn too.
-    covered = between(suspicion.steps, agreed.first, agreed.last)
-    if any(agreed.was_without(gap.machine) for gap in covered):
-        repaired = ()
+    span = [Gap(agreed.first, agreed.last)]
 
     def counts_for(gap: Gap) -> bool:
-        return agreed.was_without(gap.machine) or gap.machine in repaired
+        return agreed.was_without(gap.machine)
 
     def left_of(gaps: Iterable[Gap]) -> list[Gap]:
         return [part for gap in gaps for part in without([gap], span if counts_for(gap) else [])]
@@ -86,20 +84,28 @@ def after_agreement(suspicion: Suspicion, agreed: Agreement, state: RunState) ->
         if gap.last > agreed.proven and suspicion.suspects:  # A skipped step shows no fault.
             own = steps_of(state, [gap.machine])
             steps += not_rechecked(last_step_of(own, max(agreed.proven, agreed.first - 1)), state)
-    cleared = joined(left_of(suspicion.cleared))
-    return replace(suspicion, steps=joined(left_of(steps)), cleared=cleared)
+    left, cleared = joined(left_of(steps)), joined(left_of(suspicion.cleared))
+    own = (gap for gap in left if gap.machine in suspicion.readmitted)
+    redone = (gap for gap in own if not counts_for(gap))
+    repeated = joined(suspicion.repeated + between(redone, agreed.first, agreed.last))
+    return replace(suspicion, steps=left, cleared=cleared, repeated=repeated)
 
 
-def repaired_in(suspicion: Suspicion) -> tuple[str, ...]:
-    """The hostnames that may recheck their own steps. None may decide its own dispute."""
-    return () if suspicion.disputed or suspicion.needs_others else suspicion.readmitted
+def not_repeated(suspicion: Suspicion) -> list[Gap]:
+    """Its steps that must be redone before the run may go on."""
+    return [
+        part
+        for gap in suspicion.steps
+        for part in without([gap], (x for x in suspicion.repeated if x.machine == gap.machine))
+    ]
 
 
 def with_suspicions(rechecks: Rechecks, suspicions: Iterable[Suspicion]) -> Rechecks:
     """`rechecks` with those of these that are still open, each once."""
     found: dict[Suspicion, Suspicion] = {}
     for each in suspicions:
-        first = found.get(kind := replace(each, steps=(), cleared=()), each)
+        first = found.get(kind := replace(each, steps=(), cleared=(), repeated=()), each)
         steps, cleared = joined(first.steps + each.steps), joined(first.cleared + each.cleared)
-        found[kind] = replace(each, steps=steps, cleared=cleared)
+        repeated = joined(first.repeated + each.repeated)
+        found[kind] = replace(each, steps=steps, cleared=cleared, repeated=repeated)
     return replace(rechecks, suspicions=tuple(s for s in found.values() if s.steps or s.disputed))

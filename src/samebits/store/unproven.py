@@ -9,11 +9,11 @@ from collections.abc import Iterable
 from samebits.store.authors import authors
 from samebits.store.doubts import Doubt
 from samebits.store.entries import RunState
-from samebits.store.faults import Fault, Gap, joined, share_cores
+from samebits.store.faults import Fault, Gap, joined, machine_of, share_cores
 from samebits.store.old_rechecks import with_stored_suspicions
 from samebits.store.rechecks import ANY_MACHINE, LOGGED, Suspicion
 from samebits.store.spans import between, steps_in, without
-from samebits.store.suspicions import not_cleared
+from samebits.store.suspicions import not_cleared, not_repeated
 from samebits.text import first_few
 
 
@@ -33,20 +33,37 @@ def _trained_in_doubt(state: RunState) -> Suspicion:
     for stay in joined(stays):
         rechecks = (each for each in state.rechecks.agreements if each.was_without(stay.machine))
         steps += without([stay], (Gap(each.first, each.last) for each in rechecks))
-    names = first_few(sorted({gap.machine for gap in steps}), 3)
-    cause = f"{names} had a part in a wrong result that nothing has explained"
-    return Suspicion(cause, (), joined(steps), needs_others=True)
+    names = sorted({gap.machine for gap in steps})
+    cause = f"{first_few(names, 3)} had a part in a wrong result"
+    suspects = _barred_or_in_doubt(state)
+    readmitted = tuple(name for name in names if not any(share_cores(name, x) for x in suspects))
+    since_a_repair = joined(gap for gap in steps if gap.machine in readmitted)
+    return Suspicion(cause, (), joined(steps), readmitted=readmitted, repeated=since_a_repair)
 
 
 def stays_in_doubt(state: RunState, doubt: Doubt) -> list[Gap]:
-    """The steps that each machine of `doubt` has trained since it arose."""
+    """The steps that each machine of `doubt` has trained since it arose.
+
+    A readmitted one is trusted to train alone once all of its older steps are proven.
+    """
     later = between(authors(state), doubt.after + 1, state.step)
-    return [stay for stay in later if doubt.names_any([stay.machine])]
+    unproven = {gap.machine for each in state.rechecks.suspicions or () for gap in each.steps}
+    stays: list[Gap] = []
+    for stay in (stay for stay in later if doubt.names_any([stay.machine])):
+        others = (each for each in later if machine_of(each.machine) != machine_of(stay.machine))
+        is_trusted = doubt.probation and not doubt.names_any(unproven)
+        stays += without([stay], without([stay], others) if is_trusted else ())
+    return stays
 
 
 def unproven_gaps(state: RunState) -> tuple[Gap, ...]:
     """The steps to recheck, each with a machine that must have no part in that."""
     return joined(gap for each in suspicions(state) for gap in each.steps)
+
+
+def urgent_gaps(state: RunState) -> tuple[Gap, ...]:
+    """Those of them that keep any job from training."""
+    return joined(gap for each in suspicions(state) for gap in not_repeated(each))
 
 
 def unproven_steps(state: RunState, put_off: Iterable[Gap] = ()) -> set[int]:
@@ -76,10 +93,14 @@ def cause_of_doubt(state: RunState, step: int) -> str:
 
 def suspected_hostnames(state: RunState) -> set[str]:
     """All that `readmit` may name: the barred, those in doubt, and those with unproven steps."""
-    named = {host.hostname for host in state.checks.suspects} | state.rechecks.doubted
+    named = _barred_or_in_doubt(state)
     for each in suspicions(state):
         named |= {gap.machine for gap in each.steps}.difference(each.readmitted)
     return named - {ANY_MACHINE}
+
+
+def _barred_or_in_doubt(state: RunState) -> set[str]:
+    return {host.hostname for host in state.checks.suspects} | state.rechecks.doubted
 
 
 def has_new_evidence(state: RunState) -> bool:

@@ -234,7 +234,9 @@ class Gatherer:
             self.donors = set()
             return
         if isinstance(placed, m.Failure):
-            if resizing:
+            if recheck and placed.exit_code == Diverged.exit_code and recheck.can_wait(state):
+                self._referee.train_without(recheck, placed.text)
+            elif resizing:
                 self._wait_for(placed.text)
                 # Hosts that each gave way at once would never hold the lease long enough to meet.
                 context = self._context

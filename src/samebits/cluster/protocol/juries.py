@@ -11,8 +11,7 @@ from samebits.store.entries import RunState
 from samebits.store.faults import machine_of
 from samebits.store.rechecks import LOGGED
 from samebits.store.spans import between
-from samebits.store.suspicions import repaired_in
-from samebits.store.unproven import results_of, suspicions
+from samebits.store.unproven import results_of, suspicions, urgent_gaps
 
 Jury = frozenset[str]  # of machines
 
@@ -36,13 +35,13 @@ class Turns:
         self.counts.update(jury)
 
 
-def suspects_for(state: RunState, first: int, last: int, *, readmitted: bool = False) -> list[str]:
+def suspects_for(state: RunState, first: int, last: int, *, readmitted: bool = True) -> list[str]:
     """The machines that can't prove some of these steps, from the one with the earliest."""
     gaps = (
         gap
         for each in suspicions(state)
         for gap in between(each.steps, first, last)
-        if readmitted or gap.machine not in repaired_in(each)
+        if readmitted or gap.machine not in each.readmitted
     )
     ordered = sorted(gaps, key=lambda gap: (gap.first, gap.machine))
     return list(dict.fromkeys(machine_of(gap.machine) for gap in ordered))
@@ -51,7 +50,8 @@ def suspects_for(state: RunState, first: int, last: int, *, readmitted: bool = F
 def juries_for_steps(state: RunState, first: int, last: int, present: Jury) -> list[Jury]:
     """The juries that would prove these steps for some suspect, the best first."""
     juries: list[Jury] = []
-    for readmitted in True, False:  # A repair may have failed, so those sit out too if they can.
+    is_urgent = between(urgent_gaps(state), first, last)
+    for readmitted in (True, False) if is_urgent else (True,):  # They take part only if they must.
         suspects = suspects_for(state, first, last, readmitted=readmitted)
         shares = _shares([machine for machine in suspects if machine in present])
         juries += _quick_first(map(present.difference, shares), present)

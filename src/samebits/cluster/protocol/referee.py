@@ -12,7 +12,7 @@ from samebits.cluster.protocol.commit_tracker import CommitTracker, History
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.ending import Ending
 from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
-from samebits.cluster.protocol.juries import Turns, machines_in
+from samebits.cluster.protocol.juries import Jury, Turns, machines_in
 from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.recheck_tracker import RecheckTracker
@@ -47,11 +47,16 @@ class Referee:
         self._failures_heard: set[tuple[str, int]] = set()  # of self-tests: host and generation
         self.turns = Turns()
         self._mended: tuple[Checkpoint, ...] | None = None  # until a recheck has lacked a start
+        self._too_few: Jury | None = None  # the machines among which a recheck found no jury
         self._put_off(())
 
     @property
     def _hosts(self) -> list[m.Peer]:
         return [member.pong.host for member in self._membership.members.values()]
+
+    @property
+    def _machines(self) -> Jury:
+        return machines_in(host.hostname for host in self._hosts)
 
     def is_barred(self, name: str, hostname: str) -> bool:
         return bool(self._log.state.checks.against(name, hostname, confirmed=True))
@@ -119,6 +124,9 @@ class Referee:
     # The search.
 
     def next_recheck(self) -> search.Recheck | None:
+        if self._too_few and not self._machines <= self._too_few:
+            self._too_few = None
+            self._put_off(())
         put_off, mended = self._context.setup.put_off, self._mended or ()
         return search.next_recheck(self._log.state, self._policy.damaged, put_off, mended)
 
@@ -163,6 +171,12 @@ class Referee:
             self._log.ask(requests.FindMended(), found)
         else:
             self._give_up(recheck, recheck.obstacle)
+
+    def train_without(self, recheck: search.Recheck, reason: str) -> None:
+        """Puts off a recheck that has no jury, until another machine has joined."""
+        self._too_few = self._machines
+        self._put_off((*self._context.setup.put_off, recheck.steps))
+        self._membership.tell_all(m.Notice(reason))
 
     def _give_up(self, recheck: search.Recheck, reason: str) -> None:
         """Only this leader gives it up. The steps stay unproven, and the next one tries again."""

@@ -50,6 +50,7 @@ from samebits.store.unproven import (
     suspected_hostnames,
     suspicions,
     unproven_gaps,
+    urgent_gaps,
 )
 from samebits.text import first_few, step_range
 
@@ -80,9 +81,17 @@ class Recheck(NamedTuple):
     def start(self) -> int:
         return self.checkpoint.step if self.checkpoint else 0
 
+    @property
+    def steps(self) -> Gap:
+        return Gap(self.first, self.last)
+
     def may_lack_its_data(self, state: RunState) -> bool:
         """Whether its spec is an old one. Data that the run needs no more may be gone."""
         return self.amendments != state.amendments_through(state.step)
+
+    def can_wait(self, state: RunState) -> bool:
+        """Whether a job with no jury may train on: readmitted machines have repeated the steps."""
+        return not (disputed_step(state) or between(urgent_gaps(state), self.first, self.last))
 
     def juries(self, hostnames: Iterable[str], state: RunState, turns: Turns) -> list[Jury]:
         """The machines that could compute it, the best first. Raises `Diverged` if none could."""
@@ -105,7 +114,9 @@ class Recheck(NamedTuple):
             f"It takes another machine {self.cause}. {why}, so the run stays unproven. Start the"
             " job on other machines, or add enough of them to hold it."
         )
-        if not any(each.needs_others for each in suspicions(state)):
+        if self.can_wait(state):
+            return text
+        if not disputed_step(state):
             text += "".join(_advice_to_readmit(machine, state) for machine in suspects[:3])
         if state.latest:
             text += (
@@ -119,7 +130,7 @@ class Recheck(NamedTuple):
         text = f"It was not possible {self.cause}: {reason}"
         if disputed_step(state):
             raise Diverged(text)
-        return Gap(self.first, self.last), f"{text} The next start tries again."
+        return self.steps, f"{text} The next start tries again."
 
 
 def require_a_judge(hostnames: Collection[str], state: RunState) -> None:
@@ -129,7 +140,7 @@ def require_a_judge(hostnames: Collection[str], state: RunState) -> None:
     """
     machine, *others = machines_in(hostnames)
     for doubt in state.rechecks.doubts:
-        if not others and machine in machines_in(doubt.owed):
+        if not (others or doubt.probation) and machine in machines_in(doubt.owed):
             raise Diverged(
                 f"{machine} may not train alone, since it had a part in a wrong result."
                 f" {doubt.difference} Start the job on another machine, or on this one and another"
@@ -152,15 +163,16 @@ def unlogged_dispute(state: RunState) -> Retired | None:
 def next_recheck(
     state: RunState,
     damaged: Collection[Checkpoint],
-    put_off: Iterable[Gap] = (),
+    put_off: Collection[Gap] = (),
     mended: Iterable[Checkpoint] = (),
 ) -> Recheck | None:
     """The recheck of the disputed step, or else of the earliest unproven ones.
 
     It may start from a checkpoint that was set aside as damaged, and may have been `mended`.
     """
-    disputed = disputed_step(state)
-    gaps = (Gap(disputed, disputed),) if disputed else without(unproven_gaps(state), put_off)
+    gaps = without(urgent_gaps(state), put_off) or without(unproven_gaps(state), put_off)
+    if disputed := disputed_step(state):
+        gaps = (Gap(disputed, disputed),)
     if not gaps:
         return None
     steps = steps_in(_rest_of_a_pass(state, gaps, damaged) or gaps)

@@ -14,10 +14,8 @@ from msgspec.structs import replace
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.wrong_hosts import has_worked_before
 from samebits.store.entries import Retired, RunState
-from samebits.store.evidence import state_after
 from samebits.store.faults import STEPS_REMEMBERED, Suspect
 from samebits.store.self_tests import FailedTest
-from samebits.store.unproven import unproven_steps
 
 
 def miscomputed(pongs: Iterable[m.Pong]) -> dict[m.Peer, m.Trouble]:
@@ -25,10 +23,7 @@ def miscomputed(pongs: Iterable[m.Pong]) -> dict[m.Peer, m.Trouble]:
 
 
 def entry_for(host: Suspect, generation: int, text: str, state: RunState) -> Retired | None:
-    """The log entry for a host's failed self-test.
-
-    It is None if the log knows, or if the machine isn't in doubt and no saved step may be its work.
-    """
+    """The log entry for a host's failed self-test, or None if the log knows."""
     earlier = [test for test in state.self_tests.failed if test.host.hostname == host.hostname]
     if _was_barred(host, generation, state) or any(t.generation >= generation for t in earlier):
         return None
@@ -39,9 +34,7 @@ def entry_for(host: Suspect, generation: int, text: str, state: RunState) -> Ret
         step = unnamed if unnamed > max(0, state.saved - STEPS_REMEMBERED) else state.saved
     if step or state.checks.against(host.name, host.hostname, confirmed=False):
         return Retired((), failed=FailedTest(host, generation, step, text))
-    entry = Retired((), failed=FailedTest(host, generation, unnamed, text, guessed=True))
-    doubted = unproven_steps(state_after(state, entry)) - unproven_steps(state)
-    return entry if any(step <= state.saved for step in doubted) else None
+    return Retired((), failed=FailedTest(host, generation, unnamed, text, guessed=True))
 
 
 def _was_barred(host: Suspect, generation: int, state: RunState) -> bool:
