@@ -2,7 +2,8 @@
 
 import shutil
 import time
-from contextlib import suppress
+from contextlib import nullcontext, suppress
+from functools import partial
 
 import numpy as np
 import pytest
@@ -18,6 +19,7 @@ from samebits.store import RunLog, Steps
 from samebits.store.contents import CheckpointReader
 from samebits.store.records import entry_name
 from samebits.trained_model import model
+from tests.audit.runs import command
 from tests.audit.test_voids import void
 from tests.frozen.open_evidence import flip
 
@@ -35,7 +37,7 @@ def job(weights=None):
     return samebits.Job(Line(), {"x": x, "y": x[:, :1]}, samebits.Train(16, 4), weights=weights)
 
 
-def train(run, machine, until=None, spoils=(), beside=(), error=-1):
+def train(run, machine, until=None, spoils=(), beside=(), error=-1, weights=None):
     """One process stands for the machine, and for those that train `beside` it."""
 
     def gradients(self, step):
@@ -51,7 +53,9 @@ def train(run, machine, until=None, spoils=(), beside=(), error=-1):
         patch.setenv("NODE_NAME", machine)
         patch.setattr(Reference, "gradients", gradients)
         patch.setattr(reference_generation, "with_authors", with_authors)
-        return samebits.train_reference(job(), run, until=until, overrides={"checkpoint.every": 4})
+        return samebits.train_reference(
+            job(weights), run, until=until, overrides={"checkpoint.every": 4}
+        )
 
 
 def preempted_at(step, run, machine, spoils=()):
@@ -266,10 +270,25 @@ def test_a_parent_that_cannot_be_read_is_never_taken_for_a_sound_one(spoiled, tm
     dispute(spoiled)
     flip(max(spoiled.glob("log/*/[0-9]*.json")))
     assert is_refused(child)
-    shutil.rmtree(spoiled)
+    moved = spoiled.rename(tmp_path / "moved")
     with pytest.warns(UserWarning, match="Can't tell whether .* is proven"):
         samebits.state_dict(child)
     assert samebits.status(child).unknown in samebits.verify(child).notes
+    for words in ["verify"], ["report", "-o", tmp_path / "page.html"]:
+        assert command(*words, child).returncode == 2
+    assert samebits.verify(child, parents=[moved]).unproven
+
+
+@children
+def test_a_sound_parent_vouches_only_where_it_can_be_read(run, tmp_path, child_of):
+    train(run, "good", 8)
+    child = child_of(run, tmp_path)
+    flip(entry := max(run.glob("log/*/[0-9]*.json")))
+    assert is_refused(child)
+    flip(entry)
+    moved = run.rename(tmp_path / "moved")
+    assert not samebits.verify(child).ok
+    assert command("verify", child, "--parent", moved).returncode == 0
 
 
 def test_a_fork_keeps_its_parents_machines_in_doubt(in_doubt, tmp_path):
@@ -408,18 +427,24 @@ def test_mending_a_row_that_is_not_finite_accuses_no_machine(run, monkeypatch):
     assert samebits.train_reference(own, run).reason == "finished" and not is_refused(run)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="No recheck reaches a parent's steps."
-)
-def test_a_fork_that_catches_a_machine_doubts_its_steps_in_the_parent(run, tmp_path):
-    train(run, "bad", 8, spoils=[6])
-    preempted_at(9, fork := fork_of(run, tmp_path), "bad", spoils=[9])
-    dispute(fork)
-    samebits.rewind(fork, 8)
-    assert is_refused(fork)
+@children
+@pytest.mark.parametrize("spoils", [(), (6,)])
+def test_a_fork_that_catches_a_machine_doubts_its_steps_in_the_parent(run, child_of, spoils):
+    train(run, "bad", 8, spoils=spoils)
+    fork = child_of(run, run.parent)
+    own = partial(train, fork, weights=run if child_of is with_weights_of else None)
+    own("other", 9)
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(samebits.Diverged):
+        patch.setitem(selftest.KNOWN, "rows", "")
+        own("bad")
+    samebits.readmit(fork, ["bad"])
+    own("bad", 10, spoils)
+    assert is_refused(fork) and not is_refused(run)
+    with pytest.raises(samebits.Refused, match="Step 6 has another") if spoils else nullcontext():
+        own("third")
+    assert is_refused(fork) == bool(spoils)
 
 
-@pytest.mark.xfail(strict=True, raises=samebits.Refused, reason="No recheck reaches rewound steps.")
 def test_a_sound_fork_can_be_proven_after_its_parent_has_taken_another_path(run, tmp_path):
     preempted_at(9, run, "good")
     fork = fork_of(run, tmp_path)
@@ -427,7 +452,9 @@ def test_a_sound_fork_can_be_proven_after_its_parent_has_taken_another_path(run,
     samebits.rewind(run, 4)
     samebits.amend(run, {"optimizer.lr": 0.005})
     train(run, "third")
-    train(fork, "third")
+    with pytest.raises(samebits.Refused, match="`samebits train` of this run replays"):
+        train(fork, "good")
+    assert train(fork, "third").reason == "finished" and not is_refused(fork)
 
 
 @pytest.mark.parametrize("author", ["bad", "good"])

@@ -86,6 +86,7 @@ def gather(
     head: str | None = None,
     receipts: Sequence[tuple[str, Replay]] = (),
     checkpoints: bool = False,
+    parents: Sequence[Run] = (),
 ) -> Report:
     store = open_store(run)
     found = settled_survey(store, head)
@@ -111,7 +112,7 @@ def gather(
         parameters=parameters,
         sources=sources,
         parent=start.parent,
-        verification=check_run(store, found, head, weights=checkpoints),
+        verification=check_run(store, found, head, weights=checkpoints, parents=parents),
         kept=tuple(checkpoint.step for checkpoint in state.checkpoints),
         checkpoints_read=checkpoints,
         generations=tuple(filter(None, map(period_of, records))),

@@ -27,12 +27,13 @@ def report(
     receipts: Sequence[Replay | str | PathLike[str]] = (),
     overwrite: bool = False,
     checkpoints: bool = False,
+    parents: Sequence[Run] = (),
 ) -> Report:
     """Verifies a run's log and returns its facts. The page goes to `out`, and the JSON beside it.
 
     They replace an earlier report, but any other file only with `overwrite`. `receipts` are
     results of `replay`, or files that `replay --json` printed. With `checkpoints`, it also reads
-    every byte of them, as `verify` does.
+    every byte of them, as `verify` does. `parents` are as there.
     """
     page = None if out is None else destination(out)
     if page and page.suffix not in (".html", ".htm"):
@@ -48,7 +49,7 @@ def report(
         else (printable(fspath(each)), read_receipt(each))
         for number, each in enumerate(receipts, 1)
     ]
-    facts = gather(run, head, named, checkpoints)
+    facts = gather(run, head, named, checkpoints, parents)
     if page:
         with whole_output(page) as output:
             output.open(page).write(render(facts).encode())

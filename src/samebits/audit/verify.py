@@ -3,6 +3,7 @@
 import re
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from os import fspath
 
 from msgspec import Struct
 
@@ -47,6 +48,7 @@ class Verification(Struct, frozen=True):
 
     `unproven` has the evidence of a wrong result that nothing has settled, and `not_cleared` the
     steps that no spot check has cleared. `notes` tell of amendments, and of past faults.
+    `unknown` says why a run that this one began from could not be asked for its evidence.
     """
 
     problems: tuple[str, ...]
@@ -57,24 +59,30 @@ class Verification(Struct, frozen=True):
     checkpoints: tuple[int, ...]
     unproven: tuple[str, ...] = ()
     not_cleared: tuple[Span, ...] = ()
+    unknown: str | None = None
 
     @property
     def ok(self) -> bool:
-        return not (self.problems or self.unproven)
+        return not (self.problems or self.unproven or self.unknown)
 
 
 def verify(
-    run: Run, head: str | None = None, *, on_checkpoint: Callable[[int], None] | None = None
+    run: Run,
+    head: str | None = None,
+    *,
+    parents: Sequence[Run] = (),
+    on_checkpoint: Callable[[int], None] | None = None,
 ) -> Verification:
     """Checks the log, the spec, fed rows and all of every kept checkpoint. It never writes.
 
     `head` is a hash that the log's head once had. With it, any later change to the entries up to
     that one is found, even if the chain was rebuilt. `on_checkpoint` gets each intact one's step.
+    `parents` are the places of the runs that it began from, nearest first, if they have moved.
     """
     store = open_store(run)
     for _ in range(ATTEMPTS):
         found = settled_survey(store, head)
-        verification = check_run(store, found, head, on_checkpoint)
+        verification = check_run(store, found, head, on_checkpoint, parents=parents)
         if not _is_outdated(store, found):
             return verification
     raise Unavailable(
@@ -98,6 +106,7 @@ def check_run(
     head: str | None,
     on_checkpoint: Callable[[int], None] | None = None,
     weights: bool = True,
+    parents: Sequence[Run] = (),
 ) -> Verification:
     """`verify`, for a log that has been surveyed. Without `weights` it reads no checkpoint."""
     if head is not None and not re.fullmatch(r"[0-9a-f]{64}", head := head.strip().lower()):
@@ -121,7 +130,7 @@ def check_run(
     notes = _notes(records, state)
     if weights and problems and state.start and any(doubts(store, state)):
         notes += ("The log is from an older backup, or mixed with one. Run `samebits recover`.",)
-    verdict = verdict_on(store, state, state.step, accepted=True)
+    verdict = verdict_on(store, state, state.step, accepted=True, moved=[*map(fspath, parents)])
     if verdict.unknown:
         notes += (verdict.unknown,)
     return Verification(
@@ -132,6 +141,7 @@ def check_run(
         step=state.step,
         checkpoints=tuple(intact),
         unproven=verdict.unproven,
+        unknown=verdict.unknown,
         not_cleared=state.checks.unchecked(state.first_step, state.step),
     )
 

@@ -60,3 +60,6 @@ tensorboard = click.option(
 )
 as_json = click.option("--json", "as_json", is_flag=True, help="The same facts as one JSON object.")
 head = once("--head", metavar="HASH", help="A head hash kept earlier, which the log must hold.")
+parents = click.option(
+    "--parent", "parents", multiple=True, metavar="STORE", help="Where a fork's parent is now."
+)

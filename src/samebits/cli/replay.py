@@ -31,9 +31,7 @@ from samebits.text import count, first_few, printable
 @options.plain
 @click.option("--json", "as_json", is_flag=True, help="Print a receipt, which `report` can show.")
 @replay_options.inputs
-@click.option(
-    "--parent", "parents", multiple=True, metavar="STORE", help="Where a fork's parent is now."
-)
+@options.parents
 def command(run: str, as_json: bool, **rest: Any) -> None:
     """Compute steps of RUN again, and compare each digest with its log."""
     say = partial(click.echo, err=as_json)

@@ -27,6 +27,7 @@ from samebits.text import printable
 @click.option("--overwrite", is_flag=True, help="Replace files that are not earlier reports.")
 @click.option("--checkpoints", is_flag=True, help="Verify every byte of the checkpoints too.")
 @options.head
+@options.parents
 def command(run: str, out: Path, **rest: Any) -> None:
     """Verify RUN's log, and write one self-contained HTML page and the same facts as JSON.
 
@@ -44,5 +45,5 @@ def command(run: str, out: Path, **rest: Any) -> None:
     for each in facts.audits.receipts:
         if each.foreign:
             raise Refused(f"{each.name} doesn't belong to this run's history. {each.foreign}")
-    if facts.verification.unproven:
+    if not facts.verification.ok:
         raise unproven(run, facts.verification)

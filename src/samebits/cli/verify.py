@@ -16,13 +16,17 @@ from samebits.userfiles import expanded
 @click.command()
 @click.argument("run")
 @options.head
+@options.parents
 @click.option("--export", metavar="DIR", help="Check too that this export came from RUN.")
-def command(run: str, head: str | None, export: str | None) -> None:
+def command(run: str, head: str | None, parents: tuple[str, ...], export: str | None) -> None:
     """Check RUN's log and every byte of its kept checkpoints."""
     if export is None and _is_export(run):
         raise Refused(f"{run} is an export. Check it with: samebits verify RUN --export {run}")
     result = verify(
-        run, head, on_checkpoint=lambda s: click.echo(f"checkpoint of step {s}: intact")
+        run,
+        head,
+        parents=parents,
+        on_checkpoint=lambda s: click.echo(f"checkpoint of step {s}: intact"),
     )
     for note in result.notes:
         click.echo(f"note: {printable(note)}")
@@ -40,11 +44,18 @@ def command(run: str, head: str | None, export: str | None) -> None:
     click.echo(f"head {result.head}")
     if export is not None:
         _tie(export, run)
-    if result.unproven:
+    if not result.ok:
         raise unproven(run, result)
 
 
 def unproven(run: str, result: Verification) -> Refused:
+    if not result.unproven:
+        return Refused(
+            printable(
+                f"{run} is intact, but can't be called proven. {result.unknown} Give that run's "
+                "place with --parent."
+            )
+        )
     reasons = " Also, ".join(result.unproven)
     return Refused(
         printable(

@@ -24,13 +24,17 @@ class Kind(msgspec.Struct, frozen=True, array_like=True, order=True):
 
 class Result(msgspec.Struct, frozen=True):
     """One rank's result for a piece. It ended on `cpu`, but the host's other cores may have stolen
-    parts of it, and so only the host is known for sure. Hosts may share a `machine`."""
+    parts of it, and so only the host is known for sure. Hosts may share a `machine`.
+
+    The rank has `erred` if it then got another result for the piece, or failed the self-test.
+    """
 
     host: int
     rank: int
     cpu: int
     hash: str
     machine: int = 0
+    erred: bool = False
 
 
 class Difference(msgspec.Struct, frozen=True):
@@ -48,7 +52,10 @@ class Difference(msgspec.Struct, frozen=True):
         """The result that two other hosts contradict, or None if nobody can tell.
 
         Two hosts of one machine may share its fault, so they can't outvote another machine.
+        It is then the one of the first two ranks that has `erred`.
         """
+        if self.original.erred != self.checker.erred:
+            return self.original if self.original.erred else self.checker
         third = self.third
         for odd, other in (self.original, self.checker), (self.checker, self.original):
             if third and third.hash == other.hash:

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Sequence
 from samebits.results.record import StepRecord
 from samebits.store.authors import steps_of
 from samebits.store.entries import Checkpoint, Rewound, RunState, Steps
-from samebits.store.faults import share_cores
+from samebits.store.faults import Gap, share_cores
 from samebits.store.rechecks import ANY_MACHINE
 from samebits.store.records import Record
 from samebits.store.spans import between
@@ -32,13 +32,14 @@ class Departed:
 
     `shared` is the last step that led to it, of those that the run still has, or None if no entry
     has that state. `reason` says why the later ones, which no recheck can reach, are unproven.
+    `rewound` has those of them that none had proved, by machine.
     """
 
     def __init__(self, history: Iterable[Record], step: int, digest: str) -> None:
         self.shared: int | None = None
         self.reason: str | None = None
         self._step = step
-        self._authors: set[str] = set()  # of the rewound steps that no recheck had proved
+        self.rewound: tuple[Gap, ...] = ()
         before = RunState()
         for record in with_lost_rewinds(history):
             if self.shared is not None and isinstance(record.entry, Rewound):
@@ -49,12 +50,12 @@ class Departed:
             if digest in digests_in(record, step):
                 self.shared = step
                 self.reason = None
-                self._authors.clear()
+                self.rewound = ()
             before = record.state or before
 
     def _on_rewind(self, entry: Rewound, before: RunState, shared: int) -> str | None:
         rewound = between(steps_of(before, [ANY_MACHINE]), entry.step + 1, shared)
-        self._authors.update(gap.machine for gap in not_rechecked(rewound, before))
+        self.rewound += not_rechecked(rewound, before)
         reason = None if entry.fault else why_unproven(before, shared, after=entry.step)
         return reason and f"that step was rewound when {reason}"
 
@@ -68,7 +69,7 @@ class Departed:
             is_earlier = fault in before.checks.faults or (repeats and self._step > fault.last)
             if fault.kept <= shared and not is_earlier:
                 return f"a wrong result has voided that step. {fault.text}"
-        for author in self._authors:
+        for author in {gap.machine for gap in self.rewound}:
             has_passed_sweeps = state.checks.machines.get(author, 0) > shared
             for name, generation in state.rechecks.accused.items():
                 is_meant = ANY_MACHINE in (name, author) or share_cores(name, author)

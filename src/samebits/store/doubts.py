@@ -32,6 +32,7 @@ class Doubt(Struct, frozen=True, omit_defaults=True):
     firm: bool = False
     alone: bool = False
     probation: bool = False
+    generation: Count = 0  # in which it arose. No earlier recheck counts towards its end.
 
     def names_any(self, hostnames: Iterable[str]) -> bool:
         return any(share_cores(one, other) for one in hostnames for other in self.owed)

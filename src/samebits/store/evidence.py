@@ -120,21 +120,33 @@ def _after_failed_test(state: RunState, test: FailedTest) -> RunState:
 def _after_agreement(before: RunState, agreed: Agreement) -> RunState:
     workers = before.current.workers if before.current else ()
     agreed = replace(agreed, machines=workers, compared=max(agreed.compared, agreed.proven))
+    agreed = replace(agreed, generation=before.generation)
     state = replace(before, rechecks=before.rechecks.plus_agreement(agreed))
     state = _with(state, (after_agreement(each, agreed, state) for each in _stored(state)))
     for step in sorted({each.disputed for each in _stored(state)} - {0}):
-        if not any(results_of(state, step).get(LOGGED, ())):
+        if any(results_of(state, step).get(LOGGED, ())):
+            continue
+        if agreed.provisional:
+            state = _with(state, (_awaiting_a_redo(each, step) for each in _stored(state)))
+        else:
             state = _decided(state, step, LOGGED if step <= agreed.compared else None)
     proved = without(unproven_gaps(before), unproven_gaps(state))
-    return _after_right_steps(state, between(proved, agreed.first, agreed.proven), agreed)
+    return _after_right_steps(state, between(proved, agreed.first, agreed.proven))
 
 
-def _after_right_steps(state: RunState, proved: Iterable[Gap], agreed: Agreement) -> RunState:
+def _awaiting_a_redo(suspicion: Suspicion, step: int) -> Suspicion:
+    if (suspicion.disputed, suspicion.difference) != (step, LOGGED):
+        return suspicion
+    return replace(suspicion, steps=(*suspicion.steps, Gap(step, step, ANY_MACHINE)))
+
+
+def _after_right_steps(state: RunState, proved: Iterable[Gap]) -> RunState:
     """Newly proved steps count for the machines in doubt that trained or rechecked them."""
     steps = steps_in(proved)
-    rechecked = [Gap(agreed.first, agreed.proven, hostname) for hostname in agreed.machines]
     doubts = []
     for doubt in state.rechecks.doubts:
+        since = (each for each in state.rechecks.agreements if each.generation > doubt.generation)
+        rechecked = [Gap(each.first, each.proven, x) for each in since for x in each.machines]
         counts = Counter[str]()
         for stay in joined(stays_in_doubt(state, doubt) + rechecked):
             counts[stay.machine] += len(steps & steps_in([stay]))
@@ -185,10 +197,10 @@ def _decided(state: RunState, step: int, right: str | None, barred: Iterable[str
         authors = authors_of(state, step) - {ANY_MACHINE}
         text = right or f"Step {step} has had two results."
         doubts.append(_firm_doubt(state, step, text, authors))
-        for repeaters in results_of(state, step).get(LOGGED, ()):
-            if right and repeaters < authors:  # They gave the wrong result again, by themselves.
-                doubt = _firm_doubt(state, step, text, repeaters)
-                doubts.append(replace(doubt, alone=_is_one_machine(repeaters)))
+        for repeaters in _repeaters(state, step) if right else ():
+            doubt = _firm_doubt(state, step, text, repeaters)
+            doubts.append(replace(doubt, alone=_is_one_machine(repeaters)))
+            state = _plus(state, suspicion_of(state, repeaters - authors, two_results(step)))
     left = [
         replace(each, disputed=0, difference=LOGGED) if each.disputed == step else each
         for each in _stored(state)
@@ -197,9 +209,18 @@ def _decided(state: RunState, step: int, right: str | None, barred: Iterable[str
     return _with_doubts(_with(state, left), doubts)
 
 
+def _repeaters(state: RunState, step: int) -> list[set[str]]:
+    """The machines that gave the log's wrong result again: some authors, or else whole juries."""
+    authors = authors_of(state, step) - {ANY_MACHINE}
+    in_every_redo = set[str]().union(*results_of(state, step).get(LOGGED, ())) - {ANY_MACHINE}
+    if in_every_redo:
+        return [in_every_redo] if in_every_redo < authors else []
+    return [set(x.machines) for x in state.rechecks.agreements if x.first <= step <= x.compared]
+
+
 def _firm_doubt(state: RunState, step: int, text: str, hostnames: Iterable[str]) -> Doubt:
     owed = dict.fromkeys(sorted(hostnames), STEPS_TO_LIFT_DOUBT)
-    return Doubt(step, text, owed, state.step, firm=True)
+    return Doubt(step, text, owed, state.step, firm=True, generation=state.generation)
 
 
 def _after_rewind(state: RunState, entry: Rewound) -> RunState:
@@ -279,7 +300,8 @@ def _plus(state: RunState, suspicion: Suspicion) -> RunState:
 
 
 def _with_doubts(state: RunState, doubts: Iterable[Doubt]) -> RunState:
-    return replace(state, rechecks=state.rechecks.with_doubts(doubts))
+    dated = (replace(each, generation=each.generation or state.generation) for each in doubts)
+    return replace(state, rechecks=state.rechecks.with_doubts(dated))
 
 
 def _is_among(hostname: str, others: Iterable[str]) -> bool:

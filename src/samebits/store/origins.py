@@ -1,28 +1,34 @@
 """What the runs that a run began from have against the state that it took from them.
 
 A fork begins from its parent's checkpoint, and a run with `weights=RUN` from that run's weights.
+A parent rechecks the steps that it has and doubts. Only the child's replay can prove those that the
+parent has left behind, and those of a machine that only the child suspects.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from functools import cached_property
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from samebits.errors import Damaged, Refused, SamebitsError
 from samebits.store.checkpoints import VOIDED
 from samebits.store.departed import Departed, digests_in
 from samebits.store.description import read_sources
 from samebits.store.entries import Checkpoint, Descent, RunState, checkpoint_folder
-from samebits.store.faults import Fault
+from samebits.store.faults import Fault, Gap, share_cores
 from samebits.store.files import Store, open_store
 from samebits.store.folders import checkpoint_in, list_folders, saved_past_the_log
 from samebits.store.intents import Outcome
 from samebits.store.log import RunLog
 from samebits.store.lost_evidence import unlogged_evidence
 from samebits.store.marks import is_marked_wrong
+from samebits.store.rechecks import ANY_MACHINE, Rechecks
 from samebits.store.records import Flaw, Record, read_record
 from samebits.store.self_description import intact_description
 from samebits.store.survey import last_good_state, survey
+from samebits.store.suspicions import not_rechecked, suspicion_of
 from samebits.store.unproven import why_unproven
 from samebits.store.void_notes import has_fault, lost_faults, noted_faults
 
@@ -44,23 +50,42 @@ class Origin(NamedTuple):
     accepted: bool = False
 
 
-def unproven_origins(store: Store, state: RunState, *, accepted: bool) -> Iterator[str]:
+class Objection(NamedTuple):
+    """Why an origin is unproven. A replay of these `steps` of `run` on other machines lifts it.
+
+    With no steps, only the parent can. Unless it is the `parents` own, the child may train on.
+    """
+
+    text: str
+    run: str
+    digest: str
+    steps: tuple[Gap, ...]
+    parents: bool
+
+
+def unproven_origins(
+    store: Store, state: RunState, *, accepted: bool = False, moved: Sequence[str] = ()
+) -> Iterator[Objection]:
     """What a run's origin, and that one's in turn, have against it.
 
     Unless the `accepted` are wanted too, it ends at a fork that was made from a named folder.
+    The `moved` places, nearest first, replace the recorded ones.
     It raises at its end if one of those runs can't be read whole.
     """
     seen = set()
+    children: list[Rechecks] = []
     unread: SamebitsError | None = None
     while (origin := _origin_of(store, state)) and (accepted or not origin.accepted):
         if origin in seen:  # Another run has taken the parent's place.
             break
         seen.add(origin)
-        if not is_in_the_same_store(origin.url, store.url):
+        if moved:
+            origin, moved = origin._replace(url=moved[0]), moved[1:]
+        elif not is_in_the_same_store(origin.url, store.url):
             raise Refused(f"{origin.url} is in another store.")
-        parent = _Parent(origin, store)
-        if reason := parent.logged_doubt() or parent.noted_doubt():
-            yield f"it goes on from step {origin.step} of {origin.url}, where {reason}"
+        children.append(state.rechecks)
+        parent = _Parent(origin, store, children)
+        yield from parent.objections()
         unread = unread or parent.unread
         store, state = parent.store, parent.state
     if unread:
@@ -91,8 +116,10 @@ def doubt_about_rewound(log: RunLog, checkpoint: Checkpoint) -> str | None:
 class _Parent:
     """The run that has an origin. `unread` says what kept some of it from being read."""
 
-    def __init__(self, origin: Origin, child: Store) -> None:
+    def __init__(self, origin: Origin, child: Store, children: Sequence[Rechecks]) -> None:
+        """`children` has the rechecks of the `child`, and of the runs that began from it."""
         self._origin = origin
+        self._replayed_in = child.url if origin.spec else origin.url
         self.unread: SamebitsError | None = None
         self._log: RunLog | None = None
         with suppress(Damaged):  # `_history` then reads what is left of it.
@@ -102,6 +129,49 @@ class _Parent:
         if origin.spec and self.state.start and self.state.start.spec != origin.spec:
             raise Refused(f"{origin.url} holds another run now.")
         self._digest = origin.digest or self._digest_at(read_record(child, 0).time)
+        self._suspects = sorted({name for each in children for name in each.accused})
+        replays = tuple(x for each in children for x in each.replayed.get(self._digest, ()))
+        self._replays = RunState(rechecks=Rechecks(replays))
+
+    def objections(self) -> Iterator[Objection]:
+        shared, reason, _ = self._departed
+        if reason and self._left_behind:
+            yield self._objection(reason, self._left_behind)
+        elif reason := self._logged_doubt() or self._noted_doubt():
+            yield self._objection(reason)
+        elif steps := self._of_the_childs_suspects(shared):
+            first = min(steps)
+            name = first.machine or "a machine"
+            reason = f"{name} computed step {first.first}, and has been suspected since."
+            yield self._objection(reason, steps)._replace(parents=False)
+
+    def _objection(self, reason: str, steps: tuple[Gap, ...] = ()) -> Objection:
+        text = f"it goes on from step {self._origin.step} of {self._origin.url}, where {reason}"
+        if not self._origin.spec and self._departed[0] != self._origin.step:
+            steps = ()  # Only a fork records which history it was of.
+        if steps:
+            text += " On another machine, `samebits train` of this run replays those steps."
+        return Objection(text, self._replayed_in, self._digest, steps, parents=True)
+
+    @cached_property
+    def _left_behind(self) -> tuple[Gap, ...]:
+        """The steps that the parent has rewound, and that no replay has proved."""
+        shared, _, rewound = self._departed
+        unnamed = [gap for gap in rewound if gap.machine == ANY_MACHINE]
+        guesses = (replace(gap, machine=x) for gap in unnamed for x in self.state.rechecks.accused)
+        whole = Gap((shared or 0) + 1, self._origin.step)
+        return not_rechecked([whole, *rewound, *guesses], self._replays)
+
+    def _of_the_childs_suspects(self, shared: int | None) -> tuple[Gap, ...]:
+        """The steps that the child's evidence would leave unproven, if it were the parent's."""
+        if not self._suspects:
+            return ()
+        last = min(self._origin.step if shared is None else shared, self.state.step)
+        steps = list(suspicion_of(replace(self.state, step=last), self._suspects, "").steps)
+        for gap in self._departed[2]:
+            if any(share_cores(gap.machine, name) or not name for name in self._suspects):
+                steps.append(gap)
+        return not_rechecked(steps, self._replays)
 
     @cached_property
     def _history(self) -> list[Record]:
@@ -120,21 +190,21 @@ class _Parent:
         raise Refused(f"{self.store.url} has no record of its step {self._origin.step} of then.")
 
     @cached_property
-    def _departed(self) -> tuple[int | None, str | None]:
-        """The last step that led to the origin and is still the run's, and a doubt on the rest."""
+    def _departed(self) -> tuple[int | None, str | None, tuple[Gap, ...]]:
+        """The origin's `shared`, `reason` and `rewound`, as `Departed` has them."""
         step, state = self._origin.step, self.state
         if any((each.step, each.digest) == (step, self._digest) for each in state.checkpoints):
-            return step, None
+            return step, None, ()
         went_back = state.voided or state.checks.faults or state.lost or state.outdated
         if self._origin.spec and step <= state.step and not (went_back or state.rechecks.accused):
-            return step, None  # This saves reading the whole of a long log.
+            return step, None, ()  # This saves reading the whole of a long log.
         departed = Departed(self._history, step, self._digest)
-        return departed.shared, departed.reason
+        return departed.shared, departed.reason, departed.rewound
 
-    def logged_doubt(self) -> str | None:
-        state, (shared, reason) = self.state, self._departed
+    def _logged_doubt(self) -> str | None:
+        state, shared = self.state, self._departed[0]
         if shared is not None:
-            return reason or why_unproven(state, shared)
+            return why_unproven(state, shared)
         lost = "a restore has lost that step, and there has been"
         if faults := state.checks.faults:
             return f"{lost} a void. {faults[-1].text}"
@@ -144,7 +214,7 @@ class _Parent:
             self.unread = Refused(f"{self.store.url} has no record of that state.")
         return why_unproven(state, self._origin.step)
 
-    def noted_doubt(self) -> str | None:
+    def _noted_doubt(self) -> str | None:
         """The same for a parent whose log was restored, by its intents and the notes of voids."""
         store = self.store.with_patience(_NOTES_PATIENCE)
         try:
@@ -195,7 +265,10 @@ class _Parent:
                     saved, _ = checkpoint_in(store, folder.name)
                     if saved.digest == self._digest and not is_marked_wrong(store, folder.name):
                         return True
-        return has_fault(self.state, fault) and self._has_the_origin()
+        return has_fault(self.state, fault) and (self._has_the_origin() or self._was_replayed())
+
+    def _was_replayed(self) -> bool:
+        return bool(self._departed[1]) and not self._left_behind
 
 
 def is_in_the_same_store(parent: str, url: str) -> bool:

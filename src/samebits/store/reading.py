@@ -6,7 +6,7 @@ retires a checkpoint before any file is deleted, so it tells a deletion from dam
 
 import os
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple, TypeVar
 
 from samebits.errors import Damaged, Refused, SamebitsError, Unavailable
@@ -87,7 +87,10 @@ def was_retired(store: Store, checkpoint: Checkpoint) -> bool:
 
 
 class Verdict(NamedTuple):
-    """Why a state is `unproven`, and why that is `unknown` for a run that it began from."""
+    """Why a state is `unproven`, and why that is `unknown` for a run that it began from.
+
+    If that run is there, but can't be read, the state counts as unproven too.
+    """
 
     unproven: tuple[str, ...]
     unknown: str | None
@@ -97,7 +100,9 @@ class Verdict(NamedTuple):
         return next(iter(self.unproven), None)
 
 
-def verdict_on(store: Store, state: RunState, step: int, *, accepted: bool = False) -> Verdict:
+def verdict_on(
+    store: Store, state: RunState, step: int, *, accepted: bool = False, moved: Sequence[str] = ()
+) -> Verdict:
     """The verdict on a run's state after `step`, which every reader gives.
 
     A fork that was made from a named folder answers for its parent only if the `accepted` count.
@@ -105,9 +110,12 @@ def verdict_on(store: Store, state: RunState, step: int, *, accepted: bool = Fal
     own = why_unproven(state, step) or pending_rewind(store, step)
     unproven = [own] if own else []
     try:
-        unproven.extend(unproven_origins(store, state, accepted=accepted))
+        objections = unproven_origins(store, state, accepted=accepted, moved=moved)
+        unproven.extend(each.text for each in objections)
     except SamebitsError as error:  # A run is whole without the one that it began from.
         unknown = f"Its parent was not checked for wrong results: {error}"
+        if not (unproven or isinstance(error, Refused)):
+            unproven.append(f"its parent may hold evidence that can't be read. {error}")
         return Verdict(tuple(unproven), unknown)
     return Verdict(tuple(unproven), None)
 
@@ -135,21 +143,7 @@ def require_still_proven(store: Store, checkpoint: Checkpoint) -> None:
     require_proven(log, checkpoint)
 
 
-def require_proven_origin(log: RunLog) -> None:
-    """Refuses to train on top of a state that the run which it came from has come to doubt."""
-    if not log.state.latest:
-        return
-    verdict = verdict_on(log.store, log.state, log.state.first_step)
-    if verdict.doubt:
-        raise Refused(
-            f"{log.store.url} is unproven: {verdict.doubt} Train that parent, which rechecks or "
-            "redoes the step, or begin from it again. To go on anyway, fork from this folder: "
-            f"{log.store.path(log.state.latest.folder)}"
-        )
-    _warn_if_unknown(log.store, verdict)
-
-
-def _warn_if_unknown(store: Store, verdict: Verdict) -> None:
+def warn_if_unknown(store: Store, verdict: Verdict) -> None:
     if verdict.unknown:
         warnings.warn(f"Can't tell whether {store.url} is proven. {verdict.unknown}", stacklevel=4)
 
@@ -185,7 +179,7 @@ def read_whole(
         else:
             log = settled_log(log.store)
             if not _is_voided(log, checkpoint):
-                _warn_if_unknown(log.store, require_proven(log, checkpoint))
+                warn_if_unknown(log.store, require_proven(log, checkpoint))
                 return result
     raise Unavailable(
         f"The run in {log.store.url} replaced its checkpoints {ATTEMPTS} times faster than one "

@@ -17,8 +17,9 @@ class Agreement(Struct, frozen=True, omit_defaults=True):
     """A recheck found nothing against the steps from `first` to `last`.
 
     The log had no record of those after `compared`, and the others after `proven` were skipped.
-    The state adds the hostnames of the `machines` that computed them. If a recheck was impossible,
+    The state adds its `generation`, and the hostnames of its `machines`. If it was impossible,
     release 0.5.0 logged the first step that it was to prove as `given_up`.
+    A `provisional` one decides no dispute, since other machines are yet to be heard.
     """
 
     first: Count
@@ -27,6 +28,8 @@ class Agreement(Struct, frozen=True, omit_defaults=True):
     machines: tuple[str, ...] = ()
     given_up: Count = 0
     compared: Count = 0
+    provisional: bool = False
+    generation: Count = 0
 
     def through(self, step: int) -> "Agreement":
         last, proven, compared = (min(x, step) for x in (self.last, self.proven, self.compared))
@@ -112,7 +115,8 @@ class Rechecks(Struct, frozen=True, omit_defaults=True):
     `doubts` are about machines, and `suspicions` about steps. Releases up to 0.5.0 stored no
     suspicions, and `old_rechecks` works them out. Only 0.5.0 set `given_up`.
     `accused` has the last generation in which each hostname was suspected. It is for the states
-    that have left the run, by a fork or a rewind.
+    that have left the run, by a fork or a rewind. `replayed` has the agreements on steps of the
+    runs that this one began from, by the digest that they led to.
     """
 
     agreements: tuple[Agreement, ...] = ()
@@ -122,6 +126,7 @@ class Rechecks(Struct, frozen=True, omit_defaults=True):
     suspicions: tuple[Suspicion, ...] | None = None
     accused: dict[str, Count] = {}
     earlier: tuple[EarlierTry, ...] = ()  # since the last evidence of a wrong result
+    replayed: dict[str, tuple[Agreement, ...]] = {}
 
     @property
     def doubted(self) -> set[str]:

@@ -138,7 +138,8 @@ def test_a_bar_of_one_of_the_machines_lifts_the_doubt_from_the_others():
     assert world.run(4 * TIMEOUT, lambda: max(world.promises.digests) > step)
     assert not passes(world)
     caught(world, Host(world, address=bad.address, joining=True))
-    assert not state_of(world).rechecks.doubts
+    assert not state_of(world).rechecks.doubted
+    assert not state_of(world).rechecks.owed_by({x.address for x in world.hosts} - {bad.address})
 
 
 def test_a_rewind_of_an_undecided_step_leaves_both_sides_in_doubt():

@@ -11,7 +11,6 @@ from tests.cluster.protocol.test_doubts import passes, state_of, wrong_steps_tha
 from tests.cluster.protocol.test_search import on_machine
 from tests.cluster.protocol.test_voiding import run_to
 from tests.cluster.protocol.test_wrong_hosts import SWEEP, checked, notices
-from tests.cluster.simulation.machines import Site, make_world
 from tests.cluster.simulation.scenes import ENDLESS, TIMEOUT, goes_on_undisturbed, members
 from tests.cluster.simulation.world import World, place
 
@@ -62,6 +61,20 @@ def test_nor_does_it_prove_its_own_wrong_one(machines):
         world.run(1)
         assert not wrong_steps_that_pass(world)
     assert world.promises.faults[0].kept == 68
+
+
+@pytest.mark.parametrize("authors", ["good", "a b c", "x", "x y", "a x y"])
+def test_two_machines_that_err_alike_do_not_outvote_three(authors):
+    preempted_at(70, world := misreading([69], "x", "y"), authors)
+    if "x" in authors:
+        start(world, "a")
+        world.finish(4 * TIMEOUT)
+    start(world, "x y a b c")
+    for _ in range(150):
+        world.run(1)
+        assert not wrong_steps_that_pass(world)
+    assert all(fault.kept >= (68 if "x" in authors else 70) for fault in world.promises.faults)
+    assert world.promises.barred == {"x", "y"} and not world.promises.wrong_steps
 
 
 def after_a_passing_error(machines, needed):
@@ -171,13 +184,3 @@ def test_the_next_job_learns_of_that_finding():
     world.launch(3, joining=True)
     world.run(TIMEOUT)
     assert world.promises.barred
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="One machine can't outvote another.")
-def test_two_sound_hosts_of_one_machine_go_on_without_a_bad_host_of_another():
-    world = make_world(0)
-    site = Site(world)
-    site.add(2)
-    world.promises.bad, world.promises.kind = site.add(1), 0
-    world.run(4 * TIMEOUT, lambda: world.promises.faults)
-    assert not world.promises.faults[0].stops

@@ -105,9 +105,13 @@ def test_two_machines_that_err_alike_void_no_step_that_a_third_has_proven():
     hosts = world.launch(4, joining=True)
     bad, world.sabotage = hosts[1:3], err
     world.excuses.add(Diverged)
-    world.run(10 * TIMEOUT)
-    assert all(each.kept >= fault.kept for each in world.promises.faults)
-    assert {host.address for host in bad} & world.promises.barred
+    for _ in range(int(10 * TIMEOUT)):
+        world.run(1)
+        state = RunLog(world.store).state
+        assert all(unproven.why_unproven(state, step) for step in world.promises.wrong_steps)
+    assert all(each.kept == fault.kept for each in world.promises.faults)
+    assert world.promises.barred == {fault.hosts[0].hostname, *(host.address for host in bad)}
+    assert not world.promises.wrong_steps and goes_on_undisturbed(world, TIMEOUT)
 
 
 def err_unseen(world, host, after):

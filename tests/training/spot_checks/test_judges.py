@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from samebits.arithmetic import selftest
 from samebits.training.spot_checks.judges import Judges
 from tests.training.harness import layout_of
 from tests.training.spot_checks import bad_core
@@ -33,9 +34,19 @@ def difference_with(machines, bad_hosts):
 
 
 @pytest.mark.parametrize("machines", [(0, 1, 1), (1, 0, 1), (0, 0, 1, 1)])
-def test_two_hosts_of_a_bad_machine_do_not_outvote_a_sound_one(machines):
+def test_two_hosts_of_a_bad_machine_do_not_outvote_a_sound_one(machines, monkeypatch):
     bad_hosts = [host for host, machine in enumerate(machines) if machine == 1]
+    assert difference_with(machines, bad_hosts).wrong.host in bad_hosts
+    monkeypatch.setattr(selftest, "wrong_answers", list)  # as for a fault that it misses
     assert difference_with(machines, bad_hosts).wrong is None
+
+
+@pytest.mark.parametrize("machines", [(0, 0, 1), (0, 1, 0)])
+@pytest.mark.parametrize("spoiled", [SPOILED, SPOILED[:1]], ids=["lasting", "passing"])
+def test_a_bad_host_that_is_alone_on_one_of_two_machines_is_named(machines, spoiled):
+    bad = machines.index(1)
+    rounds = rounds_with(layout_of([1, 1, 1]), {bad: spoiled}, machines=machines)
+    assert rounds[-1].difference.wrong.host == bad
 
 
 @pytest.mark.parametrize("machines", [(0, 1, 1, 2), (1, 1, 0, 2), (0, 1, 1, 1, 2)])

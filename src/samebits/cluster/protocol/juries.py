@@ -7,6 +7,7 @@ Only leaving it out does. If all are suspects, they take turns to sit out.
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Sequence
 
+from samebits.store.authors import authors_of
 from samebits.store.entries import RunState
 from samebits.store.faults import machine_of
 from samebits.store.rechecks import LOGGED
@@ -17,6 +18,7 @@ Jury = frozenset[str]  # of machines
 
 # Two passes, each on half of the machines, take as long as one pass on a quarter of them.
 SMALLEST_QUICK_SHARE = 1 / 4
+TO_OUTVOTE_TWO = 5  # machines, of which two may err alike
 
 
 def machines_in(hostnames: Iterable[str]) -> Jury:
@@ -74,12 +76,47 @@ def juries_for_dispute(state: RunState, step: int, present: Jury, turns: Turns) 
         juries += [present.difference(share) for share in _shares(sorted(machines & present))]
     useful = [jury for jury in juries if not all(machines <= jury for machines in behind)]
     juries = _thirds(_repeat_offenders(state, present), turns) + _quick_first(useful, present)
-    return [jury for jury in dict.fromkeys(juries) if (step, jury) not in turns.heard]
+    juries = [jury for jury in juries if (step, jury) not in turns.heard]
+    for result, tries in tries_of(state, step).items():
+        if further := further_juries(state, step, result, present):
+            # If the job fits on none of those, a jury that repeats its result settles the step.
+            juries = [*further, *(jury for jury in tries if jury <= present), *juries]
+    return list(dict.fromkeys(juries))
+
+
+def tries_of(state: RunState, step: int) -> dict[str, list[Jury]]:
+    """For each result of a disputed step, the machines of every computation that gave it."""
+    tries = {key: list(map(machines_in, redos)) for key, redos in results_of(state, step).items()}
+    agreed = (x.machines for x in state.rechecks.agreements if x.first <= step <= x.compared)
+    return tries | {LOGGED: list(map(machines_in, (*agreed, authors_of(state, step))))}
+
+
+def further_juries(state: RunState, step: int, result: str, present: Jury) -> list[Jury]:
+    """For a result that two bad machines could explain, but not one, the juries that would show it.
+
+    A jury has the result of its worst machine, so they are the parts of those that have been heard.
+    """
+    tries = tries_of(state, step)
+    if len(present) < TO_OUTVOTE_TWO or bad_machines_needed(tries[result]) != 2:
+        return []
+    heard = [jury & present for key in (result, *tries) for jury in tries[key] if jury & present]
+    smallest = [jury for jury in heard if not any(other < jury for other in heard)]
+    halves = [Jury(sorted(jury)[first::2]) for jury in smallest for first in range(2)]
+    juries = dict.fromkeys([present.difference(*smallest), *halves])
+    return [jury for jury in juries if jury and jury not in heard]
+
+
+def bad_machines_needed(tries: Sequence[Jury]) -> int:
+    """How many it takes to spoil all of these computations, where 3 stands for any more."""
+    if not tries or Jury.intersection(*tries):
+        return min(len(tries), 1)
+    rests = ([jury for jury in tries if machine not in jury] for machine in tries[0])
+    return 2 if any(Jury.intersection(*rest) for rest in rests) else 3
 
 
 def wrong_results_of(state: RunState) -> Counter[str]:
     """How many unexplained wrong results each machine has had a part in."""
-    firm = (doubt for doubt in state.rechecks.doubts if doubt.firm)
+    firm = (doubt for doubt in state.rechecks.doubts if doubt.firm and not doubt.probation)
     return Counter(machine for doubt in firm for machine in machines_in(doubt.owed))
 
 

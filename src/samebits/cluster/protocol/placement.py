@@ -210,7 +210,8 @@ def next_generation(
     retention = retention_for(state, (setup.unamended or settings).checkpoint, until)
     saving = in_force(settings.checkpoint, retention)
     workers = [host.hostname for host in compress(hosts, ranks)]
-    if owed := state.rechecks.owed_by(workers):  # A recheck of those steps then lifts the doubt.
+    owed = state.rechecks.owed_by(workers)
+    if owed and len(machines_in(workers)) > 1:  # A recheck of those steps then lifts the doubt.
         until = min(until, state.step + owed)
     plan = m.GenerationPlan(
         number,

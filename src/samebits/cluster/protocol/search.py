@@ -9,7 +9,7 @@ its rules:
 2. A step is proven only once a recheck without each of its suspects has given the log's result.
 3. A step is voided for a difference only once redos with no machine in common have given the same
    other result. With no suspect at all, the data or code may have changed, so only the latest steps
-   can go.
+   can go. Among five machines or more, no two may decide a dispute that the others could.
 4. If nothing can decide, the job ends and voids nothing. After a void, no step then stays cleared.
 5. A wrong result that names no machine leaves all that had a part in it in doubt (`store.doubts`).
    None of them trains alone, and their new steps are unproven until a recheck has agreed.
@@ -26,10 +26,13 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.juries import (
     Jury,
     Turns,
+    bad_machines_needed,
+    further_juries,
     juries_for_dispute,
     juries_for_steps,
     machines_in,
     suspects_for,
+    tries_of,
     wrong_results_of,
 )
 from samebits.errors import Diverged
@@ -47,6 +50,7 @@ from samebits.store.unproven import (
     disputed_step,
     open_voids,
     results_of,
+    stays_in_doubt,
     suspected_hostnames,
     suspicions,
     unproven_gaps,
@@ -255,17 +259,26 @@ def judge(
     if redo.step > state.step:
         return _against_an_earlier_try(state, redo, present)
     entry = Retired((), agreed=agreement)
+    # A jury is heard again only if the job fits on no smaller one.
+    is_new = machines_in(redo.hostnames) not in tries_of(state, redo.step).get(redo.difference, ())
+    to_hear = present if is_new else Jury()
     if redo.difference:
         authors = () if accused_authors(state, redo.step) else authors_of(state, redo.step)
         named = tuple(sorted(name for name in authors if name != ANY_MACHINE))
         redo = replace(redo, doubted=redo.hostnames, authors=named)
         entry = replace(entry, disputed=redo)
+    elif agreement and disputed_step(state) == redo.step:
+        provisional = Retired((), agreed=replace(agreement, provisional=True))
+        if _is_still_open(state_after(state, provisional), redo, to_hear):
+            entry = provisional
     after = state_after(state, entry)
     if disputed_step(after) != redo.step:
         return Ruling(entry)
     counts = wrong_results_of(after)
     if max(counts[machine] for machine in present) >= MOST_WRONG_RESULTS:
         return _stop(after, entry, _SEVERAL_RESULTS)
+    if further_juries(after, redo.step, redo.difference, to_hear):
+        return Ruling(entry)
     is_finite = redo.difference != not_finite(redo.step)
     is_confirmed = redo.difference and _is_confirmed(after, redo)
     is_unexplained = is_confirmed or (redo.difference and not counts)
@@ -317,20 +330,19 @@ def _is_confirmed(state: RunState, redo: Dispute) -> bool:
 
     If it would take two bad machines to explain the other redos, no two may have had.
     """
-    results = results_of(state, redo.step)
-    alike = list(map(machines_in, results.pop(redo.difference)))
-    del results[LOGGED]
-    others = [machines_in(hostnames) for redos in results.values() for hostnames in redos]
-    agreements = (each for each in state.rechecks.agreements if each.first <= redo.step)
-    others += [machines_in(each.machines) for each in agreements if redo.step <= each.proven]
-    if _share_a_machine(others):
-        return not _share_a_machine(alike)
-    rests = ([jury for jury in alike if machine not in jury] for machine in alike[0])
-    return not any(map(_share_a_machine, rests))
+    tries = tries_of(state, redo.step)
+    alike = tries.pop(redo.difference)
+    others = [jury for juries in tries.values() for jury in juries]
+    return bad_machines_needed(alike) > min(bad_machines_needed(others), 2)
 
 
-def _share_a_machine(juries: list[Jury]) -> bool:
-    return not juries or bool(Jury.intersection(*juries))
+def _is_still_open(state: RunState, redo: Dispute, present: Jury) -> bool:
+    """Whether two machines that err alike may be behind the log's result, which `redo` gave."""
+    tries = tries_of(state, redo.step)
+    tries.pop(not_finite(redo.step), None)
+    logged = bad_machines_needed(tries.pop(LOGGED))
+    is_a_tie = logged == 2 and any(bad_machines_needed(each) >= 2 for each in tries.values())
+    return is_a_tie or bool(further_juries(state, redo.step, LOGGED, present))
 
 
 def _may_void(state: RunState, step: int) -> bool:
@@ -338,7 +350,9 @@ def _may_void(state: RunState, step: int) -> bool:
     if _suspected_machines(state) or state.self_tests.failed:
         return True
     # A suspicion with no suspects has the steps that were trained in doubt.
-    if any(between(each.steps, step, step) for each in suspicions(state) if not each.suspects):
+    in_doubt = [gap for each in suspicions(state) if not each.suspects for gap in each.steps]
+    in_doubt += [stay for doubt in state.rechecks.doubts for stay in stays_in_doubt(state, doubt)]
+    if between(in_doubt, step, step):
         return True
     is_latest = state.checks.awaiting_sweep(step - 1, state.step) == ((step, state.step),)
     return state.checks.passed > 0 and (is_latest or step > state.saved)

@@ -26,7 +26,12 @@ def finding_of(plan: m.GenerationPlan, difference: Difference) -> m.Finding:
     results = [wrong] if wrong else [difference.original, difference.checker, difference.third]
     peers = list(dict.fromkeys(plan.hosts[result.host] for result in results if result))
     piece = f"a spot check of {difference.kind} in step {difference.step}"
-    if wrong:
+    if wrong and wrong.erred:
+        text = (
+            f"Host {peers[0].name} computes wrongly: in {piece}, another host contradicted its"
+            f" rank {wrong.rank}, on CPU {wrong.cpu}, which then failed a test of its own."
+        )
+    elif wrong:
         text = (
             f"Host {peers[0].name} computes wrongly: in {piece}, two other hosts contradicted its"
             f" rank {wrong.rank}, on CPU {wrong.cpu}."

@@ -9,7 +9,7 @@ from collections.abc import Callable, Container, Sequence
 
 from msgspec.structs import replace
 
-from samebits.arithmetic import kernels
+from samebits.arithmetic import kernels, selftest
 from samebits.layout.layout import Layout
 from samebits.results.spot_checks import Difference, Kind, Phase, Result, Round, Turns
 from samebits.system import machine
@@ -52,6 +52,7 @@ class SpotChecks:
         self._began = self._seconds = self._cost = 0.0
         self._kinds: dict[int, list[Kind]] = {}  # of each open step's round
         self._given: list[Piece] | None = None  # in the step before, if that had a round
+        self._differed: Piece | None = None  # another rank's, which this one got otherwise
         self._last_pass = 0  # the last step in which this rank had rows
         # The last step of earlier generations, until this host has rows and so can be checked.
         self._earlier_work = 0
@@ -104,6 +105,7 @@ class SpotChecks:
                 if redone.hash == piece.result.hash:
                     agreed += 1
                 elif not difference and redone.is_defined():
+                    self._differed = piece
                     ours = self._result(redone.hash)
                     difference = Difference(step - 1, piece.recipe.kind, piece.result, ours)
         nbytes = max(_size(self._given), _size([piece for _, piece in received]))
@@ -131,6 +133,10 @@ class SpotChecks:
         for third in self._judges.thirds(difference) if difference else ():
             if difference and not difference.wrong:
                 difference = all_reduce(Tally(difference=self._ask(third, difference))).difference
+        if difference and difference.third and not difference.wrong:
+            for party in difference.original, difference.checker:
+                own = self._examined(difference) if party.rank == self._mesh.rank else None
+                difference = all_reduce(Tally(difference=own)).difference or difference
         self._given = None
         if not (kinds := self._schedule.account(step - 1, total)):
             first_turns = self._coverage.turns(sorted(total.first_kinds))
@@ -207,6 +213,18 @@ class SpotChecks:
         with sent_by(giver, "pieces"):
             (piece,) = pieces.decode(mesh.receive(giver, *tag).wait())
             return replace(difference, third=self._result(Redo(piece).hash))
+
+    def _examined(self, difference: Difference) -> Difference:
+        """The difference, with whether this rank, which is one of its two, fails by itself."""
+
+        def marked(result: Result, piece: Piece | None) -> Result:
+            wavers = piece is not None and Redo(piece).hash != result.hash
+            return replace(result, erred=wavers or bool(selftest.wrong_answers()))
+
+        if self._mesh.rank == difference.checker.rank:
+            return replace(difference, checker=marked(difference.checker, self._differed))
+        given = (each for each in self._given or () if each.recipe.kind == difference.kind)
+        return replace(difference, original=marked(difference.original, next(given, None)))
 
     def _result(self, hash: str) -> Result:
         host = self._host
