@@ -25,9 +25,10 @@ signal.signal(signal.SIGHUP, signal.SIG_DFL)
 
 
 @pytest.fixture(autouse=True, scope="session")
-def own_tokenizer_cache(tmp_path_factory):
+def own_folders(tmp_path_factory):
     """Otherwise the commands that tests run would fill the user's."""
     os.environ["HF_ASSETS_CACHE"] = str(tmp_path_factory.mktemp("assets"))
+    os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.mktemp("state"))
 
 
 @pytest.fixture(autouse=True)

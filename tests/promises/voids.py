@@ -169,8 +169,8 @@ def _settles(entry, commit):
 def spans_of_work_in_doubt(entries):
     """From each entry with steps of a machine in doubt to the one that settles them.
 
-    A doubt ends at a readmit, at a bar of one of its machines, or once they have trained as many
-    new steps as they owed.
+    A doubt ends once its machines have trained as many new steps as they owed, or for the others
+    at a bar of one. A bar or a readmit ends one that a spot check cast, and renews any other.
     """
     doubts, dispute, workers, last = [], {}, (), 0
     for index, entry in enumerate(entries):
@@ -178,9 +178,11 @@ def spans_of_work_in_doubt(entries):
         doubts += _new_doubts(entry, dispute)
         hosts = (entry.get("fault") or {}).get("hosts", ())
         barred = {host["hostname"] for host in hosts if host["confirmed"]}
-        readmitted = dict.fromkeys(entry.get("readmitted", ()), 0)
-        doubts = [{n: x for n, x in (owed | readmitted).items() if x > 0} for owed in doubts]
-        doubts = [owed for owed in doubts if owed and barred.isdisjoint(owed)]
+        named = barred.union(entry.get("readmitted", ()))
+        renewed = {n: OWED for owed in doubts for n in named if 0 < owed.get(n, 0) < math.inf}
+        doubts = [owed for owed in doubts if barred.isdisjoint(n for n in owed if owed[n] > 0)]
+        doubts = [{n: x for n, x in owed.items() if x > 0 and n not in named} for owed in doubts]
+        doubts = [owed for owed in (*doubts, renewed) if owed]
         workers = entry.get("workers", workers)
         last = entry["step"] if entry["type"] == "rewound" else last
         if entry["type"] != "steps":

@@ -175,12 +175,3 @@ def test_hosts_that_end_before_a_finding_is_logged_tell_of_it():
     world = stopped_with_a_finding_in_an_outage()
     assert not world.promises.faults
     assert all("computes wrongly" in notices(host) for host in world.hosts)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the hosts' output has it.")
-def test_the_next_job_learns_of_that_finding():
-    world = stopped_with_a_finding_in_an_outage()
-    world.run(100 * TIMEOUT)
-    world.launch(3, joining=True)
-    world.run(TIMEOUT)
-    assert world.promises.barred

@@ -12,7 +12,7 @@ import threading
 if __name__ == "__main__":
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # so that the ranks are forks, and inherit the fault
 
-from samebits.arithmetic import _native
+from samebits.arithmetic import _native, selftest
 from samebits.cli import main
 from samebits.training.spot_checks.checks import SpotChecks
 
@@ -25,12 +25,15 @@ KERNELS = {
 }
 
 
-def plant(phase, errs, kernels=None):
+def plant(phase, errs, kernels=None, stealthy=False):
     """In `phase`, flip the last bit of one random value that each call of `kernels` writes.
 
     `errs(step)` says whether to. Plant it before the rank's Worker is made.
     The phase "redo" is that of redoing pieces for other ranks.
+    A `stealthy` core always gets the same value wrong, and passes the self-test.
     """
+    if stealthy:
+        selftest.wrong_answers = list
     # Each thread's step and phase. One that has never said only reduces the owner side's step.
     places, rng, bind = {}, random.Random(0), _native.bind
 
@@ -45,7 +48,7 @@ def plant(phase, errs, kernels=None):
             owner = next(iter(places.values()), {}) | {"phase": "reduction"}
             now = places.get(threading.get_ident(), owner)
             if now.get("step") and now.get("phase") == phase and errs(now["step"]):
-                words[tuple(map(rng.randrange, words.shape))] ^= 1
+                words[tuple(0 if stealthy else rng.randrange(size) for size in words.shape)] ^= 1
 
         return faulty
 

@@ -32,8 +32,8 @@ def rounds_with(layout, faults, optimizer=None, errs=lambda step: True, machines
     job = job_of(*llama(), optimizer)
 
     def work(host, rank, memory, process):
-        for phase, names in faults.get(rank, ()):
-            bad_core.plant(phase, errs, names)
+        for phase, *how in faults.get(rank, ()):
+            bad_core.plant(phase, errs, *how)
         worker, rounds = Worker(job, layout, memory, process, ALWAYS, None, machines), []
         worker.initialize()
         for step in range(1, 2 * STEPS):

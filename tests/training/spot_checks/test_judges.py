@@ -1,16 +1,13 @@
 """Hosts of one machine may err alike, so they neither clear it nor outvote another."""
 
-from types import SimpleNamespace
-
 import pytest
 
-from samebits.arithmetic import selftest
 from samebits.training.spot_checks.judges import Judges
 from tests.training.harness import layout_of
-from tests.training.spot_checks import bad_core
 from tests.training.spot_checks.test_checks import rounds_with
 
 SPOILED = [("forward", ["norm"]), ("redo", ["norm"])]
+ALIKE = [(*each, True) for each in SPOILED]
 
 
 @pytest.mark.parametrize("machines", [(0, 1, 0, 1), (0, 0, 1), (0, 1, 2, 0, 3, 4), (0, 1, 2, 3)])
@@ -22,22 +19,15 @@ def test_every_round_takes_a_piece_of_each_machine_to_another(machines):
         assert [judges.givers(checker, step) for checker in checkers] == [[r] for r in ranks]
 
 
-@pytest.fixture(autouse=True)
-def bad_hosts_err_alike(monkeypatch):
-    first = SimpleNamespace(randrange=lambda size: 0)
-    monkeypatch.setattr(bad_core, "random", SimpleNamespace(Random=lambda seed: first))
-
-
-def difference_with(machines, bad_hosts):
-    layout, faults = layout_of([1] * len(machines)), dict.fromkeys(bad_hosts, SPOILED)
+def difference_with(machines, bad_hosts, spoiled=ALIKE):
+    layout, faults = layout_of([1] * len(machines)), dict.fromkeys(bad_hosts, spoiled)
     return rounds_with(layout, faults, machines=machines)[-1].difference
 
 
 @pytest.mark.parametrize("machines", [(0, 1, 1), (1, 0, 1), (0, 0, 1, 1)])
-def test_two_hosts_of_a_bad_machine_do_not_outvote_a_sound_one(machines, monkeypatch):
+def test_two_hosts_of_a_bad_machine_do_not_outvote_a_sound_one(machines):
     bad_hosts = [host for host, machine in enumerate(machines) if machine == 1]
-    assert difference_with(machines, bad_hosts).wrong.host in bad_hosts
-    monkeypatch.setattr(selftest, "wrong_answers", list)  # as for a fault that it misses
+    assert difference_with(machines, bad_hosts, SPOILED).wrong.host in bad_hosts
     assert difference_with(machines, bad_hosts).wrong is None
 
 
@@ -45,8 +35,7 @@ def test_two_hosts_of_a_bad_machine_do_not_outvote_a_sound_one(machines, monkeyp
 @pytest.mark.parametrize("spoiled", [SPOILED, SPOILED[:1]], ids=["lasting", "passing"])
 def test_a_bad_host_that_is_alone_on_one_of_two_machines_is_named(machines, spoiled):
     bad = machines.index(1)
-    rounds = rounds_with(layout_of([1, 1, 1]), {bad: spoiled}, machines=machines)
-    assert rounds[-1].difference.wrong.host == bad
+    assert difference_with(machines, [bad], spoiled).wrong.host == bad
 
 
 @pytest.mark.parametrize("machines", [(0, 1, 1, 2), (1, 1, 0, 2), (0, 1, 1, 1, 2)])

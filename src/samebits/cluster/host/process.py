@@ -24,6 +24,7 @@ from samebits.cloud.notices import POLL_SECONDS, Notices
 from samebits.cluster.host import forkserver, writers
 from samebits.cluster.host.control_channel import ControlChannel
 from samebits.cluster.host.facts import terms_of
+from samebits.cluster.host.findings import FindingFile
 from samebits.cluster.host.gate import Gate
 from samebits.cluster.host.rank import Stopping
 from samebits.cluster.host.secret import agree_on_secret
@@ -102,6 +103,7 @@ class Host:
         self._timeout = launch.settings.cluster.timeout
         self._events: list[Any] = []
         self._agent: Agent | None = None
+        self._finding_file = FindingFile(launch.store.url)
         self._result: m.Outcome | m.Failure | None = None
         self._plan: m.GenerationPlan | None = None
         self._starts: deque[float] = deque(maxlen=RECENT_CHANGES)  # when it heard of generations
@@ -286,6 +288,7 @@ class Host:
             self._events.clear()
             for action in self._agent.handle(time.monotonic(), events):
                 self._act(action)
+            self._finding_file.update(self._agent.unlogged_finding)
 
     def _act(self, action: Any) -> None:
         match action:

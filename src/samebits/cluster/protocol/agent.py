@@ -97,6 +97,10 @@ class Agent:
             leader.membership.tell_all(m.Notice(text))
         self._has_told = is_long
 
+    @property
+    def unlogged_finding(self) -> m.Finding | None:
+        return self._follower.unlogged
+
     def _exit(self) -> None:
         if finding := self._follower.unlogged:
             self._context.actions.append(m.Show(last_words(finding)))

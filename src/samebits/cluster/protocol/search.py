@@ -44,7 +44,6 @@ from samebits.store.evidence import accused_authors, all_stored, state_after
 from samebits.store.faults import Gap, machine_of
 from samebits.store.rechecks import ANY_MACHINE, LOGGED, Agreement, Dispute, EarlierTry
 from samebits.store.spans import between, steps_in, without
-from samebits.store.suspicions import not_rechecked
 from samebits.store.unproven import (
     cause_of_doubt,
     disputed_step,
@@ -286,7 +285,7 @@ def judge(
         return _stop(after, entry, _NO_SUSPECT)
     if is_confirmed:
         # Different faults can all make a step not finite, so those redos confirm nothing.
-        if is_finite and not _was_refuted(state, redo):
+        if is_finite:
             return Ruling(replace(entry, disputed=replace(redo, confirmed=True)))
     elif juries_for_dispute(after, redo.step, present, turns):
         return Ruling(entry)
@@ -333,7 +332,8 @@ def _is_confirmed(state: RunState, redo: Dispute) -> bool:
     tries = tries_of(state, redo.step)
     alike = tries.pop(redo.difference)
     others = [jury for juries in tries.values() for jury in juries]
-    return bad_machines_needed(alike) > min(bad_machines_needed(others), 2)
+    against = max(bad_machines_needed(tries[LOGGED]), min(bad_machines_needed(others), 2))
+    return bad_machines_needed(alike) > against
 
 
 def _is_still_open(state: RunState, redo: Dispute, present: Jury) -> bool:
@@ -356,13 +356,6 @@ def _may_void(state: RunState, step: int) -> bool:
         return True
     is_latest = state.checks.awaiting_sweep(step - 1, state.step) == ((step, state.step),)
     return state.checks.passed > 0 and (is_latest or step > state.saved)
-
-
-def _was_refuted(state: RunState, redo: Dispute) -> bool:
-    """Whether the log's result was proven against this very one. Two machines then err alike."""
-    wrong = {(doubt.step, doubt.difference) for doubt in state.rechecks.doubts if doubt.firm}
-    own = (Gap(redo.step, redo.step, hostname) for hostname in authors_of(state, redo.step))
-    return (redo.step, redo.difference) in wrong and not not_rechecked(own, state)
 
 
 def _stop(state: RunState, entry: Retired, why: str) -> Ruling:

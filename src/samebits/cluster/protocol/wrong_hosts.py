@@ -159,8 +159,7 @@ def notice_of(fault: Fault, state: RunState) -> m.Voided:
 def last_words(finding: m.Finding) -> m.Notice:
     """For a host that ends before it has heard of the void, as it may in an outage of the store."""
     return m.Notice(
-        f"{finding.text} The log may lack this. If `samebits status` doesn't show it, run `samebits"
-        " replay` on the steps that are not cleared, and rewind to before the first that differs."
+        f"{finding.text} The log may lack this, until the run is started on this machine again."
     )
 
 
