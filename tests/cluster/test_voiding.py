@@ -2,13 +2,15 @@
 
 import sys
 
+import pytest
+
 import samebits
 from samebits.cluster.events import Started
 from samebits.store import Generation, Host, RunLog, Steps
 from samebits.system import machine
 from tests import jobs
 from tests.audit.test_voids import void
-from tests.cluster.real import CONFIG, agent_of, reference_digest
+from tests.cluster.real import CONFIG, agent_of, kill, reference_digest
 from tests.processes import descendants
 
 OFTEN = "--set=cluster.spot_checks=1"
@@ -47,6 +49,36 @@ def test_the_host_is_left_out_until_it_is_readmitted_and_the_run_equals_the_refe
     for each in (*sound, mended):
         each.ends_with(75)
     assert not wrong_steps(samebits.committed_steps(run.url)) and samebits.verify(run.url).ok
+
+
+NO_VOID_IS_LOGGED = """
+import os, runpy
+os.environ["OPENBLAS_NUM_THREADS"] = "1"
+from samebits import Unavailable
+from samebits.store import Rewound, RunLog
+
+def append(log, entry, *more, real=RunLog.append, **how):
+    if isinstance(entry, Rewound):
+        raise Unavailable("The store is down.")
+    return real(log, entry, *more, **how)
+
+RunLog.append = append
+runpy.run_module("tests.training.spot_checks.bad_core", run_name="__main__")
+"""
+
+
+def test_the_next_start_logs_a_finding_that_an_outage_kept_out(run, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(state := tmp_path / "state"))
+    words = "backward", "3", "train", str(CONFIG), "--run", run.url, "--ranks=2", OFTEN
+    job = run.adopt([sys.executable, "-c", NO_VOID_IS_LOGGED, *words])
+    run.wait(lambda: any(path.stat().st_size for path in state.rglob("*.json")), "a finding")
+    kill(*descendants(job.pid), job.pid)
+    job.wait()
+    assert not run.state.checks.faults and samebits.verify(run.url).ok
+    with pytest.raises(samebits.Diverged, match="samebits readmit"):
+        samebits.train(CONFIG, run.url, ranks=1)
+    assert samebits.status(run.url).doubted == (machine.name(),)
+    assert not list(state.rglob("*.json"))
 
 
 def test_sweeps_add_up_over_generations_that_are_each_too_short_for_three(run):
