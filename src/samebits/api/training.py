@@ -14,10 +14,13 @@ from msgspec.structs import replace
 from samebits import config
 from samebits.api.stored import from_the_run, records_settings
 from samebits.api.tracking import CALL, Call
+from samebits.audit.interject import interject
 from samebits.audit.old_rows import require_the_runs_rows
 from samebits.audit.overlap import require_untrained, with_samples
+from samebits.audit.parent_steps import require_proven_origin
 from samebits.cloud.notices import Notices
 from samebits.cluster.events import Event, Notice
+from samebits.cluster.host.findings import late_entry, unlogged_findings
 from samebits.cluster.host.launch import Outcome, require_counts, run_hosts, spread
 from samebits.cluster.protocol.terms import with_given
 from samebits.config import Overrides, Settings
@@ -40,7 +43,7 @@ from samebits.spec import Spec
 from samebits.store import RunLog, Store, open_store
 from samebits.store.held_out import held_out_in
 from samebits.store.once import check_once
-from samebits.store.reading import require_proven_origin
+from samebits.store.restores import require_consistent
 from samebits.store.starting import keep_weights, stored_weights
 from samebits.system.processes import default_ranks
 from samebits.system.signals import fatal_by_default
@@ -233,11 +236,18 @@ def _prepare(
     require_a_whole_model(job, [(layout.stages or 1) == 1])
     store = open_store(run)
     store.timeout = settings.cluster.timeout
-    return job_for(store, job, settings, on_event), replace(settings, layout=layout)
+    return job_for(store, job, settings, on_event, joining=joining), replace(
+        settings, layout=layout
+    )
 
 
 def job_for(
-    store: Store, job: Job, settings: Settings, on_event: OnEvent | None, alone: bool = False
+    store: Store,
+    job: Job,
+    settings: Settings,
+    on_event: OnEvent | None,
+    alone: bool = False,
+    joining: bool = False,
 ) -> Job:
     """The job that the run in `store` began with, if `job` is one that it has had.
 
@@ -259,7 +269,10 @@ def job_for(
         job = _with_kept_weights(store, job)
         job.sources = sources
         return job
-    require_proven_origin(log)
+    for finding in unlogged_findings(log):
+        require_consistent(store)
+        interject(open_store(store.url), partial(late_entry, finding))
+    require_proven_origin(log, job, listener(None, on_event), may_replay=not joining, plain=alone)
     eras = eras_of(log)
     jobs_era = next((era for era in (eras[0], *eras[:0:-1]) if has_spec(job, era)), None)
     resumed = resuming(job, (jobs_era or eras[0]).spec, log)

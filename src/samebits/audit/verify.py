@@ -130,7 +130,9 @@ def check_run(
     notes = _notes(records, state)
     if weights and problems and state.start and any(doubts(store, state)):
         notes += ("The log is from an older backup, or mixed with one. Run `samebits recover`.",)
-    verdict = verdict_on(store, state, state.step, accepted=True, moved=[*map(fspath, parents)])
+    verdict = verdict_on(
+        store, state, state.step, accepted=True, moved=[fspath(x) for x in parents]
+    )
     if verdict.unknown:
         notes += (verdict.unknown,)
     return Verification(

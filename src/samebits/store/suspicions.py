@@ -85,8 +85,7 @@ def after_agreement(suspicion: Suspicion, agreed: Agreement, state: RunState) ->
             own = steps_of(state, [gap.machine])
             steps += not_rechecked(last_step_of(own, max(agreed.proven, agreed.first - 1)), state)
     left, cleared = joined(left_of(steps)), joined(left_of(suspicion.cleared))
-    own = (gap for gap in left if gap.machine in suspicion.readmitted)
-    redone = (gap for gap in own if not counts_for(gap))
+    redone = (gap for gap in left if gap.machine in suspicion.readmitted and not counts_for(gap))
     repeated = joined(suspicion.repeated + between(redone, agreed.first, agreed.last))
     return replace(suspicion, steps=left, cleared=cleared, repeated=repeated)
 
