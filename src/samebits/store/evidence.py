@@ -201,12 +201,21 @@ def _decided(state: RunState, step: int, right: str | None, barred: Iterable[str
             doubt = _firm_doubt(state, step, text, repeaters)
             doubts.append(replace(doubt, alone=_is_one_machine(repeaters)))
             state = _plus(state, suspicion_of(state, repeaters - authors, two_results(step)))
+    if right != LOGGED:
+        state = _with(state, (_with_its_cleared_steps(each, step) for each in _stored(state)))
     left = [
         replace(each, disputed=0, difference=LOGGED) if each.disputed == step else each
         for each in _stored(state)
         if (each.disputed, each.difference) != (step, right)
     ]
     return _with_doubts(_with(state, left), doubts)
+
+
+def _with_its_cleared_steps(suspicion: Suspicion, differed: int) -> Suspicion:
+    """If its own recheck has `differed`, the spot checks may have missed the fault before too."""
+    if suspicion.disputed == differed or not between(suspicion.steps, differed, differed):
+        return suspicion
+    return replace(suspicion, steps=joined(suspicion.steps + suspicion.cleared), cleared=())
 
 
 def _repeaters(state: RunState, step: int) -> list[set[str]]:
