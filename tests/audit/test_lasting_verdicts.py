@@ -15,12 +15,14 @@ from samebits.api import reference_generation
 from samebits.arithmetic import selftest
 from samebits.audit.rewind import skip_damaged
 from samebits.reference.trainer import Reference
-from samebits.store import RunLog, Steps
+from samebits.store import Generation, Host, RunLog, Steps
+from samebits.store.authors import with_authors
 from samebits.store.contents import CheckpointReader
+from samebits.store.rechecks import Agreement, Dispute
 from samebits.store.records import entry_name
 from samebits.trained_model import model
 from tests.audit.runs import command
-from tests.audit.test_voids import void
+from tests.audit.test_voids import go_on, void
 from tests.frozen.open_evidence import flip
 
 
@@ -45,14 +47,14 @@ def train(run, machine, until=None, spoils=(), beside=(), error=-1, weights=None
         factor = np.float32(error if step in spoils else 1)
         return loss, count, {name: each * factor for name, each in found.items()}
 
-    def with_authors(entry, state):
+    def with_all(entry, state):
         return authors(replace(entry, workers=(machine, *beside)), state)
 
     real, authors = Reference.gradients, reference_generation.with_authors
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("NODE_NAME", machine)
         patch.setattr(Reference, "gradients", gradients)
-        patch.setattr(reference_generation, "with_authors", with_authors)
+        patch.setattr(reference_generation, "with_authors", with_all)
         return samebits.train_reference(
             job(weights), run, until=until, overrides={"checkpoint.every": 4}
         )
@@ -490,6 +492,21 @@ def test_a_machine_that_only_a_redo_caught_is_rechecked_after_a_readmit(in_doubt
     train_in_doubt(in_doubt, 12)
     with pytest.raises(samebits.Diverged, match="Step 11 was redone"):
         train(in_doubt, "third")
+
+
+def test_a_recheck_that_differs_leaves_the_suspects_cleared_steps_unproven(run, tmp_path):
+    train(tmp_path / "wrong", "bad", 8, spoils=[2, 6])
+    train(run, "bad", 1)
+    samebits.rewind(run, 0)
+    steps = samebits.committed_steps(tmp_path / "wrong")
+    go_on(log := RunLog.open(run), ["bad"], steps, cleared=4)
+    log.append(samebits.store.Retired((), disputed=Dispute(9, "It differs.", (), doubted=("bad",))))
+    entry = Generation(log.state.generation + 1, "", (Host("", 1, hostname="good"),), None)
+    log.append(with_authors(replace(entry, workers=("good",)), log.state))
+    redo = Dispute(6, "It differs.", (), doubted=("good",))
+    log.append(samebits.store.Retired((), agreed=Agreement(5, 5, 5), disputed=redo))
+    samebits.rewind(run, 5)
+    assert "nothing has checked step 1 " in str(samebits.verify(run).unproven)
 
 
 def fail_a_self_test(run, machine):

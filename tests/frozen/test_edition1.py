@@ -51,7 +51,8 @@ def test_a_run_that_traces_differently_now_goes_on_as_it_is_told(tmp_path, train
     train(samebits.stored_job(run, DATA, held_out=DATA), run)
     assert steps_of(run) == (STORED / f"{name}.txt").read_text()
     assert samebits.committed_steps(run)[-1].eval_loss is not None
-    assert samebits.replay(run, data=DATA, ranks=1).ok and samebits.verify(run).ok
+    assert samebits.replay(run, data=DATA, ranks=1).ok
+    assert samebits.verify(run, parents=[STORED / "run"] if name == "fork" else []).ok
 
 
 def test_a_new_run_and_a_fork_take_the_fixes(run, tmp_path):

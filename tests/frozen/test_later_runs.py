@@ -84,7 +84,7 @@ def assert_holds_every_key(run):
 
 def assert_opens_whole(run):
     assert_holds_every_key(run)
-    assert samebits.verify(run).ok
+    assert samebits.verify(run, parents=[STORED / "mixture"] if run == STORED / "fork" else []).ok
     assert run.with_suffix(".txt").read_text().startswith(steps_of(run))
 
 

@@ -77,15 +77,6 @@ def test_two_machines_that_err_alike_do_not_outvote_three(authors):
     assert world.promises.barred == {"x", "y"} and not world.promises.wrong_steps
 
 
-def test_a_recheck_that_differs_leaves_the_suspects_cleared_steps_to_be_rechecked():
-    preempted_at(53, world := misreading([11, 49, 52], "bad"), "bad")
-    assert state_of(world).checks.is_checked(11) and not state_of(world).checks.is_checked(48)
-    start(world, "a b")
-    world.run(8 * TIMEOUT)
-    assert [fault.kept for fault in world.promises.faults][:2] == [51, 48]
-    assert not wrong_steps_that_pass(world)
-
-
 def after_a_passing_error(machines, needed):
     """All of the machines have trained every step, and have had a part in one wrong redo."""
     steps = []
