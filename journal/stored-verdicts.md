@@ -33,12 +33,12 @@ Juries also name machines, which only spot checks could before. A machine that g
 
 - A fleet in which all are suspects rechecks twice, on half of its machines each time. That is about twice the time of the old two passes, by arithmetic; it was not measured.
 - A jury of under three machines has no spot checks, since a difference there would end the job.
-- One machine can't repair a run by itself, even with three hosts, or after a bad install. It takes `readmit`.
+- One machine can't repair a run by itself, even with three hosts, or after a bad install. After `readmit` it trains on, unproven.
 - With two machines that both computed a disputed step, nothing can decide.
 
 ## What can't be fixed
 
-- **Two machines with the very same error (K12)** look like two sound ones.
+- **Two machines with the very same error (K12)** look like two sound ones, unless [three others outvote them](bugs/two_machines_that_err_alike_outvote_three.md).
 - **A machine that errs again after its doubt has ended (K11)** is like any machine with no evidence against it. Every finite number of right steps leaves that.
 - **Faults that nothing compared (K13, K14)** leave no evidence. Only computing every step twice would, and that is `replay`.
 - **Evidence with no surviving copy (K9, K15).** A whole backup from before it is bit for bit a run that never had it.

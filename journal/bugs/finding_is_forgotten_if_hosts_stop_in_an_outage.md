@@ -6,8 +6,8 @@
 
 **Cause:** A finding lives in the hosts' memory until it is logged.
 
-**Fix:** A host that ends before it has heard of the void prints the finding, and what to do.
+**Fix:** Every host keeps the finding in a file on its machine until it hears of the void, and prints it if it ends first. The next start on any of those machines logs it as a wrong result. That voids nothing, since the run may have gone far by then. Rechecks find the wrong steps.
 
-**Still open:** the log doesn't get it. The store is the only place that outlasts preemptible hosts, and it can't be written.
+**Limit:** If none of the job's machines ever starts the run again, only their output has it. Nothing that outlasts them could be written.
 
-**Test:** `test_hosts_that_end_before_a_finding_is_logged_tell_of_it` in `tests/cluster/protocol/test_juries.py`, and an expected failure beside it.
+**Test:** `test_the_next_start_logs_a_finding_that_an_outage_kept_out` in `tests/cluster/test_voiding.py`. It replaces an expected failure in the simulator, whose next job had only new machines.

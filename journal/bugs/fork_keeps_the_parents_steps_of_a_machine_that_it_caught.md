@@ -6,6 +6,8 @@
 
 **Cause:** A run's suspicions and rechecks begin at its own first step.
 
-**Open.** Calling the fork unproven is easy, but nothing could then prove it: a job can't recheck another run's steps. `replay` of the fork does check them.
+**Fix:** The verdict applies a child's suspects to its ancestors' steps. `train` and `reference` replay those on another machine as they start, and log the agreement in the child. The child trains on meanwhile, or one bar would keep every later host of a fleet from joining.
 
-**Test:** `test_a_fork_that_catches_a_machine_doubts_its_steps_in_the_parent` in `tests/audit/test_lasting_verdicts.py`, which is expected to fail.
+**Cost:** That replay runs on one machine, and needs the parent's data. Without it the child stays unproven.
+
+**Test:** `test_a_fork_that_catches_a_machine_doubts_its_steps_in_the_parent` in `tests/audit/test_lasting_verdicts.py`.

@@ -6,8 +6,10 @@
 
 **Cause:** `readmit` states that it is repaired, and a lone sound machine must be able to go on after one.
 
-**Fix:** The author of a disputed step never proves its own steps, and nor does a machine that trained them in doubt.
+**Fix:** `readmit` proves nothing, whatever the evidence was. A machine that the job can't spare redoes its steps once, which may show them wrong, and then trains on, unproven.
 
-**Still open** for a machine that failed a self-test or spot check, or whose redo differed: the log can't tell it from a sound or repaired one. With any other machine in the job, it sits out.
+**Wrong guesses:** The first fix made exceptions by the kind of evidence, but the log can't tell a bad redo of a sound step from its mirror image. Dropping the machine's own redo was simpler, but a repaired one then built on wrong steps that it would have found.
 
-**Test:** `test_a_readmitted_machine_that_is_still_bad_does_not_prove_its_own_steps` in `tests/audit/test_lasting_verdicts.py`, one of whose two cases is expected to fail.
+**Cost:** After a bad install, a user with one machine needs a second once, or must export by the checkpoint's folder.
+
+**Test:** `test_a_readmitted_machine_that_is_still_bad_does_not_prove_its_own_steps` in `tests/audit/test_lasting_verdicts.py`.

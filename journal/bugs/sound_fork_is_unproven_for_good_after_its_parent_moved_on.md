@@ -6,6 +6,8 @@
 
 **Cause:** Only the same digest in the parent's log lifts that doubt, and no recheck reaches rewound steps.
 
-**Open.** It takes a fork that rechecks its parent's steps. Forking its checkpoint's folder lets a user go on.
+**Fix:** The fork [replays them itself](fork_keeps_the_parents_steps_of_a_machine_that_it_caught.md), since a replay reads the parent's log as it was at the fork.
 
-**Test:** `test_a_sound_fork_can_be_proven_after_its_parent_has_taken_another_path` in `tests/audit/test_lasting_verdicts.py`, which is expected to fail.
+**Still open** for `weights=RUN`, which records no head of that log.
+
+**Test:** `test_a_sound_fork_can_be_proven_after_its_parent_has_taken_another_path` in `tests/audit/test_lasting_verdicts.py`.

@@ -6,6 +6,9 @@
 
 **Cause:** Two hosts of one machine may share its fault, so they can't outvote another machine. The results alone don't tell this case from its mirror image.
 
-**Open.** The tester's idea, a self-test in the ranks that differed, would decide faults that last. It was not built, for lack of time.
+**Fix:** The two ranks that differed redo the piece, which shows a passing fault, and run the self-test, which shows a lasting one. If only one fails, it is named. The self-test was the tester's idea.
 
-**Test:** `test_two_sound_hosts_of_one_machine_go_on_without_a_bad_host_of_another` in `tests/cluster/protocol/test_juries.py`, which is expected to fail.
+**Limit:** A fault that repeats on the piece and passes the self-test still ends the job, since nothing tells it from its mirror image.
+
+**Test:** `test_a_bad_host_that_is_alone_on_one_of_two_machines_is_named` in `tests/training/spot_checks/test_judges.py`, on real ranks. It replaces an expected failure in the simulator, which has no kernels.
+That file's bad hosts were meant to err alike, but didn't when ranks started in a new interpreter. Now the fault itself says so.

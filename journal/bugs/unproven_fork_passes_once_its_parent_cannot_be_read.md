@@ -6,8 +6,10 @@
 
 **Cause:** `doubt_about` suppressed every error.
 
-**Fix:** A damaged parent is read as far as it can be, and its evidence counts. For one that is gone, the verdict is unknown: readers warn, and `status` and `verify` say so.
+**Fix:** A parent that is there, but can't be read whole, makes the child unproven for every reader. For one that is gone, the verdict is unknown: `verify` and `report` give 2, unless `--parent` says where it is.
 
-**Still open:** they go on, with code 0. A fork is promised to work without its parent, and nothing says where a renamed one is.
+**Still open:** other readers then only warn. A fork is promised to work without its parent, deleting a parent is ordinary, and nothing says where a renamed one is.
 
-**Test:** `test_a_parent_that_cannot_be_read_is_never_taken_for_a_sound_one` in `tests/audit/test_lasting_verdicts.py`.
+**Cost:** `verify` of a fork whose parent was deleted never gives 0 again.
+
+**Test:** `test_a_parent_that_cannot_be_read_is_never_taken_for_a_sound_one` and the next, in `tests/audit/test_lasting_verdicts.py`.

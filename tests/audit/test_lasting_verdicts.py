@@ -565,3 +565,14 @@ def test_a_bar_of_a_disputed_steps_author_leaves_the_other_side_in_no_doubt(spoi
     dispute(spoiled)
     void(RunLog.open(spoiled), 9, "bad")
     assert samebits.status(spoiled).step == 8 and not samebits.status(spoiled).doubted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="They look like two sound ones.")
+def test_two_suspects_that_err_alike_do_not_prove_each_others_steps(run):
+    train(run, "x", 8, spoils=[6], beside=["y"])
+    for machine in "x", "y":
+        fail_a_self_test(run, machine)
+    for machine in "x", "y":
+        with suppress(samebits.Diverged):
+            train(run, machine, 8, spoils=[6])
+    assert is_refused(run)

@@ -57,7 +57,7 @@ def resume(name, run, **options):
         job, spec = None, scoring | {key: str(path) for key, path in PLACES[name].items()}
     samebits.train(job, run, overrides=spec, **options)
     assert steps_of(run) == (STORED / f"{name}.txt").read_text()
-    assert samebits.verify(run).ok
+    assert samebits.verify(run, parents=[STORED / "mixture"] if name == "fork" else []).ok
 
 
 def entries(run, kind):

@@ -1,0 +1,15 @@
+# Two machines that erred alike outvoted three
+
+**Found by:** a model tester of the record under faults (K12).
+
+**How it showed:** They voided sound steps, proved their own, and got the sound machines barred. Of 14 simulated scenes with two such machines among five, 10 passed wrong steps, and one barred a sound host.
+
+**Cause:** The first two juries with no machine in common decided. A jury has the result of its worst machine, so two bad ones took two of the three thirds.
+
+**Fix:** Among five machines or more, juries are halved until it would take three bad machines to explain a result. If the job fits on none of those, an earlier jury repeats its result, which decides as before. A tie decides nothing. Juries that repeated a wrong logged result are now in doubt too.
+
+**Cost:** A dispute takes about two more redos of its step.
+
+**Still open:** Two suspects can prove each other's steps while no redo differs. To stop that, every recheck would need a machine with no part in the evidence, and one passing error makes suspects of a whole fleet. Among four machines or fewer, two against two can't be decided.
+
+**Test:** `test_two_machines_that_err_alike_do_not_outvote_three` in `tests/cluster/protocol/test_juries.py`. `test_two_suspects_that_err_alike_do_not_prove_each_others_steps` in `tests/audit/test_lasting_verdicts.py` is expected to fail.
