@@ -17,7 +17,7 @@ from samebits.store.scrub import ShardLost
 from tests.frozen import format4
 from tests.store.test_restores import kept, spoil, state_of
 from tests.store.test_sweep import cut_log
-from tests.store.writer import flip
+from tests.store.writer import flip, wait_for_the_clock
 
 
 @pytest.fixture
@@ -58,15 +58,7 @@ def large_chain(store, monkeypatch):
 
 
 def rewrite(store, step, change):
-    """Writes a shard again, once the store's clock has moved on."""
-
-    def now():
-        store.replace("clock/now", b"")
-        return store.backend.details("clock")
-
-    before = now()
-    while now() == before:
-        pass
+    wait_for_the_clock(store)
     name = read_manifest(store, RunLog(store).checkpoint(step)).shards[-1].name
     data = bytearray(store.read(name))
     data[100] ^= change

@@ -10,9 +10,8 @@ from msgspec.structs import replace
 import samebits
 from samebits.errors import Damaged, Refused
 from samebits.reference.trainer import Reference
-from samebits.store import Amended, Rewound, RunLog, collect_garbage, open_store
+from samebits.store import Rewound, RunLog, collect_garbage, open_store
 from samebits.store.faults import Fault, Suspect
-from samebits.store.intents import Outcome, read_intents
 from tests.jobs import small_job
 from tests.store.test_restores import SAVING, replace_folder, state_of
 
@@ -115,17 +114,12 @@ def test_it_resumes_or_names_the_command_that_goes_on(seed, tmp_path):
         train(run)
     except Damaged as refusal:
         assert "samebits recover" in str(refusal)
-        files = {path for path in run.rglob("*") if path.name != "voided"}
-        intents = list(read_intents(open_store(run), *Outcome))
+        files = [path for path in run.rglob("*") if path.name != "voided"]
         try:
-            said = samebits.recover(run).changes
+            samebits.recover(run)
         except Damaged as error:
             assert "--step 0" in str(error)
-            said = samebits.recover(run, 0).changes
-        for intent in intents:  # An amendment's may go, once the log has it or the user is told.
-            if isinstance(entry := intent.record.entry, Amended):
-                assert entry in state_of(run).amendments or entry.describe() in " ".join(said)
-                files.remove(run / intent.name)
+            samebits.recover(run, 0)
         assert all(path.exists() for path in files)
         train(run)
     right = right_digests(run, tmp_path / "fresh")

@@ -309,3 +309,15 @@ def test_for_one_of_the_third_release_the_user_says_so(
         recovered(backup, prepare, "")
     assert samebits.recover(backup, same_amendments=True).step == 10
     assert end_of(backup, prepare) == digests[12] and samebits.replay(backup, plain=True).ok
+
+
+@pytest.mark.parametrize("lost", ["nothing", "the log's checkpoint"])
+def test_a_false_statement_is_refused_before_the_log_is_changed(older_backup, lost):
+    backup = older_backup(3, {"optimizer.lr": 0.5})
+    before = RunLog.open(backup)
+    if lost != "nothing":
+        shutil.rmtree(backup / before.state.latest.folder, ignore_errors=True)
+    with pytest.raises(Damaged, match="step 10 is not what the log's amendments lead to"):
+        samebits.recover(backup, same_amendments=True)
+    assert RunLog.open(backup).head == before.head
+    assert samebits.recover(backup, 5, same_amendments=True).step == 5

@@ -15,7 +15,6 @@ from samebits.cluster.events import Saved
 from samebits.errors import Damaged, Refused
 from samebits.store import RunLog, open_store, write_shards
 from samebits.store.contents import CheckpointReader
-from samebits.store.sweep import SWEPT
 from tests.jobs import small_job
 from tests.store.writer import flip
 
@@ -289,15 +288,32 @@ def test_a_copy_with_a_linked_folder_harms_no_original(
         assert is_finished(each, digests)
 
 
-@pytest.mark.parametrize("was_swept", [False, True])
-def test_a_finished_run_is_cleared_of_what_came_too_late(job, train, run, tmp_path, was_swept):
-    backup = backup_at(job, run, 4, tmp_path / "backup", until=None)
-    there = sorted(run.glob("checkpoints/*"))
-    if not was_swept:
-        shutil.copytree(backup / "checkpoints", run / "checkpoints", dirs_exist_ok=True)
-        (run / SWEPT).unlink()
+def test_a_finished_run_is_cleared_of_what_came_too_late(job, train, run, tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:  # Its hosts died before each deletion.
+        patch.setattr("samebits.store.sweep.delete_unneeded", lambda *_: [])
+        backup_at(job, run, 4, tmp_path / "backup", until=None)
+    there = [run / each.folder for each in state_of(run).checkpoints]
+    assert len(list(run.glob("checkpoints/*"))) > len(there)
     write_shards(open_store(run), 7, 1, 0, [(0, [b"late"])])
     assert train(run).reason == "finished" and sorted(run.glob("checkpoints/*")) == there
+
+
+@pytest.mark.parametrize("then", ["the log follows", "a prune"])
+def test_but_not_of_a_backup_that_is_being_copied_back(job, train, run, tmp_path, digests, then):
+    backup = backup_at(job, run, 4, tmp_path / "backup", until=None)
+    own = sorted(run.glob("checkpoints/*"))
+    shutil.copytree(backup / "checkpoints", run / "checkpoints", dirs_exist_ok=True)
+    files = sorted(run.glob("checkpoints/**/*"))
+    write_shards(open_store(run), 7, 1, 0, [(0, [b"late"])])
+    assert train(run).reason == "finished" and sorted(run.glob("checkpoints/**/*")) == files
+    if then == "a prune":
+        samebits.prune(run, kept(backup))
+        assert sorted(run.glob("checkpoints/*")) == own
+    else:
+        replace_folder(backup, run, "log")
+        assert samebits.verify(run).checkpoints[-1] == 4
+        train(run)
+        assert is_finished(run, digests)
 
 
 def test_until_keeps_a_step_that_was_saved_already(prepare, train, run):

@@ -23,8 +23,10 @@ from samebits.store import (
 )
 from samebits.store.description import write_by_hash
 from samebits.store.directory import Directory
+from samebits.store.files import in_threads
 from samebits.store.links import UNLINKED
 from samebits.store.records import Flaw, entry_name
+from samebits.store.restores import require_consistent
 from samebits.store.starting import keep_weights
 from samebits.store.survey import survey
 from samebits.store.sweep import SWEPT
@@ -364,3 +366,38 @@ def test_a_restore_that_lists_and_then_deletes_leaves_no_hole(store):
     with pytest.raises(Damaged, match="is missing"):
         writer.save(5)
     assert RunLog(store).state == backup and len(store.files("log-set-aside")) == 5
+
+
+def with_a_hole(store, takes_the_checkpoint):
+    """A restore has deleted the entries that it had listed, and the leader was then killed."""
+    writer = Writer(store, keep=9).save(1)
+    backup = writer.log.state
+    listed = writer.save(2).log.state
+    writer.save(3).train(6, batch=1)
+    if takes_the_checkpoint:
+        store.delete(listed.latest.folder)
+    for index in range(backup.entries, listed.entries):
+        store.delete(entry_name(index))
+    return backup
+
+
+@pytest.mark.parametrize("hosts", [1, 4])
+def test_nor_if_the_leader_is_killed_before_it_notices(store, hosts):
+    backup = with_a_hole(store, takes_the_checkpoint=True)
+
+    def start(_):
+        require_consistent(store)
+        return RunLog(store).state
+
+    with pytest.warns(UserWarning, match="cut back under its last job"):
+        assert in_threads(start, range(hosts)) == [backup] * hosts
+    assert len(store.files("log-set-aside")) == 5
+    assert Writer(store).save(2).log.state.saved == 2
+
+
+def test_a_start_gives_up_no_checkpoint_for_entries_that_were_only_lost(local):
+    with_a_hole(local, takes_the_checkpoint=False)
+    require_consistent(local)
+    with pytest.raises(Damaged, match="is missing"):
+        Writer(local)
+    assert RunLog(local).state.saved == 3

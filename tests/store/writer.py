@@ -112,3 +112,16 @@ def flip(path, offset, bit=0):
     data = bytearray(path.read_bytes())
     data[offset] ^= 1 << bit
     path.write_bytes(data)
+
+
+def wait_for_the_clock(store):
+    """Returns once the store would give a file a later time than all before. It moves in ticks."""
+
+    def now():
+        store.replace("probes/clock", b"")
+        return store.backend.details("probes")["clock"]
+
+    before = now()
+    while now() == before:
+        pass
+    store.delete("probes/clock")

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from samebits.audit.candidates import Candidate, Candidates, find_candidates
 from samebits.audit.inputs import Mismatch, starting_weights
 from samebits.audit.rewind import skip_damaged
+from samebits.audit.stated_amendments import why_not_the_same
 from samebits.audit.status import Run
 from samebits.config import Cluster
 from samebits.errors import Damaged, Refused, Unavailable
@@ -42,7 +43,14 @@ from samebits.store.folders import (
 from samebits.store.frozen import Rebuilder, damaged_frozen_shards
 from samebits.store.histories import last_same_step
 from samebits.store.incoming import finish_incoming
-from samebits.store.intents import Outcome, delete_intent, evidence_in, outcome_of, read_intents
+from samebits.store.intents import (
+    Outcome,
+    delete_intent,
+    evidence_in,
+    outcome_of,
+    read_intents,
+    supersede_intent,
+)
 from samebits.store.lease import require_idle
 from samebits.store.links import claim_checkpoints
 from samebits.store.lost_amendments import amendment_intents, has_had, newest_witness
@@ -90,7 +98,7 @@ def recover(run: Run, step: int | None = None, *, same_amendments: bool = False)
     of `step`. The run then has the amendments, voids and barred hosts that the checkpoint had.
 
     A checkpoint of release 0.3.0 or earlier doesn't say which amendments it has. With
-    `same_amendments` you state that they are the log's.
+    `same_amendments` it computes the steps up to it, to see whether they are the log's.
     """
     step = None if step is None else operator.index(step)
     store = open_store(run)
@@ -130,7 +138,7 @@ def _choose_and_go_on(store: Store, step: int | None, same_amendments: bool) -> 
     witness = newest_witness(store, log.state)
     goal = _Goal(candidates, chosen, step is not None, witness)
     if chosen and not candidates.is_the_logs(chosen.checkpoint):
-        _require_known_amendments(store, candidates, chosen, same_amendments)
+        _require_known_amendments(log, state, candidates, chosen, same_amendments)
         changes += _repeat_voids(log, [fault for fault in lost if chosen.follows(fault)])
         changes += _go_forward(log, goal, chosen, lost)
         changes += _repeat_voids(log, faults)
@@ -142,7 +150,7 @@ def _choose_and_go_on(store: Store, step: int | None, same_amendments: bool) -> 
     changes += _left_behind(log, goal)
     for intent, then in amendment_intents(store, log.state, Outcome.LOST):
         if then.all_amendments != log.state.all_amendments:  # They were left behind.
-            delete_intent(store, intent)
+            supersede_intent(store, intent)
     return Recovery(log.state.saved, tuple(changes))
 
 
@@ -220,15 +228,17 @@ def _left_behind(log: RunLog, goal: _Goal) -> Iterator[str]:
 
 
 def _require_known_amendments(
-    store: Store, candidates: Candidates, chosen: Candidate, stated: bool
+    log: RunLog, state: RunState, candidates: Candidates, chosen: Candidate, stated: bool
 ) -> None:
-    checkpoint, manifest = chosen.checkpoint, chosen.manifest
+    store, checkpoint, manifest = log.store, chosen.checkpoint, chosen.manifest
     if candidates.has_known_amendments(chosen):
         return
-    if manifest.amendments is None and stated:
-        return
     problem, statement = "has amendments that the log lacks, and doesn't describe them", ""
-    if manifest.amendments is None:
+    if manifest.amendments is None and stated:
+        if (difference := why_not_the_same(log, state, checkpoint)) is None:
+            return
+        problem = difference
+    elif manifest.amendments is None:
         problem = "doesn't say which amendments it has"
         statement = "If the log has them all, or there were none, pass --same-amendments. "
     usable = candidates.last_usable_step()

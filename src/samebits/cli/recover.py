@@ -16,7 +16,7 @@ from samebits.text import printable
 @click.option(
     "--same-amendments",
     is_flag=True,
-    help="State that a checkpoint of release 0.3.0 or earlier has the log's amendments.",
+    help="Take a checkpoint of release 0.3.0 or earlier, if the log's amendments lead to it.",
 )
 def command(run: str, step: int | None, same_amendments: bool) -> None:
     """Bring RUN's restored log into line with its checkpoints."""

@@ -99,13 +99,15 @@ class Bucket:
         self._require_stored(name, data, reply["e_tag"])
 
     def has_several_pools(self, folder: str) -> bool:
-        """Whether two uploads that overlap are both told that they made one object in `folder`.
+        """Whether two uploads that overlap can both be told that they made one object.
 
-        A MinIO picks a pool for each upload, and looks for the name only there. That shows only if
-        two arrive within about a millisecond, so this takes many races.
+        A MinIO picks a pool for each upload, and looks for the name only there. If it doesn't show
+        its pools, this races uploads in `folder`. Two must arrive within about a millisecond.
         """
         if self._has_several_drives is False:
             return False
+        if self._has_several_drives and minio.lists_as_several_pools(self._extra_requests, folder):
+            return True
         begun = threading.Barrier(_RACERS)
 
         def creates(name: str) -> bool:

@@ -6,6 +6,7 @@ own tags is a synced write on exactly its drives.
 """
 
 import urllib.request
+from contextlib import ExitStack, suppress
 from email.message import Message
 from http.client import HTTPException
 from typing import NamedTuple
@@ -36,6 +37,34 @@ def has_every_quorum(endpoint: str, wait: float) -> bool:
     """Whether MinIO says that each of its erasure sets has enough drives."""
     reply = _health(endpoint, wait)
     return reply.status == 200 and _QUORUM in reply.headers
+
+
+def lists_as_several_pools(requests: ExtraRequests, name: str) -> bool:
+    """Whether it merges lists of uploads from several pools. False too if the keys may not ask.
+
+    A MinIO with one pool says when it has cut such a list short. With several, it never does.
+    """
+    key = requests.key(name)
+    try:
+        requests.send("list_multipart_uploads", Prefix=key)  # so that a denial leaves no upload
+        with ExitStack() as stack:
+            for _ in range(2):
+                if not (id := requests.send("create_multipart_upload", Key=key).get("UploadId")):
+                    raise OSError("A gateway's page came in answer to an upload")
+                stack.callback(_abort, requests, key, id)
+            found = requests.send("list_multipart_uploads", Prefix=key, MaxUploads=1)
+    except Answer as answer:
+        if answer.code in ("AccessDenied", "403", *_NO_TAGS):
+            return False
+        raise
+    if not found.get("Uploads"):
+        raise OSError("A list of uploads lacked those that had just begun")
+    return not (found.get("IsTruncated") or found.get("NextUploadIdMarker"))
+
+
+def _abort(requests: ExtraRequests, key: str, id: str) -> None:
+    with suppress(OSError):  # It has no parts, and MinIO drops it after a day.
+        requests.send("abort_multipart_upload", Key=key, UploadId=id)
 
 
 def sync(requests: ExtraRequests, name: str, is_minio: bool) -> None:

@@ -4,6 +4,7 @@ A file is durable before any pass reads it, and counts for nothing until the ste
 log has its hash. It also has the hash of the step before, so a lost record loses no rows.
 """
 
+import re
 import shlex
 from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator
@@ -45,8 +46,15 @@ def file_name(step: int, hash: str) -> str:
     return f"{FOLDER}/{step // _STEPS_A_FOLDER:06d}/{step:09d}-{hash}.msgpack"
 
 
-def list_files(store: Store) -> Iterator[str]:
-    for group in store.list(FOLDER):
+def step_of(name: str) -> int:
+    """The step whose rows a file has, or 0 if it is something else."""
+    found = re.search(r"/([0-9]+)-[0-9a-f]{64}\.msgpack\Z", name)
+    return int(found[1]) if found else 0
+
+
+def list_files(store: Store, last_groups: int = 0) -> Iterator[str]:
+    """All of them, or those of the last groups of a thousand steps."""
+    for group in store.list(FOLDER)[-last_groups:]:
         yield from (f"{FOLDER}/{group}/{name}" for name in store.files(f"{FOLDER}/{group}"))
 
 

@@ -375,7 +375,7 @@ def probe(store: Store) -> None:
     has_pools = getattr(store.backend, "has_several_pools", None)
     if has_pools and store.retry("write", name, lambda: has_pools(name)):
         raise Refused(
-            f"The store {store.url} told two writers that each had created one file, as a MinIO "
+            f"The store {store.url} can let two writers each create the same file, as a MinIO "
             "with several pools does, so it can't keep one history. Use a MinIO with one pool. "
             "samebits backup copies a run to another store."
         )

@@ -27,7 +27,8 @@ class Intent(Struct, frozen=True):
     """The `record` for the log, and the `folders` to mark and `notes` to write after it.
 
     Of two that set amendments, the later has the higher `order`, whichever logs they were for:
-    the last generation that had a folder by then, and a count.
+    the last generation that had a folder by then, and a count. One that a recovery has `superseded`
+    counts for nothing, and only waits for a sweep.
     """
 
     record: Record
@@ -35,6 +36,7 @@ class Intent(Struct, frozen=True):
     notes: tuple[bytes, ...]
     order: tuple[int, int] = (0, 0)
     took_effect: bool = False
+    superseded: bool = False
 
     @property
     def name(self) -> str:
@@ -107,6 +109,13 @@ def delete_intent(store: Store, intent: Intent) -> None:
         store.replace(intent.name, b"")
 
 
+def supersede_intent(store: Store, intent: Intent) -> None:
+    """`delete_intent` for a recovery, which deletes nothing. Its amendment stays legible."""
+    store.settled(intent.name)
+    store.replace(intent.name, encode_hashed(replace(intent, superseded=True))[0])
+    store.settled(intent.name)
+
+
 def close_intent(store: Store, intent: Intent) -> None:
     """For an intent whose notes and marks are written. They must never be written again.
 
@@ -122,9 +131,10 @@ def close_intent(store: Store, intent: Intent) -> None:
     if closed != intent and store.size(intent.name):  # A later one may have taken its place.
         store.replace(intent.name, encode_hashed(closed)[0])
         store.settled(intent.name)
+    give_up = supersede_intent if isinstance(intent.record.entry, Rewound) else delete_intent
     for each in earlier:
         if not each.folders:
-            delete_intent(store, each)
+            give_up(store, each)
 
 
 def next_order(store: Store) -> tuple[int, int]:
@@ -139,8 +149,17 @@ def _choices_of_history(store: Store) -> list[Intent]:
 
 
 def read_intent(store: Store, name: str) -> Intent | None:
-    """The intent in a file, unless that is missing, empty or damaged."""
+    """The intent in a file, unless that is missing, empty, damaged or superseded."""
+    intent = _stored_intent(store, name)
+    return None if intent and intent.superseded else intent
 
+
+def superseded_intents(store: Store) -> list[Intent]:
+    intents = (_stored_intent(store, name) for name in intent_names(store))
+    return [each for each in intents if each and each.superseded]
+
+
+def _stored_intent(store: Store, name: str) -> Intent | None:
     @read_twice
     def read() -> Intent | None:
         data = store.appeared(name)

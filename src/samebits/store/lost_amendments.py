@@ -13,7 +13,14 @@ from samebits.store.checkpoints import Manifest, amendments_hash, manifest_name
 from samebits.store.entries import Checkpoint, RunState
 from samebits.store.files import Store
 from samebits.store.folders import all_past_the_log
-from samebits.store.intents import Intent, Outcome, delete_intent, read_intents, sets_amendments
+from samebits.store.intents import (
+    Intent,
+    Outcome,
+    delete_intent,
+    read_intents,
+    sets_amendments,
+    superseded_intents,
+)
 from samebits.store.log import RunLog
 from samebits.store.marks import is_voided
 from samebits.store.records import Record, scan
@@ -98,6 +105,8 @@ def delete_described_amendments(store: Store, state: RunState) -> None:
         for intent, then in amendment_intents(store, state, Outcome.LOGGED, Outcome.LOST):
             if then.generation < state.latest.generation:
                 delete_intent(store, intent)
+        for intent in superseded_intents(store) if state.latest.generation > state.outdated else ():
+            delete_intent(store, intent)
 
 
 def _accounts_for(store: Store, state: RunState, manifest: Manifest) -> bool:

@@ -1,12 +1,13 @@
 """Checks that a run's log and its checkpoints agree, as after a restore they may not.
 
-Readers never change the log, and a start only finishes an intent or a backup that was cut short.
-`samebits recover` does the rest.
+Readers never change the log, and a start only finishes what a writer that was cut short has left
+undone. `samebits recover` does the rest.
 """
 
 import shlex
 import time
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 
 from samebits.errors import Damaged
 from samebits.store.checkpoints import MANIFEST, Manifest, amendments_hash
@@ -14,6 +15,7 @@ from samebits.store.enclosures import restore_enclosed
 from samebits.store.entries import Checkpoint, RunState
 from samebits.store.files import Store
 from samebits.store.folders import saved_past_the_log
+from samebits.store.holes import close_hole_after_a_kill
 from samebits.store.incoming import finish_incoming
 from samebits.store.intents import Outcome, read_intents
 from samebits.store.links import require_own_link
@@ -37,6 +39,8 @@ _INTENT_LOOKS, _LOOK_SECONDS = 30, 0.1
 def require_consistent(store: Store) -> None:
     """Finishes what earlier writers left undone, and then calls `require_current`."""
     finish_incoming(store)
+    with suppress(Damaged):  # The job's start reports that.
+        close_hole_after_a_kill(store, lambda: RunLog(store).state)
     finish_intents(store, *Outcome)
     try:
         log = durable_log(store)

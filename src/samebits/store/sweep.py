@@ -22,6 +22,7 @@ from samebits.store.folders import (
 )
 from samebits.store.hashed import decode_hashed, encode_hashed
 from samebits.store.intents import Outcome
+from samebits.store.leftovers import find_leftovers
 from samebits.store.links import claim_checkpoints
 from samebits.store.log import RunLog
 from samebits.store.lost_amendments import delete_described_amendments
@@ -65,6 +66,8 @@ def collect_garbage(store: Store, state: RunState, retired: Collection[str] | No
             ours.each(partial(_clear_marks, ours, state), state.with_files)
             finish_intents(ours, Outcome.LOGGED, Outcome.OVERTAKEN)
             delete_settled_evidence(ours, state)
+            with suppress(Unavailable, Damaged):  # What can't be read costs only this space.
+                ours.each(ours.delete, find_leftovers(ours, state))
         delete_described_amendments(ours, state)
         # A rewind's writer may have been killed, or found the disk full, before its note and marks.
         # Notes cost one listing, so every collection writes them.

@@ -189,11 +189,24 @@ def test_a_second_try_writes_no_checkpoints_that_nothing_would_commit():
     assert 0 < len(folders) <= 3
 
 
-@pytest.mark.parametrize(
+MACHINES = pytest.mark.parametrize(
     ("doubted", "swept"),
-    [(("a/0", "a/1"), ("a", "b", "c")), (("a",), ("a/0", "a/1", "b"))],
+    [
+        (("a/0", "a/1"), ("a", "b", "c")),
+        (("a",), ("a/0", "a/1", "b")),
+        (("a",), ("a/0", "a/1", "a/2", "b")),
+    ],
 )
-def test_a_sweep_lifts_a_doubt_whether_a_machine_is_one_host_or_several(doubted, swept):
+
+
+@MACHINES
+def test_planted_bug_only_a_hosts_own_sweep_lifts_its_doubt(doubted, swept, monkeypatch):
+    monkeypatch.setattr("samebits.cluster.protocol.wrong_hosts.lifted_doubts", lambda *_: None)
+    with pytest.raises(AssertionError, match=r"assert not .*Suspect"):
+        test_a_sweep_lifts_a_doubt_whether_a_machine_is_one_host_or_several(doubted, swept)
+
+
+def restarted_in_doubt(doubted, swept):
     def host_on(hostname):
         name = f"h{len(world.hosts):03d}"
         me = m.Peer(name, f"at-{name}", (1,), hostname=hostname)
@@ -207,10 +220,29 @@ def test_a_sweep_lifts_a_doubt_whether_a_machine_is_one_host_or_several(doubted,
     caught(world, first[0])
     world.finish(TIMEOUT)
     hosts = [host_on(hostname) for hostname in swept]
-    assert world.run(4 * TIMEOUT, lambda: len(world.promises.generations[-1].hosts) == 3)
+    assert world.run(4 * TIMEOUT, lambda: len(world.promises.generations[-1].hosts) == len(swept))
     assert RunLog(world.store).state.checks.suspects
+    return world, hosts
+
+
+@MACHINES
+def test_no_sweep_lifts_the_doubt_about_another_machine(doubted, swept):
+    world, _ = restarted_in_doubt(doubted, [name.replace("a", "z") for name in swept])
+    before = RunLog(world.store).state
+    world.run(3 * TIMEOUT)
+    checks = RunLog(world.store).state.checks
+    assert checks.cleared > before.step and checks.suspects == before.checks.suspects
+
+
+@MACHINES
+def test_a_sweep_lifts_a_doubt_whether_a_machine_is_one_host_or_several(doubted, swept):
+    world, hosts = restarted_in_doubt(doubted, swept)
+    began = RunLog(world.store).state
     world.run(3 * TIMEOUT)
     assert not RunLog(world.store).state.checks.suspects
+    since = (each.state for each in RunLog(world.store).history() if each.index >= began.entries)
+    lifted = next(state for state in since if state and not state.checks.suspects)
+    assert lifted.checks.cleared >= began.position and lifted.step >= began.position + SWEEP
     hosts[-1].terminate()
     world.run(3 * TIMEOUT)
     assert goes_on_undisturbed(world, TIMEOUT)
