@@ -3,11 +3,12 @@
 from functools import partial
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 import samebits
 from samebits import Refused
-from samebits.store import Amended, RunLog
+from samebits.store import Amended, RunLog, retention_for
 from samebits.store.entries import Illegal
 from tests.audit.test_amend import folder  # noqa: F401
 from tests.audit.test_amend_checks import leave_live
@@ -90,3 +91,18 @@ def test_superseding_withdraws_no_amendment_unasked(tmp_path):
     assert not (tmp_path / "fork").exists()
     samebits.amend("run", withdraw=True, step=6)
     samebits.fork("run", "job.toml", "fork", supersede=True)
+
+
+def test_a_withdrawal_undoes_a_retention_that_the_fifth_release_took_for_the_runs_own(monkeypatch):
+    train = samebits.train_reference
+    train("job.toml", "run", until=4, overrides={"checkpoint.keep_every": 7, "checkpoint.keep": 5})
+    samebits.amend("run", {"checkpoint.keep_every": 0, "checkpoint.keep": 2})
+    with monkeypatch.context() as patch:
+        as_then = lambda *given: replace(retention_for(*given), unamended=UNSET)  # noqa: E731
+        patch.setattr("samebits.store.retention_for", as_then)
+        train("job.toml", "run", until=5)
+    samebits.rewind("run", 4)
+    samebits.amend("run", withdraw=True)
+    train("job.toml", "run", until=5)
+    retention = RunLog.open("run").state.retention
+    assert (retention.keep, retention.keep_every) == (5, 7)

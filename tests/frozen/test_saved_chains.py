@@ -42,3 +42,12 @@ def test_it_resumes_from_its_last_increment(tmp_path, name, recovers):
 def test_it_replays(name, first, last):
     replayed = samebits.replay(STORED / name, first, last, ranks=1)
     assert (replayed.ok, replayed.equal) == (True, last - first + 1)
+
+
+def test_recover_takes_back_what_the_undoing_of_a_rewind_left_voided(tmp_path):
+    run = shutil.copytree(STORED / "undone", tmp_path / "run")
+    assert "Took back an undone rewind's checkpoints of steps 2." in samebits.recover(run).changes
+    assert not samebits.recover(run).changes
+    often = {"checkpoint.every": 1, "checkpoint.keep": 2}
+    samebits.train_reference(STORED / "job.toml", run, until=LAST + MORE, overrides=often)
+    assert 2 in samebits.backup(run, tmp_path / "copy").checkpoints

@@ -27,6 +27,7 @@ from samebits.spec import Spec, differences
 from samebits.store import Amended, RunLog, RunState, open_store
 from samebits.store.description import describe
 from samebits.store.restores import require_consistent
+from samebits.store.retention import retention_of
 from samebits.text import printable
 
 _RECIPE: dict[str, type[config.Section]] = {
@@ -122,7 +123,7 @@ def _draft(
             raise Refused(f"Can't set {section}. Name a key in a section, as in optimizer.lr.")
     recipe = {name: tables.pop(name) for name in (*_RECIPE, "data") if name in tables}
     was = era.amendments[-1].settings if era.amendments else {}
-    settings = _with_settings(era, was, tables)
+    settings = _retention_before(log, dropped) | _with_settings(era, was, tables)
     new = _with_recipe(era, recipe, after)
     if recipe or tables:  # A withdrawal alone may leave no step to come.
         _require_steps(old, new, after, log.state)
@@ -180,6 +181,25 @@ def _last_step_before_skips(old: Spec, new: Spec, after: int) -> int | None:
     """The last step that a live job may commit before a change of `train.skip` must hold."""
     named = [step for step in set(new.train.skip) ^ set(old.train.skip) if step > after]
     return min(named) - 1 if named else None
+
+
+def _retention_before(log: RunLog, withdrawn: tuple[Amended, ...]) -> Table:
+    """The settings that undo these amendments' retention, if it was recorded as the run's own.
+
+    Jobs of release 0.5.0 and earlier did that.
+    """
+    now, settings = log.state.current, {}
+    if not (now and now.retention) or now.retention.unamended:
+        return {}
+    for name in "keep", "keep_every":
+        key, value = f"checkpoint.{name}", getattr(now.retention, name)
+        if key in now.settings or all(each.settings.get(key) != value for each in withdrawn):
+            continue
+        states = (each.state for each in log.generations() if each.state)
+        before = next((each for each in states if key not in each.settings), RunState())
+        if (own := getattr(retention_of(before), name)) != value:
+            settings[key] = own
+    return settings
 
 
 def _last_settings(state: RunState) -> Settings:

@@ -1,11 +1,13 @@
 """Copies a run, which may be training, in an order that leaves a copy which resumes."""
 
+import os
 import shlex
 import time
 import warnings
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 
 from msgspec import Struct
 
@@ -76,7 +78,7 @@ def backup(run: Run, to: Run) -> Backup:
     source, target = open_store(run), open_store(to)
     finish_incoming(source)  # Either may be a backup that was cut off.
     open_settled(source)
-    if target.path("").startswith(source.path("")):
+    if _is_inside(target, source):
         raise Refused(f"Can't back up {source.url} into itself. Give another place.")
     try:
         return _back_up(source, target)
@@ -84,6 +86,14 @@ def backup(run: Run, to: Run) -> Backup:
         if not _make_room(source, target):
             raise
     return _back_up(source, target)
+
+
+def _is_inside(target: Store, source: Store) -> bool:
+    """Whether it is the run or lies in it, under any name that a link or a mount gives it."""
+    if not (os.path.isabs(target.url) and os.path.isabs(source.url)):
+        return target.path("").startswith(source.path(""))
+    place = Path(os.path.realpath(target.url))
+    return any(os.path.exists(x) and x.samefile(source.url) for x in (place, *place.parents))
 
 
 def _back_up(source: Store, target: Store) -> Backup:

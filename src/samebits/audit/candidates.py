@@ -17,6 +17,7 @@ from samebits.store.intents import Outcome
 from samebits.store.lost_amendments import amendment_intents
 from samebits.store.marks import is_marked_wrong, is_voided
 from samebits.store.restores import doubts
+from samebits.store.retention import kept_for_good
 from samebits.store.self_description import intact_description
 from samebits.store.soundness import Depth, FileCheck
 from samebits.store.steps import committed
@@ -91,9 +92,9 @@ class Candidates:
         self._log, self._state, self._faults = log, state, faults
         self._files = FileCheck(log.store, Depth.BLOCKS)
         self._sound = list(filter(self._is_sound, found))
-        rewinds = (each.entry for each in log.history() if isinstance(each.entry, Rewound))
+        self._rewinds = {x.index: x.entry for x in log.history() if isinstance(x.entry, Rewound)}
         # The user has seen the folders of these generations, and chosen another step.
-        self._declined = max((entry.outdated for entry in rewinds), default=0)
+        self._declined = max((entry.outdated for entry in self._rewinds.values()), default=0)
 
     def choose(self, step: int | None, same_amendments: bool) -> Candidate | None:
         """The checkpoint of `step`, or the best one, to go on from. None is the run's start."""
@@ -131,7 +132,7 @@ class Candidates:
     def is_the_logs(self, checkpoint: Checkpoint) -> bool:
         """Whether the log keeps the checkpoint, or has its digest and has got past its save."""
         state = self._state
-        if checkpoint in state.checkpoints:
+        if checkpoint in state.checkpoints or checkpoint == state.origin:
             return True
         if checkpoint.step > state.step or is_past_the_log(state, checkpoint):
             return False
@@ -150,6 +151,23 @@ class Candidates:
         early = (each for each in self._unvoided(aside) if each.checkpoint.step <= through)
         whole = (each for each in early if self.is_whole(each.checkpoint))
         return [each.checkpoint for each in whole if self._is_on_course(each)]
+
+    def left_voided(self, through: int) -> list[Checkpoint]:
+        """Those up to a step that were kept for good until a rewind, which has been undone.
+
+        Release 0.5.0 took back only the checkpoint that the run went on from.
+        """
+        voided = (each for each in self._sound if each.checkpoint in self._state.voided)
+        undone = (each.checkpoint for each in voided if self._was_undone(each))
+        return [each for each in undone if each.step <= through and self.is_whole(each)]
+
+    def _was_undone(self, candidate: Candidate) -> bool:
+        checkpoint, last = candidate.checkpoint, candidate.last_kept
+        if not (last and last.state and checkpoint in kept_for_good(last.state)):
+            return False
+        past = (x for at, x in reversed(self._rewinds.items()) if at > last.index)
+        found = next((entry.found for entry in past if entry.step < checkpoint.step), None)
+        return bool(found and found in last.state.checkpoints and checkpoint.step <= found.step)
 
     def newer_than(self, step: int) -> list[Candidate]:
         """Those past a step that neither a wrong result nor the user gave up, the highest first."""
@@ -189,7 +207,7 @@ class Candidates:
         if digest := log.digest_of(checkpoint.step):
             return digest == checkpoint.digest
         if not candidate.described:
-            return self.has_known_amendments(candidate)
+            return checkpoint == log.state.origin or self.has_known_amendments(candidate)
         same = last_same_step(log.state.all_amendments, candidate.described.all_amendments)
         is_common = candidate.last_common_step(log) == min(log.state.step, checkpoint.step)
         return is_common and same >= checkpoint.step

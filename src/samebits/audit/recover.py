@@ -2,7 +2,6 @@
 
 import operator
 import shlex
-import warnings
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from typing import NamedTuple
@@ -11,13 +10,12 @@ from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
 from samebits.audit.candidates import Candidate, Candidates, find_candidates
-from samebits.audit.inputs import Mismatch, starting_weights
+from samebits.audit.repairs import rebuild_descriptions, rebuild_frozen_shards, restore_files
 from samebits.audit.rewind import skip_damaged
 from samebits.audit.stated_amendments import why_not_the_same
 from samebits.audit.status import Run
 from samebits.config import Cluster
 from samebits.errors import Damaged, Refused, Unavailable
-from samebits.job.data_finder import era_after
 from samebits.store import (
     Amended,
     Checkpoint,
@@ -32,7 +30,6 @@ from samebits.store import (
 )
 from samebits.store.chains import kept_folders, with_needed
 from samebits.store.checkpoints import VOIDED, read_manifest
-from samebits.store.enclosures import unpacked
 from samebits.store.faults import Fault
 from samebits.store.folders import (
     committed_checkpoints,
@@ -40,7 +37,6 @@ from samebits.store.folders import (
     list_folders,
     saved_past_the_log,
 )
-from samebits.store.frozen import Rebuilder, damaged_frozen_shards
 from samebits.store.histories import last_same_step
 from samebits.store.incoming import finish_incoming
 from samebits.store.intents import (
@@ -59,7 +55,7 @@ from samebits.store.marks import is_marked_wrong
 from samebits.store.records import last_index
 from samebits.store.restores import doubts, newest_with_a_manifest
 from samebits.store.retention import kept_for_good
-from samebits.store.self_description import SelfDescription, intact_description
+from samebits.store.self_description import intact_description
 from samebits.store.void_notes import finish_intent, first_found, has_fault, lost_faults
 from samebits.text import count
 
@@ -106,8 +102,11 @@ def recover(run: Run, step: int | None = None, *, same_amendments: bool = False)
     claim_checkpoints(store)
     finish_incoming(store)
     stored = committed_checkpoints(store, list_folders(store))
-    descriptions = (intact_description(store, manifest) for _, manifest in stored)
-    repairs = list(_restore_files(store, list(filter(None, descriptions))))
+    descriptions = list(filter(None, (intact_description(store, each) for _, each in stored)))
+    repairs = list(restore_files(store, descriptions))
+    if last_index(store) < 0 and descriptions and (start := descriptions[0].state.start):
+        _append(RunLog(store), start)
+        repairs.append("Began a new log, since there was none.")
     try:
         repairs += _finish_intents(store)
         if step and all(folder.step != step for folder in list_folders(store)):
@@ -126,8 +125,9 @@ def recover(run: Run, step: int | None = None, *, same_amendments: bool = False)
 
 def _choose_and_go_on(store: Store, step: int | None, same_amendments: bool) -> Recovery:
     log = RunLog.open(store.url)
+    changes = list(rebuild_descriptions(log))
     found = find_candidates(log)
-    changes = list(_rebuild_frozen_shards(log, found))
+    changes += rebuild_frozen_shards(log, found)
     lost = lost_faults(store, log.state, newest_with_a_manifest(store, log.state))
     state = log.state
     for fault in lost:
@@ -154,23 +154,6 @@ def _choose_and_go_on(store: Store, step: int | None, same_amendments: bool) -> 
     return Recovery(log.state.saved, tuple(changes))
 
 
-def _restore_files(store: Store, descriptions: Sequence[SelfDescription]) -> Iterator[str]:
-    """Writes the specs and sources that are missing or damaged, and a lost log's first entry."""
-    copies = {name: copy for each in descriptions for name, copy in each.files.items()}
-    for intent in read_intents(store, *Outcome):
-        then = intent.record.state
-        if then and all(each.state.start == then.start for each in descriptions[:1]):
-            copies |= intent.record.files
-    for name in sorted(copies):
-        is_safe = name.count("/") == 1 and name.startswith(("specs/", "sources/"))
-        if is_safe and (data := unpacked(copies, name)) and store.read(name) != data:
-            store.ensure(name, data)
-            yield f"Restored {name} from a copy in checkpoints/."
-    if last_index(store) < 0 and descriptions and (start := descriptions[0].state.start):
-        _append(RunLog(store), start)
-        yield "Began a new log, since there was none."
-
-
 def _finish_intents(store: Store) -> Iterator[str]:
     """Finishes every intent, since one could later mark a checkpoint that this takes up."""
     for intent in read_intents(store, *Outcome):
@@ -195,24 +178,6 @@ def _repeat_evidence(log: RunLog) -> Iterator[str]:
         _append(log, repetition_of(entry, log.state))
         delete_intent(log.store, intent)
         yield f"Logged that {in_words(entry)}."
-
-
-def _rebuild_frozen_shards(log: RunLog, found: Sequence[Candidate]) -> Iterator[str]:
-    """If one can't be rebuilt, the checkpoints that name it count as damaged."""
-    if not (damaged := damaged_frozen_shards(log.store, [each.manifest for each in found])):
-        return
-    try:
-        weights = starting_weights(era := era_after(log, ()), None, None)
-        rebuilder = Rebuilder(log.store, weights and weights.fitted(era.spec.graph.parameters))
-    except (Refused, Damaged, Mismatch) as error:
-        warnings.warn(f"Frozen weights can't be rebuilt. {error}", stacklevel=3)
-        return
-    for shard, damage in damaged.items():
-        try:
-            rebuilder.rebuild(shard, damage)
-            yield f"Rebuilt {shard.name} from the starting weights."
-        except Damaged as error:
-            warnings.warn(str(error), stacklevel=3)
 
 
 def _left_behind(log: RunLog, goal: _Goal) -> Iterator[str]:
@@ -358,15 +323,15 @@ def _with_checkpoints_of_both(own: RunState, new: RunState, goal: _Goal) -> RunS
 
 
 def _broken(state: RunState, goal: _Goal) -> set[Checkpoint]:
-    kept = (each for each in state.checkpoints if each != state.origin)
-    return {each for each in kept if not goal.candidates.is_whole(each)}
+    return {each for each in state.checkpoints if not goal.candidates.is_whole(each)}
 
 
 def _taken_back(log: RunLog, goal: _Goal, through: int) -> list[Checkpoint]:
-    """The mended checkpoints up to a step, and the voided ones that the goal is built on."""
+    """The mended checkpoints up to a step, and the voided ones that led to the goal."""
     chain = goal.chosen.manifest.chain if goal.chosen else ()
     voided = [each for each in chain if each in log.state.voided]
-    return goal.candidates.mended(min(through, goal.step)) + voided
+    last = min(through, goal.step)
+    return goal.candidates.mended(last) + goal.candidates.left_voided(last) + voided
 
 
 def _adopt(log: RunLog, entry: Rewound, new: RunState, goal: _Goal) -> list[str]:
@@ -378,8 +343,11 @@ def _adopt(log: RunLog, entry: Rewound, new: RunState, goal: _Goal) -> list[str]
     voided = [c for c in dict.fromkeys(new.voided) if c not in kept]
     damaged = [c for c in (*new.damaged, *new.checkpoints) if c not in kept and c not in voided]
     mended = [each for each in kept if each in old.damaged]
+    undone = [each for each in goal.candidates.left_voided(goal.step) if each in kept]
     # A later generation has dropped any pin that one of them had.
-    unpinned = (c.step for c in mended if not c.is_increment and c.generation < old.generation)
+    unpinned = (
+        c.step for c in mended + undone if not c.is_increment and c.generation < old.generation
+    )
     outdated = last_generation(store)
     new = replace(
         fold(new, Retired((), pinned=tuple(unpinned))),
@@ -395,7 +363,7 @@ def _adopt(log: RunLog, entry: Rewound, new: RunState, goal: _Goal) -> list[str]
             parts += read_manifest(store, each).chain if each.is_increment else ()
     entry = replace(entry, outdated=outdated if goal.named else 0)
     _append(log, replace(entry, adopted=with_needed(new, parts)))
-    return [*_amendments_in_words(old, new), *_checkpoints_in_words(broken, mended)]
+    return [*_amendments_in_words(old, new), *_checkpoints_in_words(broken, mended, undone)]
 
 
 def _unmark(log: RunLog) -> list[str]:
@@ -414,10 +382,13 @@ def _amendments_in_words(old: RunState, new: RunState) -> Iterator[str]:
     yield from (f"Dropped: {each.describe()}" for each in ours if each not in theirs)
 
 
-def _checkpoints_in_words(broken: set[Checkpoint], mended: list[Checkpoint]) -> Iterator[str]:
+def _checkpoints_in_words(
+    broken: set[Checkpoint], mended: list[Checkpoint], undone: list[Checkpoint]
+) -> Iterator[str]:
     for words, found in (
         ("Set aside the missing or damaged", broken),
         ("Took back the mended", mended),
+        ("Took back an undone rewind's", undone),
     ):
         if steps := sorted({each.step for each in found}):
             yield f"{words} checkpoints of steps {', '.join(map(str, steps))}."

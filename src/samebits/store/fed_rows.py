@@ -204,7 +204,7 @@ class FedRows(Dataset):
     def _write(self, step: int, data: bytes) -> str:
         store, hash = self.store, blake3(data).hexdigest()
         name = file_name(step, hash)
-        if not store.create(name, [data]) and store.read(name, _MOST_BYTES) != data:
+        if not store.create(name, [data]) and not store.holds(name, data):
             store.delete(name)
             store.create(name, [data])
         if store.settled(name) is None:

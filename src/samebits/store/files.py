@@ -183,6 +183,12 @@ class Store:
             raise Damaged(f"{self.path(name)} is over its limit of {limit:,} bytes.")
         return data
 
+    def holds(self, name: str, data: bytes) -> bool:
+        """Whether the file has just these bytes. One on a bad sector doesn't."""
+        with suppress(Damaged):
+            return self.read(name, len(data)) == data
+        return False
+
     def appeared(self, name: str) -> bytes | None:
         """`read` of a file that is likely not to exist yet, so that one miss is believed."""
         return self.retry("read", name, lambda: self.backend.read(name, MAX_DOCUMENT_BYTES))

@@ -160,7 +160,7 @@ class Draft:
             )
         if not is_new and shard.frozen:
             data = bytes(self.data)
-            if store.size(shard.name) != shard.size or store.read(shard.name, shard.size) != data:
+            if not store.holds(shard.name, data):
                 store.replace(shard.name, data)  # atomically, since others may be reading it
             store.settled(shard.name)
         elif not is_new:

@@ -135,7 +135,7 @@ def _copy(store: Store, weights: FromArrays | StoredWeights) -> None:
     def keep(hash: str, data: Buffer) -> None:
         name = f"weights/{hash}"
         if hash in there:
-            if store.read(name, _MOST_BYTES) == bytes(as_bytes(data)):
+            if store.holds(name, bytes(as_bytes(data))):
                 return
             store.delete(name)
         store.create(name, [data])

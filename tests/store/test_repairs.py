@@ -1,0 +1,66 @@
+"""Whichever one file of a run is damaged, the advised `recover` lets it be backed up again."""
+
+import errno
+import shutil
+
+import pytest
+
+import samebits
+from samebits.errors import Refused
+from samebits.store.directory import Directory
+from tests.frozen import saved_chains
+from tests.store.test_restores import job, kept, prepare, run, spoil, state_of  # noqa: F401
+from tests.store.writer import flip
+
+# ruff: noqa: F811
+
+
+def test_a_checkpoints_description_is_rebuilt_from_the_log(prepare, run, tmp_path):
+    prepare(run, 2)
+    samebits.amend(run, {"optimizer.lr": 0.01})
+    prepare(run, 6)
+    old = shutil.copytree(saved_chains.STORED / "interim", tmp_path / "old")
+    for each in run, old:
+        folders = [each / x.folder for x in state_of(each).checkpoints]
+        files = {folder / "run.json": (folder / "run.json").read_bytes() for folder in folders}
+        for path in files:
+            flip(path, 200)
+        assert len(samebits.recover(each).changes) == len(files)
+        assert {path: path.read_bytes() for path in files} == files
+        assert samebits.backup(each, f"{each}-copy").ok
+
+
+def test_a_forks_first_checkpoint_is_set_aside_until_it_is_mended(job, prepare, run, tmp_path):
+    prepare(parent := tmp_path / "parent", 2)
+    samebits.fork(parent, job, run)
+    prepare(run, 6)
+    spoil(run, 2)
+    assert "checkpoints of steps 2." in samebits.recover(run).changes[0]
+    prepare(run, 8)
+    assert samebits.backup(run, tmp_path / "copy").ok and samebits.replay(run, plain=True).ok
+    spoil(run, 2)
+    assert samebits.recover(run).step == 8 and 2 in kept(run) and samebits.verify(run).ok
+
+
+def test_a_spec_on_a_bad_sector_is_restored(prepare, run, monkeypatch):
+    def read_badly(directory, name, most):
+        if run / name == spec and spec.stat().st_ino == inode:
+            raise OSError(errno.EUCLEAN, "Structure needs cleaning")
+        return read(directory, name, most)
+
+    prepare(run, 2)
+    (spec,), read = run.glob("specs/*"), Directory.read
+    inode = spec.stat().st_ino
+    monkeypatch.setattr(Directory, "read", read_badly)
+    monkeypatch.setattr("samebits.store.files._FIRST_PATIENCE", 0)
+    assert "Restored specs/" in samebits.recover(run).changes[0] and samebits.verify(run).ok
+
+
+@pytest.mark.parametrize("place", ["link/run", "link/run/copy", "log/copy"])
+def test_a_run_under_another_name_is_no_place_for_its_backup(prepare, run, tmp_path, place):
+    prepare(run, 2)
+    (tmp_path / "link").symlink_to(run.parent)
+    (tmp_path / "log").symlink_to(run / "log")
+    with pytest.raises(Refused, match="into itself"):
+        samebits.backup(run, tmp_path / place)
+    assert samebits.backup(run, tmp_path / "link/run-copy").ok
