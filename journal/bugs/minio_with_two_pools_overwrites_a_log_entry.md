@@ -9,8 +9,9 @@ read back.
 
 **Fix:** On a server with several drives, each start races four uploads 40 times, and refuses the store if two are told
 that they created the object. I first held back the bodies of 16 signed uploads, and expected that to show it every
-time. It showed in 6 races of 12, where four plain uploads showed in 15 of 20. A pool that gets almost no new objects,
-or is added under a live job, can still escape.
+time. It showed in 6 races of 12, where four plain uploads showed in 15 of 20. Races miss a pool that gets almost no new objects.
+
+So a start first begins two multipart uploads of one name, and asks for a list of one. One pool says that it cut the list short. Several merge their lists, and drop that flag. This needs no luck, but needs keys that may list uploads, so the races stay for the others. A pool that is added under a live job is noticed only at the next start.
 
 **Test:** `tests/cloud/test_gateways.py`: `test_a_minio_with_several_pools_is_always_refused`.
 

@@ -8,8 +8,9 @@
 
 **Fix:** As in 0.4.0, a writer that finds one recent cut in the log sets its later entries aside. In a directory it also looks at the previous entry's file after each write. A first version read that entry again, which broke the simulator's limit on store calls.
 
-A leader that is killed before it notices still leaves the hole, and `recover` then skips it.
+If the leader is killed before it notices, the next start closes the hole. Hosts start together, so only the first to copy an entry aside deletes it. A first version let the others go on while it did, and one of them called the log damaged.
+A start leaves the hole if the job has saved since and all of those checkpoints are there: entries may then just be lost, and `recover` keeps the later state.
 
-**Test:** `tests/store/test_sweep.py`: `test_a_restore_that_lists_and_then_deletes_leaves_no_hole`. `tests/store/test_passing_faults.py`: `test_nor_past_the_end_of_a_backup_that_is_swapped_in`.
+**Test:** `tests/store/test_sweep.py`: `test_a_restore_that_lists_and_then_deletes_leaves_no_hole` and the two after it. `tests/store/test_passing_faults.py`: `test_nor_past_the_end_of_a_backup_that_is_swapped_in`.
 
-**Cost:** Two `stat` calls for each entry.
+**Cost:** Two `stat` calls for each entry, and a listing of the log at each start on a live or killed job.

@@ -6,6 +6,8 @@
 
 **Cause:** A checkpoint of 0.3.0 or earlier doesn't say which it has.
 
-**Open:** The statement is no longer needed if the log has the step's digest. Otherwise only computing the steps can check it, which `replay` does. Doing that within `recover` has not been tried.
+**Fix:** `recover` computes the steps from the log's last whole checkpoint, with the log's amendments, and takes the checkpoint only if they give its digest. If it can't compute them, it refuses, and advises a fork of the folder.
 
-**Test:** `tests/store/test_open_limits.py`: `test_a_false_statement_of_the_same_amendments_is_refused`. It is expected to fail.
+**Test:** `tests/store/test_recover.py`: `test_a_false_statement_is_refused_before_the_log_is_changed`.
+
+**Cost:** A replay of those steps on one machine, and their data must be where the run recorded it.

@@ -6,6 +6,11 @@
 
 **Cause:** They are named by their bytes, so a later writer may be about to rely on the very same file.
 
-**Open:** Deleting them safely needs a fence against that writer, which has not been tried.
+**Fix:** A generation's first sweep deletes the frozen shards that no manifest names, and the rows of saved steps for which the log has others. A file must be older than the last checkpoint, which spares a restore under way, and the log must have no later generation.
+Rows are looked at in the last two groups of a thousand steps.
 
-**Test:** `tests/store/test_open_limits.py`: `test_the_frozen_weights_of_a_failed_first_save_are_deleted`. It is expected to fail.
+**Why the rest stays:** Checkpoints that a rewind or a void gave up, and the rows that led to them, are kept on purpose: `recover --step`, `fork` and `export` take them. Checkpoints that 0.3.0 saved behind a link carry no sign of their owner, and a copy of the run with the same link has the very same log. Deleting them could take the other's only checkpoint, so `prune` names them and leaves them.
+
+**Test:** `tests/store/test_leftovers.py`. For the link, an expected failure of `test_checkpoints_from_before_a_link_go_when_they_are_retired` in `tests/store/test_sweep.py`.
+
+**Cost:** One listing for each generation, and three more with a feed.

@@ -15,8 +15,9 @@ from samebits.cluster.events import Saved
 from samebits.errors import Damaged, Refused
 from samebits.store import RunLog, open_store, write_shards
 from samebits.store.contents import CheckpointReader
+from samebits.store.restores import require_not_voided
 from tests.jobs import small_job
-from tests.store.writer import flip
+from tests.store.writer import Writer, flip, spied
 
 SAVING = {"checkpoint.every": 2, "checkpoint.keep": 2, "cluster.spot_checks": 0}
 
@@ -416,3 +417,15 @@ def test_train_takes_the_secret_file_that_it_asks_for(job, run, tmp_path):
     with pytest.raises(Refused, match="--secret-file"):
         samebits.train(job, run, ranks=1)
     assert samebits.train(job, run, ranks=1, secret_file=secret).reason == "finished"
+
+
+def test_a_reader_of_a_live_run_reads_nothing_that_was_saved_since_its_view(local):
+    def note(method, name, call):
+        names.append(name)
+        return call()
+
+    writer, names = Writer(local, keep=9).save(1), []
+    view = writer.log.state
+    later = tuple(each.folder for each in writer.save(2, 3, 4).log.state.checkpoints[1:])
+    require_not_voided(spied(local, note), view, view.latest)
+    assert names and not [name for name in names if name.startswith(later)]

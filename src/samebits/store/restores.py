@@ -23,6 +23,7 @@ from samebits.store.log import RunLog
 from samebits.store.lost_amendments import lost_amendments
 from samebits.store.lost_evidence import unlogged_evidence
 from samebits.store.marks import is_voided
+from samebits.store.records import entry_name
 from samebits.store.self_description import intact_description
 from samebits.store.settling import durable_log
 from samebits.store.soundness import Depth, FileCheck
@@ -92,6 +93,9 @@ def doubts(store: Store, state: RunState) -> Iterator[str]:
 
 def require_not_voided(store: Store, state: RunState, checkpoint: Checkpoint) -> None:
     """Refuses a reader a kept checkpoint that a void or a rewind which the log lacks may reach."""
+    with suppress(Damaged):  # An old view would have it read all that a live job has saved since.
+        if store.appeared(entry_name(state.entries)) is not None:
+            state = RunLog(store).state
     if any(_lost_voids(store, state, checkpoint, checkpoint.step)):
         state = RunLog(store).state  # The reader's view may only be old. It looks again later.
         doubt = next(_lost_voids(store, state, checkpoint, checkpoint.step), None)
