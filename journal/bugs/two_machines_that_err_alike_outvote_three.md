@@ -12,4 +12,4 @@
 
 **Still open:** Two suspects can prove each other's steps while no redo differs. To stop that, every recheck would need a machine with no part in the evidence, and one passing error makes suspects of a whole fleet. Among four machines or fewer, two against two can't be decided.
 
-**Test:** `test_two_machines_that_err_alike_do_not_outvote_three` in `tests/cluster/protocol/test_juries.py`. `test_two_suspects_that_err_alike_do_not_prove_each_others_steps` in `tests/audit/test_lasting_verdicts.py` is expected to fail.
+**Test:** `test_two_machines_that_err_alike_do_not_outvote_three` in `tests/cluster/protocol/test_juries.py`. `test_two_suspects_that_err_alike_do_not_prove_each_others_steps` beside it is expected to fail.

@@ -447,13 +447,25 @@ def test_a_fork_that_catches_a_machine_doubts_its_steps_in_the_parent(run, child
     assert is_refused(fork) == bool(spoils)
 
 
-def test_a_sound_fork_can_be_proven_after_its_parent_has_taken_another_path(run, tmp_path):
+def left_by_its_parent(run, child_of):
     preempted_at(9, run, "good")
-    fork = fork_of(run, tmp_path)
+    child = child_of(run, run.parent)
     dispute(run, "bad", spoils=[9])
     samebits.rewind(run, 4)
     samebits.amend(run, {"optimizer.lr": 0.005})
     train(run, "third")
+    return child
+
+
+@pytest.mark.xfail(strict=True, raises=samebits.Refused, reason="It has no head of that log.")
+def test_a_run_from_weights_can_be_proven_after_their_run_has_taken_another_path(run, monkeypatch):
+    child = left_by_its_parent(run, with_weights_of)
+    monkeypatch.setenv("NODE_NAME", "third")
+    samebits.train_reference(samebits.stored_job(child, job().data), child)
+
+
+def test_a_sound_fork_can_be_proven_after_its_parent_has_taken_another_path(run):
+    fork = left_by_its_parent(run, fork_of)
     with pytest.raises(samebits.Refused, match="`samebits train` of this run replays"):
         train(fork, "good")
     assert train(fork, "third").reason == "finished" and not is_refused(fork)
@@ -567,12 +579,10 @@ def test_a_bar_of_a_disputed_steps_author_leaves_the_other_side_in_no_doubt(spoi
     assert samebits.status(spoiled).step == 8 and not samebits.status(spoiled).doubted
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="They look like two sound ones.")
-def test_two_suspects_that_err_alike_do_not_prove_each_others_steps(run):
-    train(run, "x", 8, spoils=[6], beside=["y"])
-    for machine in "x", "y":
-        fail_a_self_test(run, machine)
-    for machine in "x", "y":
-        with suppress(samebits.Diverged):
-            train(run, machine, 8, spoils=[6])
-    assert is_refused(run)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing says where it is.")
+@pytest.mark.filterwarnings("ignore:Can't tell whether")
+def test_a_fork_stays_refused_after_its_parent_has_moved(spoiled, tmp_path):
+    fork = fork_of(spoiled, tmp_path)
+    dispute(spoiled)
+    spoiled.rename(tmp_path / "moved")
+    assert is_refused(fork)

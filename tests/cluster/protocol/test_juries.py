@@ -4,8 +4,9 @@ import pytest
 
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged, NonFinite, Refused, Unavailable
-from samebits.store import Rewound, RunLog
+from samebits.store import Retired, Rewound, RunLog
 from samebits.store.faults import machine_of
+from samebits.store.rechecks import Dispute
 from tests.cluster.protocol.test_after_a_void import kill_all
 from tests.cluster.protocol.test_doubts import passes, state_of, wrong_steps_that_pass
 from tests.cluster.protocol.test_search import on_machine
@@ -75,6 +76,15 @@ def test_two_machines_that_err_alike_do_not_outvote_three(authors):
         assert not wrong_steps_that_pass(world)
     assert all(fault.kept >= (68 if "x" in authors else 70) for fault in world.promises.faults)
     assert world.promises.barred == {"x", "y"} and not world.promises.wrong_steps
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="They look like two sound ones.")
+def test_two_suspects_that_err_alike_do_not_prove_each_others_steps():
+    preempted_at(70, world := misreading([69], "x", "y"), "x y")
+    evidence = Dispute(state_of(world).step + 1, "It differed.", (), doubted=("x", "y"))
+    RunLog(world.store).append(Retired((), disputed=evidence))
+    start(world, "x y")
+    assert not world.run(4 * TIMEOUT, lambda: wrong_steps_that_pass(world))
 
 
 def after_a_passing_error(machines, needed):
