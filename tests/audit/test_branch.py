@@ -53,7 +53,8 @@ def test_a_fork_to_s3_with_a_changed_spec(run, config, s3_url):
     assert command("train", config, "--run", s3_url, "--until", 12, *change).returncode == 0
     found = samebits.diff(run, s3_url)
     assert (found.first[0].step, found.first[0].loss) == (9, found.first[1].loss)
-    assert samebits.verify(s3_url).ok and samebits.replay(s3_url, 7, ranks=2).equal == 8
+    assert samebits.verify(s3_url, parents=[run]).ok
+    assert samebits.replay(s3_url, 7, ranks=2).equal == 8
 
 
 def test_a_fork_undoes_a_rewind(run, config, tmp_path):

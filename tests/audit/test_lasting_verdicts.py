@@ -536,6 +536,18 @@ def test_a_machine_with_no_step_is_in_doubt_after_a_failed_self_test(run):
     assert train(run, "new").reason == "finished" and not is_refused(run)
 
 
+def test_a_restored_log_gets_a_failed_self_test_back_while_its_doubt_lasts(run, tmp_path):
+    train(run, "bad", 4)
+    older = shutil.copytree(run / "log", tmp_path / "log")
+    fail_a_self_test(run, "bad")
+    for until in 6, 8:
+        train(run, "good", until)
+    shutil.rmtree(run / "log")
+    shutil.copytree(older, run / "log")
+    samebits.recover(run, 4)
+    assert samebits.status(run).doubted == ("bad",)
+
+
 def test_a_failed_self_test_acquits_no_other_author_of_a_wrong_step(run):
     train(run, "bad", 4, spoils=[2])
     train(run, "bad", 8, spoils=[6], beside=["flaky"])

@@ -120,6 +120,7 @@ class Start(Struct, frozen=True, tag="start"):
     """The first entry. A fork has a parent, and starts from its own copy of a checkpoint.
 
     `spec` and `sources` are the hashes of two files, which can be too large to repeat in states.
+    The `doubted` hostnames were barred or suspected in the parent.
     """
 
     spec: Hash
@@ -127,6 +128,7 @@ class Start(Struct, frozen=True, tag="start"):
     parent: Parent | None = None
     origin: Checkpoint | None = None
     descent: Descent | None = None
+    doubted: tuple[str, ...] | UnsetType = UNSET
 
 
 class Retention(Struct, frozen=True):

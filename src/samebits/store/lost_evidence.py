@@ -49,8 +49,10 @@ def repetition_of(entry: Retired, state: RunState) -> Retired:
 def delete_settled_evidence(store: Store, state: RunState) -> None:
     """Deletes the intents of the evidence in this state's log, once it casts no more doubt."""
     for intent, entry in evidence_intents(store, Outcome.LOGGED):
-        dispute = entry.disputed
-        if dispute and state.rechecks.doubted.intersection(dispute.doubted + dispute.authors):
+        hostnames = [entry.failed.host.hostname] if entry.failed else []
+        if dispute := entry.disputed:
+            hostnames += dispute.doubted + dispute.authors
+        if state.rechecks.doubted.intersection(hostnames):
             continue
         if intent.record.index < state.entries and not why_unproven(state, state.step):
             delete_intent(store, intent)

@@ -7,6 +7,7 @@ readers fold it again, so a history that breaks a rule can neither be written no
 from msgspec.structs import replace
 
 from samebits.store.chains import chain_of, with_needed
+from samebits.store.doubts import STEPS_TO_LIFT_DOUBT, Doubt
 from samebits.store.entries import (
     ELECTIONS_KEPT,
     Amended,
@@ -25,6 +26,7 @@ from samebits.store.entries import (
 )
 from samebits.store.faults import Fault
 from samebits.store.old_rechecks import derived_rechecks
+from samebits.store.rechecks import Rechecks
 from samebits.store.self_tests import FailedTest
 
 
@@ -41,6 +43,10 @@ def _fold(state: RunState, entry: Entry) -> RunState:
         case Start(origin=None):
             return replace(state, start=entry)
         case Start(origin=Checkpoint(step=step) as origin):
+            if entry.doubted:
+                owed = dict.fromkeys(entry.doubted, STEPS_TO_LIFT_DOUBT)
+                doubt = Doubt(step, "That was in the parent of this fork.", owed, step, firm=True)
+                state = replace(state, rechecks=Rechecks(doubts=(doubt,), suspicions=()))
             return replace(state, start=entry, step=step, position=step, checkpoints=(origin,))
         case Generation():
             state = _begin(settled(state), entry)
