@@ -1,5 +1,14 @@
-"""Random sequences of an operator's commands, with kills and damage, against a plain model."""
+"""Random sequences of an operator's commands, with kills and damage, against a plain model.
 
+1. A step is called saved only while the store has all that it needs. For chains, which only a
+   cluster writes, see `tests/cluster/protocol/test_chains.py`.
+2. No command deletes or replaces the last sound copy of a needed file, wherever it is killed.
+3. A backup that is `ok` verifies and resumes to the run's bits. Any other says what it lacks.
+4. Any sequence of commands leaves one history that replays, or a refusal whose advice works.
+5. One bad reply of the store changes nothing.
+"""
+
+import errno
 import itertools
 import random
 import shutil
@@ -8,10 +17,13 @@ from contextlib import suppress
 import pytest
 
 import samebits
-from samebits.errors import Damaged, Refused
-from samebits.store import RunLog
+from samebits.errors import Damaged, Refused, Unavailable
+from samebits.store import RunLog, open_store
 from samebits.store.chains import kept_folders
 from samebits.store.directory import Directory
+from samebits.store.incoming import finish_incoming
+from samebits.store.soundness import Depth, FileCheck
+from samebits.store.survey import last_good_state, survey
 from tests.frozen import format4
 from tests.store.test_random_restores import digests
 from tests.store.test_restores import kept, replace_folder, state_of
@@ -41,6 +53,13 @@ def as_advised(run, command):
     return command()
 
 
+def unsound_files(run):
+    """What is wrong with the files that its kept checkpoints need."""
+    store = open_store(run)
+    files, state = FileCheck(store, Depth.BLOCKS), last_good_state(survey(store))
+    return [x.replace(str(run), "") for each in state.checkpoints for x in files.problems(each)]
+
+
 def rate_of(rates, step):
     return next((rate for first, rate in reversed(rates) if first <= step), FIRST_RATE)
 
@@ -56,7 +75,7 @@ class Operator:
         self.run = shutil.copytree(format4.STORED / "increments", folder / "run")
         self.saved, self.rates, self.pins = state_of(self.run).saved, [], {2}
         self.before_rewind = self.backed_up = None
-        self.logs = []
+        self.logs, self.damaged = [], set()
 
     def act(self):
         self.logs.append(self.folder / f"moment-{len(self.logs)}")
@@ -79,6 +98,8 @@ class Operator:
 
     def with_a_kill(self, command):
         """Half of the commands are first killed at one of their writes, and then given again."""
+        places = [self.run, self.copy] if self.backed_up else [self.run]
+        self.damaged = {name for place in places for name in unsound_files(place)}
         writes, allowed = itertools.count(), int(self.choose.expovariate(1 / 8))
 
         def mortal(write):
@@ -94,7 +115,16 @@ class Operator:
                 for method in "create", "delete":
                     patch.setattr(Directory, method, mortal(getattr(Directory, method)))
                 return command()
+            self.after_a_kill()
         return command()
+
+    def after_a_kill(self):
+        if self.backed_up:  # Its log may be anywhere between two backups, until it is written to.
+            copy = shutil.copytree(self.copy, self.folder / "cut off")
+            finish_incoming(open_store(copy))
+            assert set(unsound_files(copy)) <= self.damaged
+            shutil.rmtree(copy)
+        assert set(unsound_files(self.run)) <= self.damaged
 
     def train(self):
         until = self.saved + self.choose.randint(1, 4)
@@ -171,6 +201,80 @@ class Operator:
             shutil.copy(self.copy / name, self.run / name)
 
 
+class UnluckyOperator(Operator):
+    """Its store also answers one request of each command wrongly, and loses files for good."""
+
+    def with_a_kill(self, command):
+        method = self.choose.choice(sorted(BAD_REPLIES))
+        spoil, real = self.choose.choice(BAD_REPLIES[method]), getattr(Directory, method)
+        calls, bad = itertools.count(), int(self.choose.expovariate(1 / 20))
+
+        def answer(directory, name, *rest):
+            reply = real(directory, name, *rest)
+            if next(calls) != bad:
+                return reply
+            print(spoil.__name__, "for", method, name)
+            return spoil(reply, *rest)
+
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(Directory, method, answer)
+            return super().with_a_kill(command)
+
+    def train(self):
+        def forget_shards(directory, name, *rest):
+            return name.endswith(".shard") or create(directory, name, *rest)
+
+        create, trial = Directory.create, shutil.copytree(self.run, self.folder / "trial")
+        with pytest.MonkeyPatch.context() as patch, pytest.raises(Unavailable, match="has lost"):
+            patch.setattr(Directory, "create", forget_shards)
+            train(trial, self.saved + 1)
+        self.check(trial, self.saved, self.rates, self.pins)
+        shutil.rmtree(trial)
+        super().train()
+
+    def damage(self):
+        super().damage()
+        folder = self.choose.choice(sorted(kept_folders(state_of(self.run))))
+        name = self.choose.choice(sorted((self.run / folder).iterdir())).relative_to(self.run)
+        for place in self.run, self.copy:
+            flip(place / name, 90)
+        try:
+            done = samebits.backup(self.run, self.copy)
+            assert not done.ok and str(name) in " ".join(done.problems)
+        except Damaged as error:
+            assert "no whole checkpoint" in str(error)
+        flip(self.run / name, 90)
+        self.back_up()
+
+
+def an_error(*_):
+    raise OSError(errno.EIO, "The reply was lost")
+
+
+def nothing(reply, *_):
+    return type(reply)() if isinstance(reply, list | dict) else None
+
+
+def a_page(*_):
+    return b'{"message": "Down for maintenance"}'
+
+
+def a_flipped_bit(count, offset, parts):
+    parts[0][0] ^= 1
+    return count
+
+
+BAD_REPLIES = {
+    "create": [an_error],
+    "delete": [an_error],
+    "details": [an_error, nothing],
+    "list": [an_error, nothing],
+    "read": [an_error, nothing, a_page],
+    "read_into": [an_error, a_flipped_bit],
+    "size": [an_error, nothing],
+}
+
+
 def require_right_bits(run, saved, rates, fresh):
     """Compares with a run from step 0 that is given the model's amendments, and nothing else."""
     as_advised(run, lambda: train(run, saved + 4))
@@ -181,11 +285,12 @@ def require_right_bits(run, saved, rates, fresh):
             samebits.amend(fresh, {"optimizer.lr": rate}, step=first)
     samebits.train_reference(format4.job("increments"), fresh, until=state_of(run).step)
     assert digests(run).items() <= digests(fresh).items()
+    assert samebits.replay(run, plain=True, job=format4.job("increments")).ok
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", range(20))
 def test_the_run_and_its_backup_keep_all_that_was_confirmed(seed, tmp_path):
-    operator = Operator(tmp_path, random.Random(seed))
+    operator = (Operator if seed < 12 else UnluckyOperator)(tmp_path, random.Random(seed))
     for _ in range(14):
         operator.act()
     require_right_bits(operator.run, operator.saved, operator.rates, tmp_path / "fresh")

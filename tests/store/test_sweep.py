@@ -31,7 +31,7 @@ from samebits.store.starting import keep_weights
 from samebits.store.survey import survey
 from samebits.store.sweep import SWEPT
 from tests.jobs import small_job
-from tests.store.writer import Writer, flip, load, record_of, spied
+from tests.store.writer import Writer, flip, load, record_of, spied, wait_for_the_clock
 
 
 def steps_in(store):
@@ -366,6 +366,22 @@ def test_a_restore_that_lists_and_then_deletes_leaves_no_hole(store):
     with pytest.raises(Damaged, match="is missing"):
         writer.save(5)
     assert RunLog(store).state == backup and len(store.files("log-set-aside")) == 5
+
+
+@pytest.mark.parametrize("files", ["", ".shard"])
+def test_nor_what_a_restore_copies_over_just_before_it_is_retired(store, files, monkeypatch):
+    store.create("cluster/secret", [b"as where hosts train"])
+    writer = Writer(store).save(1, 2)
+    wait_for_the_clock(store)
+    for name, data in copy_of(store, writer.log.state.checkpoints[0].folder).items():
+        if name.endswith(files):
+            store.replace(name, data)
+    for step in 3, 4:
+        commit(writer, step)
+    assert steps_in(store) == [1, 3, 4]
+    monkeypatch.setattr("samebits.store.sweep.LONGEST_RESTORE", -1)  # No log has followed.
+    commit(writer, 5)
+    assert steps_in(store) == [4, 5]
 
 
 def with_a_hole(store, takes_the_checkpoint):

@@ -25,5 +25,5 @@ def why_not_the_same(log: RunLog, state: RunState, checkpoint: Checkpoint) -> st
     except (Mismatch, NonFinite, Refused, Damaged) as error:
         if isinstance(error, Mismatch) and error.difference.step == step:
             return "is not what the log's amendments lead to, so the log lacks one"
-        return f"can't be checked against the log's amendments: {str(error).removesuffix('.')}"
+        return f"can't be checked, since a replay of its steps fails ({error})"
     return None

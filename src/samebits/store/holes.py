@@ -25,7 +25,7 @@ from samebits.store.records import (
 SET_ASIDE = "log-set-aside"
 _QUIET_SECONDS, _MOST_LOOKS = 1.0, 60
 _LOOKS_AT_ANOTHER = 10  # host, which may have died while it closed the hole
-_LONGEST_RESTORE = 600.0  # seconds from its listing until it has removed what it listed
+LONGEST_RESTORE = 600.0  # seconds from its listing until it has removed what it listed
 
 
 def missing_entries(store: Store, state: RunState) -> list[int]:
@@ -63,7 +63,7 @@ def close_hole_of_a_restore(store: Store, state: RunState, missing: list[int]) -
         return
     tail = range(missing[-1] + 1, state.entries)
     with suppress(Damaged):
-        if tail and time.time() - read_record(store, tail[0]).time < _LONGEST_RESTORE:
+        if tail and time.time() - read_record(store, tail[0]).time < LONGEST_RESTORE:
             for index in reversed(tail):
                 set_aside(store, read_record(store, index))
 
@@ -107,7 +107,7 @@ def _logged_during_a_restore(store: Store, state: RunState, missing: list[int]) 
         return []
     slots = range(missing[-1] + 1, state.entries)
     began, ended = (read_record(store, index).time for index in (slots.start, slots.stop - 1))
-    return [read_record(store, i) for i in slots] if ended - began < _LONGEST_RESTORE else []
+    return [read_record(store, i) for i in slots] if ended - began < LONGEST_RESTORE else []
 
 
 def _set_aside_if_first(store: Store, tail: list[Record]) -> bool:

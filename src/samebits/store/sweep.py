@@ -1,5 +1,6 @@
 """Deletes checkpoints: only those that the log has given up, and that no remaining one needs."""
 
+import math
 import os
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
@@ -21,6 +22,7 @@ from samebits.store.folders import (
     was_retired_here,
 )
 from samebits.store.hashed import decode_hashed, encode_hashed
+from samebits.store.holes import LONGEST_RESTORE
 from samebits.store.intents import Outcome
 from samebits.store.leftovers import find_leftovers
 from samebits.store.links import claim_checkpoints
@@ -37,11 +39,15 @@ SWEPT = "cluster/swept"
 
 
 class _Swept(Struct, frozen=True):
-    """All that a log of so many `entries` had given up was deleted, but for the `left` folders."""
+    """All that a log of so many `entries` had given up was deleted, but for the `left` folders.
+
+    Those that were being `copied_over` are to go later.
+    """
 
     entries: int
     head: str
     left: list[str]
+    copied_over: list[str] = []
 
 
 def collect_garbage(store: Store, state: RunState, retired: Collection[str] | None = None) -> None:
@@ -60,7 +66,8 @@ def collect_garbage(store: Store, state: RunState, retired: Collection[str] | No
         # A folder that was restored since has another log, which may keep what `state` has retired.
         if not (head := head_of(ours, state)):
             return
-        if deleted := delete_unneeded(ours, state, garbage, folders):
+        deleted = delete_unneeded(ours, state, garbage, folders)
+        if deleted or judge.copied_over:
             judge.note(ours, head, [each for each in unkept if each not in deleted])
         if retired is None:  # A writer may have died between an entry and its marks.
             ours.each(partial(_clear_marks, ours, state), state.with_files)
@@ -142,23 +149,32 @@ class _Judge:
 
     def __init__(self, store: Store, state: RunState, retired: Collection[str] | None) -> None:
         self._store, self._state, self._retired = store, state, retired
+        self.copied_over: list[str] = []
+        self._times: dict[Checkpoint, float] = {}
 
     def is_known_garbage(self, folder: Folder) -> bool:
         with suppress(Unavailable, Damaged):  # What can't be read costs only this space.
-            return self._may_delete(folder)
+            if self._state.checks.discarded(*folder.place):
+                return True
+            if not self._may_delete(folder):
+                return False
+            if not self._is_being_copied_over(folder):
+                return True
+            self.copied_over.append(folder.name)
         return False
 
     def note(self, ours: Store, head: str, remaining: Sequence[Folder]) -> None:
-        """Records that this sweep is done, where hosts train. A backup has no `cluster/`."""
+        """Records that this sweep is done, where hosts train."""
         ours = ours.with_patience(0)
         with suppress(SamebitsError):  # The next sweep's record covers this one.
-            if ours.list(os.path.dirname(SWEPT)):
+            if self._hosts_train_here:
                 left = [each.name for each in remaining if not self._has_come_back(each)]
-                ours.replace(SWEPT, encode_hashed(_Swept(self._state.entries, head, left))[0])
+                swept = _Swept(self._state.entries, head, left, sorted(self.copied_over))
+                ours.replace(SWEPT, encode_hashed(swept)[0])
 
     def _may_delete(self, folder: Folder) -> bool:
         store, state = self._store, self._state
-        if state.checks.discarded(*folder.place) or folder.name in (self._retired or ()):
+        if folder.name in (self._retired or ()) or self._was_copied_over(folder):
             return True
         files = store.files(folder.name)
         if not files and store.backend.remote:  # MinIO goes on listing some that have gone.
@@ -176,19 +192,53 @@ class _Judge:
             return False
         return was_retired_here(store, state, folder)
 
+    def _is_being_copied_over(self, folder: Folder) -> bool:
+        """Whether a file of it was written lately, and after a later save of the live job.
+
+        That is how a restore looks until it gets to the log, and it may keep this checkpoint.
+        """
+        state = self._state
+        own = (each for each in state.full_checkpoints if each.generation == state.generation)
+        later = [each for each in own if each.step > folder.step]
+        is_known = self._was_copied_over(folder)
+        if not (is_known or (later and state.live and self._hosts_train_here)):
+            return False
+        files = self._store.details(folder.name)
+        if PENDING in files or not (files and state.latest):
+            return False
+        changed_at = max(each.changed_at for each in files.values())
+        if not (is_known or changed_at > self._saved_at(later[0])):
+            return False
+        is_recent = self._saved_at(state.latest) < changed_at + LONGEST_RESTORE
+        return is_recent and (is_known or bool(entry_that_saved(self._store, state, folder)))
+
+    def _was_copied_over(self, folder: Folder) -> bool:
+        return self._last_sweep is not None and folder.name in self._last_sweep[1].copied_over
+
+    def _saved_at(self, checkpoint: Checkpoint) -> float:
+        if checkpoint not in self._times:
+            manifest = self._store.details(checkpoint.folder).get(MANIFEST)
+            self._times[checkpoint] = manifest.changed_at if manifest else math.inf
+        return self._times[checkpoint]
+
+    @cached_property
+    def _hosts_train_here(self) -> bool:
+        """A backup has no `cluster/`."""
+        return bool(self._store.with_patience(0).list(os.path.dirname(SWEPT)))
+
     def _has_come_back(self, folder: Folder) -> bool:
         """Whether it was gone after the last sweep. If it was committed, it is being restored."""
         if self._last_sweep is None:
             return False
-        then, left = self._last_sweep
-        return is_garbage(then, *folder) and folder.name not in left
+        then, swept = self._last_sweep
+        return is_garbage(then, *folder) and folder.name not in swept.left
 
     @cached_property
-    def _last_sweep(self) -> tuple[RunState, list[str]] | None:
+    def _last_sweep(self) -> tuple[RunState, _Swept] | None:
         with suppress(Damaged):
             swept, _ = decode_hashed(self._store.read(SWEPT), _Swept, SWEPT)
             if (then := RunLog(self._store, swept.entries)).head == swept.head:
-                return then.state, swept.left
+                return then.state, swept
         return None
 
     @cached_property

@@ -1,11 +1,14 @@
 """The protocol of a job that saves each step's sums, in the simulator."""
 
+import random
+
 import pytest
 
 from samebits.cluster.protocol.chain_tracker import LONG_CHAIN, STEPS_A_FULL_SAVE
 from samebits.config import Checkpoints
 from samebits.errors import Damaged, Unavailable
 from samebits.store import RunLog, Saved, chains, retention, rules
+from samebits.store.chains import shortest_chain
 from samebits.store.soundness import Depth, FileCheck
 from tests.cluster.simulation.chains import KINDS, SummingRanks, run, with_sums
 from tests.cluster.simulation.promises import Broken
@@ -169,3 +172,25 @@ def test_a_job_whose_chain_loses_a_file_as_it_stops_saves_every_step_in_full(sav
     state = RunLog(world.store).state
     assert {host.result.saved for host in world.hosts} == {state.saved} == {state.step}
     assert FileCheck(world.store, Depth.BLOCKS).is_whole(state.latest)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_no_later_save_is_built_on_whichever_part_is_damaged(seed):
+    world, choose = calm(200), random.Random(seed)
+    saves = choose.randint(2, 24)
+    assert world.run(500, lambda: RunLog(world.store).state.saved >= saves)
+    world.run(choose.uniform(0, 5))
+    state = RunLog(world.store).state
+    world.damage(choose.choice(shortest_chain(state, state.latest)))
+    checked = set(world.disk.files)  # A manifest that is there has passed its check.
+    for host in choose.sample(world.hosts, choose.choice([0, 1, len(world.hosts)])):
+        host.terminate()
+    files = FileCheck(world.store, Depth.BLOCKS)
+
+    def has_saved_again():
+        kept = RunLog(world.store).state.checkpoints
+        new = [each for each in kept if f"{each.folder}/manifest.json" not in checked]
+        assert all(map(files.is_whole, new))
+        return bool(new)
+
+    assert world.run(100, has_saved_again)
