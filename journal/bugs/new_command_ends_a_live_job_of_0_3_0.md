@@ -6,9 +6,9 @@
 
 **Cause:** The hosts can't read an entry of format 3.
 
-**Fix:** These commands refuse a run whose lease is being renewed under another protocol. An earlier release's `reference` has no lease, and
-so can still be ended this way, as by its own release's commands.
+**Fix:** These commands refuse a run whose lease is being renewed under another protocol. An earlier release's `reference` has no lease (K56),
+so they watch for its heartbeat or its next entry. One of 0.3.0 or earlier has no heartbeat, so in a step that outlasts the time-out nothing tells it from a dead one.
 
-**Test:** `tests/audit/test_interject.py`: `test_nothing_is_written_under_a_live_job_of_another_release`.
+**Test:** `tests/audit/test_interject.py`: `test_nothing_is_written_under_a_live_job_of_another_release` and the next.
 
 **Cost:** After such a job was killed, they wait one time-out.

@@ -8,6 +8,11 @@
 
 **Fix:** `cluster/swept` records how far deletions are done, and a committed folder that comes back stays. Sweeping only at a cold start wouldn't do, since a scheduler restarts jobs during a restore too.
 
-**Test:** `tests/store/test_sweep.py`: `test_no_later_generation_deletes_again_what_is_being_restored`.
+`restore_under_live_job_deletes_restored_checkpoints` then failed once on crowded cores. By reading, the copy can come between a checkpoint's retirement and its deletion. So a folder that a save retires also stays for ten minutes if one of its files was written after a later save of the live job.
+It can't stay for good, since `chmod` and a backup by hard links look the same.
 
-**Cost:** A listing and a small write for each sweep that deletes. A folder that is copied back takes space until it is pruned.
+**Why the rest stays:** A tool that skips equal files, or has yet to reach them, leaves no sign of a restore. The job then retires that checkpoint as usual, and only because it has newer whole ones. The backup is untouched, and the next start names `recover`.
+
+**Test:** `tests/store/test_sweep.py`: `test_no_later_generation_deletes_again_what_is_being_restored` and `test_nor_what_a_restore_copies_over_just_before_it_is_retired`.
+
+**Cost:** A small write and two listings for each sweep that deletes, and a listing for each folder. A folder that is copied back takes space until it is pruned.

@@ -1,5 +1,7 @@
 """Writing to, and opening, the log of a run whose leader is much nearer the store."""
 
+import itertools
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -8,10 +10,11 @@ from msgspec.structs import replace
 import samebits
 from samebits.cluster.protocol.terms import PROTOCOL
 from samebits.errors import Refused
-from samebits.store import RunLog, Store
+from samebits.store import RunLog, Steps, Store
+from samebits.store.hashed import encode_hashed
 from samebits.store.lease import Lease, read_lease, write_lease
 from tests.jobs import small_job
-from tests.store.writer import Writer
+from tests.store.writer import Writer, record_of
 
 
 @pytest.fixture
@@ -61,6 +64,32 @@ def test_nothing_is_written_under_a_live_job_of_another_release(tmp_path, monkey
     with pytest.raises(Refused, match="Another release"):
         samebits.rewind(store.url, 7)
     assert RunLog(store).state.step == 10
+
+
+@pytest.mark.parametrize("sign", ["none", "heartbeat", "step"])
+def test_nor_under_its_reference(tmp_path, monkeypatch, sign):
+    def beat(at):
+        store.replace("cluster/heartbeats/2", b'{"time": %d, "seconds": 0.1}' % at)
+
+    def live_on(_):
+        if sign == "heartbeat":
+            beat(2)
+        if sign == "step":
+            writer.append(Steps(2, (record_of(11),)))
+
+    writer = Writer(store := Store(str(tmp_path / "run"))).save(5, 10)
+    as_then = partial(encode_hashed, format=4)
+    monkeypatch.setattr("samebits.store.appending.encode_hashed", as_then)
+    state = writer.log.state
+    writer.append(replace(state.current, number=2, checkpoint=state.latest, cause="reference"))
+    beat(1)
+    clock = SimpleNamespace(monotonic=partial(next, itertools.count(0, 0.01)), sleep=live_on)
+    monkeypatch.setattr("samebits.store.lease.time", clock)
+    if sign == "none":
+        assert samebits.prune(store.url, [5]) == 1
+    else:
+        with pytest.raises(Refused, match="Another release"):
+            samebits.prune(store.url, [5])
 
 
 def test_a_leader_that_has_just_begun_is_not_taken_for_one(tmp_path, monkeypatch):

@@ -7,7 +7,9 @@ import pytest
 
 import samebits
 from samebits.errors import Refused
+from samebits.store import Retired, RunLog
 from samebits.store.directory import Directory
+from samebits.store.rechecks import Dispute
 from tests.frozen import saved_chains
 from tests.store.test_restores import job, kept, prepare, run, spoil, state_of  # noqa: F401
 from tests.store.writer import flip
@@ -64,3 +66,24 @@ def test_a_run_under_another_name_is_no_place_for_its_backup(prepare, run, tmp_p
     with pytest.raises(Refused, match="into itself"):
         samebits.backup(run, tmp_path / place)
     assert samebits.backup(run, tmp_path / "link/run-copy").ok
+
+
+def test_a_backup_that_loses_its_log_still_knows_of_an_amendment(prepare, run, tmp_path):
+    prepare(run, 2)
+    for rate in 0.01, 0.02:
+        samebits.amend(run, {"optimizer.lr": rate})
+        samebits.backup(run, copy := tmp_path / "copy")
+    shutil.rmtree(shutil.copytree(copy, lost := tmp_path / "lost") / "log")
+    samebits.recover(lost)
+    assert state_of(lost).amendments == state_of(run).amendments
+    prepare(run, 4)
+    assert samebits.backup(run, copy).ok and not list(copy.glob("checkpoints/intent-*"))
+
+
+def test_and_of_a_step_with_two_results(prepare, run, tmp_path):
+    prepare(run, 2)
+    assert RunLog.open(run).append(Retired((), disputed=Dispute(2, "It differs.", (("b", "b"),))))
+    samebits.backup(run, copy := tmp_path / "copy")
+    shutil.rmtree(copy / "log")
+    samebits.recover(copy)
+    assert samebits.verify(copy).unproven

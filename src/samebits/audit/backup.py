@@ -31,9 +31,10 @@ from samebits.store.copying import CheckpointCopier, check_named_by_hash, copy_f
 from samebits.store.enclosures import restore_enclosed
 from samebits.store.files import in_threads
 from samebits.store.folders import Folder, checkpoint_in, committed_checkpoints, list_folders
+from samebits.store.hashed import encode_hashed
 from samebits.store.heartbeat import last_beat
 from samebits.store.incoming import copy_entries, finish_incoming, is_prefix_of, mend_entries
-from samebits.store.intents import Outcome
+from samebits.store.intents import Outcome, read_intents
 from samebits.store.lease import renewed_lease
 from samebits.store.links import claim_checkpoints
 from samebits.store.lost_amendments import amendment_intents
@@ -102,8 +103,8 @@ def _back_up(source: Store, target: Store) -> Backup:
     _require_own_copy(source, target)
     mend_entries(source, target)
     _delete_leftovers(source, target)
-    log, lacking, problems = _copy_checkpoints(source, target)
-    copy_entries(source, target, log.state, sound_notes(source, but=target))
+    log, intents, lacking, problems = _copy_checkpoints(source, target)
+    copy_entries(source, target, log.state, sound_notes(source, but=target) | intents)
     if not has_entry(target, log.state.entries - 1, log.head):
         raise Unavailable(f"Something else is writing to {target.url}. Stop it, and try again.")
     restore_enclosed(target, log.state)
@@ -210,10 +211,12 @@ def _folders_to_resume_from(target: Store, state: RunState) -> set[str]:
     return set()
 
 
-def _copy_checkpoints(source: Store, target: Store) -> tuple[RunLog, set[Checkpoint], list[str]]:
+def _copy_checkpoints(
+    source: Store, target: Store
+) -> tuple[RunLog, dict[str, bytes], set[Checkpoint], list[str]]:
     """Copies a view of the log's checkpoints, and the files that they need besides.
 
-    Returns that view, the checkpoints that couldn't be copied, and the damage that it found.
+    Returns that view, its intents, the checkpoints that couldn't be copied, and any damage.
     """
     copier = CheckpointCopier(source, target)
     copied: set[str] = set()
@@ -221,6 +224,7 @@ def _copy_checkpoints(source: Store, target: Store) -> tuple[RunLog, set[Checkpo
         # These go first too, so that a checkpoint is of use even if the log never comes.
         _copy_files_named_by_hash(source, target, copied)
         log = _log_to_copy(source)
+        intents = _intents_of(log)  # now, since a later save lets the run delete them
         _require_free_folders(source, target, log.state)
         kept = log.state.checkpoints
         found = {each: copier.copy(each) for each in reversed(kept)}
@@ -237,11 +241,20 @@ def _copy_checkpoints(source: Store, target: Store) -> tuple[RunLog, set[Checkpo
         _copy_files_named_by_hash(source, target, copied)
         problems = [problem for each in kept if each not in retired for problem in found[each]]
         problems += [copier.undescribed[each] for each in undescribed - retired]
-        return log, lacking | retired, problems
+        return log, intents, lacking | retired, problems
     raise Unavailable(
         f"The run in {source.url} replaced its checkpoints {ATTEMPTS} times faster than one could "
         "be copied. Back up from nearer the store, or raise checkpoint.keep."
     )
+
+
+def _intents_of(log: RunLog) -> dict[str, bytes]:
+    """The files that tell of its last amendment and of open doubts, if the copy loses its log."""
+    return {
+        each.name: encode_hashed(each)[0]
+        for each in read_intents(log.store, Outcome.LOGGED)
+        if each.record.index < log.state.entries
+    }
 
 
 def _require_free_folders(source: Store, target: Store, state: RunState) -> None:

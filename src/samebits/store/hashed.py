@@ -4,6 +4,7 @@ Every store format writes its documents this way, so a release can always tell a
 doesn't know from damage.
 """
 
+from contextlib import suppress
 from typing import TypeVar
 
 import msgspec
@@ -48,6 +49,12 @@ def decode_hashed(data: bytes | None, kind: type[Document], path: str) -> tuple[
         return msgspec.json.decode(data, type=kind), hash
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise Damaged(f"{path} is malformed: {error}.") from None
+
+
+def format_of(data: bytes) -> int | None:
+    with suppress(msgspec.DecodeError, UnicodeDecodeError):
+        return msgspec.json.decode(data, type=_Version).format
+    return None
 
 
 def _opening(hash: str) -> bytes:

@@ -80,7 +80,7 @@ def _check_entry(index: int, store: Store, data: bytes | None) -> None:
 def copy_entries(source: Store, target: Store, state: RunState, notes: dict[str, bytes]) -> None:
     """Copies the entries up to the source's `state` that the target lacks, if they are intact.
 
-    The files in `notes` tell of voids in those entries, so they are committed with them.
+    The files in `notes` stand in for some of those entries, so they are committed with them.
     """
 
     def read(index: int) -> tuple[int, bytes] | None:
@@ -108,7 +108,7 @@ def finish_incoming(store: Store) -> None:
         return
     commit, _ = decode_hashed(data, _Commit, store.path(_COMMIT))
     for name, note in commit.notes.items():
-        store.create(name, [note])
+        store.ensure(name, note)
     if commit.after < 0 or store.read(entry_name(commit.after)) == commit.previous:
         _log_in_order(store, commit)
     store.delete(_COMMIT)

@@ -6,8 +6,12 @@ from contextlib import suppress
 import msgspec
 from msgspec import Struct
 
-from samebits.errors import Refused
+from samebits.errors import Damaged, Refused
 from samebits.store.files import Store
+from samebits.store.hashed import FORMAT, format_of
+from samebits.store.heartbeat import last_beat
+from samebits.store.log import RunLog
+from samebits.store.records import entry_name
 
 LEASES = "cluster/leases"
 
@@ -107,11 +111,30 @@ def require_no_other_release(store: Store, protocol: str) -> None:
 
     Its hosts may not be able to read the entry, and would then end without a save.
     """
-    if read_lease(store).protocol == protocol:
-        return
-    lease = renewed_lease(store, store.timeout)  # It may have a new holder by now.
-    if lease and lease.protocol != protocol:
+    is_ours = read_lease(store).protocol == protocol
+    lease = None if is_ours else renewed_lease(store, store.timeout)  # It may have a new holder.
+    if (lease and lease.protocol != protocol) or _has_an_older_reference(store):
         raise Refused(
             f"Another release of samebits is training the run in {store.url}, so nothing was "
             "changed. Give the command with the hosts' release, or stop the job first."
         )
+
+
+def _has_an_older_reference(store: Store) -> bool:
+    """A `reference` holds no lease. It logs its steps, and since 0.4.0 it has a heartbeat."""
+    try:
+        state = RunLog(store).state
+    except Damaged:  # That ends a `reference` too.
+        return False
+    if not (state.live and state.current and state.current.cause.startswith("reference")):
+        return False
+    if format_of(store.read(entry_name(state.entries - 1)) or b"") == FORMAT:
+        return False
+    beat = last_beat(store, state.generation)
+    timeout = beat.seconds if beat else store.timeout
+    deadline = time.monotonic() + timeout
+    while time.monotonic() < deadline:
+        time.sleep(timeout / 60)
+        if store.appeared(entry_name(state.entries)) or last_beat(store, state.generation) != beat:
+            return True
+    return False

@@ -201,7 +201,8 @@ class _Judge:
         own = (each for each in state.full_checkpoints if each.generation == state.generation)
         later = [each for each in own if each.step > folder.step]
         is_known = self._was_copied_over(folder)
-        if not (is_known or (later and state.live and self._hosts_train_here)):
+        is_new = folder.name in (self._retired or ())
+        if not (is_known or (is_new and later and self._hosts_train_here)):
             return False
         files = self._store.details(folder.name)
         if PENDING in files or not (files and state.latest):
