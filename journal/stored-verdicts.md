@@ -41,5 +41,5 @@ Juries also name machines, which only spot checks could before. A machine that g
 - **Two machines with the very same error (K12)** look like two sound ones, unless [three others outvote them](bugs/two_machines_that_err_alike_outvote_three.md).
 - **A machine that errs again after its doubt has ended (K11)** is like any machine with no evidence against it. Every finite number of right steps leaves that.
 - **Faults that nothing compared (K13, K14)** leave no evidence. Only computing every step twice would, and that is `replay`.
-- **Evidence with no surviving copy (K9, K15).** A whole backup from before it is bit for bit a run that never had it.
+- **Evidence with no surviving copy (K15).** A whole backup from before it is bit for bit a run that never had it.
 - **A pod with no `NODE_NAME` (K26)** sees no name of its machine that outlasts a reboot, without privileges.

@@ -14,8 +14,9 @@ from samebits import nn
 from samebits.api import reference_generation
 from samebits.arithmetic import selftest
 from samebits.audit.rewind import skip_damaged
+from samebits.errors import Full
 from samebits.reference.trainer import Reference
-from samebits.store import Generation, Host, RunLog, Steps
+from samebits.store import Generation, Host, RunLog, Steps, Store, void_notes
 from samebits.store.authors import with_authors
 from samebits.store.contents import CheckpointReader
 from samebits.store.rechecks import Agreement, Dispute
@@ -546,6 +547,28 @@ def test_a_restored_log_gets_a_failed_self_test_back_while_its_doubt_lasts(run, 
     shutil.copytree(older, run / "log")
     samebits.recover(run, 4)
     assert samebits.status(run).doubted == ("bad",)
+
+
+@pytest.mark.parametrize("evidence", ["dispute", "self-test", "void"])
+def test_evidence_outlasts_a_full_disk_of_checkpoints_and_a_restored_log(spoiled, evidence):
+    def create(store, name, *more, real=Store.create, **how):
+        if name.startswith("checkpoints/"):
+            raise Full("No space left on device.")
+        return real(store, name, *more, **how)
+
+    older = shutil.copytree(spoiled / "log", spoiled.with_name("log"))
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(void_notes, "mount_at", str)
+        patch.setattr(Store, "create", create)
+        if evidence == "void":
+            void(RunLog.open(spoiled), 6, "bad")
+        else:
+            dispute(spoiled) if evidence == "dispute" else fail_a_self_test(spoiled, "bad")
+    shutil.rmtree(spoiled / "log")
+    shutil.copytree(older, spoiled / "log")
+    assert not samebits.verify(spoiled).ok
+    samebits.recover(spoiled)
+    assert is_refused(spoiled)
 
 
 def test_a_failed_self_test_acquits_no_other_author_of_a_wrong_step(run):

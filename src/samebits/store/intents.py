@@ -21,6 +21,7 @@ from samebits.store.hashed import decode_hashed, encode_hashed
 from samebits.store.records import Record, entry_name, read_record
 
 INTENT_PREFIX = "checkpoints/intent-"
+_BESIDE_THE_LOG = "intent-"
 
 
 class Intent(Struct, frozen=True):
@@ -29,6 +30,7 @@ class Intent(Struct, frozen=True):
     Of two that set amendments, the later has the higher `order`, whichever logs they were for:
     the last generation that had a folder by then, and a count. One that a recovery has `superseded`
     counts for nothing, and only waits for a sweep.
+    One is `beside_the_log` if the disk of the checkpoints couldn't take it.
     """
 
     record: Record
@@ -37,10 +39,11 @@ class Intent(Struct, frozen=True):
     order: tuple[int, int] = (0, 0)
     took_effect: bool = False
     superseded: bool = False
+    beside_the_log: bool = False
 
     @property
     def name(self) -> str:
-        return intent_name(self.record.previous)
+        return intent_name(self.record.previous, self.beside_the_log)
 
 
 class Outcome(Enum):
@@ -64,14 +67,15 @@ def sets_amendments(entry: Entry) -> bool:
     return isinstance(entry, Amended)
 
 
-def intent_name(head: str) -> str:
+def intent_name(head: str, beside_the_log: bool = False) -> str:
     """The name of the one intent that can follow the entry whose hash is `head`."""
-    return f"{INTENT_PREFIX}{head}.json"
+    return f"{_BESIDE_THE_LOG if beside_the_log else INTENT_PREFIX}{head}.json"
 
 
 def intent_names(store: Store) -> list[str]:
-    names = (f"checkpoints/{name}" for name in store.files("checkpoints"))
-    return [name for name in names if name.startswith(INTENT_PREFIX)]
+    names = [f"checkpoints/{name}" for name in store.files("checkpoints")]
+    names += () if store.backend.remote else store.files("")
+    return [name for name in names if name.startswith((INTENT_PREFIX, _BESIDE_THE_LOG))]
 
 
 def is_taken(store: Store, index: int) -> bool:
@@ -127,7 +131,8 @@ def close_intent(store: Store, intent: Intent) -> None:
         return
     earlier = [each for each in _choices_of_history(store) if each.order < intent.order]
     files = {name: x for each in (*earlier, intent) for name, x in each.record.files.items()}
-    closed = Intent(replace(intent.record, files=files), (), (), intent.order, took_effect=True)
+    record = replace(intent.record, files=files)
+    closed = replace(intent, record=record, folders=(), notes=(), took_effect=True)
     if closed != intent and store.size(intent.name):  # A later one may have taken its place.
         store.replace(intent.name, encode_hashed(closed)[0])
         store.settled(intent.name)

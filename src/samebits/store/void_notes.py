@@ -109,8 +109,7 @@ def _write_intent(store: Store, record: Record, folders: Sequence[Folder]) -> In
     """Stores the intent of a record. If another has the slot first, it finishes that.
 
     A disk of checkpoints that is full, or fails apart from the log's, must not keep a void out of
-    the log, since the finding would then end with the job. The entry is its only record until a
-    later start or collection of garbage can write the note.
+    the log, since the finding would then end with the job. The intent then goes beside the log.
     """
     if not (_may_write_notes(store) and record.state):
         return None
@@ -121,11 +120,14 @@ def _write_intent(store: Store, record: Record, folders: Sequence[Folder]) -> In
     has_own_disk = not store.backend.remote and mount_at(Path(store.url, "checkpoints"))
     if has_own_disk:
         store = store.with_patience(min(store.patience, _MARK_PATIENCE))
-    with suppress(Refused, Unavailable) if has_own_disk else suppress(Full):
-        if sets_amendments(record.entry):
-            intent = replace(intent, order=next_order(store))
-        if (first := claim_intent(store, intent)) is not intent:
-            finish_intent(store, first)
+    for beside_the_log in (False, True) if has_own_disk else (False,):
+        intent = replace(intent, beside_the_log=beside_the_log)
+        with suppress(Refused, Unavailable) if has_own_disk else suppress(Full):
+            if sets_amendments(record.entry):
+                intent = replace(intent, order=next_order(store))
+            if (first := claim_intent(store, intent)) is not intent:
+                finish_intent(store, first)
+            break
     return intent
 
 
@@ -156,8 +158,9 @@ def finish_intent(store: Store, intent: Intent) -> bool:
 
 def finish_intent_after(store: Store, head: str) -> None:
     """Gives the slot after `head` to an intent's entry, which may have had it before a restore."""
-    if intent := read_intent(store, intent_name(head)):
-        finish_intent(store, intent)
+    for beside_the_log in (False,) if store.backend.remote else (False, True):
+        if intent := read_intent(store, intent_name(head, beside_the_log)):
+            finish_intent(store, intent)
 
 
 def finish_intents(store: Store, *outcomes: Outcome) -> None:
