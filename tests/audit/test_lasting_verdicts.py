@@ -138,6 +138,15 @@ def test_nor_does_a_rewind_let_a_fork_take_them(in_doubt, tmp_path):
         samebits.fork(in_doubt, job(), tmp_path / "fork", step=12)
 
 
+def test_nor_does_losing_that_rewinds_entry(spoiled, tmp_path):
+    dispute(spoiled)
+    samebits.rewind(spoiled, 4)
+    train(spoiled, "third", 5)
+    skip_entry(spoiled, lambda record: isinstance(record.entry, samebits.store.Rewound))
+    with pytest.raises(samebits.Refused, match="no checkpoint of step 8"):
+        samebits.fork(spoiled, job(), tmp_path / "fork", step=8)
+
+
 def test_a_run_is_not_finished_before_its_last_recheck(in_doubt):
     train_in_doubt(in_doubt, 16)
     found = samebits.status(in_doubt)

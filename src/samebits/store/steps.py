@@ -47,7 +47,9 @@ def with_lost_rewinds(records: Iterable[Record]) -> Iterator[Record]:
             yield record
         if before and since_gap and record.state:
             step = _last_certain(before, record.state, isinstance(record.entry, Generation))
-            yield replace(since_gap[0], entry=Rewound(step), state=replace(before, step=step))
+            kept = tuple(each for each in before.checkpoints if each.step <= step)
+            state = replace(before, step=step, checkpoints=kept)
+            yield replace(since_gap[0], entry=Rewound(step), state=state)
             yield from since_gap
             since_gap = []
         before = record.state or before
