@@ -247,6 +247,11 @@ def test_they_need_no_tokenizer_that_an_amendment_has_replaced():
         train(keys | {"data.tokenizer": "./first", "data.held_out": f"{name}.txt"}, until)
     samebits.amend("run", new := {"data.tokenizer": "./second"}, reshuffle=True)
     shutil.rmtree("first")
+    text = Path("other.txt").read_text()
+    Path("other.txt").write_text(text[:300])
+    with pytest.raises(Refused, match="has changed"):
+        train({}, config=None)
+    Path("other.txt").write_text(text)
     wanted = load("job.toml", keys | new | {"data.held_out": "other.txt"})[0].held_out.seal()
     assert from_the_run("run", {}, joining=True)[0].held_out_fingerprint == wanted
     assert train({}, config=None).step == 8

@@ -23,7 +23,7 @@ from samebits.job.definition import Job
 from samebits.job.resuming import resuming
 from samebits.spec import Spec, vocab_of
 from samebits.store import Amended, RunLog
-from samebits.store.held_out import HeldOut, as_amended, as_moved, held_out_in
+from samebits.store.held_out import HeldOut, as_amended, as_moved, held_out_in, with_its_text
 
 
 class Brought(Struct, frozen=True):
@@ -158,7 +158,7 @@ def for_the_run(job: Job, eras: Sequence[Era]) -> HostJob:
     if not _describes(record, job):
         host.held_out_record = held_out_in(first.log.store, first.log.state.current)
     else:
-        host.held_out_record = None if record == recorded[0] else record
+        host.held_out_record = None if record == recorded[0] else with_its_text(record)
     # Hosts whose configs are of different eras must agree.
     if not host.owns_held_out and not is_unsealed:
         host.held_out_fingerprint = recorded[0].fingerprint

@@ -6,10 +6,12 @@ from itertools import chain, product
 from pathlib import Path
 
 import msgspec
+from blake3 import blake3
 from msgspec import Struct
 from msgspec.structs import replace
 
 from samebits.config import Table
+from samebits.data.chunks import fingerprint_of
 from samebits.data.recorded import Move
 from samebits.data.table import held_out_files
 from samebits.errors import Damaged, Refused
@@ -20,13 +22,15 @@ from samebits.store.entries import Checkpoint, Generation
 from samebits.store.files import Store
 from samebits.store.log import RunLog
 from samebits.store.self_description import read_description
+from samebits.userfiles import opened
 
 
 class HeldOut(Struct, frozen=True):
     """`table` is a `[data]` table that names held-out files. With none, it is the rows, if any,
     that the training data holds out. `tables` and `sets` are the named sets and their fingerprints.
 
-    It is the hosts' `own` if neither the run's start nor an amendment has that `fingerprint`.
+    It is the hosts' `own` if neither the run's start nor an amendment has that `fingerprint`. Its
+    `text` is then a hash of its text files, which needs no tokenizer.
     """
 
     fingerprint: str | None
@@ -34,6 +38,7 @@ class HeldOut(Struct, frozen=True):
     tables: Table
     sets: dict[str, str]
     own: bool = False
+    text: str | None = None
 
     @staticmethod
     def of(sources: Table) -> "HeldOut":
@@ -44,6 +49,17 @@ class HeldOut(Struct, frozen=True):
             sources.get("held_out_tables", {}),
             sources.get("held_out_sets", {}),
         )
+
+
+def with_its_text(held_out: HeldOut) -> HeldOut:
+    table = held_out.table or {}
+    if not (held_out.own and table.get("kind") == "text"):
+        return held_out
+    hashes = []
+    for path in filter(Path.is_file, map(Path, table["held_out"])):
+        with opened(path) as file:
+            hashes.append(blake3(file.read()).hexdigest())
+    return replace(held_out, text=fingerprint_of(*hashes))
 
 
 def with_held_out(store: Store, entry: Generation, held_out: HeldOut | None) -> Generation:
@@ -102,13 +118,17 @@ def held_out_for(
 def _as_it_can_be_read(log: RunLog, brought: HeldOut, sources: Table) -> HeldOut:
     """The form of the hosts' set that has its fingerprint.
 
-    A text whose tokenizer was amended away and deleted has none, and takes the new tokenizer.
+    A text whose tokenizer was amended away and deleted has none. It takes the new tokenizer, and
+    a new fingerprint if it is the same text.
     """
     amended = as_amended(log, brought, sources)
     found = _first_there(log, brought, [replace(amended, fingerprint=brought.fingerprint)])
     folder = Path((found.table or {}).get("tokenizer") or "")
     is_text = (found.table or {}).get("kind") == "text"
-    return amended if is_text and folder.is_absolute() and not folder.exists() else found
+    if not (is_text and folder.is_absolute()) or folder.exists():
+        return found
+    is_unchanged = brought.text in (None, with_its_text(brought).text)
+    return amended if is_unchanged else replace(amended, fingerprint=brought.fingerprint)
 
 
 def _are_one_set(brought: HeldOut, recorded: HeldOut) -> bool:
