@@ -72,6 +72,19 @@ twin = random.Random(1)
 def reward(step):
     return random.random() == twin.random()
 """,
+    "checkers that it ends, at their start or in compiled code": """
+import multiprocessing
+def reward(step):
+    for seconds in 0, 0.1:
+        checker = multiprocessing.Process(target=sum, args=[range(1 << 60)])
+        checker.start()
+        checker.join(seconds)
+        checker.terminate()
+        checker.join(20)
+        checker.kill()
+        assert checker.exitcode == -signal.SIGTERM
+    return 1
+""",
     "a checker that the script has started": CHECKER,
     "an alarm, and the script's database": """
 import sqlite3

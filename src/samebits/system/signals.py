@@ -31,30 +31,67 @@ def last_job() -> Iterator[None]:
         _LAST_JOB.reset(token)
 
 
+class _Handler:
+    def __init__(self, number: int, call: Callable[[], None]) -> None:
+        self._call = call
+        self.earlier = signal.getsignal(number) or signal.SIG_DFL
+
+    def __call__(self, *_: object) -> None:
+        self._call()
+
+
+class _Forks(threading.local):
+    """Gives each fork the program's own handlers, and holds its signals back until it has them.
+
+    With ours, SIGTERM wouldn't end a worker of a user's pool that is in compiled code.
+    """
+
+    _mask: set[int | signal.Signals] | None = None
+
+    def before(self) -> None:
+        if _with_our_handlers():
+            self._mask = signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
+
+    def in_child(self) -> None:
+        while ours := _with_our_handlers():  # They may be nested.
+            for number, handler in ours.items():
+                signal.signal(number, handler.earlier)
+        self.after()
+
+    def after(self) -> None:
+        mask, self._mask = self._mask, None
+        if mask is not None:
+            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+
+
+def _with_our_handlers() -> dict[signal.Signals, _Handler]:
+    handlers = {number: signal.getsignal(number) for number in STOP_SIGNALS}
+    return {number: each for number, each in handlers.items() if isinstance(each, _Handler)}
+
+
+_FORKS = _Forks()
+os.register_at_fork(
+    before=_FORKS.before, after_in_parent=_FORKS.after, after_in_child=_FORKS.in_child
+)
+
+
 @contextmanager
 def handled(handlers: Handlers) -> Iterator[None]:
     """Call each handler as soon as its signal comes. Only the main thread gets signals."""
     if threading.current_thread() is not threading.main_thread():
         yield
         return
-    owner = os.getpid()
-
-    def call(number: int, _: object) -> None:
-        if os.getpid() == owner:
-            handlers[signal.Signals(number)]()
-        else:  # in a fork, such as a worker of a callback's pool
-            signal.signal(number, before[signal.Signals(number)] or signal.SIG_DFL)
-            signal.raise_signal(number)
-
-    before = {number: signal.signal(number, call) for number in handlers.keys() - left_alone()}
+    ours = {number: _Handler(number, handlers[number]) for number in handlers.keys() - left_alone()}
+    for number, handler in ours.items():
+        signal.signal(number, handler)
     mask = signal.pthread_sigmask(signal.SIG_UNBLOCK, handlers)
     try:
         yield
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
-        for number, handler in before.items():
-            if signal.getsignal(number) is call:
-                usual = signal.SIG_DFL if handler is None else handler
+        for number, handler in ours.items():
+            if signal.getsignal(number) is handler:
+                usual = handler.earlier
                 signal.signal(number, signal.SIG_IGN if _LAST_JOB.get() == os.getpid() else usual)
 
 
