@@ -95,6 +95,20 @@ def test_strangers_are_bounded_in_number_and_size(monkeypatch):
         host.gate.require_room(links[2], gate.MAX_STRANGERS_BYTES + 1)
 
 
+def test_strangers_large_frames_share_a_budget_that_keeps_no_newcomer_out():
+    host, most = Host(), gate.MAX_STRANGERS_BYTES
+    *links, late, later = (Link(bytes([key])) for key in range(18))
+    for link in links:
+        host.gate.require_room(link, most)
+    with pytest.raises(BadFrame):
+        host.gate.require_room(late, most)
+    host.gate.require_room(late, gate.SMALL_FRAME)
+    host.gate.on_closed(links[0])
+    host.gate.require_room(late, most)
+    host.gate.trust([links[1].peer_key])
+    host.gate.require_room(later, most)
+
+
 def test_the_store_knows_a_key_until_it_is_withdrawn(tmp_path):
     store = open_store(tmp_path)
     own, other = (writers.enrol(store).public for _ in range(2))

@@ -12,6 +12,8 @@ from samebits.transport.link import MAX_STRANGERS, Link, views
 LookUp = Callable[[Sequence[bytes], Callable[[dict[bytes, bool]], None]], None]
 
 MAX_STRANGERS_BYTES = 1 << 20  # A spec or a plan is sent only to a host that has answered.
+SMALL_FRAME = 16 << 10  # Larger ones of all strangers share one budget.
+STRANGERS_BUDGET = 16 << 20
 
 
 def send(link: Link, envelope: Envelope) -> None:
@@ -42,6 +44,7 @@ class Gate:
         self.foreign: set[str] = set()  # in hex: the keys that came with a copy of the run
         self._strangers: list[Link] = []  # that we accepted, the oldest first
         self._waiting: dict[Link, Envelope] = {}
+        self._sizes: dict[Link, int] = {}  # the largest frame of each stranger, unless it is small
         self._looking = False
 
     def trust(self, keys: Iterable[bytes]) -> None:
@@ -67,12 +70,18 @@ class Gate:
 
     def on_closed(self, link: Link) -> None:
         self._waiting.pop(link, None)
+        self._sizes.pop(link, None)
         if link in self._strangers:
             self._strangers.remove(link)
 
     def require_room(self, link: Link, size: int) -> None:
-        if size > MAX_STRANGERS_BYTES and link.peer_key not in self._trusted:
+        if size <= self._sizes.get(link, SMALL_FRAME) or link.peer_key in self._trusted:
+            return
+        sizes = {each: x for each, x in self._sizes.items() if each.peer_key not in self._trusted}
+        sizes[link] = size
+        if size > MAX_STRANGERS_BYTES or sum(sizes.values()) > STRANGERS_BUDGET:
             raise BadFrame(f"a frame of {size} bytes came from a host that is not known yet")
+        self._sizes = sizes
 
     def on_envelope(self, link: Link, envelope: Envelope) -> None:
         if link.peer_key in self._trusted:
