@@ -1,6 +1,6 @@
 # A run of 0.2.0 silently took default settings
 
-**Found by:** a model that tested the operator's tools (`operator/old_run_without_a_config_loses_its_settings`).
+**Found by:** a model that tested the operator's tools (`operator/old_run_without_a_config_loses_its_settings`, K29).
 
 **How it showed:** Resumed with no config, it measured its held-out loss at other steps and on more rows.
 
