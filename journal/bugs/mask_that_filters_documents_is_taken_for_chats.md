@@ -6,8 +6,10 @@
 
 **Cause:** `_require_prompts_kept` took every part without a target for a prompt.
 
-**Fix:** Parts must also take turns: over three quarters of the answers follow one to four parts without targets. A filter that drops documents at random gives at most 54%, whatever its rate.
-A mask that drops exactly every other document can't be told from chats, and is still refused. The refusal now names the file of boundaries that `documents = true` reads.
+**Fix:** Such a mask passes if it shows that it is a filter's: parts with targets follow each other at least a third as often as by chance. Answers never do, and `prepare` never filters.
+One that keeps no neighbours can't be told from chats, and is still refused. The refusal now names the file of boundaries that `documents = true` reads.
+
+My first rule asked for one to four prompts before each answer, and [let longer ones through](chats_with_long_prompts_are_cut_at_their_end_token.md).
 
 **Test:** `tests/data/test_filtering_masks.py`.
 

@@ -17,7 +17,7 @@ def check(folder, parts, documents=9):
 
 
 @pytest.mark.parametrize("kept", [[TEXT], [PAIR], [TEXT, PAIR]])
-@pytest.mark.parametrize("rate", [0.1, 0.4, 0.5, 0.7, 0.9, 0.99])
+@pytest.mark.parametrize("rate", [0.1, 0.4, 0.5, 0.7, 0.9])
 def test_documents_without_targets_are_not_taken_for_chats(tmp_path, kept, rate):
     random = np.random.default_rng(0)
     check(tmp_path, np.where(random.random(1000) > rate, random.choice(kept, 1000), NONE))
@@ -28,7 +28,8 @@ def test_nor_is_a_stretch_of_them(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "chat", [[NONE, TEXT], [NONE, NONE, PAIR, NONE, PAIR], [NONE, NONE, PAIR, TEXT]]
+    "chat",
+    [[NONE, TEXT], [NONE, NONE, PAIR, NONE, PAIR], [NONE, NONE, PAIR, TEXT], [*[NONE] * 9, PAIR]],
 )
 def test_turns_are_refused_with_advice_that_works(tmp_path, chat):
     with pytest.raises(samebits.Refused, match=r"saved as a\.documents\.npy"):

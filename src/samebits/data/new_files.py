@@ -5,10 +5,8 @@ dataset, and never stand in the way of a run that has begun.
 """
 
 from collections.abc import Iterable
-from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from samebits.data.bucket import File
 from samebits.data.dataset import Dataset
@@ -27,7 +25,6 @@ from samebits.data.tokens import Tokens, head_of
 from samebits.errors import Refused
 
 _MOST_FILES = 16  # of a dataset, evenly spread, whose first documents are looked at
-_MOST_PROMPTS = 4  # turns before an answer, such as those of the system, the user and tools
 _OWN_BOUNDARIES = "Prepare it with --pack, and set documents = true for it."
 
 
@@ -85,7 +82,7 @@ def _require_starts_kept(tokens: Tokens, end: int) -> None:
 
 
 def _require_prompts_kept(array: ArrayFile, mask: ArrayFile, end: int) -> None:
-    if _takes_turns(head_of(array), head_of(mask), end):
+    if _has_prompts(array, mask, end):
         path = array.extent.path
         raise Refused(
             f"Token {end} ends the prompts in {path} too, as in chats, so documents = {end} would "
@@ -94,24 +91,25 @@ def _require_prompts_kept(array: ArrayFile, mask: ArrayFile, end: int) -> None:
         )
 
 
-def _takes_turns(tokens: NDArray[Any], mask: NDArray[Any], end: int) -> bool:
-    """Whether nearly every answer follows a few parts without targets, which are its prompts.
+def _has_prompts(array: ArrayFile, mask: ArrayFile, end: int) -> bool:
+    """Whether over a third of the parts have no target, unless they show that a filter did that.
 
-    A mask that drops documents at random, at any rate, does that for at most 54% of the rest.
+    A filter keeps neighbours about as often as any part, but no answer follows another.
     """
-    is_first = tokens[:-1] == end
-    is_target = mask[1:][~is_first] != 0
+    is_first = head_of(array)[:-1] == end
+    is_target = head_of(mask)[1:][~is_first] != 0
     if not is_target.any():
         return False
     starts = np.flatnonzero(np.diff(is_first.cumsum()[~is_first], prepend=-1))
     kept = np.flatnonzero(np.logical_or.reduceat(is_target, starts))
-    dropped = np.diff(kept, prepend=-1) - 1  # before each part with targets
-    is_prompted = (dropped > 0) & (dropped <= _MOST_PROMPTS)
+    share = len(kept) / (kept[-1] + 1)  # What follows the last target may be padding.
+    follows_one = np.diff(kept, prepend=-2) == 1
     # Among plain texts, answers are known by a header that is no target.
     has_header = ~is_target[starts[kept]]
-    if 2 * is_prompted[has_header].sum() > is_prompted.sum():
-        is_prompted = is_prompted[has_header]
-    return bool(2 * dropped.sum() > len(kept) and is_prompted.mean() > 0.75)
+    if 2 * (has_header & ~follows_one).sum() > (~follows_one).sum():
+        follows_one = follows_one[has_header]
+    is_filtered = not array.pair and 3 * follows_one.mean() > share  # `prepare` never filters.
+    return bool(share < 2 / 3 and not is_filtered)
 
 
 def require_boundaries_read(training: Dataset, sets: Iterable[Dataset]) -> None:
