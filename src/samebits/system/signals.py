@@ -90,8 +90,8 @@ def handled(handlers: Handlers) -> Iterator[None]:
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         for number, handler in ours.items():
+            usual = handler.earlier
             if signal.getsignal(number) is handler:
-                usual = handler.earlier
                 signal.signal(number, signal.SIG_IGN if _LAST_JOB.get() == os.getpid() else usual)
 
 
