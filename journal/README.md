@@ -192,6 +192,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [One job a folder, and what could not be removed](one-job-a-folder.md)
 - [A run that takes its rows as they come](fed-rows.md)
 - [A feed's function runs in the script's own process](where-a-feed-runs.md)
+- [Files as people save them](files-as-people-save-them.md)
 - [One decoder for all of a model's sequences](one-decoder.md)
 - [Shared prefixes, and the time of a token](sampling-speed.md)
 
