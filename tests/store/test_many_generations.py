@@ -1,10 +1,14 @@
 """What a run stores with each checkpoint doesn't grow with its generations."""
 
+import tracemalloc
+
 import pytest
 
 from samebits.store import Generation, RunLog, collect_garbage, entries, rules
+from samebits.store.faults import Gap
 from samebits.store.folders import Folder, was_retired_here
 from samebits.store.records import PACKS, election_slots, entry_name
+from samebits.store.survey import survey
 from tests.cluster.simulation.world import World
 from tests.store.writer import Writer
 
@@ -43,6 +47,24 @@ def test_a_log_whose_states_name_every_generation_still_adds_up(monkeypatch):
     log = RunLog(written.store)
     assert log.append(Generation(GENERATIONS + 1, "ada", (), None))
     assert len(list(log.history())) - 1 == len(list(log.generations())) == GENERATIONS + 1
+
+
+def test_a_survey_holds_what_its_entries_repeat_only_once():
+    world = World()
+    world.promises.on_create = lambda name: None
+    writer = Writer(world.store)
+    authors = tuple(Gap(1, 1, f"machine-{number}") for number in range(1000))
+    for step in range(1, 60, 3):
+        writer.generation += 1
+        latest = writer.log.state.latest
+        writer.append(Generation(writer.generation, "ada", (), latest, authors=authors))
+        writer.save(step, step + 1, step + 2)
+    stored = sum(len(data) for name, data in world.disk.files.items() if name.startswith("log/"))
+    tracemalloc.start()
+    found = survey(world.store)
+    held, _ = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert found[-1].state == writer.log.state and held < stored / 4
 
 
 def test_a_leader_reads_no_whole_pack_to_check_a_few_entries(monkeypatch):

@@ -13,7 +13,16 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from samebits.errors import Damaged, Unavailable
-from samebits.store.entries import ELECTIONS_KEPT, Entry, Illegal, Lost, Number, RunState, Steps
+from samebits.store.entries import (
+    ELECTIONS_KEPT,
+    Entry,
+    Generation,
+    Illegal,
+    Lost,
+    Number,
+    RunState,
+    Steps,
+)
 from samebits.store.faults import Checks
 from samebits.store.files import MAX_DOCUMENT_BYTES, Store
 from samebits.store.hashed import decode_hashed
@@ -185,9 +194,11 @@ def follow(store: Store, state: RunState, head: str, record: Record) -> RunState
         state = fold(state, record.entry)
     except Illegal as error:
         raise Damaged(f"{where} breaks the rules of the log: {error}.") from None
-    if record.state not in (None, state) and record.state not in _as_older_releases(state):
+    if record.state is None or record.state == state:
+        return state
+    if record.state not in _as_older_releases(state):
         raise Damaged(f"{where} holds a state that the entries before it don't add up to.")
-    return record.state or state
+    return record.state
 
 
 def _as_older_releases(state: RunState) -> Iterator[RunState]:
@@ -217,6 +228,7 @@ def scan(
             if isinstance(found, Damaged):
                 raise found
             if state is not None and head is not None:
+                found = _with_shared_authors(found, state)
                 state = follow(store, state, head, found)
             elif head not in (None, found.previous):
                 raise Damaged(f"{_where(store, index)} doesn't follow the entry before it.")
@@ -230,6 +242,15 @@ def scan(
                 raise Damaged(f"{error} Over {MOST_DAMAGED} entries are damaged.") from None
             yield Flaw(index, head or "", str(error), count, isinstance(found, Record))
             state = head = None
+
+
+def _with_shared_authors(record: Record, before: RunState) -> Record:
+    """An equal record. Each generation's entry repeats up to a thousand of the last one's."""
+    if not (isinstance(record.entry, Generation) and record.entry.authors and before.current):
+        return record
+    known = {stay: stay for stay in before.current.authors}
+    authors = tuple(known.get(stay, stay) for stay in record.entry.authors)
+    return replace(record, entry=replace(record.entry, authors=authors))
 
 
 def _read_all(
