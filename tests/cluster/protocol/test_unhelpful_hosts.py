@@ -42,15 +42,15 @@ class TimedHost(Host):
         super().deliver(event)
 
 
-def timed_job(layout=lambda hosts: {}, **cluster):
+def timed_job(layout=lambda hosts: {}, hosts=4, **cluster):
     def place(hosts, _):
         return layout(len(hosts)), (1,) * len(hosts)
 
     world = World(0, ENDLESS, None, Cluster(**cluster), place)
     world.waits = lambda host: {}
     world.ranks_class, world.work = TimedRanks, {}
-    for _ in range(4):
-        TimedHost(world, expected=4)
+    for _ in range(hosts):
+        TimedHost(world, expected=hosts)
     world.run(3 * STEP)
     return world
 
@@ -121,11 +121,37 @@ def test_a_host_with_a_slow_link_is_left_out_unless_all_have_one(way):
     assert last_hosts(world) == names(world.hosts[: 4 if way == "all" else 3])
 
 
-@pytest.mark.xfail(strict=True, reason="Nothing shows which end of a lone link is slow.")
 def test_so_is_one_in_a_stage_of_two_hosts():
     world = timed_job(in_two_stages)
     world.waits = lambda host: {"usual_transfer": 0.8 * STEP * (host in world.hosts[2:])}
     assert world.run(10 * STEP, lambda: len(last_hosts(world)) == 3)
+
+
+@pytest.mark.parametrize("slow", [2, 3])
+def test_another_stage_shows_which_of_two_hosts_has_the_slow_link(slow):
+    def waits(host):
+        ours = world.hosts.index(host)
+        others = (at for at in range(4) if at != ours)
+        times = {
+            at: 0.1 if slow not in (at, ours) else 8.0 if at + ours == 5 else 0.6 for at in others
+        }
+        return {"slowest_senders": times if ours else {1: 0.1}} if len(host.ranks.rows) == 4 else {}
+
+    world = timed_job(in_two_stages)
+    world.waits = waits
+    world.run(10 * STEP, lambda: len(last_hosts(world)) == 3)
+    assert last_hosts(world) == names(world.hosts) - {world.hosts[slow].name}
+
+
+@pytest.mark.parametrize(("transfer", "staying"), [(0.9 * STEP, 1), (0.1 * STEP, 2)])
+def test_one_of_two_hosts_is_left_out_if_the_job_is_far_faster_without_their_link(
+    transfer, staying
+):
+    world = timed_job(hosts=2)
+    world.work = dict.fromkeys(names(world.hosts), (12, 0.02 * STEP, STEP))
+    world.waits = lambda host: {"usual_transfer": transfer * (len(host.ranks.rows) - 1)}
+    world.run(10 * STEP)
+    assert len(last_hosts(world)) == staying
 
 
 @pytest.mark.parametrize("part_bytes", [1, 100])

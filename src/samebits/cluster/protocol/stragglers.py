@@ -47,14 +47,40 @@ class Stragglers:
             return  # Some host's upload is always the last.
         for hosts in self._stages if any(record.rows) else ():
             names = [self._plan.hosts[host].name for host in hosts]
-            if len(hosts) == 1 < len(self._stages):
-                self._add(names[0], self._cost_of_a_lone_host(record, parts, hosts[0]))
-                continue
             ours = [parts[name] for name in names]
-            working = self._costs_of_work(record, hosts, ours, [reported_at[x] for x in names])
-            linking = _waits_for_links(hosts, ours)
+            if len(hosts) == 1 < len(self._stages):
+                working = [self._cost_of_a_lone_host(record, parts, hosts[0])]
+            else:
+                working = self._costs_of_work(record, hosts, ours, [reported_at[x] for x in names])
+            if len(hosts) < 3:
+                linking = self._waits_for_few_links(record, parts, hosts)
+            else:
+                linking = _waits_for_links(hosts, ours)
             for name, cost, link in zip(names, working, linking, strict=True):
                 self._add(name, max(cost, _unfair(link, record)) if link > 0 else cost)
+
+    def _waits_for_few_links(
+        self, record: StepRecord, parts: Mapping[str, Stepped], hosts: list[int]
+    ) -> list[float]:
+        """`_waits_for_links` for a job or a stage that is too small to have a usual link.
+
+        Its links are set against other stages', and against one host computing the whole step.
+        """
+        named = self._plan.hosts
+        by_host = {at: parts[named[at].name] for stage in self._stages for at in stage}
+        flops = by_host[hosts[0]].leaf_flops
+        elsewhere = [
+            _longest_transfer(by_host[at]) * max(flops / by_host[at].leaf_flops, 1.0)
+            for stage in self._stages
+            if stage != hosts and len(stage) >= len(hosts)
+            for at in stage
+        ]
+        usual = sum(record.compute)
+        if len(elsewhere) > 1:
+            usual = min(usual, median_low(elsewhere))
+        wait = max(_longest_transfer(by_host[at]) for at in hosts) - OUTLIER * usual
+        end = _slow_end(by_host, OUTLIER * usual) if wait > 0 else None
+        return [wait if host == end else 0.0 for host in hosts]
 
     def _cost_of_a_lone_host(
         self, record: StepRecord, parts: Mapping[str, Stepped], host: int
@@ -114,8 +140,6 @@ def _waits_for_links(hosts: Sequence[int], parts: Sequence[Stepped]) -> list[flo
 
     A link has two ends, so a host counts only if its frames to or from most others were slow.
     """
-    if len(hosts) < 3:
-        return [0.0] * len(hosts)
     sent = defaultdict[int, list[float]](list)
     for part in parts:
         for sender, seconds in part.slowest_senders.items():
@@ -127,6 +151,23 @@ def _waits_for_links(hosts: Sequence[int], parts: Sequence[Stepped]) -> list[flo
     ]
     usual = median_low(times)
     return [seconds - OUTLIER * usual for seconds in times]
+
+
+def _longest_transfer(part: Stepped) -> float:
+    return max([part.usual_transfer, *part.slowest_senders.values()])
+
+
+def _slow_end(parts: Mapping[int, Stepped], limit: float) -> int:
+    """The host with the most seconds in transfers over `limit`. Quicker ones count in its favor.
+
+    Of a lone link it is the later end, since leaving out either one removes that link.
+    """
+    blame = {at: 0.0 if x.slowest_senders else x.usual_transfer for at, x in parts.items()}
+    for receiver, part in parts.items():
+        for sender, seconds in part.slowest_senders.items():
+            for end in receiver, sender:
+                blame[end] += seconds if seconds > limit else -seconds
+    return max(blame, key=lambda host: (blame[host], host))
 
 
 class SlowUploaders:
