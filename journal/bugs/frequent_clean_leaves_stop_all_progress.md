@@ -10,6 +10,8 @@
 
 **Test:** `test_a_leaver_hands_over_its_state_before_it_goes` and the next test in `tests/cluster/protocol/test_spot_fleet.py`.
 
-**Cost:** One more generation for each leave of a job with saved sums in a bucket. With stages or without saved sums there is no handover, and progress needs leavers that outlive a load.
+**Cost:** One more generation for each leave of a job in a bucket.
 
-**Since:** The script failed on d7a5f331, on crowded cores, with 6 steps in 56 s. The cause wasn't traced, so the row stays open.
+**Since:** The script failed again, with 6 steps in 56 s. Crowded cores were blamed, wrongly. A later fix made each commit read 32 MiB of its chain, which took 36 s on the script's link. Meanwhile the leader admitted nobody, and leavers missed their handover. A commit now reads that sample for only 0.1 s.
+
+Jobs with stages, or without saved sums, now hand over too (`tests/cluster/test_handover.py`). Two first tries failed. Leaving the leaver in its own stage works only if the cuts stay, and they moved in a job of four hosts. And without sums, handovers that followed each other left no time for a step. A host that is killed still hands over nothing, and without sums a joiner still reads its own part from the store.

@@ -1,13 +1,13 @@
-# A stop in a step that hangs saves nothing
+# A stop in a step that hung saved nothing
 
 **Found by:** the guide to clusters, which stated it. It is the first half of K49, and has no script.
 
-**How it showed:** SIGTERM waits for the watchdog, and the steps since the last checkpoint are redone.
+**How it showed:** SIGTERM waited for the watchdog, and the steps since the last checkpoint were redone.
 
-**Cause:** Ranks agree on a save with a step's totals, which a hung step never reaches.
+**Cause:** Ranks agreed on a save only with a step's totals, which a hung step never reaches.
 
-**Fix:** **None yet.** I first held it to be unfixable. A tester of the fixes pointed out that the state is whole until the update, so another thread of each rank could save it. That was not tried.
+**Fix:** The state is whole until the update, so the leader names the last whole step, and another thread of each rank saves it. A rank that has got on saves nothing, and the stop's own save follows as usual. With saved sums it is a full save too, and no increment may follow it. Ending the increment there was dropped: if only some ranks did so, the next one would lack steps. My first version let that save count as a move, so Ctrl-C waited 7.5 s and not 4.
 
-**Test:** An expected failure, `test_sigterm_in_a_step_that_hangs_saves_the_steps_before` in `tests/cluster/protocol/test_going_on.py`.
+**Test:** `test_sigterm_in_a_step_that_hangs_saves_the_steps_before` and the next test in `tests/cluster/test_hangs.py`, and one of that name in `tests/cluster/protocol/test_going_on.py`.
 
-**Cost:** none.
+**Cost:** A thread in each rank. A stop in a step that is only slow may make one more full save. Nothing can be saved if the update itself hangs, or while a native call holds Python's lock.

@@ -8,8 +8,10 @@ from tempfile import TemporaryDirectory
 
 import pytest
 
+import samebits
 from samebits.store import Saved, Steps
 from tests.cluster.real import agent_of, kill, ranks_of, session
+from tests.cluster.test_increments import DELAYED, INTEGER
 from tests.processes import descendants, wait_for
 
 
@@ -127,6 +129,38 @@ def test_ctrl_c_gives_up_on_a_step_that_hangs(in_memory, run):
     waited = int(re.search(r"didn't end in (\d+) s", output)[1])
     assert 4 <= waited <= round(longest) and waited - 0.5 <= took < waited + 1.5
     assert f"Step {run.state.latest.step} is saved" in output
+
+
+def hold_a_step_and_stop(run, overrides):
+    """Returns once the steps before the held one are saved."""
+    run.overrides = overrides
+    launcher = run.train(
+        2, 4, checkpoint__every=10**6, checkpoint__sums=str(bool(overrides)).lower()
+    )
+    run.wait(lambda: run.state.step > 3, "a few steps")
+    run.arm("batch")
+    run.caught("batch")
+    held = run.state.step
+    launcher.terminate()
+    run.wait(lambda: run.state.saved >= held, "a save")
+    return launcher
+
+
+@pytest.mark.parametrize("overrides", [(), INTEGER, DELAYED], ids=["tree", "sums", "delayed"])
+def test_sigterm_in_a_step_that_hangs_saves_the_steps_before(run, overrides):
+    hold_a_step_and_stop(run, overrides).ends_with(75)
+    assert run.state.saved == run.state.step
+    run.train(1, 1, "--until", run.state.step + 2).ends_with(0)
+    run.check()
+    assert run.redid_nothing()
+
+
+@pytest.mark.parametrize("overrides", [(), INTEGER], ids=["tree", "sums"])
+def test_a_step_that_only_seemed_to_hang_leaves_whole_checkpoints(run, overrides):
+    launcher = hold_a_step_and_stop(run, overrides)
+    run.release("batch")
+    launcher.ends_with(75)
+    assert run.state.saved == run.state.step and samebits.verify(run.url).ok
 
 
 def test_a_second_ctrl_c_gives_up_on_a_save_that_hangs(run):

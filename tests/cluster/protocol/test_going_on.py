@@ -212,7 +212,6 @@ def test_ctrl_c_in_a_short_outage_still_saves():
     assert host.result.saved == world.promises.step
 
 
-@pytest.mark.xfail(strict=True, reason="Ranks agree on a save only with a step's totals.")
 def test_sigterm_in_a_step_that_hangs_saves_the_steps_before():
     world = training(2, checkpoint=Checkpoints(every=1000), cluster=WATCHFUL)
     world.hosts[0].illness = HANGS

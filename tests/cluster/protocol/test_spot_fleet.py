@@ -24,7 +24,6 @@ from tests.cluster.simulation.scenes import (
 from tests.cluster.simulation.world import Host, World
 
 PASS_SECONDS = 300
-NO_HANDOVER = pytest.mark.xfail(strict=True, reason="Its state is read from the store.")
 
 
 class SteadyRanks(Ranks):
@@ -235,7 +234,7 @@ def test_ctrl_c_works_through_no_notice():
 
 
 @roles
-@pytest.mark.parametrize("sums", [True, pytest.param(False, marks=NO_HANDOVER)])
+@pytest.mark.parametrize("sums", [True, False])
 def test_a_leaver_hands_over_its_state_before_it_goes(role, sums):
     world = with_sums(World(steps=ENDLESS)) if sums else World(steps=ENDLESS)
     world.launch(3, remote=True)

@@ -93,6 +93,9 @@ class Ranks:
 
     def obey(self, orders):
         self.orders = orders
+        if orders.rescue == self.step > self.snapped and not self.writing:
+            self.writing, self.snapped = True, self.step
+            self.queued = self.step, self.blocks, False, self.world.now
         self.begin_upload()
         self._resume()
 

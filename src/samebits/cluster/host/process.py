@@ -4,6 +4,7 @@ Nothing here blocks. Store calls run on threads and the ranks are the fork serve
 disk or a busy machine never holds up a heartbeat.
 """
 
+import math
 import os
 import platform
 import signal
@@ -111,6 +112,7 @@ class Host:
         self._last_step = self._slowest_step = 0.0  # in seconds
         self._stepping = False
         self._activity, self._moved_at = m.Activity(), 0.0
+        self._rescued_until = 0.0  # Moves up to then may be those of a hung step's save.
         self._starting: m.StartRanks | None = None  # while the amended job is being opened
         self._changes: dict[bytes, Change] = {}  # the last one, by its amendments
 
@@ -310,6 +312,8 @@ class Host:
             case m.Orders() if self._starting:
                 self._starting = msgspec.structs.replace(self._starting, orders=action)
             case m.Orders():
+                ended = min(self._rescued_until, time.monotonic() + MOVE_DELAY)
+                self._rescued_until = math.inf if action.rescue else ended
                 self._pipe.send(action)
             case m.Show(news):
                 if isinstance(news, m.GenerationPlan):
@@ -434,12 +438,12 @@ class Host:
         self._loop.later(patience, partial(self._lose_patience, patience))
 
     def _lose_patience(self, waited: float) -> None:
-        if self._activity.held_up or time.monotonic() - self._moved_at < waited - MOVE_DELAY:
+        is_saving = self._activity.held_up or self._activity.upload_wait
+        has_moved = time.monotonic() - self._moved_at < waited - MOVE_DELAY
+        if is_saving or (has_moved and not self._moved_at < self._rescued_until < math.inf):
             self._loop.later(MOVE_DELAY, partial(self._lose_patience, waited))
         elif self._stepping:
-            self._tell(
-                m.Notice(f"The step didn't end in {waited:.0f} s, so there is no new checkpoint.")
-            )
+            self._tell(m.Notice(f"The step didn't end in {waited:.0f} s, so it is given up."))
             self._give_up()
 
     def _give_up(self) -> None:

@@ -17,6 +17,7 @@ from samebits.cluster.host.activity import FULL_SAVE, ActivityCounters, CountedS
 from samebits.cluster.host.holding import Holding
 from samebits.cluster.host.increments import IncrementWriter
 from samebits.cluster.host.pass_timer import PassTimer
+from samebits.cluster.host.rescue import Rescue
 from samebits.cluster.host.shard_exchange import ShardExchange
 from samebits.cluster.host.state_exchange import StateExchange
 from samebits.cluster.host.tracing import Tracer
@@ -69,13 +70,14 @@ class Stopping(msgspec.Struct, frozen=True):
 class SharedOrders:
     """The leader's latest orders, in memory that the fork server shares with its ranks."""
 
-    LIMIT, SAVE, STOP, TRIAL, OUTAGES, UPLOADS, REACHED, ABANDON, POSTS = range(9)
+    LIMIT, SAVE, STOP, TRIAL, OUTAGES, UPLOADS, REACHED, ABANDON, POSTS, RESCUE = range(10)
 
     def __init__(self) -> None:
-        self._counters = Counters(9)
+        self._counters = Counters(10)
 
     def post(self, orders: Orders) -> None:
         self._counters.set(self.ABANDON, orders.abandon)
+        self._counters.set(self.RESCUE, orders.rescue)
         self._counters.set(self.SAVE, orders.save)
         self._counters.set(self.STOP, orders.stop)
         self._counters.set(self.TRIAL, orders.trial)
@@ -106,6 +108,11 @@ class SharedOrders:
             if (is_saved := self.reached() >= step) or self.flags(last_saved) & SAVE:
                 return is_saved
             self._counters.wait(self.POSTS, posts + 1)
+
+    def wait_for_a_rescue(self) -> int:
+        """Returns the step to save."""
+        self._counters.wait(self.RESCUE, 1)
+        return self._counters.get(self.RESCUE)
 
     def wait_to_upload(self, ticket: int) -> None:
         self._counters.wait(self.UPLOADS, ticket + 1)
@@ -232,9 +239,13 @@ class Rank:
         tracer.after(plan.step)
         if plan.saves_at_once:
             self._save(worker, plan.step, last=False)
+        self._rescue = Rescue(lambda: self._save(worker, self._step, last=False))
+        ordered = context.orders.wait_for_a_rescue
+        processes.in_background(partial(self._rescue.run, ordered), self._fail)
         try:
             self._take_steps(worker, tracer, computing)
         except StepAbandoned:
+            self._rescue.forbid()
             worker.compute.halt()
             self._report(Stopping())
             tracer.finish()
@@ -266,12 +277,14 @@ class Rank:
             return flags
 
         def take_step(step: int) -> StepPart:
+            if self._last_saved < self._step:
+                self._rescue.allow(self._step)
             with span("step", step=step):
                 context.orders.wait_for(step)
                 scored = self._works_no_further(step)
-                norms, save_sums = plan.evaluation.has_norms(step), partial(self._save_sums, step)
+                norms = plan.evaluation.has_norms(step)
                 flags = partial(flags_now, step, time.perf_counter())
-                part = worker.step(step, flags, norms, scored, save_sums)
+                part = worker.step(step, flags, norms, scored, partial(self._before_update, step))
             passes.on_step(part.record.seconds)
             self._stepped_at = time.perf_counter()
             return part
@@ -304,7 +317,6 @@ class Rank:
                     self._increments.after_step(step, flags, in_full, last)
             if in_full:
                 self._save(worker, step, last)
-                self._last_saved = step
             if last:
                 break
         worker.close()
@@ -367,8 +379,9 @@ class Rank:
             recorder, *where, self._report, self._fail, context.began, share, context.activity
         )
 
-    def _save_sums(self, step: int, flags: int) -> None:
+    def _before_update(self, step: int, flags: int) -> None:
         """Starts saving the sums during the update, so that the commit can follow it at once."""
+        self._rescue.forbid()
         if self._increments:
             with self._span("save wait"):
                 self._increments.cut_if_due(step, flags, must=bool(flags & (SAVE | STOP)))
@@ -388,7 +401,9 @@ class Rank:
         rest = partial(worker.loader.read_chain, context.store, manifest, exchange.read, increments)
         last = increments[-1] if increments else checkpoint
         with self._span("kept state"):
-            is_filled = bool(context.plan.chain) and left.read(last.step, bool(increments), rest)
+            is_filled = bool(context.plan.chain) and left.read(
+                last.step, bool(increments), rest, bool(context.plan.donors)
+            )
         if not (is_filled and worker.start_if_state_is(last)):
             left.own = left.peers = Source()
             worker.load(context.store, manifest, exchange.read, increments)
@@ -408,6 +423,7 @@ class Rank:
         if self._writer:
             with self._span("save wait"), self._context.activity.held_up():
                 self._writer.join()
+        self._last_saved = step
         twin = self._increments.thread if self._increments else None
         write = partial(self._write, worker.snapshot(self._frozen), step, last, twin)
         self._writer = processes.in_background(write, self._fail)

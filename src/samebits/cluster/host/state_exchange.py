@@ -38,7 +38,7 @@ class StateExchange(BlockExchange):
         self._is_tight = bool(memory.state and memory.state.is_tight)
         self._is_first = worker.rank == worker.layout.ranks_on(memory.host).start
 
-    def read(self, step: int, goes_forward: bool, load: Load) -> bool:
+    def read(self, step: int, goes_forward: bool, load: Load, is_handover: bool = False) -> bool:
         """Fills the optimizer's blocks, and returns True, if hosts have kept anything that helps.
 
         If any rank lacks some, all call `load`, while the rest moves. After an update that was
@@ -47,7 +47,9 @@ class StateExchange(BlockExchange):
         worker, here = self._worker, self._here
         blocks = worker.optimizer.blocks()
         # A new host reads its part of a full checkpoint from the store, and so shows that it can.
-        asked = {block.id for block, _ in blocks} if here or goes_forward else set()
+        # But a leaver can't wait for that.
+        asks_others = here or goes_forward or is_handover
+        asked = {block.id for block, _ in blocks} if asks_others else set()
         offers = self._locate(step, asked - here.keys(), here)
         found = {*here, *(id for ids in offers.values() for id in ids)}
         lacking = frozenset(block.parameter for block, _ in blocks if block.id not in found)

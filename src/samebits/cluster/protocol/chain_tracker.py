@@ -69,6 +69,12 @@ class ChainTracker(CommitTracker):
         """Holds all increments back for a full save, which even stopped ranks can make."""
         self._is_broken = True
 
+    def rescue(self) -> bool:
+        """No increment ends at that step, so none can be built on its save."""
+        is_ordered = super().rescue()
+        self._is_broken |= is_ordered
+        return is_ordered
+
     def ask_for_save(self, now: float) -> bool:
         if self.saving_since or not self.ready or not self.chain:
             return False
@@ -114,7 +120,7 @@ class ChainTracker(CommitTracker):
         self.stopped |= stopped
         if self._is_broken:
             self._summed = {step: each for step, each in self._summed.items() if step > self.saved}
-            self._is_broken = False
+            self._is_broken = bool(self.rescued)
         self.saved_at, self._full_at, self._asked_for_interim = saved_at, now, False
 
     def _on_written(self, host: str, report: m.Written, now: float) -> None:

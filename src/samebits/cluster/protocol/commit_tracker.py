@@ -65,6 +65,7 @@ class CommitTracker:
         self.stopped = False
         self.abandoning = False  # whether an amendment rules out the step after `whole_step`
         self.halting = False  # whether the stop is to come in mid-step
+        self.rescued = 0  # the step that ranks were told to save while the next one hung
         self.awaiting_weights: set[str] = set()  # hosts
         self.stalls = self._stalls_timed = 0  # how often a step was overdue
         self.moved_at = self.saved_at = now
@@ -146,7 +147,7 @@ class CommitTracker:
 
     @property
     def orders(self) -> m.Orders:
-        limit = self.committed + (0 if self.halting else RUN_AHEAD)
+        limit = self.committed + (0 if self.halting or self.plan.only_hands_over else RUN_AHEAD)
         if every := self.plan.saving.every:  # At most two checkpoints wait for their manifests.
             limit = min(limit, (self.saved // every + 3) * every - 1)
         return m.Orders(
@@ -156,6 +157,7 @@ class CommitTracker:
             self.stalls,
             uploads=self._uploads,
             abandon=self.abandoning,
+            rescue=self.rescued if self.reached < self.rescued else 0,
         )
 
     def add(self, host: str, report: m.Progress, now: float) -> None:
@@ -263,6 +265,14 @@ class CommitTracker:
         if is_free := self.ready and self.is_saving and not self.saving_since:
             self._order_save(now)
         return is_free
+
+    def rescue(self) -> bool:
+        """Orders a save of the last whole step, unless one may be on its way or isn't needed."""
+        is_uploading = any(each.upload_wait for each in self.activities.values())
+        if self.rescued or self.reached == self.whole_step or self._oldest_save() or is_uploading:
+            return False
+        self.rescued = self.whole_step
+        return True
 
     def give_up_save(self, step: int) -> None:
         """Gives up this save and all later ones. The step may have to be kept, so it is redone."""

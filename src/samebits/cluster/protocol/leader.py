@@ -256,7 +256,8 @@ class Leader:
         self._gatherer.start_at = self._context.now
         if self._fruitless > QUICK_RETRIES:
             self._gatherer.start_at += self._context.beat
-        self._policy.restarts.on_end(monitor.tracker.ready)
+        if not monitor.tracker.plan.only_hands_over:  # Its load leads to no step.
+            self._policy.restarts.on_end(monitor.tracker.ready)
         verdict = monitor.verdict(self._log.state)
         if self._referee.review(monitor.tracker, verdict):
             self._gatherer.cause = "resumed after a recheck"

@@ -116,6 +116,11 @@ class GenerationPlan(Struct, frozen=True):
     def workers(self) -> list[str]:
         return [host.name for host in self.working_hosts]
 
+    @property
+    def only_hands_over(self) -> bool:
+        """Whether it ends after its load, since a step would cost another full save."""
+        return bool(self.donors) and not self.saves_sums
+
     def host_of(self, rank: int) -> str:
         return self.hosts[bisect_right(list(accumulate(self.ranks)), rank) % len(self.hosts)].name
 
@@ -139,6 +144,7 @@ class Orders(Struct, frozen=True):
     Ranks that save sums are told which step the committed checkpoints have `reached`.
     A host may write a save once its `upload_ticket` is below `uploads`.
     With `abandon`, ranks don't apply the step under way, but save the one before and stop.
+    Ranks that still have the state after step `rescue` save it, while the next step hangs.
     """
 
     limit: int
@@ -150,6 +156,7 @@ class Orders(Struct, frozen=True):
     reached: int = 0
     uploads: int = 0
     abandon: bool = False
+    rescue: int = 0
 
 
 HALT = (0, Orders(0))  # the generation and orders of a ping between generations

@@ -192,10 +192,12 @@ class GenerationMonitor:
         """The leavers that had better hand over their state, now that the generation has ended."""
         tracker, members = self.tracker, self._membership.members
         plan, is_slow = tracker.plan, self._policy.restarts.unfinished_loads >= LOADS_GIVEN_UP
-        if not (plan.saves_sums and (self._context.setup.remote or is_slow)):
+        if not (self._context.setup.remote or is_slow):
             return set()
+        if plan.only_hands_over or (is_slow and not plan.saves_sums):
+            return set()  # Its handover takes no step, so a row of those would never train.
         is_kept = state.saved == tracker.whole_step and members.keys() >= set(tracker.workers)
-        if not is_kept or self._before_halt or self._own_trouble or plan.layout.get("stages"):
+        if not is_kept or self._before_halt or self._own_trouble:
             return set()
         leavers = {name for name in tracker.workers if members[name].pong.leaving}
         seats = zip(plan.hosts, plan.layout["seats"], strict=True)
@@ -247,8 +249,10 @@ class GenerationMonitor:
         return stall is not None
 
     def _save_early(self) -> bool:
-        """Ranks that keep failing before their next save would otherwise never get on."""
+        """For ranks that hang during a stop, or that keep failing before their next save."""
         tracker = self.tracker
+        if self._timing.hangs():
+            return tracker.rescue()
         is_due = tracker.whole_step < self._policy.saves_early_until and not tracker.plan.saves_sums
         return is_due and tracker.save_now(self._context.now)
 

@@ -17,10 +17,13 @@ from samebits.cluster.protocol.restarts import Restarts
 from samebits.store.entries import RunState
 
 UPDATE = 1 / 3  # the last part of a step, in which owners may be changing their state
+# A step hangs once it has taken so many times the longest recent one, and no rank has moved for
+# so many seconds. If it is only slow, that costs a save or the part of the step that was done.
+HUNG_STEPS, HUNG_SECONDS = 3, 2.0
 
 
 class StopTiming:
-    """A generation stops at the end of the step under way, but for a long held-out pass."""
+    """A generation stops at the end of the step under way, but for a hang or a held-out pass."""
 
     def __init__(self, context: Context, tracker: CommitTracker, restarts: Restarts) -> None:
         self._context, self._tracker, self._restarts = context, tracker, restarts
@@ -35,14 +38,24 @@ class StopTiming:
         """Whether to put off a stop for joiners or leavers."""
         return False
 
+    def hangs(self) -> bool:
+        """Whether a leaver is waiting for a step that may never end."""
+        tracker, now = self._tracker, self._context.now
+        if self._deadline is None or self._context.waits_for_log:
+            return False
+        is_long = 0 < HUNG_STEPS * tracker.longest_step < now - tracker.stepped_at
+        return is_long and now > tracker.moved_at + HUNG_SECONDS
+
     def should_halt(self, state: RunState) -> bool:
         """Whether a generation that has been told to stop had better end in mid-step.
 
         A scored step is computed again with its held-out pass, and so gets the same record.
         """
         tracker = self._tracker
-        is_scoring = tracker.is_scored(tracker.whole_step + 1)
-        return self._is_overdue() and is_scoring and tracker.has_saved_every_step
+        if tracker.plan.only_hands_over:
+            return tracker.ready
+        is_endless = tracker.is_scored(tracker.whole_step + 1) or self.hangs()
+        return self._is_overdue() and is_endless and tracker.has_saved_every_step
 
     def stays_on(self) -> bool:
         """Whether a generation that is ending as planned stays on for its last all-gather.
@@ -84,6 +97,8 @@ class ChainStopTiming(StopTiming):
 
     def should_halt(self, state: RunState) -> bool:
         context, tracker, deadline = self._context, self._tracker, self._deadline
+        if tracker.rescued:
+            return super().should_halt(state)
         if deadline is None or not tracker.has_saved_every_step or tracker.stops_in_full:
             return False
         if self._is_overdue():
