@@ -441,7 +441,7 @@ class Host:
         is_saving = self._activity.held_up or self._activity.upload_wait
         has_moved = time.monotonic() - self._moved_at < waited - MOVE_DELAY
         if is_saving or (has_moved and not self._moved_at < self._rescued_until < math.inf):
-            self._loop.later(MOVE_DELAY, partial(self._lose_patience, waited))
+            self._loop.later(MOVE_DELAY / 10, partial(self._lose_patience, waited))
         elif self._stepping:
             self._tell(m.Notice(f"The step didn't end in {waited:.0f} s, so it is given up."))
             self._give_up()

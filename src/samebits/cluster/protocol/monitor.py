@@ -107,7 +107,7 @@ class GenerationMonitor:
         elif tracker.stopping and self._timing.should_halt(state):
             tracker.halting = True
             self.running = self._timing.stays_on()
-        elif not (tracker.ask_for_save(self._context.now) or self._save_early()):
+        elif not (tracker.ask_for_save(self._context.now) or self._save_early(leavers)):
             return
         self._membership.ping(*self.heartbeat)
 
@@ -248,10 +248,10 @@ class GenerationMonitor:
             self._own_trouble, self._stuck = stall
         return stall is not None
 
-    def _save_early(self) -> bool:
+    def _save_early(self, leavers: list[str]) -> bool:
         """For ranks that hang during a stop, or that keep failing before their next save."""
-        tracker = self.tracker
-        if self._timing.hangs():
+        tracker, members = self.tracker, self._membership.members
+        if self._timing.hangs(any(members[name].pong.interrupted for name in leavers)):
             return tracker.rescue()
         is_due = tracker.whole_step < self._policy.saves_early_until and not tracker.plan.saves_sums
         return is_due and tracker.save_now(self._context.now)

@@ -19,7 +19,8 @@ from samebits.store.entries import RunState
 UPDATE = 1 / 3  # the last part of a step, in which owners may be changing their state
 # A step hangs once it has taken so many times the longest recent one, and no rank has moved for
 # so many seconds. If it is only slow, that costs a save or the part of the step that was done.
-HUNG_STEPS, HUNG_SECONDS = 3, 2.0
+HUNG_STEPS, HUNG_SECONDS = 3, 3.0
+HUNG_SECONDS_AFTER_CTRL_C = 1.0  # whose host soon gives the step up
 
 
 class StopTiming:
@@ -38,13 +39,14 @@ class StopTiming:
         """Whether to put off a stop for joiners or leavers."""
         return False
 
-    def hangs(self) -> bool:
+    def hangs(self, interrupted: bool = False) -> bool:
         """Whether a leaver is waiting for a step that may never end."""
         tracker, now = self._tracker, self._context.now
         if self._deadline is None or self._context.waits_for_log:
             return False
         is_long = 0 < HUNG_STEPS * tracker.longest_step < now - tracker.stepped_at
-        return is_long and now > tracker.moved_at + HUNG_SECONDS
+        patience = HUNG_SECONDS_AFTER_CTRL_C if interrupted else HUNG_SECONDS
+        return is_long and now > tracker.moved_at + patience
 
     def should_halt(self, state: RunState) -> bool:
         """Whether a generation that has been told to stop had better end in mid-step.
