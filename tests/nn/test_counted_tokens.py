@@ -106,11 +106,28 @@ def pooled(weights, pool, z, b):
     return nn.cross_entropy(pool(weights(z.mean(-1), b["real"]), z), b["targets"][:, 0])
 
 
+def lowered(z, b):
+    return z[..., 0] + ~b["real"] * -1e4
+
+
 def largest(lowering, z):
     return (z + lowering.unsqueeze(-1)).amax(1)
 
 
 LOSSES["the largest"] = partial(pooled, lambda s, m: ~m * -1e9, largest), REAL, False
+LOSSES["a span"] = lambda z, b: nn.cross_entropy(lowered(z, b), b["last"][:, 0]), REAL, False
+LOSSES["a span by its logarithm"] = (
+    lambda z, b: (lowered(z, b).log_softmax(1) * nn.one_hot(b["last"][:, 0], LENGTH)).sum(1).mean(),
+    REAL,
+    False,
+)
+LOSSES["the top"] = lambda z, b: lowered(z, b).topk(1)[0].square().mean(), REAL, False
+LOSSES["a large reference"] = (
+    lambda z, b: (each(z, b).mean(1) - 2000.0 * b["last"][:, 0]).sigmoid().mean(),
+    ALL,
+    False,
+)
+LOSSES["large targets"] = lambda z, b: nn.mse_loss(z[..., 0], b["weight"] * 4e3) / 1e3, ALL, True
 for (first, weights), (second, pool) in product(WEIGHTS.items(), POOLS.items()):
     LOSSES[f"{second} by {first}"] = partial(pooled, weights, pool), REAL, False
 

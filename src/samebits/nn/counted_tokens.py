@@ -45,6 +45,8 @@ class CountedTokens:
         self._ends: dict[int, Mask] = {}
         masks: dict[int, list[Mask]] = defaultdict(list, {loss: [None]})
         for index in range(loss, -1, -1):
+            if _weighs_scores(node := old.nodes[index]) and {index, *node.inputs} & masks.keys():
+                self._support.visible(node.inputs[0])
             if index not in masks:
                 continue
             mask = union(masks[index])
@@ -146,8 +148,8 @@ class CountedTokens:
                 return self._support.nonzero(node.inputs[1 - at])
             case "where":
                 return (self._support.nonzero if at == 1 else self._support.false)(node.inputs[0])
-            case "softmax" | "max" | "activation" if node.name in ("", "exp", "sigmoid"):
-                return self._support.visible(node.inputs[0])
+            case "add" | "subtract":
+                return self._support.masked_sums.get(node)
             case "matmul" if (other := self._support.nonzero(node.inputs[1 - at])) is not None:
                 other = aligned(other, self._old.types[node.inputs[1 - at]].shape)
                 if other.type.batch and other.ndim > 2:
@@ -173,6 +175,14 @@ class CountedTokens:
         """Whether an axis follows the tokens, and is too long to be worth a mask."""
         a_row = self._tokens // self._old.types[0].batch
         return 2 * math.prod(shape[:axis]) > self._tokens and shape[axis] > a_row
+
+
+def _weighs_scores(node: Node) -> bool:
+    """Whether it ignores the elements of its input that are far under the others."""
+    if node.op == "activation":
+        return node.name in ("exp", "sigmoid")
+    is_the_largest = node.op == "max" or (node.op == "top" and node.ints[2] == 1)
+    return is_the_largest or node.op in ("softmax", "cross_entropy")
 
 
 def same_token_readers(nodes: Sequence[Node], sources: Iterable[int]) -> set[int]:

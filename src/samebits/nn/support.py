@@ -16,9 +16,10 @@ from samebits.nn.early_data import EarlyData
 from samebits.nn.functional import gather
 from samebits.nn.masks import Mask, aligned, both, reshaped, spread
 from samebits.nn.tape import Tape
-from samebits.nn.tensor import Tensor, record
+from samebits.nn.tensor import Tensor, record, where
 
 _HIDDEN = -1000.0  # A score that is lowered by this much has no weight in float32.
+_VAST = -1e8
 
 
 class Support:
@@ -26,6 +27,7 @@ class Support:
         self._old, self._data = old, data
         self.nonzero, self.false = cache(self._nonzero), cache(self._false)
         self.visible = cache(self._visible)
+        self.masked_sums: dict[Node, Mask] = {}  # what `visible` has found of scores plus masks
 
     def _nonzero(self, index: int) -> Mask:
         nodes, types = self._old.nodes, self._old.types
@@ -57,11 +59,13 @@ class Support:
         if node.op == "constant" and (np.float64(self._values(index)) * factor > _HIDDEN).all():
             return None
         if index in self._data.nodes:
-            return gather(self._data[index]) * factor > _HIDDEN
+            return _shown(gather(self._data[index]) * factor)
         if node.op in ("add", "subtract"):
             x, y = node.inputs
             sign = 1 if node.op == "add" else -1
-            return both(self.visible(x, factor), self.visible(y, sign * factor))
+            found = both(self.visible(x, factor), self.visible(y, sign * factor))
+            self.masked_sums[node] = both(self.masked_sums.get(node), found)
+            return found
         if scaled := self._scaled(node):
             return self.visible(scaled[0], factor * scaled[1])
         return self._of_moved(index, lambda source: self.visible(source, factor))
@@ -100,6 +104,15 @@ class Support:
 
     def _values(self, index: int) -> Array:
         return list(self._old.constants)[self._old.nodes[index].ints[0]].array()
+
+
+def _shown(x: Tensor) -> Tensor:
+    """Where a term hides no score. A row without a 0 is no mask, unless its numbers are vast."""
+    if not (rows := x.type.batch):
+        return x > _HIDDEN
+    by_row = x.reshape(rows, -1)
+    is_a_mask = (by_row == 0).amax(1, keepdim=True)
+    return (by_row > where(is_a_mask, _HIDDEN, _VAST)).reshape(x.shape)
 
 
 def _reshaped(x: Tensor, source: Shape, result: Shape) -> Tensor:
