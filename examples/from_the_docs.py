@@ -717,7 +717,7 @@ def is_counted(name):
     return name.endswith(".router.bias")
 
 
-# step.md: integer sums. No value here is infinite, and no gradient is all zeros.
+# step.md: integer sums. No value here is infinite, no gradient is all zeros, and none cancels.
 
 
 def cap(name):

@@ -72,7 +72,7 @@ enum { CODE_BYTES = 5, CODE_SLACK = 48 };
 enum { RELU, SILU, GELU, GELU_TANH, SIGMOID, TANH, EXP, ACTIVATION_COUNT };
 enum { FORMAT_FP32, FORMAT_BF16, FORMAT_INT8 };              // as in precision.py
 enum { LEFT_PANELS = 1, RIGHT_PANELS, FIRST_ADDEND, FIRST_A }; // among a product's arrays
-enum { SATURATED = 1, NOT_FINITE = 2, NOT_ZERO = 4 };        // as in quanta.py
+enum { SATURATED = 1, NOT_FINITE = 2, LARGEST = 0x7F800000 };        // as in quanta.py
 enum { PACK_FORMAT, PACK_RIGHT, PACK_LEAVES };
 enum { GROUP, FIRST_HEAD, ATTEND_BF16, CAUSAL, DROP_UNDER }; // attention's integers
 

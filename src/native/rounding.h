@@ -35,15 +35,25 @@ INLINE int any_over(Words sizes, float limit) {
     return !all_finite((Floats)(sizes > (Words)splat(limit))); // a true lane is NaN
 }
 
-// Threads may have other columns of the same row.
+// Threads may have other columns of the same row. The bits LARGEST are a float32: the least normal
+// power of two that no value has exceeded, or 0 after only zeros.
+static __attribute__((noinline)) void merge_flags(int32_t *flags, uint32_t top, int saturated) {
+    const int32_t size = top >= LARGEST ? LARGEST : (top + 0x7FFFFF) & LARGEST;
+    const int32_t raised = (saturated ? SATURATED : 0) | (top >= LARGEST ? NOT_FINITE : 0);
+    int32_t old = __atomic_load_n(flags, __ATOMIC_RELAXED), merged;
+    do merged = (size > (old & LARGEST) ? size | (old & ~LARGEST) : old) | raised;
+    while (!__atomic_compare_exchange_n(flags, &old, merged, 1, __ATOMIC_RELAXED, __ATOMIC_RELAXED));
+}
+
 INLINE void raise_flags(const Rounder *r, char *flags) {
     if (!flags) return;
-    int raised = 0;
-    if (!(__atomic_load_n((int32_t *)flags, __ATOMIC_RELAXED) & NOT_ZERO))
-        raised = any_over(r->top_value, 0) ? NOT_ZERO : 0;
-    if (__builtin_expect(any_over(r->top_term, r->cap), 0))
-        raised |= SATURATED | (any_over(r->top_value, FLT_MAX) ? NOT_FINITE : 0);
-    if (raised) __atomic_fetch_or((int32_t *)flags, raised, __ATOMIC_RELAXED);
+    const union { int32_t bits; float value; } largest = {
+        __atomic_load_n((int32_t *)flags, __ATOMIC_RELAXED) & LARGEST};
+    const int saturated = any_over(r->top_term, r->cap);
+    if (__builtin_expect(!saturated && !any_over(r->top_value, largest.value), 1)) return;
+    uint32_t top = 0;
+    UNROLLED(i, LANES) top = r->top_value[i] > top ? r->top_value[i] : top;
+    merge_flags((int32_t *)flags, top, saturated);
 }
 
 static int add_rounded(const Job *job) {

@@ -8,7 +8,7 @@ from samebits.arithmetic.machine import ORACLE
 from tests.arithmetic.cases import AWKWARD, F32, NON_FINITE, Draw
 from tests.arithmetic.machine import INSTRUCTION_SETS
 
-SATURATED, NOT_FINITE, NOT_ZERO = 1, 2, 4
+SATURATED, NOT_FINITE, LARGEST = 1, 2, 0x7F800000
 EVERYWHERE = (*INSTRUCTION_SETS, ORACLE)
 
 
@@ -47,8 +47,8 @@ def rounded(values, cap, offset=0.0, quantum=1.0):
     sums, flags = np.full(x.shape, 99, np.int32), np.zeros(len(x), np.int32)
     kernels.add_rounded(sums, flags, x, np.full(len(x), quantum, F32), F32([offset]), cap, True)
     assert not sums[:, :-1].any()
-    assert (flags & NOT_ZERO != 0).tolist() == [bool(each) for each in values]
-    return sums[:, -1].tolist(), (flags & ~NOT_ZERO).tolist()
+    assert (flags & LARGEST != 0).tolist() == [bool(each) for each in values]
+    return sums[:, -1].tolist(), (flags & ~LARGEST).tolist()
 
 
 @pytest.mark.parametrize("isa", EVERYWHERE)
@@ -80,3 +80,12 @@ def test_values_that_are_not_finite_are_flagged_and_give_fixed_integers(isa):
 def test_a_value_that_is_rounded_away_is_told_from_zero(isa):
     kernels.configure(isa)
     assert rounded([0.0, -0.0, 1e-45, -1e-9], 7, offset=0.3) == ([0] * 4, [0] * 4)
+
+
+@pytest.mark.parametrize("isa", EVERYWHERE)
+def test_the_flags_keep_the_largest_value_rounded_up(isa):
+    kernels.configure(isa)
+    sums, flags, quanta = np.zeros((4, 1), np.int32), np.zeros(4, np.int32), np.ones(4, F32)
+    for values in [1e-45, -4, 5, 0], [0, 1, -9, 0]:
+        kernels.add_rounded(sums, flags, F32(values)[:, None], quanta, F32([0]), 99, False)
+    assert flags.view(F32).tolist() == [2.0**-126, 4, 16, 0]

@@ -155,3 +155,11 @@ def test_a_burst_without_precedent_arrives_whole():
     data["y"][-1] *= 1e8
     found, wanted = (each(data)["layer.weight"][-1:] for each in (summed, exact))
     assert norms(found - wanted) < 0.15 * norms(wanted)
+
+
+@pytest.mark.parametrize(("kind", "delay"), OPTIMIZERS)
+def test_uses_that_have_long_cancelled_still_have_room(kind, delay):
+    data = rows(80, 4, uses=2)
+    data["x"][:, :, 1], data["y"][:-1, :, 1] = data["x"][:, :, 0], -data["y"][:-1, :, 0]
+    found, wanted = (each["layer.weight"][-1:] for each in (summed(data, kind, delay), exact(data)))
+    assert norms(found - wanted) < 0.07 * norms(wanted)

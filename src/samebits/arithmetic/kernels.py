@@ -173,7 +173,8 @@ def add_rounded(
     """Adds x[R, C] to the int32 `sums`, in whole `quanta`[R]. If `first`, they begin at zero.
 
     Each term gets `offset`[1] before it is rounded, and is then held within `cap`. flags[R] gain 1
-    where a term was beyond that, 2 where a value was not finite, and 4 where one was not zero.
+    where a term was beyond that, and 2 where a value was not finite. Their other bits are a
+    float32: the largest magnitude so far, rounded up to a normal power of two unless it is 0.
     """
     return _bind("add_rounded", (sums, flags, x, quanta, offset), (cap, first))
 

@@ -402,7 +402,8 @@ def add_rounded(
     terms = fma(x, (F32(1) / quanta)[:, None], offset)
     flags |= np.where((np.abs(terms) <= cap).all(1), 0, 1)
     flags |= np.where(np.isfinite(x).all(1), 0, 2)
-    flags |= np.where((x == 0).all(1), 0, 4)
+    top = np.minimum(np.abs(x).view(np.int32).max(1, initial=0), 0x7F800000)
+    flags[...] = np.maximum(flags & ~3, (top + 0x7FFFFF) & 0x7F800000) | flags & 3
     whole = np.rint(np.fmin(np.fmax(terms, F32(-cap)), F32(cap))).astype(np.int32)
     sums[...] = whole if first else sums + whole
 

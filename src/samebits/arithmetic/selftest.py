@@ -19,7 +19,7 @@ KNOWN = {
     "int8_attention": "a422b4e2217364dc",
     "recurrences": "ad4dd9afa39db4d7",
     "rows": "ad996d008b010a4b",
-    "integer_sums": "72560e61199f4ea3",
+    "integer_sums": "3c7537ff79f34385",
     "optimizers": "929e200a74a7dc6f",
     "functions": "4afbe384b8f79101",
 }

@@ -1,7 +1,7 @@
 """From a step's totals to new weights: whether to update, by which rule, and at what rates."""
 
 import math
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from fnmatch import fnmatchcase
 from typing import Any, NamedTuple
 
@@ -41,6 +41,7 @@ class Decision(NamedTuple):
     floors: Mapping[str, float] = {}  # for integer sums, of each parameter that has a gradient
     uses: Mapping[str, int] = {}  # with the floors: `quanta.uses_apart`
     rounded_away: tuple[str, ...] = ()  # the parameters that had one, but lost it
+    term_floors: Mapping[str, float] = {}
 
 
 def is_muon(spec: Spec, info: ParameterInfo) -> bool:
@@ -114,7 +115,7 @@ def decide(
     count: float,
     squares: int | None,
     peaks: quanta.Peaks | None = None,
-    nonzero: Collection[str] = (),
+    terms: quanta.Peaks | None = None,
 ) -> Decision:
     """Settle a step from its batch's totals. Raises NonFinite if the spec says to stop on it.
 
@@ -140,8 +141,11 @@ def decide(
     applies = step not in spec.train.skip
     floors = quanta.floors(spec, peaks) if peaks and applies and count else {}
     uses = quanta.uses_apart(spec) if floors else {}
-    lost = quanta.rounded_away(spec, peaks, nonzero) if peaks and applies and count else ()
-    return Decision(step, mean, _single(norm), applies, scale, fraction, floors, uses, lost)
+    decision = Decision(step, mean, _single(norm), applies, scale, fraction, floors, uses)
+    if not (peaks and terms and applies and count):
+        return decision
+    lost, room = quanta.rounded_away(spec, peaks, terms), quanta.term_floors(spec, peaks, terms)
+    return decision._replace(rounded_away=lost, term_floors=room)
 
 
 def direction(
@@ -179,13 +183,15 @@ def update(
             np.add(master, ahead[1], out=ahead[1])
     if has_quanta(spec, info):
         coming = arrays[-1]
-        coming[:, 0] = coming[:, -1]
+        coming[:, 0] = last = coming[:, -1].copy()
         if floor := decision.floors.get(info.name):
             summed = quanta.Summed(decision.step, decision.uses[info.name], floor, decision.scale)
             moments = arrays[1 : 1 + rule_for(spec, info).moments]
-            coming[:, -1] = quanta.following(spec, coming[:, -1], gradient, moments, summed)
+            coming[:, -1] = quanta.following(spec, last, gradient, moments, summed)
         elif info.name in decision.rounded_away:
-            coming[:, -1] = quanta.drifting(coming[:, -1])
+            coming[:, -1] = quanta.drifting(last)
+        if room := decision.term_floors.get(info.name):
+            coming[:, -1] = quanta.with_room(coming[:, -1], last, room)
 
 
 def update_alone(

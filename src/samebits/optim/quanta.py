@@ -8,19 +8,20 @@ row's last gradient, and is never so fine that a leaf near the parameter's peak 
 
 import math
 from collections import Counter
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import islice
 from statistics import median_low
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from samebits.arithmetic import kernels, random
 from samebits.arithmetic.floats import F32, Array
 from samebits.graph.graph import Graph
 from samebits.spec import Spec
 
-SATURATED, NOT_FINITE, NOT_ZERO = 1, 2, 4  # the flags of `kernels.add_rounded`
+SATURATED, NOT_FINITE, LARGEST = 1, 2, 0x7F800000  # the flags of `kernels.add_rounded`
 
 _FRACTION = 0.25  # of a term's usual value. The sum then errs by 7% of its size.
 _MOST_RISE = F32(2)  # in a step, or a spike would leave the next gradient coarse
@@ -43,6 +44,18 @@ Peaks = Mapping[str, float]  # the largest magnitude in each parameter's gradien
 
 def flagged(flags: Mapping[str, int], flag: int) -> frozenset[str]:
     return frozenset(name for name, raised in flags.items() if raised & flag)
+
+
+def merged(flags: ArrayLike) -> int:
+    """The flags of several rows, or of several ranks, as one."""
+    each = np.asarray(flags, np.int32)
+    return int((each & LARGEST).max(initial=0) | np.bitwise_or.reduce(each & ~LARGEST))
+
+
+def term_peaks(flags: Mapping[str, int]) -> dict[str, float]:
+    """The largest value of a term, rounded up, for each parameter whose terms aren't all zero."""
+    bits = {name: np.int32(raised & LARGEST) for name, raised in flags.items()}
+    return {name: float(each.view(F32)) for name, each in bits.items() if each}
 
 
 def caps(graph: Graph) -> dict[str, int]:
@@ -155,10 +168,24 @@ def floors(spec: Spec, peaks: Peaks) -> dict[str, float]:
     }
 
 
-def rounded_away(spec: Spec, peaks: Peaks, nonzero: Collection[str]) -> tuple[str, ...]:
-    """The parameters whose sums are all zero, although they had `nonzero` terms."""
-    names = set(nonzero).difference(spec.graph.router_biases) if spec.unbiased_sums else ()
+def rounded_away(spec: Spec, peaks: Peaks, terms: Peaks) -> tuple[str, ...]:
+    """The parameters whose sums are all zero, although their `terms` are not."""
+    names = set(terms).difference(spec.graph.router_biases) if spec.unbiased_sums else ()
     return tuple(sorted(name for name in names if not peaks.get(name)))
+
+
+def term_floors(spec: Spec, peaks: Peaks, terms: Peaks) -> dict[str, float]:
+    """The quanta that leave room for the terms of each parameter whose terms have cancelled."""
+    return {
+        name: _bounded(terms[name] * _HEADROOM / cap)
+        for name, cap in (caps(spec.graph) if spec.unbiased_sums else {}).items()
+        if terms.get(name, 0) > peaks.get(name, 0) * _HEADROOM
+        and name not in spec.graph.router_biases
+    }
+
+
+def with_room(wanted: Array, last: Array, term_floor: float) -> Array:
+    return np.asarray(np.maximum(wanted, np.minimum(last * _MOST_RISE, F32(term_floor))))
 
 
 def drifting(last: Array) -> Array:

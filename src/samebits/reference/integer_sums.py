@@ -48,8 +48,8 @@ class IntegerSums:
         flags, cap = self._flags[name], self._caps[name]
         kernels.add_rounded(total, flags, x, self._sizes[name], offset, cap, False)
 
-    def flagged(self, flag: int) -> set[str]:
-        return {name for name, flags in self._flags.items() if (flags & flag).any()}
+    def flags(self) -> dict[str, int]:
+        return {name: quanta.merged(rows) for name, rows in self._flags.items()}
 
     def into_gradients(self) -> dict[str, Floats]:
         """Turns the sums into gradients, in place. A row is NaN if some leaf's was not finite."""

@@ -50,7 +50,7 @@ class Reference:
         self._sums: list[tuple[str, metrics.Total]] = []  # of the last `gradients`
         self._worst: worst_rows.Worst = ()
         self.saturated: set[str] = set()  # the parameters whose last integer sums were
-        self._nonzero: set[str] = set()
+        self._term_peaks: quanta.Peaks = {}
         self._masters = {name: state[0] for name, state in self.arrays.items()}
         self.weights_read = {  # by the passes of the next step
             info.name: optimizer.weights_read(job.spec, info, self.arrays[info.name])
@@ -88,7 +88,7 @@ class Reference:
         sums = metrics.add_by_name(self._sums)
         with naming_bad_data(self.spec, self.job.data, step):
             divisor = metrics.divisor(self.graph, sums, count)
-            totals = loss, divisor, squares, peaks, self._nonzero
+            totals = loss, divisor, squares, peaks, self._term_peaks
             decision = optimizer.decide(self.spec, step, *totals)
         for info in self.graph.parameters:
             if info.trainable:
@@ -226,8 +226,9 @@ class Reference:
             losses[span], count = self._pass(step, span, partial(sums.add, leaf))
             targets += count
             self._note_pass()
-        self.saturated = sums.flagged(quanta.SATURATED)
-        self._nonzero = sums.flagged(quanta.NOT_ZERO)
+        flags = sums.flags()
+        self.saturated = set(quanta.flagged(flags, quanta.SATURATED))
+        self._term_peaks = quanta.term_peaks(flags)
         return tree.fold(Span(0, leaves), losses, add), targets, sums.into_gradients()
 
     def _tree(self, step: int, span: Span, take: Take) -> tuple[np.float32, int]:

@@ -76,7 +76,7 @@ class Totals(msgspec.Struct, frozen=True, array_like=True):
     rows: dict[int, int] = {}  # that each host computed
     peaks: dict[str, float] = {}  # for integer sums: see `optim.quanta`
     saturated: frozenset[str] = frozenset()
-    nonzero: frozenset[str] = frozenset()  # the parameters with a term that isn't all zeros
+    term_peaks: dict[str, float] = {}
     worst: worst_rows.Worst = ()
     stale: frozenset[str] = frozenset()  # in a load: parameters of which no host kept some rows
     feeder: int = 0  # the last rank that can call a feed's function
@@ -154,7 +154,7 @@ def merge(root: Span, parts: Sequence[Totals]) -> Totals:
         rows=_added(part.rows for part in parts),
         peaks=_largest(part.peaks for part in parts),
         saturated=frozenset(name for part in parts for name in part.saturated),
-        nonzero=frozenset(name for part in parts for name in part.nonzero),
+        term_peaks=_largest(part.term_peaks for part in parts),
         worst=worst_rows.merge(part.worst for part in parts),
         stale=frozenset(name for part in parts for name in part.stale),
         feeder=max(part.feeder for part in parts),
@@ -188,7 +188,7 @@ class TotalsMemory:
         names += [info.name for info in graph.parameters]  # if stale
         if layout.stack_levels is not None:
             room += ROOM_A_REPLICA * layout.replicas
-        if graph.integer_sums:  # Each parameter has a peak, and up to two flags.
+        if graph.integer_sums:  # Each parameter has two peaks, and may have saturated.
             names += [use.parameter for use in graph.uses] * 3
             room += ROOM_A_LEAF * graph.leaves
         room += sum(ROOM_A_NAME + len(name.encode()) for name in names)

@@ -384,7 +384,7 @@ class Worker:
             self._totals.all_reduce(Totals(f"the check after step {step}", self.rank))
         try:
             with naming_bad_data(spec, self.job.data, step):
-                gradient = total.exact_sum, total.peaks, total.nonzero
+                gradient = total.exact_sum, total.peaks, total.term_peaks
                 return optimizer.decide(spec, step, total.loss, divisor, *gradient)
         except SamebitsError:
             self._all_gather_for(step).cancel()

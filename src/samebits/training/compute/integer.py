@@ -196,7 +196,7 @@ class IntegerCompute(ABC):
             part,
             squares=None if self._not_finite[step] else "0",
             saturated=quanta.flagged(flags, quanta.SATURATED),
-            nonzero=quanta.flagged(flags, quanta.NOT_ZERO),
+            term_peaks=quanta.term_peaks(flags),
         )
 
     def _ship(self, send: Callable[[], None]) -> None:

@@ -207,8 +207,8 @@ class KeptLeaves:
 def _results(step: int, used: Sequence[Offer], finished: frozenset[int]) -> list[Totals]:
     """Parts of the step's totals: one with the flags, and one for each finished leaf."""
     saturated = frozenset(name for offer in used for name in offer.saturated)
-    nonzero = frozenset(name for offer in used for name in offer.nonzero)
-    parts = [Totals(f"step {step}", 0, saturated=saturated, nonzero=nonzero)]
+    parts = [Totals(f"step {step}", 0, saturated=saturated)]
+    parts += [Totals(f"step {step}", 0, term_peaks=offer.term_peaks) for offer in used]
     results = {leaf: result for offer in used for leaf, result in offer.passed.items() if result}
     for leaf in finished:
         result = results[leaf]

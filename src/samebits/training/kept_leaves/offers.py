@@ -49,7 +49,7 @@ class Offer(Struct, frozen=True, array_like=True):
     inputs: dict[int, tuple[int, ...]] = {}
     saturated: frozenset[str] = frozenset()
     seconds: float = 0.0  # that the host took for the leaves that passed
-    nonzero: frozenset[str] = frozenset()
+    term_peaks: dict[str, float] = {}
 
 
 class KeptStep(Struct, frozen=True, array_like=True):

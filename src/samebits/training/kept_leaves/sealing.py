@@ -97,7 +97,7 @@ class Sealer:
             passed=passed,
             inputs=inputs,
             saturated=quanta.flagged(flags, quanta.SATURATED),
-            nonzero=quanta.flagged(flags, quanta.NOT_ZERO),
+            term_peaks=quanta.term_peaks(flags),
             seconds=max(notes.seconds for notes in opened),
         )
         return SealedSums(offer, [*sent, *coded], [*tapes, *outboxes])
@@ -155,7 +155,7 @@ class Sealer:
             if (noted := steps.get(step, NOT_OPENED).flags) is None:
                 noted = self._memory.integers.sums[rank].raised_flags()
             for name, each in noted.items():
-                flags[name] |= each
+                flags[name] = quanta.merged([flags[name], each])
         return flags
 
     def _outboxes(self, step: int) -> dict[Tape, list[memoryview]]:

@@ -10,6 +10,7 @@ from samebits.graph.graph import LINEAR, Graph
 from samebits.graph.nodes import ParameterInfo, padded_size
 from samebits.layout.layout import Layout
 from samebits.layout.stages import Stage
+from samebits.optim.quanta import merged
 from samebits.system import shared
 from samebits.system.shared import Barriers
 from samebits.system.tape import Tape
@@ -83,7 +84,7 @@ class Sums:
 
     def raised_flags(self) -> dict[str, int]:
         """The flags of each parameter that has any."""
-        flags = {name: int(np.bitwise_or.reduce(rows)) for name, rows in self.flags.items()}
+        flags = {name: merged(rows) for name, rows in self.flags.items()}
         return {name: each for name, each in flags.items() if each}
 
 
