@@ -8,6 +8,6 @@
 
 **Fix:** A mask that is added to scores narrows the sum itself, for all its readers, as `masked_fill` does. A row's term counts as a mask only if it has a 0, or is under -1e8.
 
-**Test:** Five more cases in `tests/nn/test_counted_tokens.py`, of which four failed.
+**Test:** Five more cases in `tests/nn/test_counted_tokens.py`, of which three were seen to fail.
 
 **Cost:** None.

@@ -121,7 +121,7 @@ LOSSES["a span by its logarithm"] = (
     REAL,
     False,
 )
-LOSSES["the top"] = lambda z, b: lowered(z, b).topk(1)[0].square().mean(), REAL, False
+LOSSES["the top"] = lambda z, b: nn.topk(lowered(z, b), 1)[0].square().mean(), REAL, False
 LOSSES["a large reference"] = (
     lambda z, b: (each(z, b).mean(1) - 2000.0 * b["last"][:, 0]).sigmoid().mean(),
     ALL,
