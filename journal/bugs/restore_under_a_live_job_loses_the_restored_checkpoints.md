@@ -9,10 +9,12 @@
 **Fix:** `cluster/swept` records how far deletions are done, and a committed folder that comes back stays. Sweeping only at a cold start wouldn't do, since a scheduler restarts jobs during a restore too.
 
 `restore_under_live_job_deletes_restored_checkpoints` then failed once on crowded cores. By reading, the copy can come between a checkpoint's retirement and its deletion. So a folder that a save retires also stays for ten minutes if one of its files was written after a later save of the live job.
-It can't stay for good, since `chmod` and a backup by hard links look the same.
+That was only half of it: the script still failed in four of six crowded runs. A trace showed the copy between the deletions of the manifest and of the rest, so the sweep now looks again before each.
+A folder can't stay for good, since `chmod` and a backup by hard links look the same.
 
-**Why the rest stays:** A tool that skips equal files, or has yet to reach them, leaves no sign of a restore. The job then retires that checkpoint as usual, and only because it has newer whole ones. The backup is untouched, and the next start names `recover`.
+**Open:** It then failed in 2 of 30 crowded runs. A trace of one showed the whole copy within the 40 ms of the folder's own deletion. Renaming the folder first could close that in a directory, and has not been tried.
+It wouldn't help in a bucket, or with a tool that skips equal files, which leaves no sign of a restore. The job deletes such a checkpoint only because it has newer whole ones. The backup is untouched, and the next start names `recover`.
 
-**Test:** `tests/store/test_sweep.py`: `test_no_later_generation_deletes_again_what_is_being_restored` and `test_nor_what_a_restore_copies_over_just_before_it_is_retired`.
+**Test:** `tests/store/test_sweep.py`: `test_no_later_generation_deletes_again_what_is_being_restored` and `test_nor_what_a_restore_copies_over_just_before_it_is_retired`, and the next.
 
-**Cost:** A small write and two listings for each sweep that deletes, and a listing for each folder. A folder that is copied back takes space until it is pruned.
+**Cost:** A small write and two listings for each sweep that deletes, and three listings for each folder. A folder that is copied back takes space until it is pruned.

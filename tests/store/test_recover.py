@@ -12,6 +12,7 @@ from samebits.store import Generation, Host, Illegal, Rewound, RunLog, commit, o
 from samebits.store.checkpoints import amendments_hash
 from samebits.store.restores import require_consistent
 from tests import jobs
+from tests.frozen import format4
 from tests.store.test_catching_up import BAD_HOSTS, void_after_step_4
 from tests.store.test_restores import (  # noqa: F401
     backup_at,
@@ -321,3 +322,17 @@ def test_a_false_statement_is_refused_before_the_log_is_changed(older_backup, lo
         samebits.recover(backup, same_amendments=True)
     assert RunLog.open(backup).head == before.head
     assert samebits.recover(backup, 5, same_amendments=True).step == 5
+
+
+def test_a_script_brings_its_data_for_that_check(tmp_path, monkeypatch):
+    job, write, run = format4.job("increments"), commit.write_manifest, tmp_path / "run"
+    monkeypatch.setattr(commit, "write_manifest", lambda store, saved, *_: write(store, saved))
+    samebits.train_reference(job, run, until=2)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    samebits.train_reference(job, run, until=4)
+    replace_folder(backup, run, "log")
+    with pytest.raises(Damaged, match="pass --script"):
+        samebits.recover(run, same_amendments=True)
+    with pytest.raises(Refused, match="Only --same-amendments"):
+        samebits.recover(run, job=job)
+    assert samebits.recover(run, same_amendments=True, job=job).step == 4

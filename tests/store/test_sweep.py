@@ -384,6 +384,31 @@ def test_nor_what_a_restore_copies_over_just_before_it_is_retired(store, files, 
     assert steps_in(store) == [4, 5]
 
 
+UNSEEN = pytest.mark.xfail(strict=True, raises=Damaged, reason="The sweep has had its last look.")
+
+
+@pytest.mark.parametrize("with_the_shards", [False, pytest.param(True, marks=UNSEEN)])
+def test_nor_what_it_copies_over_once_the_deletion_has_begun(local, monkeypatch, with_the_shards):
+    def restore():
+        for name, data in backup.items():
+            local.replace(name, data)
+
+    def delete_and_restore(directory, name):
+        if with_the_shards and name == first.folder:
+            restore()
+        delete(directory, name)
+        if not with_the_shards and name in backup:
+            restore()
+
+    writer, delete = Writer(local).save(1, 2), Directory.delete
+    backup = copy_of(local, (first := writer.log.state.checkpoints[0]).folder)
+    wait_for_the_clock(local)
+    monkeypatch.setattr(Directory, "delete", delete_and_restore)
+    for step in 3, 4:
+        commit(writer, step)
+    load(local, first)
+
+
 def with_a_hole(store, takes_the_checkpoint):
     """A restore has deleted the entries that it had listed, and the leader was then killed."""
     writer = Writer(store, keep=9).save(1)

@@ -5,7 +5,10 @@ import shutil
 import pytest
 
 import samebits
+from samebits.audit.history import follow
+from samebits.results.record import StepRecord
 from samebits.store import Retired, RunLog
+from tests.jobs import small_job
 from tests.store.test_random_restores import digests
 from tests.store.test_restores import (  # noqa: F401
     SAVING,
@@ -126,3 +129,13 @@ def test_a_flipped_bit_in_a_mark_bars_no_undoing(prepare, run):
     (mark,) = run.glob("checkpoints/*/voided")
     flip(mark, 90)
     assert samebits.recover(run, 4).step == 4 and not mark.exists()
+
+
+def test_a_follower_of_the_log_is_shown_the_steps_that_come_back(tmp_path):
+    job, run = small_job(train__steps=6), tmp_path / "run"
+    samebits.train_reference(job, run, until=4)
+    followed = follow(log := RunLog.open(run))
+    samebits.rewind(run, 1)
+    samebits.recover(run, 4)
+    samebits.train_reference(job, run)
+    assert [each for each in followed if isinstance(each, StepRecord)] == log.steps()[1:]

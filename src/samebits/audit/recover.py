@@ -4,18 +4,22 @@ import operator
 import shlex
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from typing import NamedTuple
+from functools import partial
+from os import PathLike
+from typing import Any, NamedTuple
 
 from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
+from samebits.audit.brought import brought_inputs
 from samebits.audit.candidates import Candidate, Candidates, find_candidates
 from samebits.audit.repairs import rebuild_descriptions, rebuild_frozen_shards, restore_files
 from samebits.audit.rewind import skip_damaged
-from samebits.audit.stated_amendments import why_not_the_same
+from samebits.audit.stated_amendments import Bring, why_not_the_same
 from samebits.audit.status import Run
-from samebits.config import Cluster
+from samebits.config import Cluster, Overrides
 from samebits.errors import Damaged, Refused, Unavailable
+from samebits.job import Job
 from samebits.store import (
     Amended,
     Checkpoint,
@@ -89,13 +93,25 @@ class _Goal(NamedTuple):
         return self.chosen.checkpoint.step if self.chosen else 0
 
 
-def recover(run: Run, step: int | None = None, *, same_amendments: bool = False) -> Recovery:
+def recover(
+    run: Run,
+    step: int | None = None,
+    *,
+    same_amendments: bool = False,
+    job: Job | str | PathLike[str] | None = None,
+    data: Any = None,
+    overrides: Overrides = (),
+) -> Recovery:
     """Makes the run go on from its newest whole checkpoint that nothing has voided, or from that
     of `step`. The run then has the amendments, voids and barred hosts that the checkpoint had.
 
     A checkpoint of release 0.3.0 or earlier doesn't say which amendments it has. With
     `same_amendments` it computes the steps up to it, to see whether they are the log's.
+    For that, `job`, `data` and `overrides` bring the run's inputs, as in `replay`.
     """
+    if not same_amendments and (job is not None or data is not None or overrides):
+        raise Refused("Only --same-amendments reads the run's data, so leave that data out.")
+    bring = partial(brought_inputs, job=job, data=data, overrides=overrides)
     step = None if step is None else operator.index(step)
     store = open_store(run)
     require_idle(store, Cluster().timeout)
@@ -113,7 +129,7 @@ def recover(run: Run, step: int | None = None, *, same_amendments: bool = False)
             steps = ", ".join(map(str, sorted({each.step for each, _ in stored}))) or "none"
             raise Refused(f"{store.url} has no whole checkpoint of step {step}. It has: {steps}.")
         repairs += [f"Skipped: {problem}" for problem in skip_damaged(run)]
-        recovery = _choose_and_go_on(store, step, same_amendments)
+        recovery = _choose_and_go_on(store, step, bring if same_amendments else None)
     except (Refused, Damaged) as error:
         if not repairs:
             raise
@@ -123,7 +139,8 @@ def recover(run: Run, step: int | None = None, *, same_amendments: bool = False)
     return replace(recovery, changes=(*repairs, *recovery.changes))
 
 
-def _choose_and_go_on(store: Store, step: int | None, same_amendments: bool) -> Recovery:
+def _choose_and_go_on(store: Store, step: int | None, bring: Bring | None) -> Recovery:
+    """`bring` is None unless the user has stated that the amendments are the same."""
     log = RunLog.open(store.url)
     changes = list(rebuild_descriptions(log))
     found = find_candidates(log)
@@ -134,11 +151,11 @@ def _choose_and_go_on(store: Store, step: int | None, same_amendments: bool) -> 
         state = fold(state, _void_for(state, fault))
     faults = [*first_found(store, log.state), *lost]
     candidates = Candidates(log, state, found, faults)
-    chosen = candidates.choose(step, same_amendments)
+    chosen = candidates.choose(step, same_amendments=bring is not None)
     witness = newest_witness(store, log.state)
     goal = _Goal(candidates, chosen, step is not None, witness)
     if chosen and not candidates.is_the_logs(chosen.checkpoint):
-        _require_known_amendments(log, state, candidates, chosen, same_amendments)
+        _require_known_amendments(log, state, candidates, chosen, bring)
         changes += _repeat_voids(log, [fault for fault in lost if chosen.follows(fault)])
         changes += _go_forward(log, goal, chosen, lost)
         changes += _repeat_voids(log, faults)
@@ -193,14 +210,14 @@ def _left_behind(log: RunLog, goal: _Goal) -> Iterator[str]:
 
 
 def _require_known_amendments(
-    log: RunLog, state: RunState, candidates: Candidates, chosen: Candidate, stated: bool
+    log: RunLog, state: RunState, candidates: Candidates, chosen: Candidate, bring: Bring | None
 ) -> None:
     store, checkpoint, manifest = log.store, chosen.checkpoint, chosen.manifest
     if candidates.has_known_amendments(chosen):
         return
     problem, statement = "has amendments that the log lacks, and doesn't describe them", ""
-    if manifest.amendments is None and stated:
-        if (difference := why_not_the_same(log, state, checkpoint)) is None:
+    if manifest.amendments is None and bring:
+        if (difference := why_not_the_same(log, state, checkpoint, bring)) is None:
             return
         problem = difference
     elif manifest.amendments is None:

@@ -1,25 +1,31 @@
 """Checks a user's statement that a checkpoint of 0.3.0 or earlier has the log's amendments."""
 
+from collections.abc import Callable, Sequence
+
 from msgspec.structs import replace
 
-from samebits.audit.brought import brought_inputs, ignore_notice
+from samebits.audit.brought import ignore_notice
 from samebits.audit.computers import Computers
-from samebits.audit.inputs import Mismatch
+from samebits.audit.inputs import Inputs, Mismatch
 from samebits.audit.recomputing import Recomputer
 from samebits.audit.stretches import Stretch
 from samebits.errors import Damaged, NonFinite, Refused
-from samebits.job.data_finder import era_after
+from samebits.job.data_finder import Era, era_after
 from samebits.store import Checkpoint, RunLog, RunState
 
+Bring = Callable[[RunLog, Sequence[Era]], Inputs]  # as `brought_inputs` does
 
-def why_not_the_same(log: RunLog, state: RunState, checkpoint: Checkpoint) -> str | None:
+
+def why_not_the_same(
+    log: RunLog, state: RunState, checkpoint: Checkpoint, bring: Bring
+) -> str | None:
     """Computes the steps up to it, with the amendments of `state`. None if they give its digest."""
     step, amendments = checkpoint.step, state.amendments_before(checkpoint.step)
     steps = {each.step: each for each in log.steps() if each.step <= min(state.step, step - 1)}
     goal = replace(state, checkpoints=(*state.checkpoints, checkpoint))
     try:
         computers = Computers((), None, None, None, 1, None, None, None, None)
-        inputs = brought_inputs(log, [era_after(log, amendments)], None, None, ())
+        inputs = bring(log, [era_after(log, amendments)])
         recomputer = Recomputer(inputs, computers.compute, lambda _: None, ignore_notice)
         recomputer.recompute(Stretch(log, steps, step, step, amendments, then=goal))
     except (Mismatch, NonFinite, Refused, Damaged) as error:

@@ -1,8 +1,11 @@
 """samebits recover"""
 
+from typing import Any
+
 import click
 
 from samebits.audit.recover import recover
+from samebits.cli import replay_options
 from samebits.text import printable
 
 
@@ -18,9 +21,10 @@ from samebits.text import printable
     is_flag=True,
     help="Take a checkpoint of release 0.3.0 or earlier, if the log's amendments lead to it.",
 )
-def command(run: str, step: int | None, same_amendments: bool) -> None:
+@replay_options.inputs
+def command(run: str, step: int | None, same_amendments: bool, **inputs: Any) -> None:
     """Bring RUN's restored log into line with its checkpoints."""
-    recovery = recover(run, step, same_amendments=same_amendments)
+    recovery = recover(run, step, same_amendments=same_amendments, **inputs)
     for change in recovery.changes or [
         "The log and the checkpoints agree, so nothing was changed."
     ]:

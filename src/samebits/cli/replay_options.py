@@ -53,7 +53,9 @@ def inputs(command: Command) -> Command:
                 path if path.startswith(SCHEME) else str(Path(path).absolute()) for path in data
             ]
             rest["overrides"] += (f"data.files={json.dumps(paths, ensure_ascii=False)}",)
-        with redirect_stdout(sys.stderr if rest["as_json"] else sys.stdout):  # A script may print.
+        with redirect_stdout(
+            sys.stderr if rest.get("as_json") else sys.stdout
+        ):  # A script may print.
             brought = from_script(script) if script else {"job": config}
         command(**brought, **rest)
 

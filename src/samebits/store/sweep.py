@@ -2,7 +2,7 @@
 
 import math
 import os
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import suppress
 from functools import cached_property, partial
 from itertools import compress
@@ -13,7 +13,7 @@ from samebits.errors import Damaged, SamebitsError, Unavailable
 from samebits.store.chains import kept_folders
 from samebits.store.checkpoints import COPIED, MANIFEST, PENDING, VOIDED
 from samebits.store.entries import Checkpoint, RunState
-from samebits.store.files import Store
+from samebits.store.files import Details, Store
 from samebits.store.folders import (
     Folder,
     checkpoint_in,
@@ -66,7 +66,7 @@ def collect_garbage(store: Store, state: RunState, retired: Collection[str] | No
         # A folder that was restored since has another log, which may keep what `state` has retired.
         if not (head := head_of(ours, state)):
             return
-        deleted = delete_unneeded(ours, state, garbage, folders)
+        deleted = delete_unneeded(ours, state, garbage, folders, judge.is_untouched)
         if deleted or judge.copied_over:
             judge.note(ours, head, [each for each in unkept if each not in deleted])
         if retired is None:  # A writer may have died between an entry and its marks.
@@ -84,7 +84,11 @@ def collect_garbage(store: Store, state: RunState, retired: Collection[str] | No
 
 
 def delete_unneeded(
-    store: Store, state: RunState, garbage: Sequence[Folder], folders: Sequence[Folder]
+    store: Store,
+    state: RunState,
+    garbage: Sequence[Folder],
+    folders: Sequence[Folder],
+    may_go_on: Callable[[Folder], bool] = lambda _: True,
 ) -> list[Folder]:
     """Deletes the `garbage`, but for what the other `folders` are built on. Returns what went.
 
@@ -98,8 +102,7 @@ def delete_unneeded(
         if folder.is_increment and folder.name not in logged:
             needed.update(_chain_of(store, state, folder, folders))
     unneeded = [each for each in garbage if each.name not in needed]
-    store.each(partial(_delete, store), unneeded)
-    return unneeded
+    return list(compress(unneeded, store.each(partial(_delete, store, may_go_on), unneeded)))
 
 
 def stands_in_for_its_twin(store: Store, state: RunState, folder: Folder) -> bool:
@@ -119,10 +122,15 @@ def _chain_of(
     return [each.name for each in folders if base and base[0] <= each.step < increment.step]
 
 
-def _delete(store: Store, folder: Folder) -> None:
+def _delete(store: Store, may_go_on: Callable[[Folder], bool], folder: Folder) -> bool:
+    if not may_go_on(folder):
+        return False
     if not os.path.islink(store.path(folder.name)):  # What a link leads to is not the run's.
         store.delete(f"{folder.name}/{MANIFEST}")  # First, so that the rest never looks whole.
+    if not may_go_on(folder):
+        return False
     store.delete(folder.name)
+    return True
 
 
 def _clear_marks(store: Store, state: RunState, checkpoint: Checkpoint) -> None:
@@ -150,6 +158,7 @@ class _Judge:
     def __init__(self, store: Store, state: RunState, retired: Collection[str] | None) -> None:
         self._store, self._state, self._retired = store, state, retired
         self.copied_over: list[str] = []
+        self._seen: dict[Folder, dict[str, Details]] = {}
         self._times: dict[Checkpoint, float] = {}
 
     def is_known_garbage(self, folder: Folder) -> bool:
@@ -161,6 +170,14 @@ class _Judge:
             if not self._is_being_copied_over(folder):
                 return True
             self.copied_over.append(folder.name)
+        return False
+
+    def is_untouched(self, folder: Folder) -> bool:
+        """False if a restore has begun to copy over it since it was judged."""
+        seen = self._seen.get(folder)
+        if seen is None or self._store.details(folder.name).items() <= seen.items():
+            return True
+        self.copied_over.append(folder.name)
         return False
 
     def note(self, ours: Store, head: str, remaining: Sequence[Folder]) -> None:
@@ -204,7 +221,7 @@ class _Judge:
         is_new = folder.name in (self._retired or ())
         if not (is_known or (is_new and later and self._hosts_train_here)):
             return False
-        files = self._store.details(folder.name)
+        files = self._seen[folder] = self._store.details(folder.name)
         if PENDING in files or not (files and state.latest):
             return False
         changed_at = max(each.changed_at for each in files.values())
