@@ -6,12 +6,14 @@ import shutil
 import pytest
 
 import samebits
+from samebits.cluster.protocol.self_tests import entry_for
 from samebits.errors import Refused
 from samebits.store import Retired, RunLog
 from samebits.store.directory import Directory
+from samebits.store.faults import Suspect
 from samebits.store.rechecks import Dispute
 from tests.frozen import saved_chains
-from tests.store.test_restores import job, kept, prepare, run, spoil, state_of  # noqa: F401
+from tests.store.test_restores import job, kept, prepare, replace_folder, run, spoil, state_of  # noqa: F401
 from tests.store.writer import flip
 
 # ruff: noqa: F811
@@ -87,3 +89,17 @@ def test_and_of_a_step_with_two_results(prepare, run, tmp_path):
     shutil.rmtree(copy / "log")
     samebits.recover(copy)
     assert samebits.verify(copy).unproven
+
+
+def test_a_second_recovery_keeps_the_evidence_that_the_first_logged(prepare, run, tmp_path):
+    prepare(run, 2)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    for until in 4, 8:
+        prepare(run, until)
+    state = (log := RunLog.open(run)).state
+    host = Suspect("a", state.current.workers[0], False)
+    assert log.append(entry_for(host, state.generation, "It failed.", state))
+    samebits.rewind(run, 4)
+    replace_folder(backup, run, "log")
+    assert "failed a self-test" in " ".join(samebits.recover(run).changes)
+    assert samebits.recover(run, 8).step == 8 and samebits.verify(run).unproven

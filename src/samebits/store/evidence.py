@@ -272,7 +272,8 @@ def _after_adopting(state: RunState, entry: Rewound, adopted: RunState) -> RunSt
     theirs = _after_rewind(adopted, Rewound(adopted.step)).rechecks
     adopted = replace(adopted, rechecks=replace(theirs, earlier=()))  # Those were of another log.
     is_later = found.step > state.step and found.generation >= state.generation
-    if is_later and found not in state.voided:  # The checkpoint knows all that the log does.
+    is_unseen = found.generation > state.outdated and found not in state.voided
+    if is_later and is_unseen:  # The checkpoint knows all that the log does.
         return adopted
     ours, theirs = own.rechecks, adopted.rechecks
     doubts = (*theirs.doubts, *(doubt for doubt in ours.doubts if doubt not in theirs.doubts))
