@@ -116,7 +116,7 @@ def bad_machines_needed(tries: Sequence[Jury]) -> int:
 
 def wrong_results_of(state: RunState) -> Counter[str]:
     """How many unexplained wrong results each machine has had a part in."""
-    firm = (doubt for doubt in state.rechecks.doubts if doubt.firm and not doubt.probation)
+    firm = (doubt for doubt in state.rechecks.doubts if doubt.firm)
     return Counter(machine for doubt in firm for machine in machines_in(doubt.owed))
 
 
@@ -124,8 +124,13 @@ def _repeat_offenders(state: RunState, present: Jury) -> list[str]:
     """The machines that most of the earlier wrong results had in common.
 
     They redo the next disputed step in small juries, until the bad one has erred by itself.
+    A result doesn't count for one that has since got that step right, so each gets its turn.
     """
-    counts = wrong_results_of(state)
+    counts = Counter[str]()
+    for doubt in (doubt for doubt in state.rechecks.doubts if doubt.firm):
+        since = (each for each in state.rechecks.agreements if each.generation > doubt.generation)
+        right = (each.machines for each in since if each.first <= doubt.step <= each.compared)
+        counts.update(machines_in(doubt.owed).difference(*map(machines_in, right)))
     most = max(counts[machine] for machine in present)
     return [machine for machine in present if 0 < counts[machine] == most]
 

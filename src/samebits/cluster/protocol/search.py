@@ -274,7 +274,7 @@ def judge(
     if disputed_step(after) != redo.step:
         return Ruling(entry)
     counts = wrong_results_of(after)
-    if max(counts[machine] for machine in present) >= MOST_WRONG_RESULTS:
+    if redo.difference and max(counts[machine] for machine in present) >= MOST_WRONG_RESULTS:
         return _stop(after, entry, _SEVERAL_RESULTS)
     if further_juries(after, redo.step, redo.difference, to_hear):
         return Ruling(entry)
