@@ -7,8 +7,7 @@ from samebits.errors import Diverged, NonFinite, Refused, Unavailable
 from samebits.store import Retired, Rewound, RunLog
 from samebits.store.doubts import Doubt
 from samebits.store.faults import machine_of
-from samebits.store.rechecks import Dispute, Rechecks
-from tests.audit.test_voids import recheck
+from samebits.store.rechecks import Agreement, Dispute, Rechecks
 from tests.cluster.protocol.test_after_a_void import kill_all
 from tests.cluster.protocol.test_doubts import passes, state_of, wrong_steps_that_pass
 from tests.cluster.protocol.test_search import on_machine
@@ -91,9 +90,9 @@ def test_two_suspects_that_err_alike_do_not_prove_each_others_steps():
 
 def test_an_older_doubt_about_sound_machines_does_not_shield_the_bad_one():
     preempted_at(6, world := misreading([3], "x"), "a b c")
-    recheck(RunLog(world.store), ["other"])
+    proof = Agreement(1, 6, 6, ("other",), compared=6)
     older = Doubt(80, "It differed.", {"a": 20, "b": 20}, 80, firm=True)
-    RunLog(world.store).append(Retired((), rechecks=Rechecks(doubts=(older,), suspicions=())))
+    RunLog(world.store).append(Retired((), rechecks=Rechecks((proof,), None, 0, (older,), ())))
     start(world, "a b c x")
     assert world.run(8 * TIMEOUT, lambda: world.promises.barred) and world.promises.barred == {"x"}
 
