@@ -191,3 +191,16 @@ def test_an_export_with_bytes_says_how_to_evaluate_it(folder, tmp_path):
     ((ours, _),) = SamebitsLM(folder / "run", tokenizer="bytes").loglikelihood(asked)
     ((theirs, _),) = peer(str(tmp_path), device="cpu", prefix_token_id=10).loglikelihood(asked)
     assert ours == about(theirs)
+
+
+def test_a_cache_gives_no_other_imported_folders_scores(tmp_path):
+    from tests.models.pytorch.modules import small
+
+    asked = requests("loglikelihood", ("Number 1 is a", " dog"))
+    for deviation in (0.1, 0.2):
+        module = small("olmo2", vocab_size=512, initializer_range=deviation)
+        module.save_pretrained(tmp_path / "model")
+        byte_level(tmp_path / "model")
+        model = SamebitsLM(tmp_path / "model", threads=1)
+        expected = model.loglikelihood(asked)
+        assert cached(model, tmp_path / "db").loglikelihood(asked) == expected

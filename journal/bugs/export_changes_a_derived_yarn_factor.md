@@ -6,6 +6,6 @@
 
 **Cause:** `_for_readers` in `exporting/imported.py` raises that key to the rows' length, and transformers derives the missing factor from it.
 
-**Fix:** None yet. Leave the key alone where the rotary embedding reads it.
+**Fix:** `with_positions` raises the key only for rotary positions that aren't scaled dynamically, and first writes out a factor that followed from it.
 
-**Test:** `test_an_export_keeps_a_yarn_factor_that_follows_from_the_context_length`.
+**Test:** `test_a_longer_context_keeps_a_yarn_factor_that_followed_from_the_shorter` in `tests/exporting/test_as_loaded.py`.

@@ -6,6 +6,6 @@
 
 **Cause:** `own_branch` exempts only attention's masks, and takes the making of any other stock argument for an edit.
 
-**Fix:** None yet. Exempt what reaches the model only as those arguments.
+**Fix:** A condition is no edit if it runs outside the model's layers, reads no weight, changes no token, and meets the activations only in a library's code.
 
-**Test:** `test_a_wrapper_that_makes_positions_from_its_padding_is_exported`.
+**Test:** `test_a_wrapper_may_make_a_mask_and_positions_from_its_padding` in `tests/exporting/test_as_loaded.py`.

@@ -6,6 +6,8 @@
 
 **Cause:** The user's table replaces the published one, and transformers fills in its defaults. Gemma 3 reads only a table for each type of layer.
 
-**Fix:** None yet. Until then, give the whole table.
+**Fix:** The keys are merged into the published table. Another `rope_type` drops only its scaling. A flat table for a model with several is refused, and so is a key that the default type doesn't read.
 
-**Test:** `test_rope_parameters_without_a_base_keep_the_published_one`.
+**Test:** `test_rope_parameters_keep_the_published_ones_that_they_leave_out` and the next in `tests/models/pytorch/test_accounted_tensors.py`.
+
+**Cost:** A script whose run of 0.5.0 lost the base must now state the default base to resume it, or use `stored_job`. A config resumes as it is.

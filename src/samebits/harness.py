@@ -99,6 +99,8 @@ class SamebitsLM(TemplateLM):  # type: ignore[misc]
         weights = trained.digest or trained.began_with
         if isinstance(trained.weights, PublishedWeights):
             weights = trained.weights.seal()
+        elif not weights and trained.starting:  # a published import
+            weights = trained.starting.seal()
         model = trained.spec, weights, trained.graph, self.max_length, self._seed
         return _hash_of((samebits.__version__, model, self._tokenizer_fingerprint()))
 

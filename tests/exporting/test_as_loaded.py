@@ -199,3 +199,74 @@ def test_an_adapter_that_lacks_a_trained_tensor_is_not_written(tmp_path, monkeyp
     run = trained(tmp_path / "run", *from_torch(small("llama")), lora=LoRA(rank=2))
     with pytest.raises(samebits.Refused, match="doesn't compute the trained model"):
         export(run, tmp_path / "out", adapter=True)
+
+
+def test_a_longer_context_keeps_a_yarn_factor_that_followed_from_the_shorter(tmp_path):
+    rope = {"rope_type": "yarn", "factor": None, "original_max_position_embeddings": 2}
+    module = small("olmo2", max_position_embeddings=4, rope_parameters=rope | {"rope_theta": 1e4})
+    run = trained(tmp_path / "run", *from_torch(module))
+    assert_same_logits(run, load(out := uncompared(run, "Olmo2ForCausalLM")))
+    assert config_in(out)["max_position_embeddings"] == 8
+
+
+@pytest.mark.parametrize(("keys", "wanted"), [({}, 8), ({"max_position_embeddings": 5}, 5)])
+def test_a_second_stage_keeps_the_context_of_the_first(tmp_path, keys, wanted):
+    base = saved(small("olmo2", max_position_embeddings=6), tmp_path / "base")
+    first = trained(tmp_path / "first", *pretrained(base))
+    short = {"inputs": IDS[:, :4], "targets": IDS[:, 1:5]}
+    run = trained(tmp_path / "run", pretrained(base, **keys)[0], first, data=short)
+    assert config_in(uncompared(run, "Olmo2ForCausalLM"))["max_position_embeddings"] == wanted
+
+
+def test_an_images_patches_are_no_learned_positions_of_the_text(tmp_path):
+    sizes = {"hidden_size": 8, "intermediate_size": 8}
+    sizes |= {"num_hidden_layers": 1, "num_attention_heads": 2}
+    text = sizes | {"vocab_size": VOCAB, "max_position_embeddings": 16}
+    vision = sizes | {"image_size": 16, "patch_size": 4}
+    kind = transformers.BlipForConditionalGeneration
+    module = kind(transformers.BlipConfig(text_config=text, vision_config=vision))
+    for parameter in module.parameters():
+        parameter.data += 0.1 * torch.randn_like(parameter)
+    pixels = np.random.default_rng(0).random((4, 3, 16, 16))
+    data = {"pixel_values": pixels, "input_ids": IDS, "labels": IDS}
+    run = trained(tmp_path / "run", *from_torch(module), data=data)
+    loaded = kind.from_pretrained(uncompared(run, kind.__name__))
+    assert loaded.config.text_config.max_position_embeddings == 16
+
+
+def test_the_made_up_boxes_of_a_documents_words_can_be_compared(tmp_path):
+    sizes = {"hidden_size": 8, "intermediate_size": 8, "num_attention_heads": 2}
+    config = transformers.LayoutLMConfig(vocab_size=VOCAB, num_hidden_layers=1, **sizes)
+    data = {"input_ids": IDS, "bbox": np.stack([IDS, IDS, IDS + 9, IDS + 5], -1), "labels": IDS % 2}
+    start = from_torch(transformers.LayoutLMForTokenClassification(config))
+    export(trained(tmp_path / "run", *start, data=data), tmp_path / "out")
+    assert config_in(tmp_path / "out")["architectures"] == ["LayoutLMForTokenClassification"]
+
+
+class WithArguments(WithLoss):
+    def __init__(self, policy, arguments):
+        super().__init__(policy)
+        self.arguments = arguments
+
+    def forward(self, inputs, targets):
+        logits = self.policy(**{"input_ids": inputs} | self.arguments(inputs)).logits
+        return torch.nn.functional.cross_entropy(logits.flatten(0, 1), targets.flatten())
+
+
+def from_padding(ids):
+    positions = ((ids != 1).long().cumsum(1) - 1).clamp(min=0)
+    return {"attention_mask": ids != 1, "position_ids": positions}
+
+
+@pytest.mark.parametrize("kind", ["olmo2", "gpt2", "lfm2"])
+def test_a_wrapper_may_make_a_mask_and_positions_from_its_padding(tmp_path, kind):
+    keys = {"layer_types": ["conv", "full_attention"], **HEADS} if kind == "lfm2" else {}
+    run = trained(tmp_path / "run", *from_torch(WithArguments(small(kind, **keys), from_padding)))
+    export(run, tmp_path / "out")
+    assert_same_logits(run, load(tmp_path / "out"))
+
+
+def test_but_it_may_not_change_a_token(tmp_path):
+    module = WithArguments(small("olmo2"), lambda ids: {"input_ids": ids.masked_fill(ids == 2, 5)})
+    with pytest.raises(samebits.Refused, match="decides by the data"):
+        export(trained(tmp_path / "run", *from_torch(module)), tmp_path / "out")

@@ -13,6 +13,7 @@ from samebits.job.script import is_only_upgraded
 from samebits.models.llama import Llama, LlamaConfig
 from tests.data.tokenizers import byte_level
 from tests.exporting.test_exported_folders import MODELS, trained
+from tests.job.begun import assert_only_resumes
 from tests.models.folders import edit_config
 
 IDS = np.arange(36).reshape(4, 9)
@@ -97,8 +98,21 @@ def test_a_llama_is_found_in_any_wrapper_or_none(home):
 def test_a_misnamed_tensor_is_refused(home):
     weights = samebits.state_dict(home / "llama")
     weights["final_norm.weight"] = weights.pop("norm.weight")
-    with pytest.raises(Refused, match=r"lack norm\.weight, and have an unused final_norm"):
-        Job(Policy().lm, ROWS, Train(1, 4), weights=weights)
+    job = Job(Policy().lm, ROWS, Train(2, 4), weights=weights)
+    assert_only_resumes(job, home / "run", r"lack norm\.weight, and have an unused final_norm")
+    samebits.fork(home / "run", job, home / "fork", step=1)
+
+
+def test_a_forward_that_opens_a_file_only_resumes_its_run(tmp_path):
+    (path := tmp_path / "scale").write_text("2")
+
+    class Scaled(Policy):
+        def forward(self, batch):
+            return super().forward(batch) * float(path.read_text())
+
+    assert_only_resumes(job := Job(Scaled(), ROWS, Train(2, 4)), tmp_path / "run", "opens a file")
+    with pytest.raises(Refused, match="opens a file"):
+        samebits.fork(tmp_path / "run", job, tmp_path / "fork", step=1)
 
 
 def test_a_run_without_a_checkpoint_gives_no_weights(tmp_path):
@@ -124,3 +138,39 @@ def test_a_script_with_other_arguments_is_not_only_upgraded(monkeypatch):
 
     assert is_only_upgraded(sources("1", "run"), sources("2", "run"))
     assert not is_only_upgraded(sources("1", "run"), sources("2", "run", "--ignore-padding"))
+
+
+def with_a_template(home, name):
+    (shutil.copytree(home / "base", home / name) / "chat_template.jinja").write_text("{{ 7 }}")
+    return home / name
+
+
+def exported_template(run):
+    samebits.export(run, out := run.with_name("out"))
+    return (out / "chat_template.jinja").read_text()
+
+
+@pytest.mark.parametrize("source", ["first", "export"])
+def test_a_config_takes_the_tokenizer_of_its_weights_and_not_of_their_base(
+    home, source, monkeypatch
+):
+    monkeypatch.setitem(MODELS, "first", MODELS["tuned"])
+    monkeypatch.setitem(MODELS, "second", f'{MODELS["tuned"]}weights = "{source}"\n')
+    samebits.export(trained(home, "first", with_a_template(home, "chat")), home / "export")
+    trained(home, "second")
+    assert exported_template(trained(home, "second")) == "{{ 7 }}"  # The config resumes it too.
+
+
+def test_published_weights_bring_their_tokenizer_to_another_published_model(home):
+    _, weights = samebits.pretrained(with_a_template(home, "chat"))
+    job = Job(samebits.pretrained(home / "base")[0], ROWS, Train(1, 4), weights=weights)
+    samebits.train_reference(job, home / "run")
+    assert exported_template(home / "run") == "{{ 7 }}"
+
+
+def test_a_run_needs_no_export_for_a_tokenizer_that_its_base_has(home):
+    samebits.export(home / "tuned", home / "export")
+    job = Job(samebits.pretrained(home / "base")[0], ROWS, Train(1, 4), weights=home / "export")
+    samebits.train_reference(job, home / "run")
+    shutil.rmtree(home / "export")
+    assert samebits.load(home / "run").tokenizer.stops == {0}

@@ -3,7 +3,7 @@
 import os
 import subprocess
 import sys
-from functools import cache, partial
+from functools import partial
 from pathlib import Path
 from types import FunctionType, ModuleType, SimpleNamespace
 
@@ -259,16 +259,12 @@ def imports_its_setting(h):
     return h * float(getenv("SCALE"))
 
 
-text_scale = cache(lambda: float(Path("scale").read_text()))
-array_scale = cache(lambda: float(np.loadtxt("scale")))
-
-
 @pytest.mark.parametrize(
     "after",
     [
         lambda h: h * float(os.environ["SCALE"]),
-        lambda h: h * text_scale(),
-        lambda h: h * array_scale(),
+        lambda h: h * float(Path("scale").read_text()),
+        lambda h: h * float(np.loadtxt("scale")),
         imports_its_setting,
         lambda h, find=os.getenv: h * float(find("SCALE")),
     ],
@@ -279,14 +275,17 @@ def test_nor_for_a_forward_that_reads_its_surroundings(tmp_path, monkeypatch, af
     def job(scale):
         monkeypatch.setenv("SCALE", scale)
         Path("scale").write_text(scale)
-        text_scale.cache_clear()
-        array_scale.cache_clear()
         return job_of(after)
 
-    samebits.train_reference(job("2"), "run", until=1)
+    with monkeypatch.context() as earlier:  # Release 0.5.0 began runs whose forward opens a file.
+        earlier.setattr(Job, "require_fit_for_a_new_run", lambda _: None)
+        samebits.train_reference(job("2"), "run", until=1)
     upgrade(monkeypatch)
     with pytest.raises(Refused, match="stored_job"):
         samebits.train_reference(job("3"), "run")
+    monkeypatch.undo()
+    monkeypatch.chdir(tmp_path)
+    assert samebits.train_reference(job("2"), "run").step == 2
 
 
 class Forgetful(dict):

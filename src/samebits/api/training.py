@@ -258,6 +258,7 @@ def job_for(
     _seal(job, log)
     log = RunLog(store)  # Hashing takes long, and another host may have begun the run.
     if log.state.start is None:
+        job.require_fit_for_a_new_run()
         job.require_targets(evaluation=settings.eval)
         require_no_nan_from_infinities(job)
         require_plain_rows(job)

@@ -11,17 +11,17 @@ from samebits.exporting.class_names import NamedClass, refusal_to_claim
 from samebits.graph.graph import LINEAR
 from samebits.models.hf.common import NEEDS_CLASS
 from samebits.models.hf.settings import (
-    POSITIONS,
     TIED,
     earlier_rope_keys,
     text_settings,
+    with_positions,
     without_lost_layers,
 )
 from samebits.models.places import HEAD
 from samebits.models.published_parts import changing_weights
 from samebits.models.pytorch.transformers_models import MODELS, UNROUNDED, TransformersModel
 from samebits.trained_model import naming
-from samebits.trained_model.lineage import longest_row
+from samebits.trained_model.lineage import CONTEXT, longest_row
 from samebits.trained_model.model import Trained
 
 Tensors = dict[str, naming.LazyTensor]
@@ -63,10 +63,9 @@ def unrounded_tensors(trained: Trained) -> set[str]:
 
 def _for_readers(config: Table, trained: Trained, prefix: str) -> Table:
     """A module's config, so that every reader of the folder finds the trained model in it."""
-    text = without_lost_layers(text_settings(config))
+    length = max(longest_row(trained.graph), trained.sources.get(CONTEXT, 0))
+    text = with_positions(without_lost_layers(text_settings(config)), length)
     text |= earlier_rope_keys(text)
-    if type(text.get(POSITIONS)) is int:
-        text[POSITIONS] = max(text[POSITIONS], longest_row(trained.graph))
     is_nested = text_settings(config) is not config
     config = config | {"text_config": text} if is_nested else text
     aliases = _aliases(trained)

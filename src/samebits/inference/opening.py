@@ -66,6 +66,7 @@ def _published(source: str | os.PathLike[str]) -> Trained:
     if isinstance(model, Imported):
         seq = min(_PUBLISHED_SEQ, model.positions or _PUBLISHED_SEQ)
         job = _captured(model, weights, token_fields(seq), _PUBLISHED_TRAIN)
+        job.require_fit_for_a_new_run()
         _require_causal(model)
         start = Trained.at_start(source, job.draft, job.sources, job.weights)
         return dataclasses.replace(

@@ -12,16 +12,20 @@ from samebits import data as datasets
 from samebits.config import Optimizer, Schedule, Settings, Train
 from samebits.data.document_starts import cuts_at_a_token, with_start_tokens
 from samebits.data.table import named_sets
+from samebits.data.tokenizer import TokenizerName
 from samebits.errors import Refused
 from samebits.job.definition import Job, Recorded
 from samebits.job.hub_commits import at_the_runs_commit
 from samebits.models.arrays import kept_in_the_run
 from samebits.models.pytorch.model import Imported
 from samebits.spec import Spec, vocab_of
+from samebits.trained_model import lineage
 from samebits.trained_model.naming import starting_arrays
 
 # Gives that run's spec, and its own copy of its starting weights if it has one.
 Stored = Callable[[], tuple[Spec, models.Weights | None]]
+# The keys of `[data]` for the fields of a `TokenizerName`.
+_TOKENIZER_KEYS = ("tokenizer", "tokenizer_revision", "tokenizer_rules", "tokenizer_built")
 
 
 class _File(Settings, frozen=True, kw_only=True):
@@ -65,6 +69,23 @@ def _holds_the_model(earlier: config.Table, table: config.Table) -> bool:
         return bool(earlier)
     first = earlier.get("model", {})
     return kept_in_the_run(earlier) and models.as_recorded(table, first) == first
+
+
+def _tokenizer_of_the_weights(handed_on: list[config.Table], base: config.Table) -> config.Table:
+    """The keys of `[data]` for the starting weights' tokenizer, unless it is their base model's."""
+    nearest = lineage.with_the_tokenizer([*handed_on, lineage.of_sources({"model": base})])
+    if not nearest or nearest[lineage.TOKENIZER]["source"] == base["pretrained"]:
+        return {}
+    values = TokenizerName(**nearest[lineage.TOKENIZER])
+    return {key: x for key, x in zip(_TOKENIZER_KEYS, values, strict=True) if x is not None}
+
+
+def _recorded_tokenizer(earlier: config.Table) -> config.Table:
+    """The same for a run that has begun, whose starting weights may be gone."""
+    data = earlier.get("data", {})
+    if data.get("tokenizer") == earlier.get("model", {}).get("pretrained"):
+        return {}
+    return {key: data[key] for key in _TOKENIZER_KEYS if key in data}
 
 
 def _open_data(
@@ -126,6 +147,10 @@ def load(
     data_table = with_start_tokens(data_table, earlier)
     earlier = _with_own_paths(earlier, table, file.model)
     settings = Settings(file.checkpoint, file.layout, file.cluster, file.eval, file.trace)
+    inherits = {"weights", "pretrained"} <= table.keys() and "tokenizer" not in file.data
+    inherits = inherits and "tokenizer" in data_table
+    if inherits:
+        data_table |= _recorded_tokenizer(recorded())
     if stored and _holds_the_model(earlier, table):
         data_table = datasets.pin(data_table, earlier.get("model", {}), earlier.get("data", {}))
         return _with_stored_model(
@@ -137,6 +162,8 @@ def load(
         arrays, found = starting_arrays(found)
         arrays.origin = found | (weights.origin if weights else {})
         weights = arrays
+        if inherits and not earlier:
+            data_table |= _tokenizer_of_the_weights(arrays.lineage, arrays.origin)
     sources = {"model": weights.origin if weights else table}
     sources["data"] = datasets.pin(data_table, sources["model"], earlier.get("data", {}))
     vocab = model.vocab if isinstance(model, Imported) else model.config.vocab

@@ -63,7 +63,8 @@ def _made_up(name: str, values: Array, special: list[int]) -> Array:
         return values
     largest = values[~is_kept].max()
     ids = (drawn * (largest + 1.0)).astype(values.dtype)
-    return np.where(is_kept, values, np.where(np.isin(ids, special), largest, ids))
+    ids = np.where(is_kept, values, np.where(np.isin(ids, special), largest, ids))
+    return np.sort(ids) if "box" in name else ids  # No box may end before it begins.
 
 
 def kept_rows(sources: Table) -> Batch | None:

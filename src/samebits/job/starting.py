@@ -16,6 +16,7 @@ from samebits.models.architecture import built_in_parts, table_of
 from samebits.models.arrays import FromArrays
 from samebits.models.hf.folder import is_byte_tokenizer
 from samebits.models.hf.load import PublishedWeights
+from samebits.models.hf.settings import positions_in
 from samebits.models.peft import FromAdapter
 from samebits.models.published_parts import changing_weights, from_each_source
 from samebits.models.pytorch.model import Imported
@@ -59,10 +60,16 @@ def inherited(
     """The keys of a run's sources that come with its weights, or else with its published model."""
     if weights is None:
         return {}
-    origin = _published_origin(model, graph) or sources.get("model", {})
+    origin = sources.get("model", {})
+    if "pretrained" not in origin:
+        origin = _published_origin(model, graph) or origin
     handed_on = [*getattr(weights, "lineage", ()), lineage.of_sources({"model": origin})]
     _require_no_other_tokens(sources.get("data", {}), handed_on[0])
     keys = lineage.inherited(sources, *handed_on)
+    if isinstance(model, Imported) and (
+        own := positions_in(sources.get(EDITED, {})) or positions_in(model.origin or {})
+    ):
+        keys[lineage.CONTEXT] = own  # The user has set it.
     tables = (graph.nodes[x.inputs[1]].name for x in graph.nodes if x.op == "embedding")
     if "vocab" in origin and any(map(weights.lacks, tables)):
         keys.pop(lineage.TOKENIZER, None)  # It lacks the added tokens.

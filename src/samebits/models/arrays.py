@@ -109,7 +109,7 @@ def _entry(array: NDArray[Any]) -> StoredArray:
 class FromArrays:
     """Arrays by name. A linear layer's weight is [outputs, inputs], as in PyTorch.
 
-    `flaw` says why a new job refuses them.
+    `flaw` says why a job refuses them. With a `new_run_flaw` it can only resume a stored run.
     """
 
     def __init__(self, arrays: Mapping[str, Any], aliases: Mapping[str, str] | None = None) -> None:
@@ -125,7 +125,9 @@ class FromArrays:
         self.drawn: set[str] = set()  # those of them that its files lack
         self.tied: dict[str, list[SourceRows]] = {}  # a parameter's other places in the source
         self.flaw: str | None = None
+        self.new_run_flaw: str | None = None
         self.absent: dict[str, str] = {}  # for made-up tensors, the flaw if the graph reads them
+        self.lacking_buffers: dict[str, str] = {}  # likewise, but a new run's flaw
         self.ambiguity: str | None = None  # a flaw that doesn't concern the base of an adapter
         self.by_any_holder = False  # see own_places
         self.lineage: list[Table] = []  # what their source hands on: see trained_model/lineage.py
@@ -270,7 +272,9 @@ class FromArrays:
                         f"{part.tensor} has the shape {found} in the weights, but the model needs "
                         f"{shape}. To start a layer afresh, leave it out of the weights."
                     )
-        fitted.flaw = fitted.flaw or fitted._misnamed(parameters)
+        lacking = (self.lacking_buffers.get(part.tensor) for part in fitted._places.values())
+        flaws = self.new_run_flaw, *lacking, fitted._misnamed(parameters)
+        fitted.new_run_flaw = next(filter(None, flaws), None)
         return fitted
 
     def _misnamed(self, parameters: Sequence[ParameterInfo]) -> str | None:

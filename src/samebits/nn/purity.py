@@ -72,11 +72,19 @@ class Watch:
         self._unwatched_clock = False  # whether that call has read one
         self._unseeded: set[object] = set()  # generators that the system has seeded
         self._clock: str | None = None  # where the model first read one
+        self._numpys_clock: str | None = None
         self._file: str | None = None  # where its last pass first opened one
 
     @property
     def ran_users_code(self) -> bool:
         return bool(self._code)
+
+    @property
+    def new_run_flaw(self) -> str | None:
+        """Why no new run may train a model that `require_pure` passed. Release 0.5.0 began some."""
+        if self._numpys_clock:
+            return _TIMED_ONCE.format(self._numpys_clock)
+        return self._file and _OPENED_ONCE.format(self._file)
 
     def run(self, one_pass: Callable[[], _Result]) -> _Result:
         """Runs a pass under this watch's profiler. The caller's own profiler pauses meanwhile."""
@@ -122,7 +130,7 @@ class Watch:
         elif not is_library(module) and not module.startswith("namedtuple_"):
             self._code[frame.f_code] = frame.f_globals
             if _reads_numpys_clock(frame.f_code):
-                self._clock = self._clock or _place_in_the_model(frame)
+                self._numpys_clock = self._numpys_clock or _place_in_the_model(frame)
         elif module in _LOADING and frame.f_code.co_name in _LOADERS and frame.f_back:
             self._file = self._file or _place_in_the_model(frame.f_back)
         elif frame.f_globals is vars(random) and frame.f_code in _SEEDING:
@@ -139,8 +147,6 @@ class Watch:
         changed = self._changed_by(watched)
         if self._clock:
             raise Refused(_TIMED_ONCE.format(self._clock))
-        if self._file:
-            raise Refused(_OPENED_ONCE.format(self._file))
         if self._unseeded:
             raise Refused(_DRAWN_ONCE.format("a generator without a seed"))
         if not changed:

@@ -16,7 +16,7 @@ from samebits.data.tokenizer_hashes import own_tokenizer
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.models.hf.folder import CONFIG
-from samebits.models.hf.settings import positions_in
+from samebits.models.hf.settings import positions_in, text_settings, with_positions
 from samebits.store.origins import WEIGHTS_DIGEST
 
 TOKENIZER = "tokenizer"  # in the sources: the fields of a `TokenizerName`
@@ -58,7 +58,7 @@ def inherited(sources: Table, *handed_on: Table) -> Table:
         keys[WEIGHTS_DIGEST] = handed_on[0][WEIGHTS_DIGEST]
     if length := max(each.get(CONTEXT, 0) for each in (sources, *handed_on)):
         keys[CONTEXT] = length
-    nearest = next((each for each in handed_on if TOKENIZER in each), None)
+    nearest = with_the_tokenizer(handed_on)
     if not nearest or tokenizer_of({"data": sources.get("data", {})}):
         return keys
     if TokenizerName(**nearest[TOKENIZER]) != own_tokenizer(sources):
@@ -68,9 +68,31 @@ def inherited(sources: Table, *handed_on: Table) -> Table:
     return keys
 
 
+def with_the_tokenizer(handed_on: Sequence[Table]) -> Table | None:
+    """The nearest ancestor that has a tokenizer, or an earlier one that it has copied it from.
+
+    So a run that starts from an export doesn't need that folder for its base model's tokenizer.
+    """
+    found = [each for each in handed_on if TOKENIZER in each]
+    if len(found) > 1 and (files := _tokenizer_files(found[0])):
+        return next(each for each in reversed(found) if _tokenizer_files(each) == files)
+    return next(iter(found), None)
+
+
+def _tokenizer_files(handed_on: Table) -> tuple[int, dict[str, bytes]] | None:
+    """The rules and the files of a tokenizer, if it has a folder."""
+    named = TokenizerName(**handed_on[TOKENIZER])
+    if not (folder := Path(named.source)).is_absolute():
+        return None
+    paths = [path for name in hub.TOKENIZER_FILES if name != CONFIG for path in folder.glob(name)]
+    return (named.rules, {path.name: path.read_bytes() for path in paths}) if paths else None
+
+
 def inherited_length(sources: Table) -> int:
     """The context length of the model that a run began as, or 0 if it has none."""
-    if length := positions_in(sources.get("transformers", {})) or sources.get(CONTEXT):
+    text = text_settings(sources.get("transformers", {}))
+    stated = positions_in(with_positions(text, sources.get(CONTEXT, 0)))
+    if length := stated or sources.get(CONTEXT):
         return int(length)
     folder = published_folder(sources.get("adapter_base") or sources.get("model", {}))
     return positions_in(hub.read_json(folder / CONFIG)) if folder else 0

@@ -8,6 +8,7 @@ import pytest
 import samebits
 from samebits import Refused
 from tests import needs
+from tests.job.begun import assert_only_resumes
 from tests.models.pytorch.modules import VOCAB, small, torch
 from tests.models.pytorch.published import (
     BIAS,
@@ -88,8 +89,8 @@ def test_so_do_new_rope_parameters_for_a_config_of_transformers_4(tmp_path):
 
 def test_tying_an_output_layer_that_differs_needs_the_word_to_drop_it(tmp_path):
     saved(small("olmo2", tie_word_embeddings=False), tmp_path)
-    with pytest.raises(Refused, match="differs from the embedding"):
-        samebits.pretrained(tmp_path, tie_word_embeddings=True)
+    start = samebits.pretrained(tmp_path, tie_word_embeddings=True)
+    assert_only_resumes(job_of(*start, steps=2), tmp_path / "run", "differs from the embedding")
     model, _ = samebits.pretrained(tmp_path, tie_word_embeddings=True, ignore=["lm_head.weight"])
     assert model.module.lm_head.weight is model.module.model.embed_tokens.weight
 
@@ -100,17 +101,50 @@ def test_quantized_tensors_are_refused_whatever_the_config_says(tmp_path, dtype)
     saved(small("olmo2"), tmp_path)
     rewrite(tmp_path, lambda x: x.update({name: x[name].to(getattr(torch, dtype))}))
     with pytest.raises(Refused, match="quantized"):
-        samebits.pretrained(tmp_path)
+        samebits.load(tmp_path)
+    job = job_of(*samebits.pretrained(tmp_path), steps=2)
+    assert_only_resumes(job, tmp_path / "run", "quantized")
 
 
 def test_a_missing_buffer_is_refused(tmp_path):
     rewrite(saved(deepseek(), tmp_path), lambda tensors: tensors.pop(BIAS))
-    with pytest.raises(Refused, match=f"have no {BIAS}"):
-        job_of(*samebits.pretrained(tmp_path))
-    job_of(*samebits.pretrained(tmp_path, ignore=[BIAS]))
+    job = job_of(*samebits.pretrained(tmp_path), steps=2)
+    assert_only_resumes(job, tmp_path / "run", f"have no {BIAS}")
+    job_of(*samebits.pretrained(tmp_path, ignore=[BIAS])).require_fit_for_a_new_run()
 
 
 def test_the_text_model_is_tied_if_the_multimodal_one_is(tmp_path):
     saved(multimodal("llava", small("llama"), tie_word_embeddings=True), tmp_path)
     module = samebits.pretrained(tmp_path, architectures=["LlamaForCausalLM"])[0].module
     assert module.lm_head.weight is module.model.embed_tokens.weight
+
+
+YARN = {"rope_type": "yarn", "factor": 2.0, "original_max_position_embeddings": 16}
+LINEAR = {"rope_type": "linear", "factor": 3.0}
+
+
+@pytest.mark.parametrize(
+    ("keys", "wanted"),
+    [
+        (LINEAR, LINEAR),
+        ({"factor": 4.0}, YARN | {"factor": 4.0}),
+        ({"rope_theta": 9.0}, YARN | {"rope_theta": 9.0}),
+        ({"rope_type": "default"}, {"rope_type": "default"}),
+    ],
+)
+def test_rope_parameters_keep_the_published_ones_that_they_leave_out(tmp_path, keys, wanted):
+    saved(small("olmo2", rope_parameters=YARN | {"rope_theta": 5e5}), tmp_path)
+    model, _ = samebits.pretrained(tmp_path, rope_parameters=keys)
+    assert model.module.config.rope_parameters == {"rope_theta": 5e5} | wanted
+
+
+def test_rope_parameters_that_the_model_would_ignore_are_refused(tmp_path):
+    bases = {kind: {"rope_type": "default", "rope_theta": 7.0} for kind in BOTH_KINDS}
+    saved(small("gemma3_text", layer_types=BOTH_KINDS, rope_parameters=bases, **HEADS), tmp_path)
+    with pytest.raises(Refused, match=r"as in model\.rope_parameters\.full_attention"):
+        samebits.pretrained(tmp_path, rope_parameters=LINEAR)
+    with pytest.raises(Refused, match="factor has no effect"):
+        samebits.pretrained(tmp_path, rope_parameters={"full_attention": {"factor": 3.0}})
+    model, _ = samebits.pretrained(tmp_path, rope_parameters={"full_attention": LINEAR})
+    scaled = {"full_attention": LINEAR | {"rope_theta": 7.0}}
+    assert model.module.config.rope_parameters == bases | scaled

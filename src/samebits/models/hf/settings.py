@@ -5,6 +5,7 @@ from samebits.config import Table
 POSITIONS = "max_position_embeddings"
 ROPE = "rope_parameters"
 TIED = "tie_word_embeddings"
+_TYPE = "rope_type"
 _THETA, _PART = "rope_theta", "partial_rotary_factor"
 # Where transformers 4 has the base for full and for sliding attention, if a family has two.
 _TWO_BASES = {
@@ -28,6 +29,33 @@ def positions_in(config: Table) -> int:
     text = text_settings(config)
     length = text.get(POSITIONS, text.get("n_positions"))
     return length if type(length) is int else 0
+
+
+def with_positions(text: Table, length: int) -> Table:
+    """A text model's settings with a context of at least `length`, if it then computes the same.
+
+    Learned positions have a row for each, and dynamic rotary scaling begins at the stated length.
+    """
+    stated, rope = text.get(POSITIONS), text.get(ROPE)
+    if type(stated) is not int or stated >= length or not rope:
+        return text
+    tables = by_layer_type(rope)
+    if any(each.get(_TYPE) == "dynamic" for each in (rope, *tables.values())):
+        return text
+    factors = {kind: _with_factor(each, stated) for kind, each in tables.items()}
+    return text | {POSITIONS: length, ROPE: _with_factor(rope, stated) | factors}
+
+
+def by_layer_type(rope: Table) -> dict[str, Table]:
+    """The tables in `rope_parameters`, if it has one for each type of layer."""
+    return {kind: each for kind, each in rope.items() if isinstance(each, dict)}
+
+
+def _with_factor(rope: Table, positions: int) -> Table:
+    """States the factor that transformers would derive from the context length."""
+    if rope.get(_TYPE) not in ("yarn", "longrope") or rope.get("factor") is not None:
+        return rope
+    return rope | {"factor": positions / rope[f"original_{POSITIONS}"]}
 
 
 def earlier_rope_keys(config: Table) -> Table:

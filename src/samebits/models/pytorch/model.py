@@ -35,6 +35,7 @@ from samebits.models.pytorch.saved_experts import recorded_names
 from samebits.models.pytorch.scope import Scope
 from samebits.models.pytorch.transformers_models import (
     layers_that_do_more,
+    models_in,
     recorded_configs,
     recorded_tensors,
 )
@@ -96,6 +97,7 @@ class Imported(Placed):
     balancing_loss = 0.0
     bias_rate = 0.0
     origin: Table | None = None  # the `[model]` table of a published one
+    new_run_flaw: str | None = None  # why it can only resume a stored run
 
     def __init__(
         self, module: Any, wishes: Mapping[str, str], arguments: Mapping[str, str]
@@ -252,7 +254,8 @@ class Imported(Placed):
         own: Table = {"own_code": True} if "transformers" in configs and self.has_own_code() else {}
         if has_unclear_windows(self._module, self._calls):
             own[MOVED_LAYERS] = True
-        if configs and (line := own_branch(self._calls)):
+        prefixes = tuple(prefix for prefix, _ in models_in(self._module))
+        if configs and (line := own_branch(self._calls, prefixes)):
             own[OWN_BRANCH] = line
         return {"captured_with": versions} | configs | own | recorded_names(self._module)
 

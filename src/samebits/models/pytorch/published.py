@@ -78,9 +78,8 @@ def _load(
     except (OSError, ValueError, RuntimeError, TypeError, LookupError) as error:
         reason = str(error).strip().partition("\n")[0]
         raise Refused(f"transformers can't load {origin['pretrained']}: {reason}") from error
-    _require_floats(module, folder)
     _require_same_shapes(report, origin)
-    _tie_as_asked(module, origin)
+    untied = _tie_as_asked(module, origin)
     config = module.config
     module.config.name_or_path = module.name_or_path = str(folder)
     deviations = {}
@@ -101,12 +100,14 @@ def _load(
     weights.new_tensors = resized | weights.drawn
     weights.ambiguity = adapter_beside(folder, origin)
     weights.flaw = link_outside(folder)
+    weights.new_run_flaw = _quantized(module, folder)
+    model.new_run_flaw = untied
     if report["missing_keys"] or report["unexpected_keys"]:
         with torch.device("meta"):
             published = _published_model(transformers, module, as_published)
             body = type(module)(as_published).base_model
         weights.absent = _absent(published, body, module, report, origin)
-        weights.absent |= _absent_buffers(published, module, report, origin)
+        weights.lacking_buffers = _absent_buffers(published, module, report, origin)
         weights.flaw = weights.flaw or _left_over(published, report, origin)
     return model, weights
 
@@ -162,28 +163,30 @@ def _text_model(
     return module, report | {"unexpected_keys": left, "mismatched_keys": found["mismatched_keys"]}
 
 
-def _require_floats(module: Any, folder: Path) -> None:
+def _quantized(module: Any, folder: Path) -> str | None:
     """transformers casts a matrix of any type to floats, and drops the scales beside it."""
     matrices = {name.rpartition(".")[2] for name, x in module.named_parameters() if x.ndim > 1}
     for file in weight_files(folder):
         for name, entry in read_header(file)[1].items():
             if name.rpartition(".")[2] in matrices and entry.dtype not in (*TYPES, "F64"):
-                raise Refused(QUANTIZED.format(f"{name} in {folder} is {entry.dtype}"))
+                return QUANTIZED.format(f"{name} in {folder} is {entry.dtype}")
+    return None
 
 
-def _tie_as_asked(module: Any, origin: Table) -> None:
-    """transformers leaves an output layer untied if its values aren't the embedding's."""
+def _tie_as_asked(module: Any, origin: Table) -> str | None:
+    """Gives the flaw if it can't: transformers ties no output layer that has values of its own."""
     is_asked = origin.get(TIED) or text_settings(origin).get(TIED)
     is_dropped = HEAD in origin.get("ignore", ()) and getattr(module.config, TIED, False)
     if not (is_asked or is_dropped) or (head := module.get_output_embeddings()) is None:
-        return
+        return None
     if is_dropped:
         head.weight = module.get_input_embeddings().weight
     elif head.weight is not module.get_input_embeddings().weight:
-        raise Refused(
+        return (
             f"The output layer of {origin['pretrained']} differs from the embedding, but {TIED} "
             f'says that they are one. Leave that out, or drop it with model.ignore = ["{HEAD}"].'
         )
+    return None
 
 
 def _require_same_shapes(report: Table, origin: Table) -> None:

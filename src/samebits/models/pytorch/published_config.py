@@ -1,6 +1,7 @@
 """The config of a published model, as if its `config.json` had the user's keys."""
 
 import copy
+import re
 from contextlib import suppress
 from typing import Any
 
@@ -9,9 +10,12 @@ from samebits.errors import Refused
 from samebits.models.hf.settings import (
     EARLIER_ROPE_KEYS,
     ROPE,
+    by_layer_type,
     earlier_rope_keys,
     without_lost_layers,
 )
+
+_UNSCALED = re.compile("rope_theta|partial_rotary_factor|section|interleaved")
 
 
 def with_keys(published: Any, written: Table, keys: Table) -> Any:
@@ -42,8 +46,31 @@ def _merged(published: Any, written: Table, keys: Table, where: str) -> Table:
         part = getattr(published, key, None) if key in published.sub_configs else None
         if part is not None and isinstance(value, dict):
             value = _merged(part, written.get(key) or part.to_dict(), value, f"{where}.{key}")
+        elif key == ROPE and isinstance(value, dict):
+            value = _merged_rope(getattr(published, ROPE, None) or {}, value, f"{where}.{key}")
         merged[key] = value
     return without_lost_layers(merged) | {k: x for k, x in own.items() if isinstance(x, list)}
+
+
+def _merged_rope(published: Table, keys: Table, where: str) -> Table:
+    """Another `rope_type` drops the published scaling, but not the base or what is rotated."""
+    tables = by_layer_type(published)
+    if tables and by_layer_type(keys).keys() & tables.keys() != keys.keys():
+        raise Refused(
+            f"This model has a table in {where} for each type of layer: {', '.join(tables)}. "
+            f"Put your keys in those, as in {where}.{min(tables)}."
+        )
+    if tables:
+        own = {kind: _merged_rope(tables[kind], x, f"{where}.{kind}") for kind, x in keys.items()}
+        return published | own
+    kind = keys.get("rope_type", keys.get("type", published.get("rope_type", "default")))
+    if kind != published.get("rope_type"):
+        published = {key: x for key, x in published.items() if _UNSCALED.search(key)}
+    added = keys.keys() - {*published, "rope_type", "type"}
+    unread = [key for key in added if kind == "default" and not _UNSCALED.search(key)]
+    if unread := unread or list(by_layer_type(keys)):
+        raise Refused(f"{where}.{min(unread)} has no effect with rope_type = {kind!r}.")
+    return published | keys | {"rope_type": kind}
 
 
 def _has_setting(config: Any, key: str) -> bool:
