@@ -58,3 +58,7 @@ It shows that drawn offsets learn as float sums do, but hardly tells them from f
   and 6.91 s with these rules. That was the reference trainer on one core with AVX2, in three alternate runs each, which ranged from 6.91 to 7.31 s and from 6.72 to 7.78 s.
 - **The flag for values that aren't zero.** With 4 rows of 512 tokens, three alternate runs took 3.83, 3.61 and 4.77 s a step before it, and 4.51, 4.16 and 4.65 s after. So the median is 17% higher, but within the earlier range.
   The rounding product alone, 1,024 by 128 by 1,024 on a busy core, took at best 1.60 ms before and 1.51 ms after. A cost of a few percent can't be ruled out.
+
+## A lead that didn't repeat
+
+The tester of clients saw Muon end worse with integer sums in two of three seeds, from a head of 1e-6. Over ten seeds of a like three-layer network, the mean loss was 0.115 against float sums' 0.114, and no seed differed by over 0.006.
