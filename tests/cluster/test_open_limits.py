@@ -1,0 +1,60 @@
+"""The cluster's open bugs, each with a file in journal/bugs/. None gives a wrong result."""
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits.config import Checkpoints
+from samebits.errors import Damaged
+from samebits.store.records import entry_name
+from tests import feeds
+from tests.cluster.protocol.test_spot_fleet import fleet, reach
+from tests.cluster.protocol.test_time_kept import last_times
+from tests.cluster.simulation.chains import with_sums
+from tests.cluster.simulation.scenes import ENDLESS, TIMEOUT, members, training
+from tests.cluster.simulation.schedules import ILLNESSES, kill_rank
+from tests.cluster.simulation.world import World
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+
+
+def test_a_lone_host_that_misreads_calls_no_sound_run_damaged():
+    world = training(1)
+    (host,) = world.hosts
+    host.illness = ILLNESSES["misreads"]
+    world.excuses.add(Damaged)
+    kill_rank(world, host)
+    world.run(4 * TIMEOUT)
+    assert host.result.exit_code != Damaged.exit_code
+
+
+def test_hosts_end_soon_if_their_store_will_never_be_back():
+    world = training(2)
+    world.fail_store("down", 10**6)
+    assert world.run(10 * TIMEOUT, lambda: all(host.result for host in world.hosts))
+
+
+def test_the_time_kept_counts_a_notice_that_nobody_stated():
+    world = fleet(10)
+    for host in members(world)[:3]:  # Their machines stay up for two more minutes.
+        host.terminate()
+    reach(world, world.promises.step + 12)
+    assert last_times(world).shares()["kept"] < 0.7
+
+
+def test_the_logs_entries_dont_grow_with_the_kept_checkpoints():
+    def largest_entry_by(step):
+        reach(world, step)
+        return max(len(world.disk.files[entry_name(x)]) for x in range(len(world.promises.entries)))
+
+    world = with_sums(World(steps=ENDLESS, checkpoint=Checkpoints(keep_every=2)))
+    world.launch(1)
+    assert 1.5 * largest_entry_by(30) > largest_entry_by(120)
+
+
+def test_a_plan_counts_the_memory_of_a_feeds_function():
+    def function(model, step, count):
+        table = np.ones(1 << 30, np.uint8)
+        return feeds.sampled(model, step, count) | {"reward": table[:count, None]}
+
+    assert samebits.plan(feeds.job(function), ranks=1, memory=8).now.most_memory > 1 << 30
