@@ -23,6 +23,7 @@ def test_a_lone_host_that_misreads_calls_no_sound_run_damaged():
     (host,) = world.hosts
     host.illness = ILLNESSES["misreads"]
     world.excuses.add(Damaged)
+    world.promises.damaged.update(world.promises.kept)  # It may pass over them.
     kill_rank(world, host)
     world.run(4 * TIMEOUT)
     assert host.result.exit_code != Damaged.exit_code

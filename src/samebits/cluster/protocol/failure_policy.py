@@ -266,7 +266,6 @@ class FailurePolicy:
         return case
 
     def _confirms(self, case: _Case, plan: m.GenerationPlan, names: list[str], rule: Rule) -> bool:
-        """Hosts that have yet to make a checkpoint can't outvote those that have made one."""
         new = [name not in case.witnesses for name in names]
         if any(new) if rule.first_hand else all(new):
             case.groups += 1
@@ -275,10 +274,18 @@ class FailurePolicy:
         if all(name in self.quarantine for name in names):  # No other jury could be found.
             hosts.difference_update(plan.sitting_out)
         hosts.update(plan.workers)  # One just lost has yet to agree.
-        proven = self._proven & hosts
-        trusted = not proven or not proven.isdisjoint(case.witnesses)
+        trusted = self._is_trusted(case, rule, self._proven & hosts)
         agreed = case.witnesses.keys() >= hosts or (case.groups >= rule.groups and trusted)
         return agreed and case.tries >= rule.tries
+
+    def _is_trusted(self, case: _Case, rule: Rule, proven: set[str]) -> bool:
+        """Newcomers can't outvote older hosts, even if some have helped with a checkpoint."""
+        witnesses = proven & case.witnesses.keys()
+        if not proven or len(witnesses) > rule.groups or (witnesses and rule.first_hand):
+            return True
+        members = self._membership.members
+        since = {name: members[name].pong.first_generation for name in proven & members.keys()}
+        return any(since.get(name, 0) <= min(since.values(), default=0) for name in witnesses)
 
     def _has_spread(self, case: _Case, names: list[str], way: tuple[str, int]) -> bool:
         """Whether hosts that the job can't spare keep failing, and so do others when they move.
