@@ -29,6 +29,11 @@ Juries also name machines, which only spot checks could before. A machine that g
 - That a stored suspicion should never shrink. Storm 10107 then ran out of time: the bad machine was barred, and three sound ones went on rechecking 49 steps for a redo that it had spoiled. A bar now explains that result, as it does for doubts.
   Its next run failed too: a void that barred a disputed step's author left the other side in doubt, since the dispute was closed before the bar counted.
 
+## Whether the tests can fail
+
+The first 58 cases of `test_lasting_verdicts.py` and `test_juries.py` were run on release 0.5.0, where 44 failed, and 4 more as expected. Of the 10 that passed, 6 fail with a planted bug, 2 were for a regression, and one is a control.
+The last, for a reader that moves on, compared a hash that no amendment changes. It now compares the spec.
+
 ## What it costs
 
 - A fleet in which all are suspects rechecks twice, on half of its machines each time. That is about twice the time of the old two passes, by arithmetic; it was not measured.

@@ -4,6 +4,7 @@ import shutil
 import time
 from contextlib import nullcontext, suppress
 from functools import partial
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -304,8 +305,10 @@ def test_a_sound_parent_vouches_only_where_it_can_be_read(run, tmp_path, child_o
 
 
 def test_a_fork_keeps_its_parents_machines_in_doubt(in_doubt, tmp_path):
+    fork = fork_of(in_doubt, tmp_path, supersede=True)
+    (fork / entry_name(1)).unlink(missing_ok=True)  # as if it had been killed after its first
     with pytest.raises(samebits.Diverged, match="bad may not train alone"):
-        train(fork_of(in_doubt, tmp_path, supersede=True), "bad")
+        train(fork, "bad")
 
 
 def test_a_fork_of_a_replaced_step_supersedes_nothing(run, tmp_path):
@@ -347,8 +350,9 @@ def test_a_reader_that_moves_on_takes_the_newer_checkpoints_spec(run, monkeypatc
 
     preempted_at(5, run, "good")
     monkeypatch.setattr(model, "open_masters", open_late)
-    late, fresh = model.Trained.from_run(run), model.Trained.from_run(run)
-    assert (late.step, late.spec) == (16, fresh.spec)
+    with mock.patch.object(model.Trained, "at_start", wraps=model.Trained.at_start) as at_start:
+        assert model.Trained.from_run(run).step == 16
+    assert at_start.call_args.args[1].optimizer.lr == 0.005
 
 
 def test_a_receipt_disputes_the_run_after_a_rewind_is_undone(run):

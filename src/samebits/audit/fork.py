@@ -46,12 +46,10 @@ from samebits.store import (
 from samebits.store.checkpoints import amendments_hash, manifest_name
 from samebits.store.contents import CheckpointReader
 from samebits.store.description import describe, unplaced
-from samebits.store.doubts import STEPS_TO_LIFT_DOUBT, Doubt
 from samebits.store.entries import FOLDER_NAME, Descent
 from samebits.store.incoming import finish_incoming
 from samebits.store.origins import doubt_about_rewound
 from samebits.store.reading import open_named, read_whole, verdict_on, when_kept
-from samebits.store.rechecks import Rechecks
 from samebits.store.restores import has_the_logs_amendments
 from samebits.store.settling import with_lasting_head
 from samebits.store.starting import keep_weights
@@ -89,7 +87,6 @@ def fork(
     source = with_lasting_head(source)
     target = RunLog(open_store(run))
     if supersede and (forked := _forked_already(source, target, voided, step, job, overrides)):
-        _hand_on_doubts(source.state, target)
         _supersede(source, target, forked[0].step)
         return forked
     if supersede:
@@ -146,12 +143,14 @@ def fork(
 
     def start(entry: Saved | Retired) -> None:
         """A fork's first entry commits its checkpoint, and it has no older one to retire."""
-        if not target.start(spec, sources, parentage, cast(Saved, entry).checkpoint, descent):
+        # A user who named a folder has chosen to go on with whichever machines there are.
+        doubted = () if by_folder else tuple(sorted(suspected_hostnames(source.state)))
+        origin = cast(Saved, entry).checkpoint
+        if not target.start(spec, sources, parentage, origin, descent, doubted):
             raise taken
 
     with _refusing_another_forks_files(target.store):
         commit_checkpoint(target, manifest, start)
-    _hand_on_doubts(source.state, target)
     if supersede:
         _supersede(source, target, manifest.step)
     if jump := next(rate_jumps(old, new, manifest.step), None):
@@ -236,20 +235,6 @@ def _has_the_same_state(
     if doubt := verdict_on(source.store, source.state, origin.step).doubt:
         raise Refused(f"Step {origin.step} of {source.store.url} is unproven: {doubt}")
     return True
-
-
-def _hand_on_doubts(parent: RunState, target: RunLog) -> None:
-    """Puts the parent's barred and suspected machines in doubt in a new fork.
-
-    A user who named a folder has chosen to go on with whichever machines there are.
-    """
-    state = target.state
-    parentage = state.start.parent if state.start else None
-    if state.entries > 1 or not parentage or parentage.by_folder:
-        return
-    if owed := dict.fromkeys(sorted(suspected_hostnames(parent)), STEPS_TO_LIFT_DOUBT):
-        doubt = Doubt(state.step, "That was in the parent of this fork.", owed, state.step, True)
-        target.append(Retired((), rechecks=Rechecks(doubts=(doubt,), suspicions=())))
 
 
 def _require_nothing_pending(source: RunLog) -> None:
