@@ -204,3 +204,15 @@ def test_a_cache_gives_no_other_imported_folders_scores(tmp_path):
         model = SamebitsLM(tmp_path / "model", threads=1)
         expected = model.loglikelihood(asked)
         assert cached(model, tmp_path / "db").loglikelihood(asked) == expected
+
+
+def test_a_cache_gives_no_answer_of_a_run_with_other_end_tokens(tmp_path):
+    from tests.models.pytorch import published
+
+    byte_level(base := published.saved(published.small("olmo2", vocab_size=409), tmp_path / "base"))
+    asked = requests("generate_until", ("Number", {"max_gen_toks": 4}))
+    for ends in ([0], list(range(409))):
+        start = samebits.pretrained(base, eos_token_id=ends)
+        model = SamebitsLM(published.trained(tmp_path / str(len(ends)), *start), threads=1)
+        expected = model.generate_until(asked)
+        assert cached(model, tmp_path / "db").generate_until(asked) == expected

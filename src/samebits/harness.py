@@ -102,7 +102,8 @@ class SamebitsLM(TemplateLM):  # type: ignore[misc]
         elif not weights and trained.starting:  # a published import
             weights = trained.starting.seal()
         model = trained.spec, weights, trained.graph, self.max_length, self._seed
-        return _hash_of((samebits.__version__, model, self._tokenizer_fingerprint()))
+        tokens = self._tokenizer_fingerprint(), trained.given_tokens
+        return _hash_of((samebits.__version__, model, tokens))
 
     def _tokenizer_fingerprint(self) -> str:
         if not isinstance(own := self._tokenizer, PublishedTokenizer):

@@ -270,3 +270,17 @@ def test_but_it_may_not_change_a_token(tmp_path):
     module = WithArguments(small("olmo2"), lambda ids: {"input_ids": ids.masked_fill(ids == 2, 5)})
     with pytest.raises(samebits.Refused, match="decides by the data"):
         export(trained(tmp_path / "run", *from_torch(module)), tmp_path / "out")
+
+
+def test_a_model_for_speech_keeps_its_processor(tmp_path):
+    sizes = {"layers": 1, "attention_heads": 2, "ffn_dim": 8}
+    keys = {f"{part}_{key}": x for part in ("encoder", "decoder") for key, x in sizes.items()}
+    keys |= {f"{token}_token_id": 1 for token in ("pad", "bos", "eos", "decoder_start")}
+    config = transformers.WhisperConfig(vocab_size=VOCAB, d_model=8, max_source_positions=4, **keys)
+    base = saved(transformers.WhisperForConditionalGeneration(config), tmp_path / "base")
+    (base / "preprocessor_config.json").write_text("{}")
+    sound = np.random.default_rng(0).random((4, 80, 8))
+    data = {"input_features": sound, "decoder_input_ids": IDS, "labels": IDS}
+    run = trained(tmp_path / "run", *pretrained(base), data=data)
+    out = uncompared(run, "WhisperForConditionalGeneration")
+    assert (out / "preprocessor_config.json").exists()

@@ -174,3 +174,26 @@ def test_a_run_needs_no_export_for_a_tokenizer_that_its_base_has(home):
     samebits.train_reference(job, home / "run")
     shutil.rmtree(home / "export")
     assert samebits.load(home / "run").tokenizer.stops == {0}
+
+
+@pytest.mark.parametrize("way", ["set", "later set", "amend", "fork"])
+def test_no_other_text_is_read_as_bytes_beside_an_inherited_tokenizer(home, way):
+    np.save(home / "tokens.npy", np.arange(400) % 50)
+    (other := home / "b.txt").write_text("the type " * 200)
+    data = '[data]\nfiles = "tokens.npy"\nseq = 16\n[train]\nsteps = 2\nbatch = 4'
+    (path := home / "next.toml").write_text(f'[model]\n{MODELS["llama"]}weights = "llama"\n{data}')
+    run, text = home / "next", {"data.kind": "text", "data.files": str(other)}
+    held_out = {"held_out.a.kind": "text", "held_out.a.files": str(other)}
+    if way != "set":
+        samebits.train_reference(path, run, until=1)
+
+    def take_text(keys):
+        if way == "amend":
+            return samebits.amend(run, text | keys)
+        if way == "fork":
+            return samebits.fork(run, path, home / "fork", overrides=text | keys)
+        return samebits.train_reference(path, run, overrides=held_out | keys)
+
+    with pytest.raises(Refused, match="by default text is read as bytes"):
+        take_text({})
+    take_text({"data.tokenizer": str(home / "tokenizer")})

@@ -25,6 +25,7 @@ from samebits.spec import Place, vocab_of
 from samebits.store import RunLog
 from samebits.store.held_out import HeldOut, held_out_for
 from samebits.store.starting import stored_weights
+from samebits.trained_model import lineage
 
 _OF_THE_CLUSTER = ("layout.", "cluster.min_hosts")
 
@@ -204,6 +205,7 @@ def _hold_out_as_last_time(job: Job, era: Era, keys: Table, files: Table, sets: 
     except Refused as problem:
         option = "--set held_out.NAME.files=PATH"
         raise Refused(f"{problem} If it has moved, say where with {option}.") from None
+    lineage.require_no_other_tokens({"held_out_tables": tables}, era.sources)
     for name, dataset in opened.items():
         if name in kept and last.sets.get(name) not in (dataset.seal(), None):
             raise Refused(

@@ -50,6 +50,7 @@ from samebits.job.padding import require_no_padding
 from samebits.spec import Spec, vocab_of
 from samebits.store import RunLog
 from samebits.store.held_out import HeldOut, held_out_for
+from samebits.trained_model import lineage
 
 _KEY = "trained_before"  # in a fork's sources
 _TOKENS_OF = "the tokens of "
@@ -79,6 +80,7 @@ def with_samples(job: Job, inherited: Container[str] = ()) -> Table:
 
 def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: bool) -> Table:
     """The sources to record for `job`, which takes over after `step` from a run with `sources`."""
+    lineage.require_no_other_tokens(job.sources, lineage.of_sources(sources))
     used = old.rows_used(step)
     inherited = {old.data, *(share.data for share in old.mixture), *used}
     recorded = with_samples(job, inherited | _held_out_fingerprints(sources))

@@ -33,6 +33,8 @@ from samebits.trained_model.lineage import CONTEXT, inherited_length, longest_ro
 from samebits.trained_model.model import Trained
 from samebits.userfiles import destination, expanded, whole_output
 
+_OF_PROCESSORS = {"pixel_values", "input_features", "input_values", "flattened_patches"}
+
 
 class Exported(msgspec.Struct, frozen=True):
     """`notes` say what the folder lacks, and why."""
@@ -244,7 +246,8 @@ def _tokenizer_files(
 
 def _processor_files(trained: Trained, config: Table, notes: list[str]) -> dict[str, bytes]:
     """The published model's settings for images, video and sound, if it takes any."""
-    if not config.keys() & {"vision_config", "audio_config", "image_size"}:
+    is_read = trained.imported and not _OF_PROCESSORS.isdisjoint(trained.graph.fields)
+    if not (is_read or config.keys() & {"vision_config", "audio_config", "image_size"}):
         return {}
     origin = trained.sources.get("adapter_base") or trained.sources.get("model", {})
     with suppress(Refused):

@@ -128,6 +128,7 @@ def _with_stored_model(
     # The fingerprints of held-out data are this job's to find, and it may have none.
     job.sources = {key: sources[key] for key in sources if not key.startswith("held_out")}
     job.sources["held_out_tables"] = tables
+    lineage.require_no_other_tokens(job.sources, sources)
     return job
 
 

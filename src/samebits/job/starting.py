@@ -8,13 +8,10 @@ import msgspec
 
 from samebits import models, nn
 from samebits.config import Table
-from samebits.data.table import tokenizes
-from samebits.data.tokenizer import BYTES
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.models.architecture import built_in_parts, table_of
 from samebits.models.arrays import FromArrays
-from samebits.models.hf.folder import is_byte_tokenizer
 from samebits.models.hf.load import PublishedWeights
 from samebits.models.hf.settings import positions_in
 from samebits.models.peft import FromAdapter
@@ -64,7 +61,7 @@ def inherited(
     if "pretrained" not in origin:
         origin = _published_origin(model, graph) or origin
     handed_on = [*getattr(weights, "lineage", ()), lineage.of_sources({"model": origin})]
-    _require_no_other_tokens(sources.get("data", {}), handed_on[0])
+    lineage.require_no_other_tokens(sources, handed_on[0])
     keys = lineage.inherited(sources, *handed_on)
     if isinstance(model, Imported) and (
         own := positions_in(sources.get(EDITED, {})) or positions_in(model.origin or {})
@@ -83,15 +80,6 @@ def _published_origin(model: nn.Module, graph: Graph) -> Table | None:
     changing = changing_weights(graph)
     marks = [(name not in changing, p.source) for name, p in model.named_parameters() if p.source]
     return msgspec.json.decode(min(marks, key=itemgetter(0))[1], type=Table) if marks else None
-
-
-def _require_no_other_tokens(data: Table, handed_on: Table) -> None:
-    theirs = handed_on.get(lineage.TOKENIZER, {}).get("source", BYTES)
-    if tokenizes(data) and "tokenizer" not in data and not is_byte_tokenizer(theirs):
-        raise Refused(
-            f"The weights were trained with the tokenizer of {theirs}, and by default text is read "
-            f'as bytes. Set data.tokenizer = "{theirs}", or "{BYTES}" if you mean that.'
-        )
 
 
 def flaw_of(weights: models.Weights | None) -> str | None:

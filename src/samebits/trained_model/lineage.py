@@ -11,11 +11,12 @@ from pathlib import Path
 
 from samebits.config import Table
 from samebits.data import hub, tokenizer_of
-from samebits.data.tokenizer import TokenizerName, find_tokenizer
+from samebits.data.table import tokenizes
+from samebits.data.tokenizer import BYTES, TokenizerName, find_tokenizer
 from samebits.data.tokenizer_hashes import own_tokenizer
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
-from samebits.models.hf.folder import CONFIG
+from samebits.models.hf.folder import CONFIG, is_byte_tokenizer
 from samebits.models.hf.settings import positions_in, text_settings, with_positions
 from samebits.store.origins import WEIGHTS_DIGEST
 
@@ -66,6 +67,17 @@ def inherited(sources: Table, *handed_on: Table) -> Table:
         if hashes := sources.get(_HASHES, {}) | nearest[_HASHES]:
             keys[_HASHES] = hashes
     return keys
+
+
+def require_no_other_tokens(sources: Table, handed_on: Table) -> None:
+    """Refuses text that names no tokenizer, and so would be bytes, if the weights have another."""
+    theirs = handed_on.get(TOKENIZER, {}).get("source", BYTES)
+    for table in (sources.get("data", {}), *sources.get("held_out_tables", {}).values()):
+        if tokenizes(table) and "tokenizer" not in table and not is_byte_tokenizer(theirs):
+            raise Refused(
+                f"The weights were trained with the tokenizer of {theirs}, and by default text is "
+                f'read as bytes. Set data.tokenizer = "{theirs}", or "{BYTES}" if you mean that.'
+            )
 
 
 def with_the_tokenizer(handed_on: Sequence[Table]) -> Table | None:
