@@ -1,4 +1,4 @@
-# A batch without weight drops its penalty (open)
+# A batch without weight drops its penalty
 
 **Found by:** a model that tested models (`models/penalty_is_dropped_in_a_batch_without_weight`).
 
@@ -6,6 +6,10 @@
 
 **Cause:** The penalty is spread over the rows by their weights.
 
-**Fix:** None yet. A row's share needs the whole batch's count before the backward pass. Refusing the loss would refuse every masked mean with a penalty.
+**Fix:** Every element gets a spare weight of 2^-40, which outside the mask weighs only the penalty. The step's one division then gives the penalty whole in an empty batch, and the spare weight is lost in rounding in any other. Graphs with the first rules keep their form.
 
-**Test:** `test_a_penalty_counts_in_a_batch_without_a_label` in `tests/models/pytorch/test_open_faults.py`.
+**Open:** Integer sums have a quantum for ordinary batches, so they would round such a gradient away, or up to a quantum that the division makes huge. A clamped sum of float weights may be as small as any spare weight. Both need a second sum of gradients, with its own divisor. Neither was tried.
+
+**Test:** `tests/models/pytorch/test_penalties.py`, with two expected failures.
+
+**Cost:** Such a run logs `loss_weight`. A new run has other bits than 0.5.0's.

@@ -105,6 +105,10 @@ class WeightedLoss(Loss):
     """
 
     flaw: str | None = None  # why it can't be a model's loss, though it can be a metric
+    # A model's finished loss may add a tiny weight to every element. Outside the mask that weighs
+    # only the `penalty`, which is then the whole loss of a batch with no other weight.
+    spare_weight = 0.0
+    penalty: Tensor | None = None
 
     def __init__(
         self, values: Tensor, mask: Tensor | None, weights: Tensor, least: float, may_bind: bool

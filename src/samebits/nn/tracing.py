@@ -244,7 +244,8 @@ def _forward(
             divisor = result.weights.node(tape)
             taken = any(each.name == _WEIGHTS for each in tape.metrics)
             require(not taken, f"The log has {_WEIGHTS} already. Rename the metric.")
-            metric(_WEIGHTS, result.weights)
+            spare = result.spare_weight
+            metric(_WEIGHTS, result.weights + spare if spare else result.weights)
             tape.metrics[-1] = replace(tape.metrics[-1], floor=float(result.least))
             if result.flaw:
                 raise Refused(result.flaw)
@@ -262,7 +263,10 @@ def _masked(loss: object) -> tuple[Tensor, Tensor]:
     if loss.mask is None:
         return values, constant(True).expand_as(values)
     mask = gather(loss.mask)
-    masked = where(mask, values, 0.0)
+    if isinstance(loss, WeightedLoss) and loss.penalty is not None:
+        masked = where(mask, values, loss.penalty * loss.spare_weight)
+    else:
+        masked = where(mask, values, 0.0)
     require(
         masked.shape == values.shape,
         f"A mask of shape {mask.shape} doesn't fit losses of shape {values.shape}.",

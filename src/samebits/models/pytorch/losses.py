@@ -13,6 +13,7 @@ from samebits.nn.loss import WeightedLoss
 
 _NONE, _MEAN = 0, 1  # PyTorch's reductions; the other is the sum
 _TINY = 1e-6  # Added to a count, so little only keeps it from being 0.
+_SPARE = 2.0**-40  # A batch's sum of this weight is lost in the rounding of any count but 0.
 _KEEP_WHOLE = (
     "cast detach reshape permute slice slice_scatter expand repeat repeat_interleave cat stack pad "
     "constant_pad_nd flip roll tril triu index index_select gather add sub rsub mul neg abs sum "
@@ -38,13 +39,15 @@ class BatchTotal:
     """A scalar that depends on all rows: `loss` times `factor`.
 
     A plain sum keeps its `terms`, for a masked mean. `strict` is the same loss if no label is
-    ignored, which can be added to a loss without a mask.
+    ignored, which can be added to a loss without a mask. A mean that is 0 in a batch without
+    weight has a `guard`: its weights, and what may be added to each.
     """
 
     loss: nn.Loss
     factor: float = 1.0
     terms: Terms | None = None
     strict: nn.Loss | None = None
+    guard: tuple[nn.Tensor, float] | None = None
 
     @property
     def is_count(self) -> bool:
@@ -53,7 +56,7 @@ class BatchTotal:
 
     def scaled(self, factor: float) -> "BatchTotal":
         terms = self.terms and replace(self.terms, factor=self.terms.factor * factor)
-        return BatchTotal(self.loss, self.factor * factor, terms, self.strict)
+        return BatchTotal(self.loss, self.factor * factor, terms, self.strict, self.guard)
 
     def whole(self, strict: bool = False) -> nn.Loss:
         loss = self.strict if strict and self.strict is not None else self.loss
@@ -158,31 +161,57 @@ def _weighted_mean(top: BatchTotal, bottom: BatchTotal) -> BatchTotal:
     require(not top.is_count and not terms.plus, MIXES_ROWS)
     values, factor = terms.value.laid(terms.value.axes), terms.factor / weights.factor
     divisor = weights.value.laid(weights.value.axes)
-    mask = None
+    mask, spare = None, _spare_weight(weights, divisor.numel())
     if _vanishes(terms.call, behind(weights.call, "cast", "reshape")):
         if weights.mask:
             mask = weights.mask.laid(weights.mask.axes).reshape(values.shape)
-            return BatchTotal(nn.Loss(values, mask), factor)
+            return BatchTotal(nn.Loss(values, mask), factor, guard=(mask, spare) if spare else None)
         divisor = divisor.reshape(values.shape)
         mask = divisor != 0
+    guard = (divisor, spare) if spare and mask is not None else None
     divisor = divisor + weights.plus / divisor.numel() if weights.plus else divisor
     may_bind = weights.least > _TINY and not _is_whole(weights.call)
-    return BatchTotal(WeightedLoss(values, mask, divisor, weights.least, may_bind), factor)
+    loss = WeightedLoss(values, mask, divisor, weights.least, may_bind)
+    return BatchTotal(loss, factor, guard=guard)
 
 
-def summands(x: Any, factor: float = 1.0) -> list[tuple[Any, float]]:
-    """The calls and numbers that a scalar is a sum of, each with its factor."""
+def _spare_weight(weights: Terms, count: int) -> float:
+    """What each of `count` weights can gain in place of their sum's guard against 0, if any."""
+    if weights.mask or _is_whole(weights.call):
+        return _SPARE if weights.least or weights.plus else 0.0
+    return 0.0 if weights.least else weights.plus / count
+
+
+def with_lasting_penalty(loss: nn.Loss, terms: list[tuple[Any, float]]) -> nn.Loss:
+    """`loss`, the sum of these `terms`, so that a batch without weight still has its scalars."""
+    guards = [x.guard for x, _ in terms if isinstance(x, BatchTotal)]
+    scalars = [(x, factor) for x, factor in terms if not isinstance(x, BatchTotal)]
+    has_penalty = any(isinstance(x, nn.Tensor) for x, _ in scalars)
+    if not (has_penalty and guards and guards[0] and all(guards)) or loss.mask is None:
+        return loss
+    weights, spare = guards[0]
+    lasting = WeightedLoss(loss.unmasked, loss.mask, weights, 0.0, False)
+    lasting.spare_weight = spare
+    lasting.penalty = sum(x * factor for x, factor in scalars).reshape()
+    return lasting
+
+
+def summands(x: Any, factor: float = 1.0, detached: bool = True) -> list[tuple[Any, float]]:
+    """The calls and numbers that a scalar is a sum of, each with its factor.
+
+    With `detached` it looks through `detach` too.
+    """
     if not isinstance(x, Call) or x.dtype != "float32" or x.size > 1:
         return [(x, factor)]
-    if x.op in ("detach", "reshape"):
-        return summands(x[0], factor)
+    if x.op == "reshape" or (detached and x.op == "detach"):
+        return summands(x[0], factor, detached)
     if x.op == "neg":
-        return summands(x[0], -factor)
+        return summands(x[0], -factor, detached)
     if x.op in _SIGNS and x["alpha"] in (None, 1):
         first, second = _SIGNS[x.op]
-        return summands(x[0], first * factor) + summands(x[1], second * factor)
+        return summands(x[0], first * factor, detached) + summands(x[1], second * factor, detached)
     if x.op in ("mul", "div") and (by := number(x[1])):
-        return summands(x[0], factor * by if x.op == "mul" else factor / by)
+        return summands(x[0], factor * by if x.op == "mul" else factor / by, detached)
     return [(x, factor)]
 
 

@@ -197,6 +197,7 @@ class Imported(Placed):
 
         self.fields = fields
         self._rounds = train.precision != "fp32"
+        self._integer_sums = train.gradients == "integer"
         wrapped = WithLoss(self._module, fields, self._arguments, adapted)
         self.on_tokens = wrapped.arguments is None
         arrays = weights.arrays() if isinstance(weights, FromArrays) else {}
@@ -300,6 +301,6 @@ class Imported(Placed):
         scope.documents = batch["documents"] if self.packs_rows(batch) else None
         translation = Translation(self._calls, self._metrics, self.places)
         with naming_the_layer(self._module):
-            loss = translation.loss(scope)
+            loss = translation.loss(scope, self._integer_sums)
         self.predicted = translation.predicted
         return loss

@@ -43,7 +43,7 @@ class Translation:
         # The loss function and its operand that `predict` returns, if laid out as in PyTorch.
         self.predicted: tuple[Call, int] | None = None
 
-    def loss(self, scope: Scope) -> nn.Loss:
+    def loss(self, scope: Scope, integer_sums: bool) -> nn.Loss:
         on = tape.current()
         output, (predicting, choice) = None, self._predicting(scope)
         for call in self._calls:
@@ -60,6 +60,10 @@ class Translation:
         if not isinstance(total, BatchTotal) or total.is_count:
             raise Refused("The module's loss must be a mean or a sum over the rows of the batch.")
         loss = total.whole()
+        if on.rules > 1 and not integer_sums:  # Integers can't hold a gradient of so little weight.
+            terms = losses.summands(self._calls[-1], detached=False)
+            if len(terms) > 1 and any(getattr(scope.made.get(x), "guard", None) for x, _ in terms):
+                loss = losses.with_lasting_penalty(loss, [(scope.scalar(x), by) for x, by in terms])
         for name, root in self._metrics.items():
             self._report(scope, name, root)
         on.output, on.choice, on.predictions = output, choice, []

@@ -1,0 +1,89 @@
+"""A penalty beside a guarded mean counts in a batch with no label, as it does in PyTorch."""
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits.job.resuming import by_the_first_rules
+from tests.models.pytorch.modules import small, torch
+from tests.models.pytorch.published import ROWS, WithLoss, trained
+
+DIVISORS = {
+    "clamp": lambda known: known.sum().clamp(min=1),
+    "cast": lambda known: known.float().sum().clamp(min=1e-9),
+    "plus": lambda known: known.sum() + 1e-8,
+}
+X, KNOWN = np.random.default_rng(0).normal(size=(12, 3)).astype("f"), np.arange(12) == 0
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It has no spare weight.")
+
+
+class Penalized(torch.nn.Linear):
+    def __init__(self, divisor):
+        torch.manual_seed(0)
+        super().__init__(3, 1)
+        self.divisor = DIVISORS[divisor]
+
+    def forward(self, x, known):
+        errors = super().forward(x)[:, 0].square()
+        penalty = 0.5 * self.weight.square().sum() + self.weight.sum().detach()
+        return (errors * known).sum() / self.divisor(known) + penalty
+
+
+def job_of(divisor, known=KNOWN, **keys):
+    model, weights = samebits.from_torch(Penalized(divisor))
+    sgd = samebits.Optimizer(kind="sgd", lr=0.1, clip=0.0, weight_decay=0.0, momentum=0.0)
+    train, constant = samebits.Train(3, 4, **keys), samebits.Schedule(kind="constant")
+    return samebits.Job(model, {"x": X, "known": known}, train, sgd, constant, weights=weights)
+
+
+@pytest.mark.parametrize(
+    ("divisor", "known", "gradients"),
+    [
+        *((name, KNOWN, "fp32") for name in DIVISORS),
+        ("plus", KNOWN * np.float32(0.3), "fp32"),
+        ("clamp", KNOWN.astype(int), "bf16"),
+        pytest.param("cast", KNOWN * np.float32(0.3), "fp32", marks=OPEN),
+        pytest.param("clamp", KNOWN, "integer", marks=OPEN),
+    ],
+)
+def test_a_penalty_counts_in_a_batch_without_a_label(tmp_path, divisor, known, gradients):
+    samebits.train_reference(job := job_of(divisor, known, gradients=gradients), tmp_path)
+    twin, tolerance = Penalized(divisor), 1e-5 if gradients == "fp32" else 5e-3
+    sgd = torch.optim.SGD(twin.parameters(), lr=0.1)
+    for step in samebits.committed_steps(tmp_path):
+        rows = job.spec.order(job.data, job.spec.rows(step.step))
+        sgd.zero_grad()
+        (loss := twin(torch.tensor(X[rows]), torch.tensor(known[rows]))).backward()
+        sgd.step()
+        assert step.loss == pytest.approx(loss.item(), abs=tolerance)
+    ours = samebits.state_dict(tmp_path)["weight"]
+    np.testing.assert_allclose(ours, twin.weight.detach(), atol=tolerance)
+
+
+def test_ranks_get_the_same_bits(tmp_path):
+    samebits.train(job_of("clamp"), tmp_path, ranks=2)
+    assert samebits.replay(tmp_path, job=job_of("clamp"), plain=True).equal == 3
+
+
+def test_a_run_with_the_first_rules_keeps_its_graph(tmp_path):
+    samebits.train_reference(by_the_first_rules(job_of("clamp")), tmp_path, until=1)
+    samebits.train_reference(job_of("clamp"), tmp_path)
+    assert [step.loss for step in samebits.committed_steps(tmp_path)].count(None) == 2
+
+
+class Decayed(WithLoss):
+    def forward(self, inputs, targets, mask):
+        logits = self.policy(input_ids=inputs).logits
+        each = torch.nn.functional.cross_entropy(logits.mT, targets, reduction="none")
+        penalty = self.policy.lm_head.weight.square().mean()
+        return (each * mask).sum() / mask.sum().clamp(min=1) + penalty
+
+
+def test_such_a_language_model_is_scored_and_exported(tmp_path):
+    data = ROWS | {"mask": ROWS["targets"] > 9}
+    run = trained(tmp_path / "run", *samebits.from_torch(Decayed(small("llama"))), data=data)
+    twin = Decayed(small("llama"))
+    twin.load_state_dict({k: torch.tensor(x) for k, x in samebits.state_dict(run).items()})
+    theirs = twin(**{name: torch.tensor(x) for name, x in data.items()}).item()
+    assert samebits.evaluate(run, data, ranks=1).loss == pytest.approx(theirs, rel=1e-5)
+    samebits.export(run, tmp_path / "out")
