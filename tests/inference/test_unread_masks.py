@@ -148,8 +148,8 @@ def test_a_module_may_hide_its_own_padding(tmp_path, is_earlier):
         samebits.predict(tmp_path, other, ranks=1)
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="Its graph doesn't show that it is causal.")
-def test_a_subclass_whose_attention_is_written_out_takes_padding_at_the_end(tmp_path):
+@pytest.mark.parametrize("looks_ahead", [False, True])
+def test_a_subclass_whose_attention_is_written_out_takes_padding_at_the_end(tmp_path, looks_ahead):
     needs.module("torch")
     from tests.models.pytorch.modules import small
 
@@ -159,10 +159,21 @@ def test_a_subclass_whose_attention_is_written_out_takes_padding_at_the_end(tmp_
         def forward(self, input_ids, **others):
             return super().forward(input_ids, **others)
 
-    model, weights = samebits.from_torch(OwnForCausalLM(plain.config))
+    module = OwnForCausalLM(plain.config)
+    if looks_ahead:
+        module.transformer.ln_f.register_forward_hook(lambda _, x, h: h + h.roll(-1, 1))
+    model, weights = samebits.from_torch(module)
     data = dict.fromkeys(("input_ids", "labels"), ROWS["input_ids"])
     samebits.train_reference(Job(model, data, Train(1, 4), weights=weights), tmp_path)
-    samebits.predict(tmp_path, data | {"attention_mask": np.tri(4, dtype=int)}, ranks=1)
+    mask = np.tri(4, k=1, dtype=int)
+    data["labels"] = np.where(mask, data["labels"], -100)
+    padded = data | {"attention_mask": mask}
+    loaded = samebits.load(tmp_path, threads=1)
+    with pytest.raises(Refused, match="attention_mask") if looks_ahead else nullcontext():
+        logits = samebits.predict(tmp_path, padded, ranks=2, tp=2)
+        np.testing.assert_array_equal(logits, loaded.predict(data))
+        assert loaded.evaluate(padded).loss == loaded.evaluate(data).loss
+        assert loaded.score(padded) == loaded.score(data)
 
 
 def masked(h, attention_mask=None, **others):

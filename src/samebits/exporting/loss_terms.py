@@ -24,7 +24,7 @@ def why_unclear(graph: Graph) -> str | None:
     if not likelihoods:  # The only prediction is the model's output.
         return None
     data, targets = _data_and_targets(graph, model, learning, logits, likelihoods)
-    for at in sorted(learning - model):
+    for at in sorted(learning - model - _penalized(graph, model)):
         node = nodes[at]
         if node.op == "parameter" and graph.types[at].size > 1:  # One number is no layer.
             return f"Its loss also trains {node.name}, which the logits don't depend on."
@@ -36,6 +36,14 @@ def why_unclear(graph: Graph) -> str | None:
         if is_fitted:
             return f"Its loss also fits other values to the data, in {expression(graph, at)}."
     return None
+
+
+def _penalized(graph: Graph, model: set[int]) -> set[int]:
+    """Further uses of the `model`'s own parameters, in operations that read no row."""
+    nodes = graph.nodes
+    own = {nodes[at].name for at in model if nodes[at].op == "parameter"}
+    on_rows = {x for at, node in enumerate(nodes) if graph.types[at].batch for x in node.inputs}
+    return {at for at, x in enumerate(nodes) if x.op == "parameter" and x.name in own} - on_rows
 
 
 def _gathered_from(graph: Graph, index: int) -> int | None:

@@ -191,7 +191,7 @@ def _totals(
 ) -> list[metrics.Total]:
     """The loss of some rows, their cross-entropy if any, and the model's metrics."""
     if not as_trained:
-        require_plain(graph, unread, dataset, np.arange(*rows))
+        require_plain(graph, unread, dataset, np.arange(*rows), rank)
     scorer_for = partial(rank.scorer, graph, term=term, metrics=True)
     totals = held_out.score(scorer_for, dataset, rows, graph.leaf_rows)
     if not as_trained:

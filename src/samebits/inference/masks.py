@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -11,8 +12,10 @@ from samebits.data.dataset import Batch, Dataset
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.ops.attention import Settings
+from samebits.inference.ranks import RankState
 from samebits.job.padding import counts_padding, is_numbered_from_zero, is_padded_at_the_end
 from samebits.models.pytorch.unfed_arguments import OF_TOKENIZERS, UNFED
+from samebits.runtime.program import Forward
 from samebits.trained_model.model import Trained
 
 _AT_ONCE = 256  # rows
@@ -46,6 +49,7 @@ class Unread(NamedTuple):
     names: set[str]
     may_pool: bool = False  # whether its output may be a mean over the tokens that aren't padding
     is_causal_lm: bool = False  # by its class in transformers
+    may_be_causal: bool = False  # whether it is such a model with code of the user's
     refusal: str = _UNFED
 
 
@@ -72,13 +76,19 @@ def unread_fields(trained: Trained, dataset: Dataset) -> Unread:
         kind = "".join(sources.get("transformers", {}).get("architectures") or ())
         is_stock = not is_unknown and "own_code" not in sources
         is_causal_lm = is_stock and kind.endswith("ForCausalLM")
-        return Unread(names, is_causal_lm=is_causal_lm, refusal=refusal)
+        is_edited = not is_unknown and not is_stock and kind.endswith("ForCausalLM")
+        return Unread(names, is_causal_lm=is_causal_lm, may_be_causal=is_edited, refusal=refusal)
     shape = () if graph.output is None else graph.types[graph.output].shape
     return Unread(names, may_pool=math.prod(shape[:-1]) <= graph.batch, refusal=refusal)
 
 
 def require_plain(
-    graph: Graph, fields: Unread, data: Dataset, rows: NDArray[np.int64], scored: bool = True
+    graph: Graph,
+    fields: Unread,
+    data: Dataset,
+    rows: NDArray[np.int64],
+    rank: RankState,
+    scored: bool = True,
 ) -> None:
     """Refuses rows that need one of the unread `fields`.
 
@@ -87,6 +97,8 @@ def require_plain(
     attentions = [Settings(*node.ints).causal for node in graph.nodes if node.op == "attention"]
     causal = all(attentions) if attentions else fields.is_causal_lm or "inputs" in graph.fields
     unread = fields.names & (data.fields.keys() - graph.fields.keys())
+    if fields.may_be_causal and not (attentions or causal) and "attention_mask" in unread:
+        causal = _sees_no_later_token(graph, rank)
     for batch in _batches(data, rows) if unread else ():
         for name in sorted(unread - OF_TOKENIZERS):
             is_a_mask = name == "mask" or name.endswith("attention_mask")
@@ -102,6 +114,20 @@ def require_plain(
             batch.pop("documents", None)
         if "position_ids" in unread and not is_numbered_from_zero(batch, causal and scored):
             raise Refused(_OTHER_POSITIONS)
+
+
+def _sees_no_later_token(graph: Graph, rank: RankState) -> bool:
+    """Whether the first half of a row's logits keeps its bits when all later tokens change."""
+    if graph.output is None or "input_ids" not in graph.fields:
+        return False
+    size, width = graph.leaf_rows, graph.types[graph.output].shape[-1]
+    make = partial(Forward, graph, [graph.output], size, rank.group, rank.weights)
+    forward = rank.programs.get(("predict", id(graph), graph.output, size), make)
+    batch = {name: np.ones((size, *x.shape), x.dtype) for name, x in graph.fields.items()}
+    half = batch["input_ids"].shape[-1] // 2
+    before = forward.run(batch)[0].reshape(-1, width)[:half].copy()
+    batch["input_ids"][..., half:] = 0
+    return np.array_equal(before, forward.run(batch)[0].reshape(-1, width)[:half])
 
 
 def require_within_mask(graph: Graph, data: Dataset, rows: NDArray[np.int64], counted: int) -> None:

@@ -93,7 +93,7 @@ def _outputs(
     rank: RankState,
     rows: Span,
 ) -> NDArray[np.float32]:
-    require_plain(graph, unread, dataset, np.arange(*rows), scored=False)
+    require_plain(graph, unread, dataset, np.arange(*rows), rank, scored=False)
     # A program takes whole leaves. Copies of the last row fill them out.
     size = math.ceil(rows.size / graph.leaf_rows) * graph.leaf_rows
     make = partial(Forward, graph, [node], size, rank.group, rank.weights)

@@ -187,7 +187,7 @@ def _score_padded(
         for first in range(0, len(data), rows)[rank.replica :: layout.replicas]:
             # Copies of the last row fill out the last micro-batch.
             indices = np.arange(first, first + rows).clip(max=len(data) - 1)
-            require_plain(graph, unread, data, indices)
+            require_plain(graph, unread, data, indices, rank)
             scorer = rank.scorer(graph, rows, term, misses=greedy)
             _, (losses, counts), *misses = scorer.run(data.read(indices))
             require_within_mask(graph, data, indices, int(counts.sum()))
