@@ -10,6 +10,7 @@ from samebits.graph.ops.base import require
 from samebits.models.pytorch.calls import MIXES_ROWS, Call, behind, either_way, is_op, number
 from samebits.models.pytorch.values import Value
 from samebits.nn.loss import WeightedLoss
+from samebits.nn.tensor import as_tensor
 
 _NONE, _MEAN = 0, 1  # PyTorch's reductions; the other is the sum
 _TINY = 1e-6  # Added to a count, so little only keeps it from being 0.
@@ -192,7 +193,7 @@ def with_lasting_penalty(loss: nn.Loss, terms: list[tuple[Any, float]]) -> nn.Lo
     weights, spare = guards[0]
     lasting = WeightedLoss(loss.unmasked, loss.mask, weights, 0.0, False)
     lasting.spare_weight = spare
-    lasting.penalty = sum(x * factor for x, factor in scalars).reshape()
+    lasting.penalty = as_tensor(sum(x * factor for x, factor in scalars)).reshape()
     return lasting
 
 
