@@ -304,6 +304,32 @@ def test_a_sound_parent_vouches_only_where_it_can_be_read(run, tmp_path, child_o
     assert command("verify", child, "--parent", moved).returncode == 0
 
 
+@pytest.mark.parametrize("until", [4, 16])
+def test_a_rerun_in_its_parents_place_does_not_vouch_for_a_fork(spoiled, tmp_path, until):
+    fork = fork_of(spoiled, tmp_path)
+    shutil.rmtree(spoiled)
+    train(spoiled, "good", until)
+    assert samebits.verify(fork).unknown
+
+
+def test_a_fork_is_read_without_the_disk_of_its_parents_checkpoints(run, tmp_path):
+    (disk := tmp_path / "disk").mkdir()
+    run.mkdir()
+    (run / "checkpoints").symlink_to(disk)
+    train(run, "good", 8)
+    fork = fork_of(run, tmp_path)
+    shutil.rmtree(disk)
+    with pytest.warns(UserWarning, match="Can't tell whether"):
+        samebits.state_dict(fork)
+
+
+def test_a_bar_in_a_fork_frees_no_other_suspect_of_its_parent(in_doubt, tmp_path):
+    fail_a_self_test(in_doubt, "flaky")
+    fork = fork_of(in_doubt, tmp_path)
+    void(RunLog.open(fork), 11, "flaky")
+    assert samebits.status(fork).doubted == ("bad",)
+
+
 def test_a_fork_keeps_its_parents_machines_in_doubt(in_doubt, tmp_path):
     fork = fork_of(in_doubt, tmp_path, supersede=True)
     (fork / entry_name(1)).unlink(missing_ok=True)  # as if it had been killed after its first
@@ -456,7 +482,9 @@ def test_a_fork_that_catches_a_machine_doubts_its_steps_in_the_parent(run, child
     samebits.readmit(fork, ["bad"])
     own("bad", 10, spoils)
     assert is_refused(fork) and not is_refused(run)
-    with pytest.raises(samebits.Refused, match="Step 6 has another") if spoils else nullcontext():
+    with (
+        pytest.raises(samebits.Refused, match="rewind that to step 5") if spoils else nullcontext()
+    ):
         own("third")
     assert is_refused(fork) == bool(spoils)
 

@@ -44,7 +44,8 @@ def require_proven_origin(
         if differed:
             raise Refused(
                 f"{log.store.url} is unproven: {objection.text} Step {differed} has another result "
-                f"on this machine. Try on a third, or begin from the parent again. {advice}"
+                "on this machine. Try on a third. If it differs there too, the parent is wrong: "
+                f"rewind that to step {differed - 1}, and fork it anew. {advice}"
             )
     for objection in _objections(log):
         if objection.parents:

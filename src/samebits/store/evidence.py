@@ -92,15 +92,16 @@ def _after_readmitting(state: RunState, hostnames: tuple[str, ...]) -> RunState:
         marked.append(replace(each, readmitted=tuple(sorted(repaired.union(each.readmitted)))))
     others = state.rechecks.without_doubts_about(hostnames).doubts
     of_redos = [doubt for doubt in state.rechecks.doubts if doubt.difference != _FAILED_A_TEST]
-    return _with(_with_doubts(state, [*others, _probation(of_redos, hostnames, state)]), marked)
+    return _with(_with_doubts(state, [*others, *_probation(of_redos, hostnames, state)]), marked)
 
 
-def _probation(doubts: Iterable[Doubt], hostnames: Collection[str], state: RunState) -> Doubt:
+def _probation(doubts: Iterable[Doubt], hostnames: Collection[str], state: RunState) -> list[Doubt]:
     """What is left of `doubts` for these machines. Only a redo may see that a repair has failed."""
     theirs = [doubt for doubt in doubts if doubt.names_any(hostnames)]
     names = {name for doubt in theirs for name in doubt.owed if _is_among(name, hostnames)}
     step = max((doubt.step for doubt in theirs), default=0)
-    return replace(_firm_doubt(state, step, "It is on probation.", names), probation=True)
+    apart = (_firm_doubt(state, step, "It is on probation.", [name]) for name in sorted(names))
+    return [replace(doubt, probation=True) for doubt in apart]
 
 
 def _after_failed_test(state: RunState, test: FailedTest) -> RunState:
@@ -240,7 +241,7 @@ def _after_rewind(state: RunState, entry: Rewound) -> RunState:
         state = _decided(state, step, None, barred)
     doubts = [doubt for doubt in state.rechecks.doubts if not doubt.names_any(barred)]
     own = (doubt for doubt in state.rechecks.doubts if doubt.alone or doubt.probation)
-    doubts.append(_probation(own, barred, state))
+    doubts += _probation(own, barred, state)
     rechecks = state.rechecks.with_doubts(replace(d, after=min(d.after, kept)) for d in doubts)
     rechecks = rechecks.with_agreements(each.through(kept) for each in rechecks.agreements)
     if dispute and dispute.step > kept:

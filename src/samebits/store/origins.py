@@ -118,7 +118,7 @@ class _Parent:
 
     def __init__(self, origin: Origin, child: Store, children: Sequence[Rechecks]) -> None:
         """`children` has the rechecks of the `child`, and of the runs that began from it."""
-        self._origin = origin
+        self._origin, self._child = origin, child
         self._replayed_in = child.url if origin.spec else origin.url
         self.unread: SamebitsError | None = None
         self._log: RunLog | None = None
@@ -196,10 +196,23 @@ class _Parent:
         if any((each.step, each.digest) == (step, self._digest) for each in state.checkpoints):
             return step, None, ()
         went_back = state.voided or state.checks.faults or state.lost or state.outdated
-        if self._origin.spec and step <= state.step and not (went_back or state.rechecks.accused):
+        if not (went_back or state.rechecks.accused) and self._digest_now == self._digest:
             return step, None, ()  # This saves reading the whole of a long log.
         departed = Departed(self._history, step, self._digest)
         return departed.shared, departed.reason, departed.rewound
+
+    @cached_property
+    def _digest_now(self) -> str | None:
+        if self._log and self._origin.step <= self.state.step:
+            with suppress(Damaged):  # `_history` tells of it.
+                return self._log.digest_of(self._origin.step)
+        return None
+
+    def _is_another_run(self) -> bool:
+        """For a log with no record of the origin, whether it is more than an older backup."""
+        if self._origin.step <= self.state.step:
+            return self._digest_now is not None
+        return any(each.time > read_record(self._child, 0).time for each in self._history[:1])
 
     def _logged_doubt(self) -> str | None:
         state, shared = self.state, self._departed[0]
@@ -210,7 +223,7 @@ class _Parent:
             return f"{lost} a void. {faults[-1].text}"
         if state.rechecks.accused:
             return f"{lost} a wrong result."
-        if not self._origin.spec:
+        if not self.unread and (not self._origin.spec or self._is_another_run()):
             self.unread = Refused(f"{self.store.url} has no record of that state.")
         return why_unproven(state, self._origin.step)
 
@@ -226,7 +239,7 @@ class _Parent:
             if self._was_rewound_in_lost_entries(store):
                 return "that step was rewound after a wrong result, in entries that its log lacks."
         except SamebitsError as error:  # The disk of its checkpoints may be gone.
-            self.unread = error
+            self.unread = self.unread or Refused(str(error))
         return None
 
     def _was_rewound_in_lost_entries(self, store: Store) -> bool:

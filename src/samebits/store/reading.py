@@ -89,7 +89,7 @@ def was_retired(store: Store, checkpoint: Checkpoint) -> bool:
 class Verdict(NamedTuple):
     """Why a state is `unproven`, and why that is `unknown` for a run that it began from.
 
-    If that run is there, but can't be read, the state counts as unproven too.
+    If that run's log is there, but can't be read, the state counts as unproven too.
     """
 
     unproven: tuple[str, ...]

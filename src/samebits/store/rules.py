@@ -44,9 +44,9 @@ def _fold(state: RunState, entry: Entry) -> RunState:
             return replace(state, start=entry)
         case Start(origin=Checkpoint(step=step) as origin):
             if entry.doubted:
-                owed = dict.fromkeys(entry.doubted, STEPS_TO_LIFT_DOUBT)
-                doubt = Doubt(step, "That was in the parent of this fork.", owed, step, firm=True)
-                state = replace(state, rechecks=Rechecks(doubts=(doubt,), suspicions=()))
+                doubt = Doubt(step, "That was in the parent of this fork.", {}, step, firm=True)
+                doubts = (replace(doubt, owed={x: STEPS_TO_LIFT_DOUBT}) for x in entry.doubted)
+                state = replace(state, rechecks=Rechecks(doubts=tuple(doubts), suspicions=()))
             return replace(state, start=entry, step=step, position=step, checkpoints=(origin,))
         case Generation():
             state = _begin(settled(state), entry)
