@@ -6,6 +6,6 @@
 
 **Cause:** The check is a sample.
 
-**Fix:** None. The known differences of this kind are the finite mask and the penalty of a batch without weight.
+**Fix:** None is possible for the check itself. To see every row at every step's weights, PyTorch would have to do the whole training. It can't ask for equal bits either, since PyTorch adds in another order. So each mistranslation is a bug of its own. The known ones are [the finite mask](finite_mask_is_taken_for_an_infinite_one.md) and [the penalty](penalty_is_dropped_in_a_batch_without_weight.md), both mended in part.
 
-**Test:** `test_a_score_can_outweigh_a_finite_mask` in `tests/models/pytorch/test_open_faults.py`.
+**Test:** The expected failures in `test_finite_masks.py` and `test_penalties.py` of `tests/models/pytorch`.

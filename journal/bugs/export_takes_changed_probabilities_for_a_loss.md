@@ -6,6 +6,6 @@
 
 **Cause:** DPO, PPO and distillation also compute on the probabilities, and their models are the logits. The graphs don't differ in kind.
 
-**Fix:** None, short of asking in all those cases.
+**Fix:** None is possible from the graph. `-log(p / 2 + c)` is the likelihood of a mixture, whose prediction is the mixed probability. It is also the forward correction for noisy labels, whose prediction is `p`. Both trace to one graph. In both, the export is the trained transformers model, and gives the logits that `predict` gives. Asking would refuse DPO, PPO and distillation too.
 
 **Test:** `test_probabilities_that_change_after_their_softmax_are_not_the_logits` in `tests/models/pytorch/test_open_faults.py`.

@@ -6,7 +6,9 @@
 
 **Cause:** Neither the script's hash nor 16 rows showed the change.
 
-**Fix:** A run records a hash of its script's arguments, and a script with others gets no benefit of the doubt. A file or the environment can still hide such a change.
+**Fix:** A run records a hash of its script's arguments, and a script with others gets no benefit of the doubt.
+
+**Open:** A file or the environment can still hide such a change. A library's variables differ between its releases anyway, so no hash of them tells the script's change from the upgrade's, and the environment differs at every restart. The only sure rule refuses every script whose graph an upgrade changed, against the promise that it resumes. The run goes on as it began, with its own bits, and says so.
 
 **Test:** `test_a_script_with_other_arguments_is_not_only_upgraded` in `tests/job/test_lineage.py`.
 

@@ -6,7 +6,9 @@
 
 **Cause:** The watch on `forward` knew only Python's clocks.
 
-**Fix:** It also refuses a file that is opened in a second pass, and code that has both `datetime64` and "now" or "today". State in compiled code or in another process still can't be seen.
+**Fix:** It also refuses a file that is opened in a second pass, and code that has both `datetime64` and "now" or "today". Only a new run is refused.
+
+**Open:** State in compiled code or in another process. A mapped file that is edited tomorrow gives today the same calls and values as a mapped table that never changes, which is ordinary. No watch on a trace can tell them apart. The next start traces again, and refuses another value.
 
 **Test:** `test_a_forward_that_asks_the_outside_is_refused` in `tests/models/pytorch/test_given_weights.py`.
 

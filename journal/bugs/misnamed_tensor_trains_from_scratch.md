@@ -6,7 +6,9 @@
 
 **Cause:** Missing parameters and unused tensors were never compared.
 
-**Fix:** A job is refused if an unused tensor has the size of a missing parameter.
+**Fix:** A new run is refused if an unused tensor has the size of a missing parameter.
+
+The rest of K31 is no bug. A parameter that no tensor could be meant for is a new layer, which starts from its seeded initializer. And the canonical order defines Muon on each part of a fused layer, so that a model trains alike whether its source fuses them or not.
 
 **Test:** `test_a_misnamed_tensor_is_refused` in `tests/job/test_lineage.py`.
 

@@ -75,7 +75,11 @@ class OtherBatches:
     def by_the_first_rules(self) -> Graph:
         """The graph that the model had in releases up to 0.5.0, but for its routers' balancing."""
         with warnings.catch_warnings(action="ignore"):
-            return nn.trace(self._model, self._fields, self._train, self._thawed, rules=1)
+            if isinstance(model := self._model, Imported):
+                model = copy.copy(model)
+                model.rules = 1
+                model.read(self._train.batch)
+            return nn.trace(model, self._fields, self._train, self._thawed, rules=1)
 
     def _holds(self, rows: int, far: bool = False) -> bool:
         model, train = self._model, replace(self._train, batch=rows, ramp=())

@@ -7,23 +7,9 @@ import samebits
 from samebits.exporting.loss_terms import why_unclear
 from samebits.job.script import is_only_upgraded
 from tests.models.pytorch.modules import VOCAB, small, torch
-from tests.models.pytorch.peers import agrees
 from tests.models.pytorch.published import WithLoss, job_of, trained
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-
-
-class Attention(torch.nn.Linear):
-    def forward(self, x):
-        keys, mask = x[:, None], torch.full((3, 3), -1e4).triu(1)
-        return ((keys @ keys.mT + mask).softmax(-1) @ super().forward(keys)).square().mean()
-
-
-def test_a_score_can_outweigh_a_finite_mask():
-    torch.manual_seed(0)
-    x = torch.rand(4, 3, 8)
-    x[:, 2] *= 1e5
-    agrees(Attention(8, 8), {"x": x})
 
 
 def is_refused(action):

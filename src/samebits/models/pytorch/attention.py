@@ -22,6 +22,7 @@ from samebits.models.pytorch.diagonals import all_of, elementwise, lower_triangl
 from samebits.models.pytorch.rotary import without_rotary
 
 _NEVER = -1e4  # A score that is lowered by this much gets no weight in float32.
+_NEVER_FOR_FLOATS = -1e30  # A spike in the data can raise a score by more than that.
 
 
 class _Unfit(Exception):
@@ -36,14 +37,16 @@ class _Mask:
     fixed: list[Array] = field(default_factory=list)
     keys: list[Call] = field(default_factory=list)
     padding: list[Call] = field(default_factory=list)
-    finite: bool = False  # whether a masked score is only lowered, and not to minus infinity
+    weakest: float = -math.inf  # of the penalties on masked scores
+    minds_spikes: bool = False
     takes_sinks: bool = False
     sinks: Call | None = None  # each head's logit for one more key, which has no value
 
     def excludes(self, penalty: object) -> bool:
         """Whether a key with this score gets no weight beside one that is seen."""
         score = number(penalty) or 0
-        self.finite |= -math.inf < score <= _NEVER
+        if score <= _NEVER:
+            self.weakest = max(self.weakest, score)
         return score <= _NEVER
 
     def allow(self, mask: Call, where: bool = True) -> None:
@@ -71,7 +74,10 @@ class _Mask:
             value = bias["value"]
             if not all_of(elementwise(lambda x: (x == 0) | (x <= _NEVER), value)):
                 raise _Unfit
-            self.finite |= not all_of(elementwise(lambda x: (x == 0) | np.isinf(x), value))
+            if not all_of(elementwise(lambda x: (x == 0) | (x <= _NEVER_FOR_FLOATS), value)):
+                self.weakest = _NEVER
+            elif not all_of(elementwise(lambda x: (x == 0) | np.isinf(x), value)):
+                self.weakest = max(self.weakest, _NEVER_FOR_FLOATS)
             self.fixed.append(elementwise(np.equal, value, 0))
         elif source.op == "where" and _is_zero(source[1]) and self.excludes(source[2]):
             self.allow(self._as_seen(source[0], source, bias))
@@ -93,7 +99,7 @@ class _Mask:
 
     def pattern(self) -> tuple[bool, int | None]:
         """Whether it is causal, and its window."""
-        if self.finite and (self.keys or self.padding):
+        if self.weakest > -math.inf and (self.keys or self.padding):
             raise _Unfit  # A query that sees only padding would share its weight out over it.
         square = self.length, self.length
         seen = reduce(
@@ -215,7 +221,7 @@ def _shared(x: Call) -> Call:
     return x
 
 
-def recognize(root: Call, buffers: list[Array]) -> None:
+def recognize(root: Call, buffers: list[Array], rules: int) -> None:
     """`buffers` are the module's own, among which its rotary frequencies may be."""
     calls = in_order(root)
     read_by = readers(calls)
@@ -228,11 +234,17 @@ def recognize(root: Call, buffers: list[Array]) -> None:
         if call.unrounded or shared:
             continue
         if (fused or call.op == "matmul") and len(call.shape) == 4 and call.batch == 0:
-            mask = _Mask(call.shape[2], takes_sinks=has_experts)
+            mask = _Mask(call.shape[2], takes_sinks=has_experts, minds_spikes=rules > 1)
             try:
                 _rewrite(call, mask, buffers, *(_fused if fused else _written_out)(call, mask))
             except _Unfit:
                 continue
+
+
+def _reads_floats(call: Call) -> bool:
+    """Whether it depends on a float field other than a mask."""
+    fields = (each for each in in_order(call) if each.op == "input")
+    return any(each.dtype == "float32" and "mask" not in each["name"] for each in fields)
 
 
 def _rewrite(
@@ -250,6 +262,8 @@ def _rewrite(
     alike = q.shape[:3] == call.shape[:3] and k.shape[:3] == v.shape[:3]
     alike &= k.shape[2:] == q.shape[2:]
     if not alike or scale <= 0 or any(x.batch != 0 or x.shape[0] != ROWS for x in (q, k, v)):
+        raise _Unfit
+    if mask.minds_spikes and mask.weakest > _NEVER_FOR_FLOATS and any(map(_reads_floats, (q, k))):
         raise _Unfit
     causal, window = mask.pattern()
     q, k, scale, rotary = without_rotary(q, k, scale, buffers)

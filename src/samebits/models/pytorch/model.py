@@ -13,6 +13,7 @@ from samebits import nn
 from samebits.arithmetic.floats import Array
 from samebits.config import Table, Train
 from samebits.errors import Refused
+from samebits.graph.graph import NEWEST_RULES, Rules
 from samebits.graph.nodes import Field
 from samebits.graph.ops.base import require
 from samebits.models.arrays import FromArrays
@@ -96,6 +97,7 @@ class Imported(Placed):
 
     balancing_loss = 0.0
     bias_rate = 0.0
+    rules: Rules = NEWEST_RULES  # by which `read` recognizes layers
     origin: Table | None = None  # the `[model]` table of a published one
     new_run_flaw: str | None = None  # why it can only resume a stored run
 
@@ -275,7 +277,9 @@ class Imported(Placed):
         loss, self._metrics = self.capture.calls(batch, READ_WHOLE)
         if self.bias_rate:
             router_biases.recognize(self._module, loss)
-        self._calls = recognized(self._module, loss, self._metrics.values(), self._rounds)
+        self._calls = recognized(
+            self._module, loss, self._metrics.values(), self._rounds, self.rules
+        )
         self.splits = splits.choose(self._calls, self._wishes)
         self._parameters, self.places = declared(self._module, self._calls, self.splits)
 

@@ -16,14 +16,16 @@ from samebits.models.pytorch.translation import KNOWN, require_known
 READ_WHOLE = {*KNOWN, *patterns.PARTS}  # Any other operation is read as PyTorch defines it.
 
 
-def recognized(module: Any, loss: Call, metrics: Collection[Call], rounds: bool) -> list[Call]:
+def recognized(
+    module: Any, loss: Call, metrics: Collection[Call], rounds: bool, rules: int
+) -> list[Call]:
     """The calls behind the `loss`, rewritten. `rounds` is whether the run's products do."""
     buffers = [c["value"] for c in in_order(loss) if c.op == "constant" and len(c.shape) == 1]
     fold(loss)
     patterns.recognize(loss, metrics)
     _choose_unrounded([loss, *metrics], rounds)
     recurrences.recognize(loss)
-    attention.recognize(loss, buffers)
+    attention.recognize(loss, buffers, rules)
     rotary.recognize_partial(loss, buffers)
     splits.cut_fused(loss)
     splits.gather_shared_heads(loss)
