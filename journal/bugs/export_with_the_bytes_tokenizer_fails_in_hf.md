@@ -1,4 +1,4 @@
-# The harness's `hf` class failed on an export with `bytes`
+# The harness's `hf` class fails on an export with `bytes` (open)
 
 **Found by:** a model that tested as a researcher (`researcher/export_with_the_bytes_tokenizer_fails_in_hf`).
 
@@ -6,6 +6,6 @@
 
 **Cause:** That tokenizer has no start or end token.
 
-**Fix:** The export says to pass `prefix_token_id=10`. Naming the line feed as `bos_token` was tried in three forms, and each made transformers drop all line feeds from decoded answers. `bos_token_id` alone is ignored.
+**Fix:** The export says to pass `prefix_token_id=10`. Naming the line feed as `bos_token` was tried in three forms, and each made transformers drop all line feeds from decoded answers. `bos_token_id` alone is ignored. Eight more forms did the same: as `<0x0A>` or as itself, with `special = false` in either place, or with `split_special_tokens`. Any other byte as the start token would end the TypeError, but give other log-likelihoods than training's line feed, in silence. So it stays open.
 
 **Test:** `test_an_export_with_bytes_says_how_to_evaluate_it` in `tests/test_harness.py`.

@@ -6,6 +6,6 @@
 
 **Cause:** A run records its tokenizer's folder, and took the nearest.
 
-**Fix:** It takes the base model's if the files are the same. Another tokenizer's folder must be kept, like any that `data.tokenizer` names.
+**Fix:** It takes the base model's if that does the same. Another tokenizer's folder must be kept, like any that `data.tokenizer` names.
 
 **Test:** `test_a_run_needs_no_export_for_a_tokenizer_that_its_base_has` in `tests/job/test_lineage.py`.

@@ -168,12 +168,16 @@ def test_published_weights_bring_their_tokenizer_to_another_published_model(home
     assert exported_template(home / "run") == "{{ 7 }}"
 
 
-def test_a_run_needs_no_export_for_a_tokenizer_that_its_base_has(home):
+def test_a_run_needs_no_export_for_a_tokenizer_that_its_base_has(home, monkeypatch):
     samebits.export(home / "tuned", home / "export")
+    (home / "export" / "special_tokens_map.json").write_text("{}")
+    monkeypatch.setitem(MODELS, "second", f'{MODELS["tuned"]}weights = "export"\n')
+    trained(home, "second")
     job = Job(samebits.pretrained(home / "base")[0], ROWS, Train(1, 4), weights=home / "export")
     samebits.train_reference(job, home / "run")
     shutil.rmtree(home / "export")
-    assert samebits.load(home / "run").tokenizer.stops == {0}
+    for run in home / "run", trained(home, "second"):
+        assert samebits.load(run).tokenizer.stops == {0}
 
 
 @pytest.mark.parametrize("way", ["set", "later set", "amend", "fork"])

@@ -10,11 +10,17 @@ from contextlib import suppress
 from pathlib import Path
 
 from samebits.config import Table
-from samebits.data import hub, tokenizer_of
+from samebits.data import hub, tokenizer_of, vocabulary
 from samebits.data.table import tokenizes
-from samebits.data.tokenizer import BYTES, TokenizerName, find_tokenizer
+from samebits.data.tokenizer import (
+    BYTES,
+    PublishedTokenizer,
+    TokenizerName,
+    find_tokenizer,
+    load_tokenizer,
+)
 from samebits.data.tokenizer_hashes import own_tokenizer
-from samebits.errors import Refused
+from samebits.errors import Refused, SamebitsError
 from samebits.graph.graph import Graph
 from samebits.models.hf.folder import CONFIG, is_byte_tokenizer
 from samebits.models.hf.settings import positions_in, text_settings, with_positions
@@ -86,18 +92,22 @@ def with_the_tokenizer(handed_on: Sequence[Table]) -> Table | None:
     So a run that starts from an export doesn't need that folder for its base model's tokenizer.
     """
     found = [each for each in handed_on if TOKENIZER in each]
-    if len(found) > 1 and (files := _tokenizer_files(found[0])):
-        return next(each for each in reversed(found) if _tokenizer_files(each) == files)
+    for earlier in found[:0:-1]:
+        nearest, other = (TokenizerName(**each[TOKENIZER]) for each in (found[0], earlier))
+        with suppress(SamebitsError):  # One that can't be read isn't known to be the same.
+            if nearest.source != other.source and _behaviour(nearest) == _behaviour(other):
+                return earlier
     return next(iter(found), None)
 
 
-def _tokenizer_files(handed_on: Table) -> tuple[int, dict[str, bytes]] | None:
-    """The rules and the files of a tokenizer, if it has a folder."""
-    named = TokenizerName(**handed_on[TOKENIZER])
-    if not (folder := Path(named.source)).is_absolute():
-        return None
-    paths = [path for name in hub.TOKENIZER_FILES if name != CONFIG for path in folder.glob(name)]
-    return (named.rules, {path.name: path.read_bytes() for path in paths}) if paths else None
+def _behaviour(named: TokenizerName) -> object:
+    """All that decides a tokenizer's tokens for texts and chats, and where an answer ends."""
+    if not isinstance(own := load_tokenizer(*named), PublishedTokenizer):
+        return BYTES
+    templates = None
+    with suppress(Refused):
+        templates = own.chat_template().templates
+    return named.rules, vocabulary.behaviour(own.backend), own.start, own.end, own.stops, templates
 
 
 def inherited_length(sources: Table) -> int:

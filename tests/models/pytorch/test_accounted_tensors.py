@@ -14,6 +14,7 @@ from tests.models.pytorch.published import (
     BIAS,
     BOTH_KINDS,
     HEADS,
+    WithLoss,
     assert_same_logits,
     config_in,
     deepseek,
@@ -104,6 +105,24 @@ def test_quantized_tensors_are_refused_whatever_the_config_says(tmp_path, dtype)
         samebits.load(tmp_path)
     job = job_of(*samebits.pretrained(tmp_path), steps=2)
     assert_only_resumes(job, tmp_path / "run", "quantized")
+
+
+@pytest.mark.parametrize("way", ["wrapper", "adapter", "buffer"])
+def test_a_folders_flaw_passes_through_a_wrapper_or_an_adapter(tmp_path, way):
+    base, name = saved(deepseek(), tmp_path / "base"), "model.layers.0.mlp.up_proj.weight"
+    run = trained(
+        tmp_path / "lora", *samebits.pretrained(base), lora=samebits.LoRA(2, layers=["o_proj"])
+    )
+    kind = "transformers.DeepseekV3ForCausalLM"
+    samebits.export(run, adapter := tmp_path / "adapter", adapter=True, as_class=kind)
+    if way == "buffer":
+        rewrite(base, lambda x: x.pop(BIAS))
+    else:
+        rewrite(base, lambda x: x.update({name: x[name].to(torch.int8)}))
+    model, _ = samebits.pretrained(base)
+    start = samebits.from_torch(WithLoss(model.module)) if way == "wrapper" else (model, adapter)
+    with pytest.raises(Refused, match=BIAS if way == "buffer" else "quantized"):
+        trained(tmp_path / "run", *start)
 
 
 def test_a_missing_buffer_is_refused(tmp_path):

@@ -48,6 +48,7 @@ if TYPE_CHECKING:
 
 OWN_LINES = "own_lines"  # in the sources: a hash of the user's lines that call PyTorch
 MOVED_LAYERS = "moved_layers"  # in the sources, if the windows of longer rows are not known
+NEW_RUN_FLAW = "_samebits_flaw"  # on a published module, so that it stays in wrappers and copies
 _NO_CACHE = (
     "It works without transformers' cache, which needs the layers numbered in their order. Set "
     "module.config.use_cache = False."
@@ -99,7 +100,6 @@ class Imported(Placed):
     bias_rate = 0.0
     rules: Rules = NEWEST_RULES  # by which `read` recognizes layers
     origin: Table | None = None  # the `[model]` table of a published one
-    new_run_flaw: str | None = None  # why it can only resume a stored run
 
     def __init__(
         self, module: Any, wishes: Mapping[str, str], arguments: Mapping[str, str]
@@ -131,6 +131,11 @@ class Imported(Placed):
     def module(self) -> Any:
         """The PyTorch module. Its parameters' `requires_grad` says which of them train."""
         return self._module
+
+    @property
+    def new_run_flaw(self) -> str | None:
+        """Why it can only resume a stored run, if so."""
+        return next(filter(None, (vars(x).get(NEW_RUN_FLAW) for x in self._module.modules())), None)
 
     @property
     def options(self) -> tuple[object, ...]:

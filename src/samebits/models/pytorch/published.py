@@ -21,7 +21,7 @@ from samebits.models.hf.settings import TIED, text_settings
 from samebits.models.hf.tensors import TYPES, read_header
 from samebits.models.lazy_arrays import are_too_large_to_hold, arrays_in, lazy_values, unread_state
 from samebits.models.places import HEAD
-from samebits.models.pytorch.model import Imported, from_torch
+from samebits.models.pytorch.model import NEW_RUN_FLAW, Imported, from_torch
 from samebits.models.pytorch.published_config import with_keys
 from samebits.models.pytorch.transformers_models import config_of
 from samebits.models.vocabulary import grown
@@ -79,7 +79,9 @@ def _load(
         reason = str(error).strip().partition("\n")[0]
         raise Refused(f"transformers can't load {origin['pretrained']}: {reason}") from error
     _require_same_shapes(report, origin)
-    untied = _tie_as_asked(module, origin)
+    quantized = _quantized(module, folder)
+    if flaw := _tie_as_asked(module, origin) or quantized:
+        setattr(module, NEW_RUN_FLAW, flaw)
     config = module.config
     module.config.name_or_path = module.name_or_path = str(folder)
     deviations = {}
@@ -100,8 +102,7 @@ def _load(
     weights.new_tensors = resized | weights.drawn
     weights.ambiguity = adapter_beside(folder, origin)
     weights.flaw = link_outside(folder)
-    weights.new_run_flaw = _quantized(module, folder)
-    model.new_run_flaw = untied
+    weights.new_run_flaw = quantized
     if report["missing_keys"] or report["unexpected_keys"]:
         with torch.device("meta"):
             published = _published_model(transformers, module, as_published)
