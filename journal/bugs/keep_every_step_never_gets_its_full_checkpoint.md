@@ -10,6 +10,8 @@
 
 If later increments were committed before the kill, no generation loads that one, and its chain still stays. Mending that needs a save in the middle of a load, and a rule of the log for a full save of an earlier step. It costs only space, and stays open.
 
+We tried holding later increments back until that full save is committed. In the simulator, with steps of 1 s and a slow save, a lost host then cost 8 finished steps where it had cost none. That is worse than the bug.
+
 **Test:** `tests/store/test_lasting_chains.py`: `test_an_increment_that_would_be_kept_for_good_is_saved_in_full`.
 
 **Cost:** One full save.

@@ -7,7 +7,7 @@ import pytest
 
 import samebits
 from samebits.cluster.protocol.self_tests import entry_for
-from samebits.errors import Refused
+from samebits.errors import Damaged, Refused
 from samebits.store import Retired, RunLog
 from samebits.store.directory import Directory
 from samebits.store.faults import Suspect
@@ -103,3 +103,14 @@ def test_a_second_recovery_keeps_the_evidence_that_the_first_logged(prepare, run
     replace_folder(backup, run, "log")
     assert "failed a self-test" in " ".join(samebits.recover(run).changes)
     assert samebits.recover(run, 8).step == 8 and samebits.verify(run).unproven
+
+
+def test_an_outdated_log_is_not_superseded(job, prepare, run, tmp_path):
+    prepare(run, 2)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    samebits.amend(run, {"optimizer.lr": 0.01})
+    prepare(run, 4)
+    replace_folder(backup, run, "log")
+    with pytest.raises(Damaged, match="samebits recover"):
+        samebits.fork(run, job, tmp_path / "fork", supersede=True)
+    assert not (tmp_path / "fork").exists()

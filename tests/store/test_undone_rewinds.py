@@ -139,3 +139,19 @@ def test_a_follower_of_the_log_is_shown_the_steps_that_come_back(tmp_path):
     samebits.recover(run, 4)
     samebits.train_reference(job, run)
     assert [each for each in followed if isinstance(each, StepRecord)] == log.steps()[1:]
+
+
+def test_an_undo_after_the_same_steps_were_redone_keeps_what_was_pinned(tmp_path):
+    job, run = small_job(train__steps=99), tmp_path / "run"
+
+    def train_until(step):
+        often = {"checkpoint.every": 2, "checkpoint.keep": 2}
+        samebits.train_reference(job, run, until=step, overrides=often)
+
+    for step in 2, 3, 5:
+        train_until(step)
+    samebits.rewind(run, 2)
+    train_until(8)
+    samebits.recover(run, 5)
+    train_until(12)
+    assert samebits.verify(run).checkpoints == (2, 3, 5, 10, 12)

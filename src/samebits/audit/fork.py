@@ -47,10 +47,9 @@ from samebits.store.checkpoints import amendments_hash, manifest_name
 from samebits.store.contents import CheckpointReader
 from samebits.store.description import describe, unplaced
 from samebits.store.entries import FOLDER_NAME, Descent
-from samebits.store.incoming import finish_incoming
 from samebits.store.origins import doubt_about_rewound
 from samebits.store.reading import open_named, read_whole, verdict_on, when_kept
-from samebits.store.restores import has_the_logs_amendments
+from samebits.store.restores import has_the_logs_amendments, require_consistent
 from samebits.store.settling import with_lasting_head
 from samebits.store.starting import keep_weights
 from samebits.store.steps import committed
@@ -81,8 +80,8 @@ def fork(
     `supersede` ends the parent at that step, so that no host goes on training it.
     """
     source, voided = open_named(parent, step)
-    if supersede and not voided:  # It writes to the parent, which may be a backup that was cut off.
-        finish_incoming(source.store)
+    if supersede and not voided:  # It writes to the parent, whose log may be outdated.
+        require_consistent(source.store)
         source, voided = open_named(parent, step)
     source = with_lasting_head(source)
     target = RunLog(open_store(run))

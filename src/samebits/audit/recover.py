@@ -348,7 +348,17 @@ def _taken_back(log: RunLog, goal: _Goal, through: int) -> list[Checkpoint]:
     chain = goal.chosen.manifest.chain if goal.chosen else ()
     voided = [each for each in chain if each in log.state.voided]
     last = min(through, goal.step)
-    return goal.candidates.mended(last) + goal.candidates.left_voided(last) + voided
+    return goal.candidates.mended(last) + _undone(log, goal, last) + voided
+
+
+def _undone(log: RunLog, goal: _Goal, through: int) -> list[Checkpoint]:
+    """The voided checkpoints up to a step that the goal's history had kept for good."""
+    then = goal.chosen.described if goal.chosen and goal.chosen.last_kept else None
+    lasting = kept_for_good(then).intersection(log.state.voided) if then else set()
+    saved_again = {each.step for each in log.state.full_checkpoints}
+    found = (c for c in lasting if c.step < goal.step and c.step not in saved_again)
+    whole = {c for c in found if c.step <= through and goal.candidates.is_whole(c)}
+    return sorted(whole.union(goal.candidates.left_voided(through)), key=_in_order)
 
 
 def _adopt(log: RunLog, entry: Rewound, new: RunState, goal: _Goal) -> list[str]:
@@ -360,14 +370,19 @@ def _adopt(log: RunLog, entry: Rewound, new: RunState, goal: _Goal) -> list[str]
     voided = [c for c in dict.fromkeys(new.voided) if c not in kept]
     damaged = [c for c in (*new.damaged, *new.checkpoints) if c not in kept and c not in voided]
     mended = [each for each in kept if each in old.damaged]
-    undone = [each for each in goal.candidates.left_voided(goal.step) if each in kept]
+    undone = [
+        each
+        for each in _undone(log, goal, goal.step)
+        if each in kept and each not in new.checkpoints
+    ]
     # A later generation has dropped any pin that one of them had.
     unpinned = (
         c.step for c in mended + undone if not c.is_increment and c.generation < old.generation
     )
+    chosen = [latest.step] if latest and latest not in new.checkpoints else []
     outdated = last_generation(store)
     new = replace(
-        fold(new, Retired((), pinned=tuple(unpinned))),
+        fold(new, Retired((), pinned=(*unpinned, *chosen))),
         checkpoints=tuple(kept),
         voided=tuple(voided),
         damaged=tuple(dict.fromkeys(damaged)),

@@ -20,7 +20,6 @@ from samebits.store.entries import RunState as RunState
 from samebits.store.entries import Saved as Saved
 from samebits.store.entries import Start as Start
 from samebits.store.entries import Steps as Steps
-from samebits.store.entries import logged_steps as logged_steps
 from samebits.store.files import Store as Store
 from samebits.store.files import open_store as open_store
 from samebits.store.files import probe as probe
@@ -34,4 +33,5 @@ from samebits.store.retention import to_retire as to_retire
 from samebits.store.rules import fold as fold
 from samebits.store.shards import Shard as Shard
 from samebits.store.snapshot import write_shards as write_shards
+from samebits.store.steps import logged_steps as logged_steps
 from samebits.store.sweep import collect_garbage as collect_garbage

@@ -1,7 +1,7 @@
 """The entries of the run log, and the state that they add up to. `rules` has the fold."""
 
 import re
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from typing import Annotated, Any, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
@@ -469,21 +469,3 @@ def settled(state: RunState) -> RunState:
         placed.append(replace(each, after=step) if each.after is None else each)
         step = max(step, each.after or 0)  # A rewind may have gone back before an earlier one.
     return replace(state, amendments=tuple(placed))
-
-
-def logged_steps(newest_first: Iterable[Entry], after: int, last: int) -> dict[int, StepRecord]:
-    """The records of steps `after` + 1 to `last` that no rewind has voided.
-
-    It reads only as far back as it must.
-    """
-    found: dict[int, StepRecord] = {}
-    ceiling = last
-    entries = iter(newest_first)
-    while len(found) < last - after and ceiling > after and (entry := next(entries, None)):
-        if isinstance(entry, Steps | Rewound):
-            for record in entry.records or ():
-                if after < record.step <= ceiling:
-                    found.setdefault(record.step, record)
-        if isinstance(entry, Rewound):
-            ceiling = min(ceiling, entry.step)
-    return dict(sorted(found.items()))

@@ -36,7 +36,6 @@ from samebits.store.entries import (
     Saved,
     Start,
     Steps,
-    logged_steps,
 )
 from samebits.store.files import Store, open_store
 from samebits.store.folders import list_folders
@@ -62,7 +61,7 @@ from samebits.store.records import (
     scan,
 )
 from samebits.store.self_description import SelfDescription
-from samebits.store.steps import backwards_with_lost_rewinds, committed
+from samebits.store.steps import backwards_with_lost_rewinds, committed, logged_steps
 from samebits.store.void_notes import (
     finish_intent_after,
     finish_intents,

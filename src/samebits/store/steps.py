@@ -6,7 +6,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from samebits.results.record import StepRecord
-from samebits.store.entries import Generation, Rewound, RunState, Steps
+from samebits.store.entries import Entry, Generation, Rewound, RunState, Steps
 from samebits.store.records import Record
 
 
@@ -79,3 +79,21 @@ def _last_certain(before: RunState, after: RunState, begins: bool) -> int:
     if not begins and after.current and after.elections != before.elections:
         steps.append(after.current.checkpoint.step if after.current.checkpoint else 0)
     return min([after.step, *(step for step in steps if step is not None)])
+
+
+def logged_steps(newest_first: Iterable[Entry], after: int, last: int) -> dict[int, StepRecord]:
+    """The records of steps `after` + 1 to `last` that no rewind has voided.
+
+    It reads only as far back as it must.
+    """
+    found: dict[int, StepRecord] = {}
+    ceiling = last
+    entries = iter(newest_first)
+    while len(found) < last - after and ceiling > after and (entry := next(entries, None)):
+        if isinstance(entry, Steps | Rewound):
+            for record in entry.records or ():
+                if after < record.step <= ceiling:
+                    found.setdefault(record.step, record)
+        if isinstance(entry, Rewound):
+            ceiling = min(ceiling, entry.step)
+    return dict(sorted(found.items()))
