@@ -330,6 +330,11 @@ def test_a_bar_in_a_fork_frees_no_other_suspect_of_its_parent(in_doubt, tmp_path
     assert samebits.status(fork).doubted == ("bad",)
 
 
+def test_a_fork_keeps_its_parents_probations(in_doubt, tmp_path):
+    samebits.readmit(in_doubt, ["bad"])
+    train_in_doubt(fork_of(in_doubt, tmp_path), 12)
+
+
 def test_a_fork_keeps_its_parents_machines_in_doubt(in_doubt, tmp_path):
     fork = fork_of(in_doubt, tmp_path, supersede=True)
     (fork / entry_name(1)).unlink(missing_ok=True)  # as if it had been killed after its first

@@ -143,9 +143,12 @@ def fork(
     def start(entry: Saved | Retired) -> None:
         """A fork's first entry commits its checkpoint, and it has no older one to retire."""
         # A user who named a folder has chosen to go on with whichever machines there are.
-        doubted = () if by_folder else tuple(sorted(suspected_hostnames(source.state)))
+        known = RunState() if by_folder else source.state
+        doubted = suspected_hostnames(known)
+        probation = {name for doubt in known.rechecks.doubts for name in doubt.owed} - doubted
+        machines = tuple(sorted(doubted)), tuple(sorted(probation))
         origin = cast(Saved, entry).checkpoint
-        if not target.start(spec, sources, parentage, origin, descent, doubted):
+        if not target.start(spec, sources, parentage, origin, descent, *machines):
             raise taken
 
     with _refusing_another_forks_files(target.store):

@@ -120,7 +120,7 @@ class Start(Struct, frozen=True, tag="start"):
     """The first entry. A fork has a parent, and starts from its own copy of a checkpoint.
 
     `spec` and `sources` are the hashes of two files, which can be too large to repeat in states.
-    The `doubted` hostnames were barred or suspected in the parent.
+    The `doubted` hostnames were barred or suspected in the parent, and others on `probation`.
     """
 
     spec: Hash
@@ -129,6 +129,7 @@ class Start(Struct, frozen=True, tag="start"):
     origin: Checkpoint | None = None
     descent: Descent | None = None
     doubted: tuple[str, ...] | UnsetType = UNSET
+    probation: tuple[str, ...] | UnsetType = UNSET
 
 
 class Retention(Struct, frozen=True):

@@ -216,6 +216,7 @@ class RunLog:
         origin: Checkpoint | None = None,
         descent: Descent | None = None,
         doubted: tuple[str, ...] = (),
+        probation: tuple[str, ...] = (),
     ) -> bool:
         """Starts the run. False means that it has a start already, which `state` now shows."""
         # Listed first: a run that starts meanwhile has a log before it has a checkpoint.
@@ -233,7 +234,8 @@ class RunLog:
             write_by_hash(self.store, "sources", msgspec.json.encode(sources)) if sources else None
         )
         spec_hash = write_by_hash(self.store, "specs", spec)
-        if self.append(Start(spec_hash, hint, parent, origin, descent, doubted or msgspec.UNSET)):
+        machines = doubted or msgspec.UNSET, probation or msgspec.UNSET
+        if self.append(Start(spec_hash, hint, parent, origin, descent, *machines)):
             return True
         self.refresh()
         return False

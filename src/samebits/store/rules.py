@@ -43,10 +43,8 @@ def _fold(state: RunState, entry: Entry) -> RunState:
         case Start(origin=None):
             return replace(state, start=entry)
         case Start(origin=Checkpoint(step=step) as origin):
-            if entry.doubted:
-                doubt = Doubt(step, "That was in the parent of this fork.", {}, step, firm=True)
-                doubts = (replace(doubt, owed={x: STEPS_TO_LIFT_DOUBT}) for x in entry.doubted)
-                state = replace(state, rechecks=Rechecks(doubts=tuple(doubts), suspicions=()))
+            if entry.doubted or entry.probation:
+                state = replace(state, rechecks=_inherited(entry, step))
             return replace(state, start=entry, step=step, position=step, checkpoints=(origin,))
         case Generation():
             state = _begin(settled(state), entry)
@@ -88,6 +86,17 @@ def _fold(state: RunState, entry: Entry) -> RunState:
         case Amended():
             return _amend(state, entry)
     raise Illegal(f"{entry!r} is not an entry")
+
+
+def _inherited(start: Start, step: int) -> Rechecks:
+    """Each machine has a doubt of its own, since a bar of one explains nothing of the others."""
+    doubt = Doubt(step, "That was in the parent of this fork.", {}, step, firm=True)
+    doubts = (
+        replace(doubt, owed={hostname: STEPS_TO_LIFT_DOUBT}, probation=probation)
+        for hostnames, probation in ((start.doubted, False), (start.probation, True))
+        for hostname in hostnames or ()
+    )
+    return Rechecks(doubts=tuple(doubts), suspicions=())
 
 
 def _begin(state: RunState, entry: Generation) -> RunState:
