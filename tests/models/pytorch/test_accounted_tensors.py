@@ -139,6 +139,7 @@ def test_the_text_model_is_tied_if_the_multimodal_one_is(tmp_path):
 
 
 YARN = {"rope_type": "yarn", "factor": 2.0, "original_max_position_embeddings": 16}
+WHOLE = {"rope_type": "yarn", "factor": 3.0, "rope_theta": 9.0}
 LINEAR = {"rope_type": "linear", "factor": 3.0}
 
 
@@ -146,6 +147,7 @@ LINEAR = {"rope_type": "linear", "factor": 3.0}
     ("keys", "wanted"),
     [
         (LINEAR, LINEAR),
+        (WHOLE, WHOLE | {"original_max_position_embeddings": 64}),
         ({"factor": 4.0}, YARN | {"factor": 4.0}),
         ({"rope_theta": 9.0}, YARN | {"rope_theta": 9.0}),
         ({"rope_type": "default"}, {"rope_type": "default"}),
@@ -160,10 +162,20 @@ def test_rope_parameters_keep_the_published_ones_that_they_leave_out(tmp_path, k
 def test_rope_parameters_that_the_model_would_ignore_are_refused(tmp_path):
     bases = {kind: {"rope_type": "default", "rope_theta": 7.0} for kind in BOTH_KINDS}
     saved(small("gemma3_text", layer_types=BOTH_KINDS, rope_parameters=bases, **HEADS), tmp_path)
-    with pytest.raises(Refused, match=r"as in model\.rope_parameters\.full_attention"):
-        samebits.pretrained(tmp_path, rope_parameters=LINEAR)
-    with pytest.raises(Refused, match="factor has no effect"):
-        samebits.pretrained(tmp_path, rope_parameters={"full_attention": {"factor": 3.0}})
+    for refusal, keys in {
+        "each type": LINEAR,
+        "no effect": {BOTH_KINDS[1]: {"factor": 3.0}},
+    }.items():
+        job = job_of(*samebits.pretrained(tmp_path, rope_parameters=keys), steps=2)
+        assert_only_resumes(job, tmp_path / refusal, refusal)
     model, _ = samebits.pretrained(tmp_path, rope_parameters={"full_attention": LINEAR})
     scaled = {"full_attention": LINEAR | {"rope_theta": 7.0}}
     assert model.module.config.rope_parameters == bases | scaled
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="The script must state the base it had.")
+def test_a_script_resumes_the_run_in_which_it_lost_the_published_base(tmp_path):
+    saved(small("olmo2", rope_parameters={"rope_theta": 5e5}), tmp_path)
+    for until, keys in enumerate([LINEAR | {"rope_theta": 1e4}, LINEAR], 1):
+        job = job_of(*samebits.pretrained(tmp_path, rope_parameters=keys), steps=2)
+        samebits.train_reference(job, tmp_path / "run", until=until)

@@ -66,7 +66,8 @@ def _load(
     try:
         with _checked_files(folder) as checked:
             as_published = transformers.AutoConfig.from_pretrained(checked, trust_remote_code=False)
-            config = with_keys(as_published, as_published.get_config_dict(checked)[0], keys)
+            written = as_published.get_config_dict(checked)[0]
+            config, ignored = with_keys(as_published, written, keys)
             kind = _class_of(transformers, config, keys)
             read = partial(_from_pretrained, torch, folder=folder, checked=checked)
             if _is_for_the_text(kind, config):
@@ -80,7 +81,7 @@ def _load(
         raise Refused(f"transformers can't load {origin['pretrained']}: {reason}") from error
     _require_same_shapes(report, origin)
     quantized = _quantized(module, folder)
-    if flaw := _tie_as_asked(module, origin) or quantized:
+    if flaw := _tie_as_asked(module, origin) or quantized or ignored:
         setattr(module, NEW_RUN_FLAW, flaw)
     config = module.config
     module.config.name_or_path = module.name_or_path = str(folder)

@@ -18,16 +18,18 @@ from samebits.models.hf.settings import (
 _UNSCALED = re.compile("rope_theta|partial_rotary_factor|section|interleaved")
 
 
-def with_keys(published: Any, written: Table, keys: Table) -> Any:
+def with_keys(published: Any, written: Table, keys: Table) -> tuple[Any, str | None]:
     """A new config, from the `written` JSON that gave the `published` one, and from `keys`.
 
     transformers derives settings from others as it builds a config, and never afterwards.
+    The config comes with a flaw if it ignores rotary keys, as a run of 0.5.0 may.
     """
-    merged = _merged(published, written, keys, "model")
+    flaws: list[str] = []
+    merged = _merged(published, written, keys, "model", flaws)
     try:
-        return _built(published, merged)
+        return _built(published, merged), next(iter(flaws), None)
     except Exception as error:  # Its validators raise errors of several libraries.
-        reason = " ".join(str(error).split())
+        reason = flaws[0] if flaws else " ".join(str(error).split())
         raise Refused(f"transformers refuses the model with {', '.join(keys)}: {reason}") from None
 
 
@@ -35,7 +37,7 @@ def _built(like: Any, written: Table) -> Any:
     return type(like).from_dict(copy.deepcopy(written))
 
 
-def _merged(published: Any, written: Table, keys: Table, where: str) -> Table:
+def _merged(published: Any, written: Table, keys: Table, where: str, flaws: list[str]) -> Table:
     if not keys:
         return written
     own = {published.attribute_map.get(key, key): value for key, value in keys.items()}
@@ -45,15 +47,20 @@ def _merged(published: Any, written: Table, keys: Table, where: str) -> Table:
             raise Refused(f"{where}.{key} is no setting of {type(published).__name__}.")
         part = getattr(published, key, None) if key in published.sub_configs else None
         if part is not None and isinstance(value, dict):
-            value = _merged(part, written.get(key) or part.to_dict(), value, f"{where}.{key}")
+            value = _merged(
+                part, written.get(key) or part.to_dict(), value, f"{where}.{key}", flaws
+            )
         elif key == ROPE and isinstance(value, dict):
-            value = _merged_rope(getattr(published, ROPE, None) or {}, value, f"{where}.{key}")
+            try:
+                value = _merged_rope(getattr(published, ROPE, None) or {}, value, f"{where}.{key}")
+            except Refused as flaw:
+                flaws.append(str(flaw))
         merged[key] = value
     return without_lost_layers(merged) | {k: x for k, x in own.items() if isinstance(x, list)}
 
 
 def _merged_rope(published: Table, keys: Table, where: str) -> Table:
-    """Another `rope_type` drops the published scaling, but not the base or what is rotated."""
+    """Another type, or a whole table with its type and base, drops the published scaling."""
     tables = by_layer_type(published)
     if tables and by_layer_type(keys).keys() & tables.keys() != keys.keys():
         raise Refused(
@@ -64,7 +71,7 @@ def _merged_rope(published: Table, keys: Table, where: str) -> Table:
         own = {kind: _merged_rope(tables[kind], x, f"{where}.{kind}") for kind, x in keys.items()}
         return published | own
     kind = keys.get("rope_type", keys.get("type", published.get("rope_type", "default")))
-    if kind != published.get("rope_type"):
+    if kind != published.get("rope_type") or {"rope_type", "rope_theta"} <= keys.keys():
         published = {key: x for key, x in published.items() if _UNSCALED.search(key)}
     added = keys.keys() - {*published, "rope_type", "type"}
     unread = [key for key in added if kind == "default" and not _UNSCALED.search(key)]
