@@ -155,6 +155,15 @@ def test_sigterm_in_a_step_that_hangs_saves_the_steps_before(run, overrides):
     assert run.redid_nothing()
 
 
+def test_so_does_sigterm_while_the_held_out_data_hangs(run):
+    run.overrides = ("data.held_out=24",)
+    run.arm("held-out batch.always", "hang")
+    launcher = run.train(1, 1, checkpoint__every=10**6, eval__every=5, eval__batches=1)
+    run.wait(lambda: run.state.step == 4, "the step before the pass")
+    launcher.terminate()
+    assert "Step 4 is saved" in launcher.ends_with(75)
+
+
 @pytest.mark.parametrize("overrides", [(), INTEGER], ids=["tree", "sums"])
 def test_a_step_that_only_seemed_to_hang_leaves_whole_checkpoints(run, overrides):
     launcher = hold_a_step_and_stop(run, overrides)

@@ -7,6 +7,7 @@ from itertools import pairwise
 import msgspec
 import pytest
 
+from samebits import job as jobs
 from samebits.config import LayoutWishes
 from samebits.layout.layout import HostShape, Layout
 from samebits.planning.choose import choose_layout
@@ -129,3 +130,18 @@ def test_the_time_to_the_next_change_follows_the_recent_ones():
     assert until_next_change([], 5.0) == CALM_SECONDS
     assert 240 < until_next_change(range(0, 24_000, 240), 24_000) < 300
     assert until_next_change([0, 1, 2], 40_000) > 10_000
+
+
+def test_survivors_get_a_layout_whenever_a_new_job_would(tmp_path):
+    (config := tmp_path / "job.toml").write_text(
+        'model = {kind = "llama", dim = 512, layers = 4, heads = 4, ffn = 1536, vocab = 256}\n'
+        'data = {kind = "zipf", seq = 16}\ntrain = {steps = 9, batch = 6, gradients = "integer"}'
+    )
+    spec, wishes = jobs.load(config)[0].spec, LayoutWishes(stages=2)
+    roomy = CostModel(spec, choose_layout(spec, [HostShape(1, 1, GIB)] * 2, wishes))
+    host = HostShape(1, 1, int(1.06 * max(roomy.memory(each).total for each in (0, 1))))
+    fresh = choose_layout(spec, [host] * 2, wishes)
+    earlier = Earlier(choose_layout(spec, [host] * 3, wishes), (0, 1), 240)
+    assert sizes(choose_layout(spec, [host] * 2, wishes, resizing=True, earlier=earlier)) == sizes(
+        fresh
+    )

@@ -92,6 +92,8 @@ def _choose(
     for attempt in attempts:
         if layout := _fitting(spec, hosts, attempt, resizing, earlier, tried):
             return layout
+    if earlier:  # A search that starts from those stages can miss the few cuts that fit.
+        return _choose(spec, hosts, wishes, resizing)
     best = max(tried, key=lambda fit: fit.room)
     has = usable_bytes(hosts[best.host])
     advice = ""
