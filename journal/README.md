@@ -82,6 +82,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Ranks steal work while they wait](work-stealing.md)
 - [Where the memory goes](activation-memory.md)
 - [Counting all of a host's memory](counting-all-memory.md)
+- [A host's memory through saves, outages and loads](memory-through-faults.md)
 - [Waves, and the rest of a lone host's gradients](waves.md)
 - [One step loop, one start of a rank, and the optimizer's rules](one-step-loop.md)
 - [Muon on sharded state](muon.md)

@@ -7,7 +7,7 @@ from collections.abc import Callable
 import msgspec
 
 from samebits.cluster.host.gate import Gate, send
-from samebits.cluster.protocol.messages import Envelope, Gone, Notice
+from samebits.cluster.protocol.messages import Envelope, Gone, Notice, Probe, Resign
 from samebits.system.loop import Callback, Loop
 from samebits.transport.addresses import Address
 from samebits.transport.frames import BadFrame, Credentials, Header, derive_key
@@ -46,6 +46,8 @@ class ControlChannel:
         Listener(loop, listener, self._ours, timeout, self._welcome)
 
     def send(self, address: str, envelope: Envelope) -> None:
+        if isinstance(envelope.body, Probe | Resign) and address not in self._links:
+            self._tried_since.pop(address, None)  # Each new leader sends these to the dead too.
         send(self._links.get(address) or self._dial(address), envelope)
 
     @property

@@ -13,6 +13,7 @@ from statistics import median_low
 import msgspec
 
 from samebits.arithmetic.selftest import WrongAnswer
+from samebits.arithmetic.tree import Span
 from samebits.cluster.host.activity import FULL_SAVE, ActivityCounters, CountedSlots
 from samebits.cluster.host.holding import Holding
 from samebits.cluster.host.increments import IncrementWriter
@@ -32,6 +33,7 @@ from samebits.cluster.protocol.messages import (
     Written,
 )
 from samebits.config import Cluster
+from samebits.data import Dataset
 from samebits.errors import Damaged
 from samebits.job import Job
 from samebits.layout.layout import Layout
@@ -279,6 +281,10 @@ class Rank:
         def take_step(step: int) -> StepPart:
             if self._last_saved < self._step:
                 self._rescue.allow(self._step)
+                if is_scored(context.job, plan.evaluation, step):
+                    # If their mount hangs, it had better do so while the state can be saved.
+                    for dataset in self._held_out_sets():
+                        held_out.whole_leaves(dataset, Span(0, 1), 1)
             with span("step", step=step):
                 context.orders.wait_for(step)
                 scored = self._works_no_further(step)
@@ -344,10 +350,13 @@ class Rank:
             slowest_senders={host: by_host[host] for host in slowest},
         )
 
+    def _held_out_sets(self) -> list[Dataset]:
+        job = self._context.job
+        return [each for each in (job.held_out, *job.held_out_sets.values()) if each is not None]
+
     def _held_out_batches(self) -> float:
-        job, most = self._context.job, self._context.plan.evaluation.batches
-        sets = (each for each in (job.held_out, *job.held_out_sets.values()) if each is not None)
-        graph = job.spec.graph
+        graph, most = self._context.job.spec.graph, self._context.plan.evaluation.batches
+        sets = self._held_out_sets()
         return sum(held_out.rows_used(graph, each, most) for each in sets) / graph.batch
 
     def _works_no_further(self, step: int) -> bool:
