@@ -6,15 +6,17 @@ the job never trains. In that generation these donors own no state, so the next 
 
 from collections.abc import Collection, Sequence
 from contextlib import suppress
-from copy import deepcopy
 from itertools import compress
+from typing import Any
+
+from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.colocation import host_shapes
 from samebits.cluster.protocol.context import Setup
 from samebits.cluster.protocol.placement import Placement, resize_of
 from samebits.errors import Refused
 from samebits.layout.layout import NO_SEAT
-from samebits.planning.overhead import HEADROOM
 from samebits.store.entries import RunState
 
 _SHAPE = "tp", "recompute", "stages"
@@ -30,11 +32,11 @@ def with_donors(
     """Adds the `donors` to the hosts that are `placed`, if no other host then needs more memory."""
     if isinstance(placed, m.Failure):
         return None
-    if placed.layout.get("stages"):
-        return _in_stages(placed, [host for host in offered if host.name in donors])
     hosts = tuple(host for host in offered if host in placed.hosts or host.name in donors)
     stays = [host.name not in donors for host in hosts]
     with suppress(Refused):
+        if placed.layout.get("stages"):
+            return _in_stages(setup, state, placed, [x for x in hosts if x.name in donors])
         layout, ranks = setup.place(hosts, resize_of(state.current, hosts))
         others = tuple(compress(hosts, stays)), tuple(compress(ranks, stays))
         is_alike = all(layout.get(key) == placed.layout.get(key) for key in _SHAPE)
@@ -48,21 +50,31 @@ def with_donors(
     return None
 
 
-def _in_stages(placed: Placement, donors: Sequence[m.Peer]) -> Placement | None:
-    """Each donor gets the work of a host of its size. A new choice would move others' stages."""
-    layout = deepcopy(placed.layout)
+def _in_stages(
+    setup: Setup, state: RunState, placed: Placement, donors: Sequence[m.Peer]
+) -> Placement | None:
+    """Each donor gets the same work as another host. A choice with them would move the cuts."""
+    count, hosts = len(placed.hosts), (*placed.hosts, *donors)
+    shapes = host_shapes(hosts)
+    least = min(shape.memory for shape in shapes[count:])
+    as_small = [
+        replace(host, computer=host.name, cores=shape.cores, memory=min(shape.memory, least))
+        for host, shape in zip(placed.hosts, shapes, strict=False)
+    ]
+    layout, ranks = setup.place(as_small, resize_of(state.current, as_small))
+    if ranks != placed.ranks or _cuts(layout) != _cuts(placed.layout):
+        return None
+    layout["seats"] = [*placed.layout["seats"], *[NO_SEAT] * len(donors)]
     stages = {host: stage for stage in layout["stages"] for host in stage["hosts"]}
-    for place, donor in enumerate(donors, len(placed.hosts)):
-        alike = [
-            host
-            for host in stages
-            if placed.ranks[host] <= len(donor.ports)
-            and placed.hosts[host].memory * (1 - HEADROOM) <= donor.memory
-        ]
-        if not alike:
+    for place, donor in enumerate(donors, count):
+        twin = next((host for host in stages if ranks[host] <= len(donor.ports)), None)
+        if twin is None:
             return None
         for key in "ranks", "threads":
-            layout[key] = (*layout[key], layout[key][alike[0]])
-        layout["seats"].append(NO_SEAT)
-        stages[alike[0]]["hosts"] = (*stages[alike[0]]["hosts"], place)
-    return Placement((*placed.hosts, *donors), layout, layout["ranks"])
+            layout[key] = (*layout[key], layout[key][twin])
+        stages[twin]["hosts"] = (*stages[twin]["hosts"], place)
+    return Placement(hosts, layout, layout["ranks"])
+
+
+def _cuts(layout: dict[str, Any]) -> object:
+    return layout["tp"], [(stage["first_node"], stage["hosts"]) for stage in layout["stages"]]
