@@ -56,8 +56,8 @@ It shows that drawn offsets learn as float sums do, but hardly tells them from f
 - **Bytes.** DistilGPT-2 with AdamW and 4 leaves took 4.30 bits a value in steps 17 to 20, and now 4.40. A row with an input that is always zero gets the finest quantum, and takes several times that.
 - **Time.** Setting the next quanta takes 0.53 ns a value under AdamW, where it took 0.35. A Llama of width 1,024 and 2 layers, in int8 with 4 rows of 1,024 tokens, took a median of 6.93 s a step on 0.5.0
   and 6.91 s with these rules. That was the reference trainer on one core with AVX2, in three alternate runs each, which ranged from 6.91 to 7.31 s and from 6.72 to 7.78 s.
-- **The flag for values that aren't zero.** With 4 rows of 512 tokens, three alternate runs took 3.83, 3.61 and 4.77 s a step before it, and 4.51, 4.16 and 4.65 s after. So the median is 17% higher, but within the earlier range.
-  The rounding product alone, 1,024 by 128 by 1,024 on a busy core, took at best 1.60 ms before and 1.51 ms after. A cost of a few percent can't be ruled out.
+- **Each row's largest value.** With 4 rows of 512 tokens, three alternate runs took 3.55, 3.82 and 3.82 s a step before the kernels recorded it, and 3.76, 3.79 and 3.78 s after.
+  A first version, with only a flag, was timed on a noisier host: 3.83, 3.61 and 4.77 s before, and 4.51, 4.16 and 4.65 s after.
 
 ## A lead that didn't repeat
 

@@ -20,6 +20,7 @@ REAL = PLACES <= LAST
 RANDOM = np.random.default_rng(0)
 DATA = dict(zip(("inputs", "targets"), RANDOM.integers(0, VOCAB, (2, ROWS, LENGTH)), strict=True))
 DATA |= {"real": REAL, "ones": REAL * 1, "weight": REAL * 0.5, "last": LAST}
+DATA["sales"] = ALL * PLACES * 1500.0
 DATA["labels"] = np.roll(np.where(REAL, DATA["targets"], -100), 1, 1)
 
 
@@ -110,6 +111,16 @@ def lowered(z, b):
     return z[..., 0] + ~b["real"] * -1e4
 
 
+def with_the_largest_error(z, b):
+    errors = z[..., 0] - b["weight"] * 4e3
+    nn.metric("largest", errors.amax(1))
+    return errors.abs().mean()
+
+
+def linex(errors):
+    return (errors.exp() - errors).mean()
+
+
 def largest(lowering, z):
     return (z + lowering.unsqueeze(-1)).amax(1)
 
@@ -128,6 +139,10 @@ LOSSES["a large reference"] = (
     False,
 )
 LOSSES["large targets"] = lambda z, b: nn.mse_loss(z[..., 0], b["weight"] * 4e3) / 1e3, ALL, True
+LOSSES["a metric of large targets"] = with_the_largest_error, ALL, True
+LOSSES["a soft limit"] = lambda z, b: nn.softplus(b["weight"] * 4e3 - z[..., 0]).mean(), ALL, True
+LOSSES["a power of uneven targets"] = lambda z, b: linex(z[..., 0] - b["sales"]), ALL, True
+WEIGHTS["a raised softmax"] = lambda s, m: (s + (m * 1e4 + PLACES / 4)).softmax(1)
 for (first, weights), (second, pool) in product(WEIGHTS.items(), POOLS.items()):
     LOSSES[f"{second} by {first}"] = partial(pooled, weights, pool), REAL, False
 

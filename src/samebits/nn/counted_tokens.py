@@ -44,7 +44,7 @@ class CountedTokens:
         self._support = Support(old, data)
         self._ends: dict[int, Mask] = {}
         masks: dict[int, list[Mask]] = defaultdict(list, {loss: [None]})
-        for index in range(loss, -1, -1):
+        for index in reversed(needed_nodes(old.nodes, [loss])):
             if _weighs_scores(node := old.nodes[index]) and {index, *node.inputs} & masks.keys():
                 self._support.visible(node.inputs[0])
             if index not in masks:

@@ -16,10 +16,11 @@ from samebits.nn.early_data import EarlyData
 from samebits.nn.functional import gather
 from samebits.nn.masks import Mask, aligned, both, reshaped, spread
 from samebits.nn.tape import Tape
-from samebits.nn.tensor import Tensor, record, where
+from samebits.nn.tensor import Tensor, record
 
 _HIDDEN = -1000.0  # A score that is lowered by this much has no weight in float32.
-_VAST = -1e8
+_VAST = -1e8  # which hides a score whatever its row holds
+_LEVEL = 100.0  # by which a mask's values on one level may differ, as with a prior for positions
 
 
 class Support:
@@ -64,7 +65,7 @@ class Support:
             x, y = node.inputs
             sign = 1 if node.op == "add" else -1
             found = both(self.visible(x, factor), self.visible(y, sign * factor))
-            self.masked_sums[node] = both(self.masked_sums.get(node), found)
+            self.masked_sums[node] = _either(self.masked_sums.get(node, found), found)
             return found
         if scaled := self._scaled(node):
             return self.visible(scaled[0], factor * scaled[1])
@@ -89,7 +90,7 @@ class Support:
                 return of(chosen if self._values(nodes[condition].inputs[1]).all() else other)
             first = both(self.nonzero(condition), of(chosen))
             second = both(self.false(condition), of(other))
-            return None if first is None or second is None else first | second
+            return _either(first, second)
         if node.op not in ("reshape", "transpose", "slice", "detach", "split", "gather"):
             return None
         if (found := of(node.inputs[0])) is None:
@@ -106,13 +107,19 @@ class Support:
         return list(self._old.constants)[self._old.nodes[index].ints[0]].array()
 
 
+def _either(x: Mask, y: Mask) -> Mask:
+    return None if x is None or y is None else x | y
+
+
 def _shown(x: Tensor) -> Tensor:
-    """Where a term hides no score. A row without a 0 is no mask, unless its numbers are vast."""
+    """Where a term hides no score. A row of it is a mask if it has two levels, far apart."""
     if not (rows := x.type.batch):
         return x > _HIDDEN
     by_row = x.reshape(rows, -1)
-    is_a_mask = (by_row == 0).amax(1, keepdim=True)
-    return (by_row > where(is_a_mask, _HIDDEN, _VAST)).reshape(x.shape)
+    low, high = -(-by_row).amax(1, keepdim=True), by_row.amax(1, keepdim=True)
+    is_high = by_row >= high - _LEVEL
+    has_more = (~is_high & (by_row > low + _LEVEL)).amax(1, keepdim=True)
+    return (is_high | has_more | (low > high + _HIDDEN)).reshape(x.shape) & (x > _VAST)
 
 
 def _reshaped(x: Tensor, source: Shape, result: Shape) -> Tensor:
