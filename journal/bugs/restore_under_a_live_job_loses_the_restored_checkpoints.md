@@ -12,8 +12,10 @@
 That was only half of it: the script still failed in four of six crowded runs. A trace showed the copy between the deletions of the manifest and of the rest, so the sweep now looks again before each.
 A folder can't stay for good, since `chmod` and a backup by hard links look the same.
 
-**Open:** It then failed in 2 of 30 crowded runs. A trace of one showed the whole copy within the 40 ms of the folder's own deletion. Renaming the folder first could close that in a directory, and has not been tried.
-It wouldn't help in a bucket, or with a tool that skips equal files, which leaves no sign of a restore. The job deletes such a checkpoint only because it has newer whole ones. The backup is untouched, and the next start names `recover`.
+It then failed in 2 of 30 crowded runs. A trace of one showed the whole copy within the 40 ms of the folder's own deletion. So in a directory, the sweep moves the files away first, and gives them back if one has changed.
+
+**Open:** The script still failed in 1 of 86 crowded runs, which we couldn't trace. It may have been a generation's first sweep, which makes no such check.
+A bucket can't look and delete in one request, and a tool that skips equal files leaves no sign of a restore. The job deletes such a checkpoint only because it has newer whole ones. The backup is untouched, and the next start names `recover`.
 
 **Test:** `tests/store/test_sweep.py`: `test_no_later_generation_deletes_again_what_is_being_restored` and `test_nor_what_a_restore_copies_over_just_before_it_is_retired`, and the next.
 

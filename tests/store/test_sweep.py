@@ -384,28 +384,40 @@ def test_nor_what_a_restore_copies_over_just_before_it_is_retired(store, files, 
     assert steps_in(store) == [4, 5]
 
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=Damaged, reason="The sweep has had its last look.")
-
-
-@pytest.mark.parametrize("with_the_shards", [False, pytest.param(True, marks=UNSEEN)])
-def test_nor_what_it_copies_over_once_the_deletion_has_begun(local, monkeypatch, with_the_shards):
+@pytest.mark.parametrize("is_before", [False, True])
+def test_nor_what_it_copies_over_during_the_deletion(store, monkeypatch, request, is_before):
     def restore():
         for name, data in backup.items():
-            local.replace(name, data)
+            store.replace(name, data)
+        backup.clear()
 
-    def delete_and_restore(directory, name):
-        if with_the_shards and name == first.folder:
+    def delete_and_restore(backend, name):
+        if is_before and name.startswith(first.folder):
             restore()
-        delete(directory, name)
-        if not with_the_shards and name in backup:
+        delete(backend, name)
+        if name.startswith(first.folder):
             restore()
 
-    writer, delete = Writer(local).save(1, 2), Directory.delete
-    backup = copy_of(local, (first := writer.log.state.checkpoints[0]).folder)
-    wait_for_the_clock(local)
-    monkeypatch.setattr(Directory, "delete", delete_and_restore)
+    if is_before and store.backend.remote:
+        reason = "A bucket can't look and delete in one request."
+        request.applymarker(pytest.mark.xfail(strict=True, raises=Damaged, reason=reason))
+    store.create("cluster/secret", [b"as where hosts train"])
+    writer, delete = Writer(store).save(1, 2), type(store.backend).delete
+    backup = copy_of(store, (first := writer.log.state.checkpoints[0]).folder)
+    wait_for_the_clock(store)
+    monkeypatch.setattr(type(store.backend), "delete", delete_and_restore)
     for step in 3, 4:
         commit(writer, step)
+    assert not backup
+    load(store, first)
+
+
+def test_a_directory_gives_back_a_folder_that_changed_just_before_it_was_moved(local):
+    first = Writer(local).save(1).log.state.latest
+    seen, (name, data) = local.details(first.folder), copy_of(local, first.folder).popitem()
+    wait_for_the_clock(local)
+    local.replace(name, data)
+    assert not local.backend.delete_unchanged(first.folder, seen)
     load(local, first)
 
 

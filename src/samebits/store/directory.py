@@ -6,7 +6,7 @@ import mmap
 import os
 import shutil
 import stat
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from fnmatch import fnmatch
 from pathlib import Path
@@ -109,9 +109,36 @@ class Directory:
                 found[name] = (status.st_size, status.st_ctime)
         return found
 
-    def delete(self, name: str) -> None:
+    def delete_unchanged(self, folder: str, seen: Mapping[str, tuple[int, float]]) -> bool:
+        """Deletes a folder, unless it has a file that differs from the `details` that were `seen`.
+
+        The files are first moved out of reach, so whatever is copied to their names later stays.
+        """
+        path = self._pinned_path(folder)
+        hidden = f".{os.urandom(8).hex()}"
+        old = path.with_name(hidden)
+        self._durable.discard(path)
+        with suppress(FileNotFoundError):  # Another writer is deleting it too.
+            path.rename(old)
+            with suppress(OSError):  # Inside it, any sweep finds them after a kill.
+                path.mkdir(exist_ok=True)
+                old = old.rename(path / hidden)
+            found = Directory(old).details(".")
+            for name in () if found.items() <= seen.items() else found:
+                with suppress(FileExistsError):
+                    os.link(old / name, path / name)
+            self.delete(f"{folder if old.parent == path else os.path.dirname(folder)}/{hidden}")
+            with suppress(OSError):
+                path.rmdir()
+            sync_folder(path.parent)
+        return not path.exists()
+
+    def _pinned_path(self, name: str) -> Path:
         top, _, rest = name.partition("/")
-        path = self._pinned[top] / rest if rest and top in self._pinned else self._root / name
+        return self._pinned[top] / rest if rest and top in self._pinned else self._root / name
+
+    def delete(self, name: str) -> None:
+        top, path = name.partition("/")[0], self._pinned_path(name)
         self._durable.discard(path)
         while os.path.lexists(path):
             with suppress(FileNotFoundError):  # Another writer is deleting it too.

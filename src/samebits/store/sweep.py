@@ -12,6 +12,7 @@ from msgspec import Struct
 from samebits.errors import Damaged, SamebitsError, Unavailable
 from samebits.store.chains import kept_folders
 from samebits.store.checkpoints import COPIED, MANIFEST, PENDING, VOIDED
+from samebits.store.directory import Directory
 from samebits.store.entries import Checkpoint, RunState
 from samebits.store.files import Details, Store
 from samebits.store.folders import (
@@ -66,7 +67,7 @@ def collect_garbage(store: Store, state: RunState, retired: Collection[str] | No
         # A folder that was restored since has another log, which may keep what `state` has retired.
         if not (head := head_of(ours, state)):
             return
-        deleted = delete_unneeded(ours, state, garbage, folders, judge.is_untouched)
+        deleted = delete_unneeded(ours, state, garbage, folders, judge.delete)
         if deleted or judge.copied_over:
             judge.note(ours, head, [each for each in unkept if each not in deleted])
         if retired is None:  # A writer may have died between an entry and its marks.
@@ -88,7 +89,7 @@ def delete_unneeded(
     state: RunState,
     garbage: Sequence[Folder],
     folders: Sequence[Folder],
-    may_go_on: Callable[[Folder], bool] = lambda _: True,
+    delete: Callable[[Store, Folder], bool] | None = None,
 ) -> list[Folder]:
     """Deletes the `garbage`, but for what the other `folders` are built on. Returns what went.
 
@@ -102,7 +103,7 @@ def delete_unneeded(
         if folder.is_increment and folder.name not in logged:
             needed.update(_chain_of(store, state, folder, folders))
     unneeded = [each for each in garbage if each.name not in needed]
-    return list(compress(unneeded, store.each(partial(_delete, store, may_go_on), unneeded)))
+    return list(compress(unneeded, store.each(partial(delete or _delete, store), unneeded)))
 
 
 def stands_in_for_its_twin(store: Store, state: RunState, folder: Folder) -> bool:
@@ -122,15 +123,23 @@ def _chain_of(
     return [each.name for each in folders if base and base[0] <= each.step < increment.step]
 
 
-def _delete(store: Store, may_go_on: Callable[[Folder], bool], folder: Folder) -> bool:
-    if not may_go_on(folder):
-        return False
+def _delete(store: Store, folder: Folder) -> bool:
     if not os.path.islink(store.path(folder.name)):  # What a link leads to is not the run's.
         store.delete(f"{folder.name}/{MANIFEST}")  # First, so that the rest never looks whole.
-    if not may_go_on(folder):
-        return False
     store.delete(folder.name)
     return True
+
+
+def _delete_unchanged(store: Store, folder: str, seen: dict[str, Details]) -> bool:
+    """`_delete`, unless a file differs from what was `seen`."""
+    if isinstance(backend := store.backend, Directory) and os.access(store.path(folder), os.W_OK):
+        return store.retry("delete", folder, lambda: backend.delete_unchanged(folder, seen))
+    if not store.details(folder).items() <= seen.items():
+        return False
+    store.delete(f"{folder}/{MANIFEST}")
+    if is_unchanged := store.details(folder).items() <= seen.items():
+        store.delete(folder)
+    return is_unchanged
 
 
 def _clear_marks(store: Store, state: RunState, checkpoint: Checkpoint) -> None:
@@ -172,10 +181,11 @@ class _Judge:
             self.copied_over.append(folder.name)
         return False
 
-    def is_untouched(self, folder: Folder) -> bool:
-        """False if a restore has begun to copy over it since it was judged."""
-        seen = self._seen.get(folder)
-        if seen is None or self._store.details(folder.name).items() <= seen.items():
+    def delete(self, ours: Store, folder: Folder) -> bool:
+        """Deletes it, unless a restore has begun to copy over it since it was judged."""
+        if folder not in self._seen or os.path.islink(ours.path(folder.name)):
+            return _delete(ours, folder)
+        if _delete_unchanged(ours, folder.name, self._seen[folder]):
             return True
         self.copied_over.append(folder.name)
         return False
