@@ -487,9 +487,7 @@ def test_a_fork_that_catches_a_machine_doubts_its_steps_in_the_parent(run, child
     samebits.readmit(fork, ["bad"])
     own("bad", 10, spoils)
     assert is_refused(fork) and not is_refused(run)
-    with (
-        pytest.raises(samebits.Refused, match="rewind that to step 5") if spoils else nullcontext()
-    ):
+    with pytest.raises(samebits.Refused, match="--from 1 --to 6` ") if spoils else nullcontext():
         own("third")
     assert is_refused(fork) == bool(spoils)
 
@@ -566,6 +564,33 @@ def test_a_recheck_that_differs_leaves_the_suspects_cleared_steps_unproven(run, 
     log.append(samebits.store.Retired((), agreed=Agreement(5, 5, 5), disputed=redo))
     samebits.rewind(run, 5)
     assert "nothing has checked step 1 " in str(samebits.verify(run).unproven)
+
+
+def test_it_may_train_a_proven_run_alone(in_doubt):
+    samebits.readmit(in_doubt, ["bad"])
+    assert train(in_doubt, "bad").reason == "finished" and not is_refused(in_doubt)
+
+
+def test_its_probation_ends_after_enough_right_steps(in_doubt):
+    samebits.readmit(in_doubt, ["bad"])
+    samebits.amend(in_doubt, {"train.steps": 32})
+    with suppress(samebits.Stopped):
+        train(in_doubt, "third", 30, beside=["bad"])
+    train(in_doubt, "third", 30)
+    assert train(in_doubt, "third", beside=["bad"]).reason == "finished"
+    assert not is_refused(in_doubt)
+
+
+def test_a_forks_restored_log_gets_back_the_evidence_against_its_parents_steps(run, tmp_path):
+    train(run, "bad", 8, spoils=[6])
+    train(fork := fork_of(run, tmp_path), "other", 9)
+    older = shutil.copytree(fork / "log", tmp_path / "log")
+    fail_a_self_test(fork, "bad")
+    samebits.readmit(fork, ["bad"])
+    samebits.store.collect_garbage((log := RunLog.open(fork)).store, log.state)
+    shutil.rmtree(fork / "log")
+    shutil.copytree(older, fork / "log")
+    assert not samebits.verify(fork).ok
 
 
 def fail_a_self_test(run, machine):

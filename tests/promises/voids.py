@@ -170,29 +170,36 @@ def spans_of_work_in_doubt(entries):
     """From each entry with steps of a machine in doubt to the one that settles them.
 
     A doubt ends once its machines have trained as many new steps as they owed, or for the others
-    at a bar of one. A bar or a readmit ends one that a spot check cast, and renews any other.
+    at a bar of one. A readmit ends one that a spot check cast. It turns any other into a probation,
+    as does the bar of a machine that erred alone. That counts only beside another machine.
     """
     doubts, dispute, workers, last = [], {}, (), 0
+    probation, erred_alone = {}, set()
     for index, entry in enumerate(entries):
         dispute = {} if entry["type"] == "steps" else entry.get("disputed") or dispute
         doubts += _new_doubts(entry, dispute)
         hosts = (entry.get("fault") or {}).get("hosts", ())
         barred = {host["hostname"] for host in hosts if host["confirmed"]}
-        named = barred.union(entry.get("readmitted", ()))
-        renewed = {n: OWED for owed in doubts for n in named if 0 < owed.get(n, 0) < math.inf}
-        doubts = [owed for owed in doubts if barred.isdisjoint(n for n in owed if owed[n] > 0)]
-        doubts = [{n: x for n, x in owed.items() if x > 0 and n not in named} for owed in doubts]
-        doubts = [owed for owed in (*doubts, renewed) if owed]
+        readmitted = set(entry.get("readmitted", ()))
+        if len(dispute.get("doubted", ())) == 1:
+            erred_alone.update(dispute["doubted"])
+        of_redos = {n for owed in (*doubts, probation) for n in owed if 0 < owed[n] < math.inf}
+        renewed = readmitted | (barred & erred_alone.union(probation))
+        probation = {n: x for n, x in probation.items() if x > 0}
+        probation |= dict.fromkeys(renewed & of_redos, OWED)
+        doubts = [{n: x for n, x in d.items() if x > 0 and n not in readmitted} for d in doubts]
+        doubts = [owed for owed in doubts if owed and barred.isdisjoint(owed)]
         workers = entry.get("workers", workers)
         last = entry["step"] if entry["type"] == "rewound" else last
         if entry["type"] != "steps":
             continue
         new = sum(each["step"] > last and not each.get("skipped") for each in entry["records"])
         last = max(last, entry["records"][-1]["step"])
-        if any(name in owed for owed in doubts for name in workers):
+        watched = [*doubts, probation] if len(set(workers)) > 1 else doubts
+        if any(name in owed for owed in watched for name in workers):
             later = (n for n in range(index, len(entries)) if _settles(entries[n], entry))
             yield index, next(later, math.inf)
-        for owed in doubts:
+        for owed in (*doubts, probation):
             for name in owed.keys() & set(workers):
                 owed[name] -= new
                 if owed[name] == math.inf and (entry.get("passed") or {}).get("cleared"):

@@ -281,11 +281,12 @@ def test_evidence_stays_until_its_steps_are_proven(store, entry):
     trained(store).append(entry)
     writer = Writer(store)
     assert intent_names(store)
-    writer.append(Retired((), readmitted=(BAD_HOSTS[0].hostname,)))
-    collect_garbage(store, writer.log.state)
-    assert intent_names(store)
     writer.append(Retired((), agreed=Agreement(1, 4, 4)))
     collect_garbage(store, writer.log.state)
+    if entry.failed:  # Its machine is still in doubt.
+        assert intent_names(store)
+        writer.append(Retired((), rechecks=writer.log.state.rechecks.with_doubts(())))
+        collect_garbage(store, writer.log.state)
     assert not traces(store)
 
 

@@ -1,5 +1,6 @@
 """Proves a parent's steps for a run that began from it, where the parent never will."""
 
+import shlex
 import warnings
 from collections.abc import Callable
 from contextlib import suppress
@@ -45,7 +46,8 @@ def require_proven_origin(
             raise Refused(
                 f"{log.store.url} is unproven: {objection.text} Step {differed} has another result "
                 "on this machine. Try on a third. If it differs there too, the parent is wrong: "
-                f"rewind that to step {differed - 1}, and fork it anew. {advice}"
+                f"`samebits replay {shlex.quote(objection.run)} --from 1 --to {differed}` names "
+                f"its first wrong step. Rewind the parent to before that, and begin anew. {advice}"
             )
     for objection in _objections(log):
         if objection.parents:
@@ -82,7 +84,7 @@ def _replay(
         if found.difference and found.difference.step is None:
             raise Refused(str(found.difference.error()))
         if not found.ok:
-            return min([span.first + found.equal, *found.undecided])
+            return (found.difference and found.difference.step) or found.undecided[0]
         agreed = replace(here, first=span.first, last=span.last, proven=span.last)
         interject(open_store(log.store.url), partial(_entry, objection.digest, agreed))
         log.refresh()

@@ -1,13 +1,15 @@
 """Failed self-tests and disputed steps that a restored log lacks.
 
 Their entries have no note. Instead each keeps its intent until the run has no unproven step, and
-none of its machines is in doubt.
+none of its machines is in doubt. A run that began from another keeps them for good, since they also
+bear on that one's steps.
 """
 
 from collections.abc import Iterator
 
 from msgspec.structs import replace
 
+from samebits.store.description import read_sources
 from samebits.store.entries import Retired, RunState
 from samebits.store.files import Store
 from samebits.store.intents import Intent, Outcome, delete_intent, evidence_in, read_intents
@@ -54,5 +56,11 @@ def delete_settled_evidence(store: Store, state: RunState) -> None:
             hostnames += dispute.doubted + dispute.authors
         if state.rechecks.doubted.intersection(hostnames):
             continue
-        if intent.record.index < state.entries and not why_unproven(state, state.step):
+        is_settled = intent.record.index < state.entries and not why_unproven(state, state.step)
+        if is_settled and not began_from_a_run(store, state):
             delete_intent(store, intent)
+
+
+def began_from_a_run(store: Store, state: RunState) -> bool:
+    sources = read_sources(store, state.start) if state.start and not state.origin else {}
+    return bool(state.origin or sources.get("model", {}).get("weights_step"))

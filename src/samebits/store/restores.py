@@ -17,13 +17,13 @@ from samebits.store.files import Store
 from samebits.store.folders import saved_past_the_log
 from samebits.store.holes import close_hole_after_a_kill
 from samebits.store.incoming import finish_incoming
-from samebits.store.intents import Outcome, read_intents
+from samebits.store.intents import Outcome, evidence_in, read_intents
 from samebits.store.links import require_own_link
 from samebits.store.log import RunLog
 from samebits.store.lost_amendments import lost_amendments
-from samebits.store.lost_evidence import unlogged_evidence
+from samebits.store.lost_evidence import began_from_a_run, unlogged_evidence
 from samebits.store.marks import is_voided
-from samebits.store.records import entry_name
+from samebits.store.records import Record, entry_name
 from samebits.store.self_description import intact_description
 from samebits.store.settling import durable_log
 from samebits.store.soundness import Depth, FileCheck
@@ -108,9 +108,16 @@ def pending_rewind(store: Store, step: int) -> str | None:
 
     It first waits a moment for that entry, since the writer may be alive.
     """
+
+    def is_against(record: Record) -> bool:
+        if not (state := record.state):
+            return False
+        if evidence_in(record.entry) and began_from_a_run(store, state):
+            return True
+        return state.step < step or bool(why_unproven(state, step))
+
     for _ in range(_INTENT_LOOKS):
-        after = (intent.record.state for intent in read_intents(store, Outcome.PENDING))
-        if not any(state.step < step or why_unproven(state, step) for state in after if state):
+        if not any(is_against(each.record) for each in read_intents(store, Outcome.PENDING)):
             return None
         time.sleep(_LOOK_SECONDS)
     return (
