@@ -12,12 +12,13 @@ A rank connects to the launcher, passes the file of its host's weights, and asks
 Another thread of that process wouldn't do: `signal.alarm`, SQLite's connections and PyTorch's `no_grad` each belong to one thread.
 
 A call whose rank has gone runs to its end, and its rows are dropped. An exception at a random point could leave a checker's answer unread, and shift all later rewards.
-Only a call that has also outlasted the watchdog is interrupted, or one that meets a stop signal, after which there are no more.
+Only a call that has also outlasted the watchdog is interrupted, or one that meets a stop signal. No call follows either: the host leaves.
 
 What it cost:
 
 - A crash in the function's compiled code takes its host along. Before, only the ranks restarted.
-- Python can't interrupt compiled code, or any thread but the main one. The job still ends after the watchdog's three tries, but `train` returns only when the call does.
+- Python can't interrupt compiled code, or any thread but the main one. `train` then returns only when the call does.
+- A call that hangs ends its host with code 75. Before, a fresh process was asked.
 - A slow callback delays the next step's rows.
 
 Two tests had aimed at the fork. `test_kills_and_resizes_change_no_committed_row` now kills the rank that waits for the rows, and a function that exits raises `SystemExit`.

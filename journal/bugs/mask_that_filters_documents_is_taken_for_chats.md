@@ -6,7 +6,7 @@
 
 **Cause:** `_require_prompts_kept` took every part without a target for a prompt.
 
-**Fix:** Such a mask passes if it shows that it is a filter's: parts with targets follow each other at least a third as often as by chance. Answers never do, and `prepare` never filters.
+**Fix:** Such a mask passes if it shows that it is a filter's: parts with targets follow each other about as often as by chance, and begin with a target. Answers don't, and `prepare` never filters.
 One that keeps no neighbours can't be told from chats, and is still refused. The refusal now names the file of boundaries that `documents = true` reads.
 
 My first rule asked for one to four prompts before each answer, and [let longer ones through](chats_with_long_prompts_are_cut_at_their_end_token.md).

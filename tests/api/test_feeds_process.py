@@ -219,6 +219,54 @@ def train(*arguments, **options):
     assert feeds.history(tmp_path / "run") == undisturbed
 
 
+def test_a_stop_ends_a_call_whose_clean_up_hangs(tmp_path):
+    setup = """
+def reward(step):
+    try:
+        os.killpg(0, signal.SIGTERM)
+        threading.Event().wait()
+    finally:
+        threading.Event().wait()
+"""
+    assert run_script(tmp_path, setup).returncode == 75
+
+
+def test_a_callback_may_outlast_the_watchdog(tmp_path):
+    setup = """
+import time
+options["overrides"] = {"cluster.watchdog": 6}
+options["on_step"] = lambda record: time.sleep(10 * (record.step == 1))
+options["overrides"]["checkpoint.every"] = 1
+def train(_, run, **options):
+    samebits.train(feeds.job(steps=20), run, **options)
+"""
+    assert run_script(tmp_path, setup).returncode == 0
+    assert RunLog.open(tmp_path / "run").state.generation == 1
+
+
+MISHAPS = {
+    "raises": ("raise TimeoutError", 1),
+    "kills its process": ("os._exit(7)", 7),
+    "handles a stop itself": ("signal.signal(15, print); os.killpg(0, 15); return 0", 75),
+}
+
+
+@pytest.mark.parametrize("name", MISHAPS)
+def test_only_a_new_process_goes_on_after_a_call_that(tmp_path, undisturbed, name):
+    """`run_script` returns only once every process that shares its output has ended."""
+    mishap, code = MISHAPS[name]
+    setup = f"""
+options = dict(ranks=2, hosts=2)
+def reward(step):
+    if step == 2 and not (folder / "once").exists():
+        (folder / "once").touch()
+        {mishap}
+    return 1
+"""
+    assert [run_script(tmp_path, setup).returncode for _ in range(2)] == [code, 0]
+    assert feeds.history(tmp_path / "run") == undisturbed
+
+
 def test_a_reward_can_read_a_bucket_that_the_script_has_used(tmp_path, gateway):  # noqa: F811
     gateway.objects["a/key"] = b"1"
     setup = """

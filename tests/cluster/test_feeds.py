@@ -110,24 +110,35 @@ def test_a_leader_that_wakes_after_its_successor_commits_none_of_its_rows(run):
     leader = agent_of(run.state.current.leader)
     kill(leader, number=signal.SIGSTOP)
     run.release("feed")  # Its rank goes on, and stores rows for steps that the successor takes too.
+
+    def ahead():
+        names = (name.rpartition("/")[2] for name in list_files(open_store(run.url)))
+        return [name for name in names if int(name[:9]) > run.state.step]
+
+    stale = run.wait(ahead, "rows that the leader hasn't committed")  # A sweep deletes them later.
     join(run, "unrepeatable", settings=quick)
     generation = run.goes_on(1, after=generation).generation
     kill(leader, number=signal.SIGCONT)
     run.goes_on(2, after=generation)
     stop(run)
-    steps = [name.rpartition("/")[2][:9] for name in list_files(open_store(run.url))]
-    assert len(steps) > len(set(steps))
+    history = feeds.history(run.url)
+    assert len(history) >= int(min(stale)[:9])
+    assert not any(fed in name for _, fed in history for name in stale)
     assert len({(x.step, x.fed) for x in feeds.every_record(run.url)}) == run.state.step
 
 
-def test_a_function_that_hangs_is_called_again_after_the_watchdog(run):
-    start(run, "train", "sampled", settings={"cluster.watchdog": 8}, ranks=2, hosts=2)
+def test_a_function_that_hangs_is_called_again_in_a_new_process(run, tmp_path):
+    options = {"settings": {"cluster.watchdog": 8}, "ranks": 2, "hosts": 2}
+    launcher = start(run, "train", "sampled", **options)
     generation = run.goes_on(2).generation
     run.arm("feed")
     run.caught("feed")
-    run.goes_on(after=generation)
-    assert "raise cluster.watchdog" in run.causes[generation]
+    said = launcher.ends_with(75)
+    assert "function took over 8 s" in said and "raise cluster.watchdog" in said
+    start(run, "train", "sampled", **options)
+    run.goes_on(after=max(generation, run.state.generation))
     stop(run)
+    require_the_references_history(run, tmp_path / "alone")
 
 
 def test_a_host_without_the_function_trains_while_another_has_it(run, tmp_path):

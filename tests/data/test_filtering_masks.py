@@ -16,7 +16,7 @@ def check(folder, parts, documents=9):
     require_sound_files([samebits.Tokens(folder / "a.npy", **options)])
 
 
-@pytest.mark.parametrize("kept", [[TEXT], [PAIR], [TEXT, PAIR]])
+@pytest.mark.parametrize("kept", [[TEXT], ["011111"], [TEXT, TEXT, TEXT, PAIR]])
 @pytest.mark.parametrize("rate", [0.1, 0.4, 0.5, 0.7, 0.9])
 def test_documents_without_targets_are_not_taken_for_chats(tmp_path, kept, rate):
     random = np.random.default_rng(0)
@@ -29,7 +29,13 @@ def test_nor_is_a_stretch_of_them(tmp_path):
 
 @pytest.mark.parametrize(
     "chat",
-    [[NONE, TEXT], [NONE, NONE, PAIR, NONE, PAIR], [NONE, NONE, PAIR, TEXT], [*[NONE] * 9, PAIR]],
+    [
+        [NONE, TEXT],
+        [NONE, NONE, PAIR, NONE, PAIR],
+        [NONE, NONE, PAIR, TEXT],
+        [*[NONE] * 9, PAIR],
+        [NONE, NONE, PAIR, PAIR],
+    ],
 )
 def test_turns_are_refused_with_advice_that_works(tmp_path, chat):
     with pytest.raises(samebits.Refused, match=r"saved as a\.documents\.npy"):

@@ -9,6 +9,7 @@ from samebits.data.held_out_leaks import require_other_tokens
 ALL = np.random.default_rng(0).integers(1, 500, 90_000)
 OTHER = np.random.default_rng(1).integers(1, 500, 3000)
 PADDED = ALL.reshape(-1, 300) * (np.arange(300) < 40)
+PROMPTED = np.where(np.arange(300) < 285, OTHER[:300], ALL.reshape(-1, 300))
 
 
 def check(folder, shards, held_out, seq=299):
@@ -26,6 +27,8 @@ LEAKS = {
     "a short slice": ([OTHER, ALL], ALL[777:1100]),
     "other tokens at its cuts": ([ALL], np.r_[7, 7, ALL[5000:9000], 7]),
     "across two shards": ([ALL[:50_000], ALL[50_000:]], ALL[49_000:53_000]),
+    "two slices": ([ALL], np.r_[ALL[60_000:65_000], ALL[5000:9000]]),
+    "padding after it": ([ALL], np.r_[ALL[5000:9000], [0] * 100]),
     "padded rows": ([PADDED], PADDED[100:120]),
     "a training file is its middle": ([ALL[1000:80_000]], ALL),
 }
@@ -34,6 +37,7 @@ SOUND = {
     "a licence in both": ([ALL], np.r_[OTHER[:500], ALL[9000:12_000], OTHER[500:]]),
     "shards that overlap by a row": ([ALL[:80_300]], ALL[80_000:]),
     "the same padding": ([PADDED[:200]], PADDED[200:]),
+    "one prompt, and one row in both": ([PROMPTED[:200]], PROMPTED[np.r_[200:250, 70, 250:300]]),
     "a cycle": ([np.arange(9000) % 97], np.arange(5, 2000) % 97),
 }
 

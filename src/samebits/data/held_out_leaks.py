@@ -1,7 +1,7 @@
 """Finds held-out rows whose tokens are trained on, however the data was put together."""
 
 import sys
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import pairwise, product
 from typing import NamedTuple
@@ -28,6 +28,8 @@ _SAMPLED = 64  # rows that show whether two datasets have the same
 _INDEXED = 1 << 22  # held-out tokens that are looked for anywhere in the training files
 _PROBES_A_FILE = 16  # training windows in a held-out file's length, since some may be padding
 _LOCAL_PROBES, _REMOTE_PROBES = 1 << 17, 1 << 12  # the most windows that are read of one source
+_MOST_MATCHES = 16  # places in the training data with which a held-out file is compared
+_NEARLY_ALL = 0.9
 _EDGE = 8  # A text that was cut ends in other tokens.
 
 
@@ -157,12 +159,15 @@ def require_other_tokens(training: Dataset, held_out: Sequence[Dataset]) -> None
         for file in (each for part in ranges_of(training) for each in _files(*part, backwards)):
             by_opening[file.opening].append(file)
         for files in _compared_files(held_out, backwards):
-            matches = {x: [(other, 0) for other in by_opening.get(x.opening, ())] for x in files}
-            _require_few_shared(matches, "ends with" if backwards else "begins with")
+            counts = {
+                file: _counted(file, [(x, 0) for x in by_opening.get(file.opening, ())], backwards)
+                for file in files
+            }
+            _require_few_shared(counts, "ends with" if backwards else "begins with")
     sources = _compared_files(held_out, backwards=False)
-    inner = _inner_matches(training, [file for files in sources for file in files])
+    inner = _inner_counts(training, [file for files in sources for file in files])
     for files in sources:
-        _require_few_shared({file: inner.get(file, ()) for file in files}, "holds")
+        _require_few_shared({file: inner.get(file, []) for file in files}, "holds")
 
 
 def _compared_files(held_out: Iterable[Dataset], backwards: bool) -> list[list["_File"]]:
@@ -175,7 +180,7 @@ def _compared_files(held_out: Iterable[Dataset], backwards: bool) -> list[list["
     return compared
 
 
-def _inner_matches(training: Dataset, files: Sequence["_File"]) -> "_Matches":
+def _inner_counts(training: Dataset, files: Sequence["_File"]) -> "_Counts":
     """Looks up evenly spread windows of the training tokens in the first tokens of `files`."""
     if not files:
         return {}
@@ -184,7 +189,7 @@ def _inner_matches(training: Dataset, files: Sequence["_File"]) -> "_Matches":
         file.read(file.span.lo, file.span.lo + size, backwards=False)[0]
         for file, size in zip(files, sizes, strict=True)
     )
-    matches: dict[_File, dict[tuple[_File, int], None]] = defaultdict(dict)
+    matches: dict[int, Counter[tuple[_File, int]]] = defaultdict(Counter)
     for part in ranges_of(training):
         probes = _spread(list(_files(*part, backwards=False)), min(sizes) // _PROBES_A_FILE)
         for first in range(0, len(probes), _REMOTE_PROBES):
@@ -192,8 +197,34 @@ def _inner_matches(training: Dataset, files: Sequence["_File"]) -> "_Matches":
             windows = some[0][0].dataset.stretches([(x.name, at) for x, at in some], WINDOW)
             for probe, number, place in index.find(windows):
                 (other, at), file = some[probe], files[number]
-                matches[file][other, at - file.span.lo - place] = None
-    return matches
+                if other.name != file.name:
+                    matches[number][other, at - file.span.lo - place] += 1
+    counts = {}
+    for number, found in matches.items():
+        file, size, best = files[number], sizes[number], dict(found.most_common(_MOST_MATCHES))
+        counts[file] = _counted(file, best, backwards=False)
+        # It may be made of several slices, or be padded.
+        parts = (_facing(file, size, *match) for match, windows in best.items() if windows > 1)
+        if size > _FEW_SHARED and index.share_in(number, parts) > _NEARLY_ALL:
+            counts[file].append((next(iter(best))[0].name, size))
+    return counts
+
+
+def _facing(file: "_File", size: int, other: "_File", shift: int) -> tuple[int, NDArray[np.int32]]:
+    """The tokens of `other` that lie against the first `size` of `file`, and where they begin."""
+    first = file.span.lo + shift
+    start, stop = max(first, other.span.lo), min(first + size, other.span.hi)
+    return start - first, other.read(start, stop, backwards=False)[0]
+
+
+def _counted(
+    file: "_File", others: Iterable[tuple["_File", int]], backwards: bool
+) -> list[tuple[File, int]]:
+    return [
+        (other.name, _shared_tokens(file, other, shift, backwards))
+        for other, shift in others
+        if other.name != file.name
+    ]
 
 
 def _spread(files: Sequence["_File"], stride: int) -> list[tuple["_File", int]]:
@@ -207,21 +238,16 @@ def _spread(files: Sequence["_File"], stride: int) -> list[tuple["_File", int]]:
     return places
 
 
-def _require_few_shared(matches: "_Matches", how: str) -> None:
+def _require_few_shared(by_file: "_Counts", how: str) -> None:
     shared = total = 0
     leaks = []
-    for number, (file, others) in enumerate(matches.items(), 1):
-        counts = [
-            (other.name, _shared_tokens(file, other, shift, backwards=how == "ends with"))
-            for other, shift in others
-            if other.name != file.name
-        ]
+    for number, (file, counts) in enumerate(by_file.items(), 1):
         leaks += [(file.name, name) for name, count in counts if count]
         count = max((count for _, count in counts), default=0)
         shared += count
         leads = 2 * shared > total + (count if how == "begins with" else file.span.size)
         total += file.span.size
-        is_most = 2 * shared > total and number == len(matches)
+        is_most = 2 * shared > total and number == len(by_file)
         if is_most or shared > (_FEW_SHARED if leads else _MOST_SHARED):
             name, source = leaks[0]
             raise Refused(
@@ -245,8 +271,8 @@ class _File(NamedTuple):
         return self.dataset.stretches([(self.name, first)], stop - start)
 
 
-# For each held-out file, the training files that may have its tokens, and how many places later.
-_Matches = Mapping[_File, Iterable[tuple[_File, int]]]
+# For each held-out file, the training files that may have its tokens, and how many.
+_Counts = Mapping[_File, list[tuple[File, int]]]
 
 
 def _files(whole: Dataset, rows: Span, backwards: bool) -> Iterator[_File]:

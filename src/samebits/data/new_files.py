@@ -94,7 +94,7 @@ def _require_prompts_kept(array: ArrayFile, mask: ArrayFile, end: int) -> None:
 def _has_prompts(array: ArrayFile, mask: ArrayFile, end: int) -> bool:
     """Whether over a third of the parts have no target, unless they show that a filter did that.
 
-    A filter keeps neighbours about as often as any part, but no answer follows another.
+    A filter keeps neighbours about as often as any part, but few answers follow another.
     """
     is_first = head_of(array)[:-1] == end
     is_target = head_of(mask)[1:][~is_first] != 0
@@ -104,11 +104,11 @@ def _has_prompts(array: ArrayFile, mask: ArrayFile, end: int) -> bool:
     kept = np.flatnonzero(np.logical_or.reduceat(is_target, starts))
     share = len(kept) / (kept[-1] + 1)  # What follows the last target may be padding.
     follows_one = np.diff(kept, prepend=-2) == 1
-    # Among plain texts, answers are known by a header that is no target.
-    has_header = ~is_target[starts[kept]]
-    if 2 * (has_header & ~follows_one).sum() > (~follows_one).sum():
-        follows_one = follows_one[has_header]
-    is_filtered = not array.pair and 3 * follows_one.mean() > share  # `prepare` never filters.
+    # Answers mostly begin with a header that is no target.
+    has_headers = is_target[starts[kept[~follows_one]]].mean() < 0.5
+    by_chance = share * len(kept)
+    has_neighbours = follows_one.sum() > max(by_chance / 3, by_chance - 3 * by_chance**0.5)
+    is_filtered = has_neighbours and not (has_headers or array.pair)  # `prepare` never filters.
     return bool(share < 2 / 3 and not is_filtered)
 
 

@@ -29,6 +29,16 @@ class WindowIndex:
             for row in np.flatnonzero(np.searchsorted(hashes, wanted, "right") > at):
                 yield int(row), number, int(places[at[row]])
 
+    def share_in(self, number: int, parts: Iterable[tuple[int, NDArray[Any]]]) -> float:
+        """The share of an array's windows that `parts` have, each of which begins at a place."""
+        hashes, places = self._tables[number]
+        found = np.zeros(len(places), np.bool_)
+        for start, tokens in parts:
+            theirs = _hashes(tokens)
+            inside = (places >= start) & (places < start + len(theirs))
+            found[inside] |= theirs[places[inside] - start] == hashes[inside]
+        return float(found.mean())
+
 
 def _hashes(tokens: NDArray[Any]) -> NDArray[np.uint64]:
     """One for each window along the last axis, from those of its two halves."""

@@ -12,10 +12,11 @@ import select
 import signal
 import socket
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -25,7 +26,7 @@ from samebits.config import Table
 from samebits.data import Feed
 from samebits.data.dataset import Batch
 from samebits.data.feed import Signalled
-from samebits.errors import SamebitsError
+from samebits.errors import SamebitsError, Unavailable
 from samebits.job import Job
 from samebits.job.definition import MakeRows
 from samebits.layout.layout import Layout
@@ -70,7 +71,16 @@ class _Served:
     """Stands for a job's `feeder` in the processes that only have the feed server's address."""
 
     address: str
-    sees_signals: bool  # Only a main thread does.
+    process: int
+    call_flag: int  # that process's descriptor of a file, which is empty between calls
+
+    def is_in_a_callback(self) -> bool:
+        """Whether a server that doesn't answer is neither in the function, nor paused."""
+        folder = Path(f"/proc/{self.process}")
+        with suppress(OSError):
+            is_paused = folder.joinpath("stat").read_bytes().rpartition(b") ")[2][:1] in b"Tt"
+            return not (is_paused or folder.joinpath(f"fd/{self.call_flag}").stat().st_size)
+        return False
 
     def __call__(self, *_: object) -> MakeRows:
         raise SamebitsError("Only the feed server can call the feed's function.")
@@ -84,22 +94,37 @@ def feed_server(job: Job, watchdog: float) -> Iterator[tuple[Job, "FeedServer | 
         return
     served = copy.copy(job)
     address = f"\0samebits-feed-{os.urandom(16).hex()}"
-    served.data, served.feeder = job.data.example_only(), _Served(address, _is_main_thread())
+    served.data = job.data.example_only()
     with closing(FeedServer(job, address, watchdog)) as server:
-        yield served, server
+        served.feeder = _Served(address, os.getpid(), server.call_flag)
+        try:
+            yield served, server
+        except SystemExit:
+            if server.hung_step is None:
+                raise
+            raise Unavailable(
+                f"The feed's function took over {watchdog:g} s for step {server.hung_step}, and "
+                "was interrupted, which may have spoiled its state. Run the script again. If it "
+                "needs longer, raise cluster.watchdog."
+            ) from None
 
 
-def rows_maker(job: Job, layout: Layout, memory: HostMemory, rank: int) -> MakeRows | None:
-    """Only the first rank of a host with all weights gets one."""
+def rows_maker(
+    job: Job, layout: Layout, memory: HostMemory, rank: int, note_move: Callable[[], None]
+) -> MakeRows | None:
+    """Only the first rank of a host with all weights gets one. `note_move` is the watchdog's."""
     host = memory.host
     is_first = layout.holds_whole_model(host) and rank == layout.ranks_on(host).start
     if is_first and isinstance(job.feeder, _Served):
-        return _FeedClient(job.feeder, job, memory)
+        return _FeedClient(job.feeder, job, memory, note_move)
     return None
 
 
 class _FeedClient:
-    def __init__(self, served: _Served, job: Job, memory: HostMemory) -> None:
+    def __init__(
+        self, served: _Served, job: Job, memory: HostMemory, note_move: Callable[[], None]
+    ) -> None:
+        self._note_move = note_move
         self._served, self._job, self._memory = served, job, memory
         self._pipe: Pipe | None = None
         self._answers: list[Batch | SamebitsError] = []
@@ -109,13 +134,20 @@ class _FeedClient:
         self._pipe = self._pipe or self._connect()
         self._pipe.send(_Request(step, self._memory.turn_of(step)))
         self._loop.run(lambda: self._answers or self._closed.is_set())
-        # Ranks block stop signals, so one that went to the whole job is still pending here.
+        # Ranks block stop signals, so one that went to the whole job is still pending here. The
+        # server misses it outside the main thread, or if the function has set its own handler.
         is_signalled = signal.sigpending() & {signal.SIGINT, signal.SIGTERM}
-        if not self._answers or (is_signalled and not self._served.sees_signals):
+        if not self._answers or is_signalled:
             raise Signalled
         if isinstance(answer := self._answers.pop(), SamebitsError):
             raise answer
         return answer
+
+    def _wait_for_callbacks(self) -> None:
+        """A callback may take any time, as in a job with no feed."""
+        if self._served.is_in_a_callback():
+            self._note_move()
+        self._loop.later(_POLL_SECONDS, self._wait_for_callbacks)
 
     def _connect(self) -> Pipe:
         job, memory = self._job, self._memory
@@ -124,6 +156,7 @@ class _FeedClient:
         with suppress(ConnectionError):  # The server has stopped, which the pipe shows too.
             socket.send_fds(server, [b"\n"], [memory.weights_file], socket.MSG_NOSIGNAL)
         self._loop = Loop()
+        self._wait_for_callbacks()
         pipe = Pipe(self._loop, server, self._answers.append, self._closed.set)
         start = memory.weight_bytes.ctypes.data
         copies = [
@@ -173,6 +206,9 @@ class FeedServer:
         self._weights: dict[socket.socket, mmap.mmap] = {}
         self._feeds: dict[socket.socket, _HostsFeed] = {}
         self._is_calling = self._is_stopped = False
+        self.call_flag = processes.memory_file()
+        self._failure: SamebitsError | None = None
+        self.hung_step: int | None = None
 
     def serve_in(self, loop: Loop) -> None:
         loop.watch(self._listener, lambda _: self._accept(loop))
@@ -182,10 +218,12 @@ class FeedServer:
         for rank in list(self._ranks):
             with suppress(OSError):  # It is being closed.
                 rank.shutdown(socket.SHUT_RDWR)
-        self._interrupt()
+        if self._is_calling:
+            raise FeedInterrupted
 
     def close(self) -> None:
         self._listener.close()
+        os.close(self.call_flag)
         for rank in list(self._ranks):
             self._forget(rank)
 
@@ -220,15 +258,21 @@ class FeedServer:
         if isinstance(said, _Greeting):
             self._feeds[rank] = _HostsFeed(self._job, said, self._weights.pop(rank))
             return
+        if self._failure:  # That call may have left a checker's answer unread.
+            pipe.send(self._failure)
+            return
+        os.ftruncate(self.call_flag, 1)
         try:
-            with self._watched(rank):
+            with self._watched(rank, said.step):
                 rows = self._call(rank, said)
         except FeedInterrupted:
             self._is_calling = False
         except Exception as error:
-            pipe.send(processes.portable(error, "The feed"))
+            self._failure = processes.portable(error, "The feed")
+            pipe.send(self._failure)
         else:
             pipe.send(rows)
+        os.ftruncate(self.call_flag, 0)
 
     def _call(self, rank: socket.socket, request: _Request) -> Batch:
         # The function's child processes inherit this mask.
@@ -243,10 +287,11 @@ class FeedServer:
             signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
     @contextmanager
-    def _watched(self, rank: socket.socket) -> Iterator[None]:
-        """Interrupts a call that outlasts both the watchdog and its rank.
+    def _watched(self, rank: socket.socket, step: int) -> Iterator[None]:
+        """Stops this host as SIGTERM does, if the call outlasts both the watchdog and its rank.
 
-        A shorter one runs to its end, since it may be halfway through a change of its own state.
+        An interrupted call may leave a checker's answer unread, so no other may follow it. After a
+        stop it is interrupted again and again, since its clean-up may wait for a dead worker.
         """
         if not _is_main_thread():
             yield
@@ -254,23 +299,24 @@ class FeedServer:
         done, caller = threading.Event(), threading.get_ident()
 
         def watch() -> None:
-            done.wait(min(self._watchdog, threading.TIMEOUT_MAX))
+            waited = 0.0  # in ticks, which don't pass while this process is paused
             while not done.wait(_POLL_SECONDS):
-                if _has_hung_up(rank):
-                    signal.pthread_kill(caller, signal.SIGRTMIN)
+                waited += _POLL_SECONDS
+                if self._is_stopped:
+                    if not done.wait(_POLL_SECONDS):
+                        signal.pthread_kill(caller, signal.SIGRTMIN)
+                elif waited > self._watchdog and _has_hung_up(rank):
+                    self.hung_step, self._is_stopped = step, True
+                    signal.pthread_kill(caller, signal.SIGTERM)
 
         watcher = threading.Thread(target=watch, daemon=True)
-        with handled({signal.Signals.SIGRTMIN: self._interrupt}):
+        with handled({signal.Signals.SIGRTMIN: self.on_signal}):
             watcher.start()
             try:
                 yield
             finally:
                 done.set()
                 watcher.join()
-
-    def _interrupt(self) -> None:
-        if self._is_calling:
-            raise FeedInterrupted
 
 
 def _has_hung_up(sock: socket.socket) -> bool:

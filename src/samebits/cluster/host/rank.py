@@ -157,7 +157,9 @@ class Rank:
         self._writer: threading.Thread | None = None
         self._increments: IncrementWriter | None = None
         self._saves = 0
-        self._make_rows = rows_maker(context.job, context.layout, context.memory, rank)
+        self._make_rows = rows_maker(
+            context.job, context.layout, context.memory, rank, context.activity.note_move
+        )
         self._ready_at = 0.0  # for the last step's totals
         self._stepped_at = 0.0  # before any held-out pass
 

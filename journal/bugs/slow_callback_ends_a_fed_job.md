@@ -1,0 +1,13 @@
+# A slow callback ended a fed job
+
+**Found by:** a model, reviewing the fixes to feeds and data, with `slow_callback_ends_a_fed_job`.
+
+**How it showed:** An `on_step` that outlasted the watchdog restarted the ranks, and three times that ended the job.
+
+**Cause:** Callbacks and the function share a thread, so the ranks waited for rows and seemed stuck.
+
+**Fix:** That wait counts as a move, unless the script is in the function or is paused.
+
+**Test:** `tests/api/test_feeds_process.py`: `test_a_callback_may_outlast_the_watchdog`.
+
+**Cost:** A callback that never returns holds up a fed job for good, as it does under `train_reference`.
