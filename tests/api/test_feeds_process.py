@@ -244,6 +244,22 @@ def train(_, run, **options):
     assert RunLog.open(tmp_path / "run").state.generation == 1
 
 
+def test_the_watchdog_doesnt_count_a_lost_ranks_call_against_the_next(tmp_path):
+    setup = """
+import time
+from tests.cluster.real import kill, ranks_of
+options["overrides"], calls = {"cluster.watchdog": 10}, []
+def reward(step):
+    calls.append(step)
+    if calls == [1]:
+        kill(*ranks_of(os.getpid()))
+    time.sleep(7 * (step == 1))
+    return 1
+"""
+    assert run_script(tmp_path, setup).returncode == 0
+    assert RunLog.open(tmp_path / "run").state.generation == 2
+
+
 MISHAPS = {
     "raises": ("raise TimeoutError", 1),
     "kills its process": ("os._exit(7)", 7),

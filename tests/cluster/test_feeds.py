@@ -2,6 +2,7 @@
 
 import json
 import signal
+import subprocess
 import sys
 from collections import defaultdict
 
@@ -139,6 +140,23 @@ def test_a_function_that_hangs_is_called_again_in_a_new_process(run, tmp_path):
     run.goes_on(after=max(generation, run.state.generation))
     stop(run)
     require_the_references_history(run, tmp_path / "alone")
+
+
+def test_a_call_counts_though_another_host_with_the_function_leaves(run):
+    launchers = [join(run, "sampled", settings={"checkpoint.every": 1}) for _ in range(2)]
+    run.goes_on(2)
+    run.arm("feed")
+    caller = run.caught("feed")
+    (other,) = (each for each in launchers if each.pid != caller)
+    done = int(max(list_files(open_store(run.url))).rpartition("/")[2][:9])
+    run.wait(lambda: run.state.saved == done, "the step before")
+    other.terminate()
+    with pytest.raises(subprocess.TimeoutExpired):  # It stays for the step.
+        other.wait(2)
+    run.release("feed")
+    other.ends_with(75)
+    assert run.goes_on(1).current.checkpoint.step > done
+    stop(run)
 
 
 def test_a_host_without_the_function_trains_while_another_has_it(run, tmp_path):

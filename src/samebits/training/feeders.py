@@ -60,6 +60,7 @@ class _Greeting(NamedTuple):
 class _Request(NamedTuple):
     step: int
     turn: int  # the working copy that the step reads
+    process: int
 
 
 class FeedInterrupted(BaseException):
@@ -72,15 +73,16 @@ class _Served:
 
     address: str
     process: int
-    call_flag: int  # that process's descriptor of a file, which is empty between calls
+    call_flag: int  # that process's descriptor of a file, with the id of the rank that it serves
+    watchdog: float
 
-    def is_in_a_callback(self) -> bool:
-        """Whether a server that doesn't answer is neither in the function, nor paused."""
+    def caller(self) -> int | None:
+        """The process that the function works for: 0 between calls, and None if it is paused."""
         folder = Path(f"/proc/{self.process}")
         with suppress(OSError):
-            is_paused = folder.joinpath("stat").read_bytes().rpartition(b") ")[2][:1] in b"Tt"
-            return not (is_paused or folder.joinpath(f"fd/{self.call_flag}").stat().st_size)
-        return False
+            if folder.joinpath("stat").read_bytes().rpartition(b") ")[2][:1] not in b"Tt":
+                return int.from_bytes(folder.joinpath(f"fd/{self.call_flag}").read_bytes())
+        return None
 
     def __call__(self, *_: object) -> MakeRows:
         raise SamebitsError("Only the feed server can call the feed's function.")
@@ -96,7 +98,7 @@ def feed_server(job: Job, watchdog: float) -> Iterator[tuple[Job, "FeedServer | 
     address = f"\0samebits-feed-{os.urandom(16).hex()}"
     served.data = job.data.example_only()
     with closing(FeedServer(job, address, watchdog)) as server:
-        served.feeder = _Served(address, os.getpid(), server.call_flag)
+        served.feeder = _Served(address, os.getpid(), server.call_flag, watchdog)
         try:
             yield served, server
         except SystemExit:
@@ -132,7 +134,7 @@ class _FeedClient:
 
     def __call__(self, step: int) -> Batch:
         self._pipe = self._pipe or self._connect()
-        self._pipe.send(_Request(step, self._memory.turn_of(step)))
+        self._pipe.send(_Request(step, self._memory.turn_of(step), os.getpid()))
         self._loop.run(lambda: self._answers or self._closed.is_set())
         # Ranks block stop signals, so one that went to the whole job is still pending here. The
         # server misses it outside the main thread, or if the function has set its own handler.
@@ -143,11 +145,14 @@ class _FeedClient:
             raise answer
         return answer
 
-    def _wait_for_callbacks(self) -> None:
-        """A callback may take any time, as in a job with no feed."""
-        if self._served.is_in_a_callback():
+    def _excuse_waits(self, queued: float = 0.0) -> None:
+        """A callback may take any time, and a lost rank's call has the watchdog's time to end."""
+        caller = self._served.caller()
+        is_queued = caller not in (None, 0, os.getpid()) and queued < self._served.watchdog
+        if caller == 0 or is_queued:
             self._note_move()
-        self._loop.later(_POLL_SECONDS, self._wait_for_callbacks)
+        again = partial(self._excuse_waits, queued + is_queued * _POLL_SECONDS)
+        self._loop.later(_POLL_SECONDS, again)
 
     def _connect(self) -> Pipe:
         job, memory = self._job, self._memory
@@ -156,7 +161,7 @@ class _FeedClient:
         with suppress(ConnectionError):  # The server has stopped, which the pipe shows too.
             socket.send_fds(server, [b"\n"], [memory.weights_file], socket.MSG_NOSIGNAL)
         self._loop = Loop()
-        self._wait_for_callbacks()
+        self._excuse_waits()
         pipe = Pipe(self._loop, server, self._answers.append, self._closed.set)
         start = memory.weight_bytes.ctypes.data
         copies = [
@@ -261,7 +266,7 @@ class FeedServer:
         if self._failure:  # That call may have left a checker's answer unread.
             pipe.send(self._failure)
             return
-        os.ftruncate(self.call_flag, 1)
+        os.pwrite(self.call_flag, said.process.to_bytes(4), 0)
         try:
             with self._watched(rank, said.step):
                 rows = self._call(rank, said)

@@ -172,9 +172,11 @@ class GenerationMonitor:
 
     def _end_if_the_feed_stops(self, leavers: list[str]) -> None:
         """A host that must leave calls its feed no more, so the ranks may take no further step."""
-        tracker, members = self.tracker, self._membership.members
-        has_feed = any(members[name].pong.host.has_feed for name in leavers)
-        if has_feed and tracker.stopping and not isinstance(tracker, RecheckTracker):
+        tracker, plan = self.tracker, self.tracker.plan
+        hosts, tp = zip(plan.hosts, plan.ranks, strict=True), plan.layout.get("tp", 1)
+        able = [host.name for host, ranks in hosts if host.has_feed and ranks >= tp]
+        caller_leaves = bool(able) and able[-1] in leavers  # `Feeding` asks the last one.
+        if caller_leaves and tracker.stopping and not isinstance(tracker, RecheckTracker):
             tracker.stopped |= tracker.reached == tracker.whole_step
 
     def _gives_up_the_load(self, leavers: list[str]) -> bool:
