@@ -1,6 +1,6 @@
 # `plan` leaves out a feed's memory
 
-**Open, with no possible fix.**
+**Open.** The function's own memory can't be known. A second model pointed out that the usual size of the sampler's cache could be estimated. That wasn't tried.
 
 **Found by:** the guide to feeds, which states it. It is the rest of K54, and has no script.
 

@@ -5,7 +5,9 @@ from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.agent import Agent
+from samebits.cluster.protocol.stragglers import Stragglers
 from samebits.config import Checkpoints, Cluster
+from samebits.results.record import StepRecord
 from tests.cluster.simulation import schedules
 from tests.cluster.simulation.ranks import Ranks
 from tests.cluster.simulation.scenes import (
@@ -152,6 +154,19 @@ def test_one_of_two_hosts_is_left_out_if_the_job_is_far_faster_without_their_lin
     world.waits = lambda host: {"usual_transfer": transfer * (len(host.ranks.rows) - 1)}
     world.run(10 * STEP)
     assert len(last_hosts(world)) == staying
+
+
+@pytest.mark.parametrize(("has_feed", "ranks"), [(True, 1), (False, 2)])
+def test_that_is_not_the_one_with_the_feed_or_with_more_ranks(has_feed, ranks):
+    plan = timed_job(hosts=2).leader.ranks.plan
+    first, second = plan.hosts
+    plan = replace(plan, hosts=(first, replace(second, has_feed=has_feed)), ranks=(1, ranks))
+    record = StepRecord(1, 1.0, 1.0, 1, STEP, "", compute=(0.1, 0.1), rows=(1, ranks))
+    parts = dict.fromkeys(plan.workers, m.Stepped(1, record, b"", usual_transfer=0.9 * STEP))
+    stragglers = Stragglers(plan)
+    for _ in range(9):
+        stragglers.on_step(record, parts, dict.fromkeys(parts, 0.0))
+    assert stragglers.names == [first.name]
 
 
 @pytest.mark.parametrize("part_bytes", [1, 100])

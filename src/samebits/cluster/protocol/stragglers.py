@@ -79,7 +79,7 @@ class Stragglers:
         if len(elsewhere) > 1:
             usual = min(usual, median_low(elsewhere))
         wait = max(_longest_transfer(by_host[at]) for at in hosts) - OUTLIER * usual
-        end = _slow_end(by_host, OUTLIER * usual) if wait > 0 else None
+        end = _slow_end(self._plan, by_host, OUTLIER * usual) if wait > 0 else None
         return [wait if host == end else 0.0 for host in hosts]
 
     def _cost_of_a_lone_host(
@@ -157,17 +157,17 @@ def _longest_transfer(part: Stepped) -> float:
     return max([part.usual_transfer, *part.slowest_senders.values()])
 
 
-def _slow_end(parts: Mapping[int, Stepped], limit: float) -> int:
+def _slow_end(plan: GenerationPlan, parts: Mapping[int, Stepped], limit: float) -> int:
     """The host with the most seconds in transfers over `limit`. Quicker ones count in its favor.
 
-    Of a lone link it is the later end, since leaving out either one removes that link.
+    Leaving out either end of a lone link removes it, so there it is the one that is needed less.
     """
     blame = {at: 0.0 if x.slowest_senders else x.usual_transfer for at, x in parts.items()}
     for receiver, part in parts.items():
         for sender, seconds in part.slowest_senders.items():
             for end in receiver, sender:
                 blame[end] += seconds if seconds > limit else -seconds
-    return max(blame, key=lambda host: (blame[host], host))
+    return max(blame, key=lambda at: (blame[at], not plan.hosts[at].has_feed, -plan.ranks[at], at))
 
 
 class SlowUploaders:
