@@ -204,8 +204,9 @@ def test_a_cache_gives_no_other_imported_folders_scores(tmp_path):
     from tests.models.pytorch.modules import small
 
     asked = requests("loglikelihood", ("Number 1 is a", " dog"))
-    for deviation in (0.1, 0.2):
-        module = small("olmo2", vocab_size=512, initializer_range=deviation)
+    module = small("olmo2", vocab_size=512)
+    for _ in range(2):
+        module.lm_head.weight.data *= 2
         module.save_pretrained(tmp_path / "model")
         byte_level(tmp_path / "model")
         model = SamebitsLM(tmp_path / "model", threads=1)

@@ -6,9 +6,9 @@
 
 **Cause:** The penalty is spread over the rows by their weights.
 
-**Fix:** Every element gets a spare weight of 2^-40, which outside the mask weighs only the penalty. The step's one division then gives the penalty whole in an empty batch, and the spare weight is lost in rounding in any other. Graphs with the first rules keep their form.
+**Fix:** Every element gets a spare weight of 2^-40, which outside the mask weighs only the penalty. The step's one division then gives the penalty whole in an empty batch, and the spare weight is lost in rounding in any other. A model tester found that the first fix missed a mask that is broadcast over features. Graphs with the first rules keep their form.
 
-**Open:** Integer sums have a quantum for ordinary batches, so they would round such a gradient away, or up to a quantum that the division makes huge. A clamped sum of float weights may be as small as any spare weight. Both need a second sum of gradients, with its own divisor. Neither was tried.
+**Open:** Integer sums have a quantum for ordinary batches, so they would round such a gradient away, or up to a quantum that the division makes huge. A clamped sum of float weights may be as small as any spare weight. Both need a second sum of gradients, with its own divisor. Neither was tried. The penalty is also lost if the mean is scaled by a tensor, or if its values aren't plainly 0 without weight.
 
 **Test:** `tests/models/pytorch/test_penalties.py`, with two expected failures.
 

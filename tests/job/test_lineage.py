@@ -195,9 +195,23 @@ def test_no_other_text_is_read_as_bytes_beside_an_inherited_tokenizer(home, way)
         if way == "amend":
             return samebits.amend(run, text | keys)
         if way == "fork":
+            path.write_text(f"[model]\n{MODELS['llama']}{data}")
             return samebits.fork(run, path, home / "fork", overrides=text | keys)
         return samebits.train_reference(path, run, overrides=held_out | keys)
 
     with pytest.raises(Refused, match="by default text is read as bytes"):
         take_text({})
     take_text({"data.tokenizer": str(home / "tokenizer")})
+
+
+@pytest.mark.parametrize("source", ["first", "adapter"])
+def test_a_config_asks_for_a_tokenizer_that_has_changed_or_is_unknown(home, source, monkeypatch):
+    model = f"{MODELS['tuned']}vocab = 411\n"
+    monkeypatch.setitem(MODELS, "first", f"{model}[lora]\nrank = 2\n")
+    monkeypatch.setitem(MODELS, "second", f'{model}weights = "{source}"\n')
+    first = trained(home, "first", chat := with_a_template(home, "chat"))
+    samebits.export(first, home / "adapter", adapter=True)
+    (chat / "chat_template.jinja").write_text("{{ 8 }}")
+    with pytest.raises(Refused, match=r"Set data\.tokenizer to the one"):
+        trained(home, "second")
+    trained(home, "second", chat)

@@ -11,8 +11,9 @@ from samebits import config, models
 from samebits import data as datasets
 from samebits.config import Optimizer, Schedule, Settings, Train
 from samebits.data.document_starts import cuts_at_a_token, with_start_tokens
-from samebits.data.table import named_sets
+from samebits.data.table import named_sets, tokenizes
 from samebits.data.tokenizer import TokenizerName
+from samebits.data.tokenizer_hashes import TokenizerChanged, unchanged_tokenizer
 from samebits.errors import Refused
 from samebits.job.definition import Job, Recorded
 from samebits.job.hub_commits import at_the_runs_commit
@@ -78,6 +79,18 @@ def _tokenizer_of_the_weights(handed_on: list[config.Table], base: config.Table)
         return {}
     values = TokenizerName(**nearest[lineage.TOKENIZER])
     return {key: x for key, x in zip(_TOKENIZER_KEYS, values, strict=True) if x is not None}
+
+
+def _require_known_tokens(handed_on: config.Table, model: config.Table) -> None:
+    """Refuses to choose a tokenizer for text if it may not be the one that the weights had."""
+    advice = "Set data.tokenizer to the one that they were trained with."
+    if "vocab" in model and lineage.TOKENIZER not in handed_on:
+        raise Refused(f"The weights name no tokenizer, and may have added tokens. {advice}")
+    try:
+        unchanged_tokenizer(handed_on)
+    except TokenizerChanged:
+        source = handed_on[lineage.TOKENIZER]["source"]
+        raise Refused(f"The weights' tokenizer in {source} has changed. {advice}") from None
 
 
 def _recorded_tokenizer(earlier: config.Table) -> config.Table:
@@ -164,6 +177,8 @@ def load(
         arrays.origin = found | (weights.origin if weights else {})
         weights = arrays
         if inherits and not earlier:
+            if tokenizes(data_table):
+                _require_known_tokens(arrays.lineage[0], table)
             data_table |= _tokenizer_of_the_weights(arrays.lineage, arrays.origin)
     sources = {"model": weights.origin if weights else table}
     sources["data"] = datasets.pin(data_table, sources["model"], earlier.get("data", {}))

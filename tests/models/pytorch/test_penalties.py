@@ -24,7 +24,8 @@ class Penalized(torch.nn.Linear):
         self.divisor = DIVISORS[divisor]
 
     def forward(self, x, known):
-        errors = super().forward(x)[:, 0].square()
+        errors = (super().forward(x) - x).square()
+        errors = errors if known.ndim > 1 else errors[:, 0]
         penalty = 0.5 * self.weight.square().sum() + self.weight.sum().detach()
         return (errors * known).sum() / self.divisor(known) + penalty
 
@@ -40,6 +41,7 @@ def job_of(divisor, known=KNOWN, **keys):
     ("divisor", "known", "gradients"),
     [
         *((name, KNOWN, "fp32") for name in DIVISORS),
+        *((name, KNOWN[:, None], "fp32") for name in DIVISORS),
         ("plus", KNOWN * np.float32(0.3), "fp32"),
         ("clamp", KNOWN.astype(int), "bf16"),
         pytest.param("cast", KNOWN * np.float32(0.3), "fp32", marks=OPEN),

@@ -20,6 +20,7 @@ _KEEP_WHOLE = (
     "constant_pad_nd flip roll tril triu index index_select gather add sub rsub mul neg abs sum "
     "cumsum amax amin maximum minimum clamp clamp_min clamp_max where masked_fill"
 )
+_SPREADING = ("cast", "reshape", "permute", "expand")
 _SIGNS = {"add": (1, 1), "sub": (1, -1), "rsub": (-1, 1)}
 
 
@@ -139,6 +140,16 @@ def _vanishes(values: Any, mask: Call) -> bool:
     return _alike(values, mask) or any(_vanishes(x, mask) for x, _ in either_way(values, "mul"))
 
 
+def _has_factor(values: Any, mask: Call) -> bool:
+    """Whether `values`, of any shape, are plainly 0 if all of `mask` is."""
+    if not isinstance(values, Call):
+        return False
+    values = behind(values, *_SPREADING, "sum", "mean", "neg", "abs")
+    if values.op == "where" and number(values[2]) == 0:
+        return _has_factor(values[0], mask)
+    return _alike(values, mask) or any(_has_factor(x, mask) for x, _ in either_way(values, "mul"))
+
+
 def _is_whole(x: Any) -> bool:
     """Whether it can hold nothing but whole numbers, whatever the data."""
     if isinstance(x, list):
@@ -169,7 +180,8 @@ def _weighted_mean(top: BatchTotal, bottom: BatchTotal) -> BatchTotal:
             return BatchTotal(nn.Loss(values, mask), factor, guard=(mask, spare) if spare else None)
         divisor = divisor.reshape(values.shape)
         mask = divisor != 0
-    guard = (divisor, spare) if spare and mask is not None else None
+    is_spread = weights.least and _has_factor(terms.call, behind(weights.call, *_SPREADING))
+    guard = (divisor, spare) if spare and (mask is not None or is_spread) else None
     divisor = divisor + weights.plus / divisor.numel() if weights.plus else divisor
     may_bind = weights.least > _TINY and not _is_whole(weights.call)
     loss = WeightedLoss(values, mask, divisor, weights.least, may_bind)
@@ -179,7 +191,7 @@ def _weighted_mean(top: BatchTotal, bottom: BatchTotal) -> BatchTotal:
 def _spare_weight(weights: Terms, count: int) -> float:
     """What each of `count` weights can gain in place of their sum's guard against 0, if any."""
     if weights.mask or _is_whole(weights.call):
-        return _SPARE if weights.least or weights.plus else 0.0
+        return _SPARE if bool(weights.least) != bool(weights.plus) else 0.0
     return 0.0 if weights.least else weights.plus / count
 
 
@@ -188,12 +200,18 @@ def with_lasting_penalty(loss: nn.Loss, terms: list[tuple[Any, float]]) -> nn.Lo
     guards = [x.guard for x, _ in terms if isinstance(x, BatchTotal)]
     scalars = [(x, factor) for x, factor in terms if not isinstance(x, BatchTotal)]
     has_penalty = any(isinstance(x, nn.Tensor) for x, _ in scalars)
-    if not (has_penalty and guards and guards[0] and all(guards)) or loss.mask is None:
+    if not (has_penalty and guards and guards[0] and all(guards)):
         return loss
+    if loss.mask is None and not (isinstance(loss, WeightedLoss) and loss.least):
+        return loss  # What was added to its weights has the penalty already.
     weights, spare = guards[0]
-    lasting = WeightedLoss(loss.unmasked, loss.mask, weights, 0.0, False)
+    penalty = as_tensor(sum(x * factor for x, factor in scalars)).reshape()
+    values = loss.unmasked
+    if loss.mask is None:
+        values = values + penalty * (spare * weights.numel() / values.numel())
+    lasting = WeightedLoss(values, loss.mask, weights, 0.0, False)
     lasting.spare_weight = spare
-    lasting.penalty = as_tensor(sum(x * factor for x, factor in scalars)).reshape()
+    lasting.penalty = penalty
     return lasting
 
 
