@@ -6,7 +6,9 @@
 
 **Cause:** A finding lives in the hosts' memory until it is logged.
 
-**Fix:** Every host keeps the finding in a file on its machine until it hears of the void, and prints it if it ends first. The next start on any of those machines logs it as a wrong result. That voids nothing, since the run may have gone far by then. Rechecks find the wrong steps.
+**Fix:** Every host keeps the finding in a file on its machine until it hears of the void, and prints it if it ends first. The next start on any of those machines logs it as a void that takes no step back, since the run may have gone far by then. Rechecks find the wrong steps.
+
+**Wrong guess:** Logging it as a dispute. A model tester showed that the job then found the wrong step, but ended, since it knew of no bad host.
 
 **Limit:** If none of the job's machines ever starts the run again, only their output has it. Nothing that outlasts them could be written.
 

@@ -77,7 +77,7 @@ def test_the_next_start_logs_a_finding_that_an_outage_kept_out(run, tmp_path, mo
     assert not run.state.checks.faults and samebits.verify(run.url).ok
     with pytest.raises(samebits.Diverged, match="samebits readmit"):
         samebits.train(CONFIG, run.url, ranks=1)
-    assert samebits.status(run.url).doubted == (machine.name(),)
+    assert [host.hostname for host in run.state.checks.suspects] == [machine.name()]
     assert not list(state.rglob("*.json"))
 
 

@@ -13,8 +13,8 @@ import msgspec
 from blake3 import blake3
 
 from samebits.cluster.protocol.messages import Finding
-from samebits.store import Retired, RunLog
-from samebits.store.rechecks import Dispute
+from samebits.cluster.protocol.wrong_hosts import late_void
+from samebits.store import Rewound, RunLog
 
 
 class FindingFile:
@@ -56,10 +56,8 @@ def unlogged_findings(log: RunLog) -> Iterator[Finding]:
             path.unlink()
 
 
-def late_entry(finding: Finding, log: RunLog) -> Retired:
-    """It voids nothing, since the run may have gone far since. Rechecks find any wrong step."""
-    hostnames = tuple(host.hostname for host in finding.hosts)
-    return Retired((), disputed=Dispute(log.state.step + 1, finding.text, (), doubted=hostnames))
+def late_entry(finding: Finding, log: RunLog) -> Rewound:
+    return late_void(finding, log.state)
 
 
 def _folder() -> Path:

@@ -131,6 +131,11 @@ def void_for_finding(finding: m.Finding, state: RunState) -> Rewound:
     return _void(finding, min([sound, *_marks(finding, state)]), stops, state)
 
 
+def late_void(finding: m.Finding, state: RunState) -> Rewound:
+    """It takes no step back, since the run may have gone far. Rechecks find any wrong one."""
+    return _void(finding, state.step, False, state)
+
+
 def _void(finding: m.Finding, kept: int, stops: bool, state: RunState) -> Rewound:
     kept, text = max(state.first_step, min(kept, state.step)), finding.text
     if state.origin and kept < (first := min(c.step for c in state.checkpoints)):
