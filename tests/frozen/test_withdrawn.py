@@ -7,12 +7,15 @@ from samebits.store import RunLog
 from samebits.store.held_out import held_out_in
 from tests.frozen.amended_runs import INPUTS
 from tests.frozen.later_runs import steps_of
-from tests.frozen.test_later_runs import assert_opens_whole
+from tests.frozen.test_later_runs import assert_holds_every_key
 from tests.frozen.withdrawn import HELD_OUT, STORED
 
 
 def test_it_opens_whole():
-    assert_opens_whole(STORED)
+    assert_holds_every_key(STORED)
+    found = samebits.verify(STORED)
+    assert not (found.problems or found.unproven) and "no run in" in found.unknown  # Its parent.
+    assert STORED.with_suffix(".txt").read_text().startswith(steps_of(STORED))
     log = RunLog.open(STORED)
     assert [each.after for each in log.state.amendments] == [2, 4, 4, 7]
     assert held_out_in(log.store, log.state.current).own
