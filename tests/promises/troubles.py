@@ -56,7 +56,7 @@ class Troubles(Storm):
             self.call("live export", "export", self.url, out)
             self.call("live eval", "eval", self.url, self.folder / "flat.npy", *EVAL, one)
             if self.call("live fork", "fork", self.url, self.config, "--run", fork):
-                self.call("fork's verify", "verify", fork)
+                self.call("fork's verify", "verify", fork, "--parent", self.url)
             shutil.rmtree(out, ignore_errors=True)
 
     def _wrapped(self, file):
