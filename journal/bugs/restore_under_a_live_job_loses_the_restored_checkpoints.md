@@ -13,6 +13,7 @@ That was only half of it: the script still failed in four of six crowded runs. A
 A folder can't stay for good, since `chmod` and a backup by hard links look the same.
 
 It then failed in 2 of 30 crowded runs. A trace of one showed the whole copy within the 40 ms of the folder's own deletion. So in a directory, the sweep moves the files away first, and gives them back if one has changed.
+A tester of that fix found that a lower layer of an overlay can't rename a folder, so that nothing was deleted. Such a folder is now deleted in place.
 
 **Open:** The script still failed in 1 of 86 crowded runs, which we couldn't trace. It may have been a generation's first sweep, which makes no such check.
 A bucket can't look and delete in one request, and a tool that skips equal files leaves no sign of a restore. The job deletes such a checkpoint only because it has newer whole ones. The backup is untouched, and the next start names `recover`.

@@ -421,6 +421,29 @@ def test_a_directory_gives_back_a_folder_that_changed_just_before_it_was_moved(l
     load(local, first)
 
 
+def test_a_folder_that_cannot_be_renamed_is_deleted_in_place(local, monkeypatch):
+    def as_in_an_overlay(*_):
+        raise OSError(errno.EXDEV, "Invalid cross-device link")
+
+    writer = Writer(local.with_patience(0)).save(1, 2)
+    monkeypatch.setattr("pathlib.Path.rename", as_in_an_overlay)
+    commit(writer, 3)
+    assert steps_in(local) == [2, 3]
+
+
+def test_one_that_a_killed_sweep_had_moved_away_goes_with_the_next(local, monkeypatch):
+    def rename_and_die(path, target):
+        os.rename(path, target)
+        raise KeyboardInterrupt
+
+    writer = Writer(local).save(1, 2)
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr("pathlib.Path.rename", rename_and_die)
+        commit(writer, 3)
+    commit(Writer(local), 4)
+    assert len(os.listdir(local.path("checkpoints"))) == 2
+
+
 def with_a_hole(store, takes_the_checkpoint):
     """A restore has deleted the entries that it had listed, and the leader was then killed."""
     writer = Writer(store, keep=9).save(1)

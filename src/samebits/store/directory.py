@@ -109,17 +109,22 @@ class Directory:
                 found[name] = (status.st_size, status.st_ctime)
         return found
 
-    def delete_unchanged(self, folder: str, seen: Mapping[str, tuple[int, float]]) -> bool:
+    def delete_unchanged(self, folder: str, seen: Mapping[str, tuple[int, float]]) -> bool | None:
         """Deletes a folder, unless it has a file that differs from the `details` that were `seen`.
 
         The files are first moved out of reach, so whatever is copied to their names later stays.
+        None means that they can't be, as in a lower layer of an overlay.
         """
         path = self._pinned_path(folder)
-        hidden = f".{os.urandom(8).hex()}"
-        old = path.with_name(hidden)
+        for left in path.parent.glob(".deleting-*"):  # by a writer that was killed
+            shutil.rmtree(left, ignore_errors=True)
+        hidden = f".deleting-{os.urandom(8).hex()}"
+        try:
+            old = path.rename(path.with_name(hidden))
+        except OSError:
+            return None
         self._durable.discard(path)
         with suppress(FileNotFoundError):  # Another writer is deleting it too.
-            path.rename(old)
             with suppress(OSError):  # Inside it, any sweep finds them after a kill.
                 path.mkdir(exist_ok=True)
                 old = old.rename(path / hidden)

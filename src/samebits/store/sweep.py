@@ -133,7 +133,9 @@ def _delete(store: Store, folder: Folder) -> bool:
 def _delete_unchanged(store: Store, folder: str, seen: dict[str, Details]) -> bool:
     """`_delete`, unless a file differs from what was `seen`."""
     if isinstance(backend := store.backend, Directory) and os.access(store.path(folder), os.W_OK):
-        return store.retry("delete", folder, lambda: backend.delete_unchanged(folder, seen))
+        is_gone = store.retry("delete", folder, lambda: backend.delete_unchanged(folder, seen))
+        if is_gone is not None:
+            return is_gone
     if not store.details(folder).items() <= seen.items():
         return False
     store.delete(f"{folder}/{MANIFEST}")
