@@ -223,7 +223,9 @@ class Leader:
         if self._is_barred(self._setup.me):
             self._step_down()
             return
-        if state.current and state.under_way:
+        # A rewind ends a generation, but its other hosts are still there.
+        was_rewound = state.generation == self._context.generation and not state.ended
+        if state.current and (state.under_way or was_rewound):
             # The reference has no address.
             hosts = [h for h in state.current.hosts if h.address and not self._is_barred(h)]
             if self.has_first_lease:  # The log came with a backup, and names the original's hosts.
@@ -233,7 +235,7 @@ class Leader:
             )
             self._policy.quarantine.restore(state.current.quarantined)
             cause = state.fault.cause if state.fault else self._gatherer.cause
-            self._gatherer.cause = cause or "resumed"
+            self._gatherer.cause = cause if cause and state.under_way else "resumed"
             # If the last step is saved, no generation will collect.
             done = self._setup.release(state, self._setup.last_step)
             self._log.collect_later(all_retired=done is not None)
