@@ -12,4 +12,4 @@
 
 **Limit:** If none of the job's machines ever starts the run again, only their output has it. Nothing that outlasts them could be written.
 
-**Test:** `test_the_next_start_logs_a_finding_that_an_outage_kept_out` in `tests/cluster/test_voiding.py`. It replaces an expected failure in the simulator, whose next job had only new machines.
+**Test:** `test_the_next_start_logs_a_finding_that_an_outage_kept_out` in `tests/cluster/test_voiding.py`. An expected failure in `tests/cluster/protocol/test_juries.py` shows the limit.

@@ -11,4 +11,6 @@
 | `fork_drops_the_note_of_evidence_that_its_parents_steps_still_await` | The intent went once the fork's own steps were proven. | A run that began from another keeps it. | `test_a_forks_restored_log_gets_back_the_evidence_against_its_parents_steps` |
 | `sound_fork_is_refused_once_its_parents_checkpoint_disk_is_gone` | A regression: a missing disk counted as an unreadable log. | It counts as a missing parent. | `test_a_fork_is_read_without_the_disk_of_its_parents_checkpoints` |
 
+**Still open:** After such a difference the parent itself still passes. Writing a dispute into its log was not tried. `test_a_parent_learns_that_its_forks_replay_has_differed` is expected to fail.
+
 **Cost:** Unless the parent still keeps the forked checkpoint, each verdict reads its log back to that step.

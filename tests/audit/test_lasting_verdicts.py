@@ -692,3 +692,13 @@ def test_a_fork_stays_refused_after_its_parent_has_moved(spoiled, tmp_path):
     dispute(spoiled)
     spoiled.rename(tmp_path / "moved")
     assert is_refused(fork)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No run writes to another's log.")
+def test_a_parent_learns_that_its_forks_replay_has_differed(run, tmp_path):
+    train(run, "bad", 8, spoils=[6])
+    train(fork := fork_of(run, tmp_path), "other", 9)
+    fail_a_self_test(fork, "bad")
+    with pytest.raises(samebits.Refused, match="Step 6 has another result"):
+        train(fork, "third")
+    assert is_refused(run)

@@ -13,6 +13,7 @@ from tests.cluster.protocol.test_doubts import passes, state_of, wrong_steps_tha
 from tests.cluster.protocol.test_search import on_machine
 from tests.cluster.protocol.test_voiding import run_to
 from tests.cluster.protocol.test_wrong_hosts import SWEEP, checked, notices
+from tests.cluster.simulation.machines import Site, make_world
 from tests.cluster.simulation.scenes import ENDLESS, TIMEOUT, goes_on_undisturbed, members
 from tests.cluster.simulation.world import World, place
 
@@ -195,3 +196,22 @@ def test_hosts_that_end_before_a_finding_is_logged_tell_of_it():
     world = stopped_with_a_finding_in_an_outage()
     assert not world.promises.faults
     assert all("computes wrongly" in notices(host) for host in world.hosts)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the hosts' output has it.")
+def test_a_job_of_new_machines_learns_of_that_finding():
+    world = stopped_with_a_finding_in_an_outage()
+    world.run(100 * TIMEOUT)
+    world.launch(3, joining=True)
+    world.run(TIMEOUT)
+    assert world.promises.barred
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its fault passes the self-test.")
+def test_two_sound_hosts_of_one_machine_go_on_without_a_bad_host_of_another():
+    world = make_world(0)
+    site = Site(world)
+    site.add(2)
+    world.promises.bad, world.promises.kind = site.add(1), 0
+    world.run(4 * TIMEOUT, lambda: world.promises.faults)
+    assert not world.promises.faults[0].stops
