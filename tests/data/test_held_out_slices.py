@@ -53,3 +53,9 @@ def test_a_slice_is_refused(tmp_path, name):
 @pytest.mark.parametrize("name", SOUND)
 def test_other_data_is_not(tmp_path, name):
     check(tmp_path, *SOUND[name])
+
+
+@pytest.mark.xfail(strict=True, reason="Only 16 places in the training data are compared.")
+def test_scattered_rows_are_refused(tmp_path):
+    with pytest.raises(samebits.Refused, match="would be trained on"):
+        check(tmp_path, [ALL], ALL.reshape(-1, 300)[::5].ravel())
