@@ -6,6 +6,6 @@
 
 **Cause:** The refusals had become attributes of what `pretrained` returns, which neither hands on.
 
-**Fix:** An adapter takes its base's, and a module carries its own.
+**Fix:** An adapter takes its base's, and each part of a module carries its own. The first fix marked only the whole module, and missed a wrapper of its body.
 
 **Test:** `test_a_folders_flaw_passes_through_a_wrapper_or_an_adapter` in `tests/models/pytorch/test_accounted_tensors.py`.

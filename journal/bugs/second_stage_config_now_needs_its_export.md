@@ -6,7 +6,7 @@
 
 **Cause:** The two tokenizers were compared by their files, which an export rewrites.
 
-**Fix:** They are compared by what they do.
+**Fix:** They are compared by what they do. The first form left out how they pad.
 
 **Test:** `test_a_run_needs_no_export_for_a_tokenizer_that_its_base_has` in `tests/job/test_lineage.py`.
 

@@ -284,3 +284,10 @@ def test_a_model_for_speech_keeps_its_processor(tmp_path):
     run = trained(tmp_path / "run", *pretrained(base), data=data)
     out = uncompared(run, "WhisperForConditionalGeneration")
     assert (out / "preprocessor_config.json").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be the base model's.")
+def test_a_module_keeps_a_shorter_context_that_its_script_chose(tmp_path):
+    model, _ = from_torch(small("olmo2", max_position_embeddings=32))
+    run = trained(tmp_path / "run", model, saved(small("olmo2"), tmp_path / "base"))
+    assert config_in(uncompared(run, "Olmo2ForCausalLM"))["max_position_embeddings"] == 32

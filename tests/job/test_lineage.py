@@ -215,3 +215,25 @@ def test_a_config_asks_for_a_tokenizer_that_has_changed_or_is_unknown(home, sour
     with pytest.raises(Refused, match=r"Set data\.tokenizer to the one"):
         trained(home, "second")
     trained(home, "second", chat)
+
+
+def test_an_export_that_only_pads_otherwise_hands_that_on(home):
+    samebits.export(home / "tuned", home / "export")
+    path = home / "export" / "tokenizer_config.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"padding_side": "left"}))
+    job = Job(samebits.pretrained(home / "base")[0], ROWS, Train(1, 4), weights=home / "export")
+    samebits.train_reference(job, home / "run")
+    samebits.export(home / "run", home / "out")
+    assert json.loads((home / "out" / path.name).read_text()).get("padding_side") == "left"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An adapter has no such record.")
+def test_an_adapter_hands_on_a_longer_context(home):
+    edit_config(home / "base", max_position_embeddings=4)
+    model, weights = samebits.pretrained(home / "base")
+    job = Job(model, ROWS, Train(1, 4), weights=weights, lora=samebits.LoRA())
+    samebits.train_reference(job, home / "lora")
+    samebits.export(home / "lora", home / "adapter", adapter=True)
+    short = {name: values[:, :4] for name, values in ROWS.items()}
+    samebits.train_reference(Job(model, short, Train(1, 4), weights=home / "adapter"), home / "run")
+    assert exported_length(home / "run") == 8

@@ -101,13 +101,15 @@ def with_the_tokenizer(handed_on: Sequence[Table]) -> Table | None:
 
 
 def _behaviour(named: TokenizerName) -> object:
-    """All that decides a tokenizer's tokens for texts and chats, and where an answer ends."""
+    """All that decides the tokens for texts, chats and padding, and where an answer ends."""
     if not isinstance(own := load_tokenizer(*named), PublishedTokenizer):
         return BYTES
     templates = None
     with suppress(Refused):
         templates = own.chat_template().templates
-    return named.rules, vocabulary.behaviour(own.backend), own.start, own.end, own.stops, templates
+    padding = own.id_of(own.keys.get("pad_token")), own.keys.get("padding_side", "right")
+    special = own.start, own.end, own.stops, padding
+    return named.rules, vocabulary.behaviour(own.backend), special, templates
 
 
 def inherited_length(sources: Table) -> int:

@@ -125,6 +125,18 @@ def test_a_folders_flaw_passes_through_a_wrapper_or_an_adapter(tmp_path, way):
         trained(tmp_path / "run", *start)
 
 
+def test_a_part_of_a_quantized_model_is_refused_too(tmp_path):
+    class Body(WithLoss):
+        def forward(self, inputs):
+            return self.policy(inputs).last_hidden_state.square().mean()
+
+    name = "model.layers.0.mlp.up_proj.weight"
+    rewrite(saved(small("olmo2"), tmp_path), lambda x: x.update({name: x[name].to(torch.int8)}))
+    body = Body(samebits.pretrained(tmp_path)[0].module.model)
+    with pytest.raises(Refused, match="quantized"):
+        trained(tmp_path / "run", *samebits.from_torch(body), data={"inputs": np.ones((4, 3), int)})
+
+
 def test_a_missing_buffer_is_refused(tmp_path):
     rewrite(saved(deepseek(), tmp_path), lambda tensors: tensors.pop(BIAS))
     job = job_of(*samebits.pretrained(tmp_path), steps=2)

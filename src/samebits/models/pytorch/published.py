@@ -81,8 +81,11 @@ def _load(
         raise Refused(f"transformers can't load {origin['pretrained']}: {reason}") from error
     _require_same_shapes(report, origin)
     quantized = _quantized(module, folder)
-    if flaw := _tie_as_asked(module, origin) or quantized or ignored:
-        setattr(module, NEW_RUN_FLAW, flaw)
+    if flaw := quantized or ignored:
+        for part in module.modules():  # A wrapper may take only one.
+            setattr(part, NEW_RUN_FLAW, flaw)
+    if untied := _tie_as_asked(module, origin):
+        setattr(module, NEW_RUN_FLAW, untied)
     config = module.config
     module.config.name_or_path = module.name_or_path = str(folder)
     deviations = {}
