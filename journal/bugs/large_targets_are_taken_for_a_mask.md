@@ -6,8 +6,9 @@
 
 **Cause:** Any term with a 0 counted as a mask, and any reader that weighs scores narrowed the sum for all others, even a metric's.
 
-**Fix:** A row is a mask only if it has two levels that are 1,000 apart. Only the loss's own nodes count, and an element is hidden only if all that weigh it agree. Rows of targets with just two such levels can still be mistaken, under a loss like `exp(d) - d`.
+**Fix:** A softmax, `exp` or sigmoid narrows only its own input, where the gradient really is zero. Only a maximum that the loss needs narrows the sum for its other readers, as `log_softmax` requires.
+A first try asked for two levels in a row instead. The same tester broke it with two overlapping masks, and with a sigmoid, which a shift changes.
 
-**Test:** Seven more cases in `tests/nn/test_counted_tokens.py`.
+**Test:** Twelve more cases in `tests/nn/test_counted_tokens.py`.
 
 **Cost:** None.

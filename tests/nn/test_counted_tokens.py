@@ -143,6 +143,8 @@ LOSSES["a metric of large targets"] = with_the_largest_error, ALL, True
 LOSSES["a soft limit"] = lambda z, b: nn.softplus(b["weight"] * 4e3 - z[..., 0]).mean(), ALL, True
 LOSSES["a power of uneven targets"] = lambda z, b: linex(z[..., 0] - b["sales"]), ALL, True
 WEIGHTS["a raised softmax"] = lambda s, m: (s + (m * 1e4 + PLACES / 4)).softmax(1)
+WEIGHTS["two masks"] = lambda s, m: (s + (~m * -1e4 + (PLACES == 5) * -1e4)).softmax(1)
+LOSSES["open gates"] = lambda z, b: (z[..., 0] + ~b["real"] * 1e4).sigmoid().mean(), ALL, True
 for (first, weights), (second, pool) in product(WEIGHTS.items(), POOLS.items()):
     LOSSES[f"{second} by {first}"] = partial(pooled, weights, pool), REAL, False
 

@@ -239,7 +239,18 @@ def test_all_ranks_tell_a_gradient_that_is_rounded_away_from_none(precision, del
     assert sharded(job, layout_of([2, 2], tp=2, micro_batch=1), range(1, 7)) == reference(job, 6)
 
 
-def test_so_does_a_resume_from_saved_sums(tmp_path):
+def test_all_ranks_keep_room_for_the_largest_of_terms_that_cancel():
+    class Pairwise(Line):
+        def forward(self, batch):
+            chosen, rejected = (self.down(self.up(x)) for x in batch["x"].unbind(1))
+            return -nn.logsigmoid(chosen - rejected).mean()
+
+    data = {"x": np.random.default_rng(0).normal(size=(256, 2, 8)) * 30}
+    job = Job(Pairwise(), data, Train(40, 4, max_tp=2, gradients="integer"))
+    assert sharded(job, layout_of([2, 2], micro_batch=1), range(1, 41)) == reference(job, 40)
+
+
+def test_saved_sums_tell_that_a_gradient_was_rounded_away(tmp_path):
     def stop(record):
         if record.step >= 4:
             raise InterruptedError

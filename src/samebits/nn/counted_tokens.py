@@ -45,8 +45,7 @@ class CountedTokens:
         self._ends: dict[int, Mask] = {}
         masks: dict[int, list[Mask]] = defaultdict(list, {loss: [None]})
         for index in reversed(needed_nodes(old.nodes, [loss])):
-            if _weighs_scores(node := old.nodes[index]) and {index, *node.inputs} & masks.keys():
-                self._support.visible(node.inputs[0])
+            self._support.weighed(old.nodes[index])
             if index not in masks:
                 continue
             mask = union(masks[index])
@@ -155,7 +154,7 @@ class CountedTokens:
                 if other.type.batch and other.ndim > 2:
                     source = self._old.types[node.inputs[at]].shape
                     return shrunk(other.amax(-2 if at else -1, keepdim=True).mT, source)
-        return None
+        return None if at else self._support.weighed(node)
 
     def _within(self, mask: Mask, factor: Mask, shape: Shape) -> Mask:
         if factor is None:
@@ -175,14 +174,6 @@ class CountedTokens:
         """Whether an axis follows the tokens, and is too long to be worth a mask."""
         a_row = self._tokens // self._old.types[0].batch
         return 2 * math.prod(shape[:axis]) > self._tokens and shape[axis] > a_row
-
-
-def _weighs_scores(node: Node) -> bool:
-    """Whether it ignores the elements of its input that are far under the others."""
-    if node.op == "activation":
-        return node.name in ("exp", "sigmoid")
-    is_the_largest = node.op == "max" or (node.op == "top" and node.ints[2] == 1)
-    return is_the_largest or node.op in ("softmax", "cross_entropy")
 
 
 def same_token_readers(nodes: Sequence[Node], sources: Iterable[int]) -> set[int]:

@@ -6,6 +6,7 @@ stands for one that is true everywhere.
 
 from collections.abc import Callable
 from functools import cache
+from typing import Literal
 
 import numpy as np
 
@@ -20,7 +21,9 @@ from samebits.nn.tensor import Tensor, record
 
 _HIDDEN = -1000.0  # A score that is lowered by this much has no weight in float32.
 _VAST = -1e8  # which hides a score whatever its row holds
-_LEVEL = 100.0  # by which a mask's values on one level may differ, as with a prior for positions
+_LOW = -100.0  # A mask leaves the others above this, even with a prior for positions.
+
+_Reader = Literal["exp", "softmax", "max"]
 
 
 class Support:
@@ -28,7 +31,8 @@ class Support:
         self._old, self._data = old, data
         self.nonzero, self.false = cache(self._nonzero), cache(self._false)
         self.visible = cache(self._visible)
-        self.masked_sums: dict[Node, Mask] = {}  # what `visible` has found of scores plus masks
+        # `log_softmax` and `topk` read a sum again after its maximum, which so masks all readers.
+        self.masked_sums: dict[Node, Mask] = {}
 
     def _nonzero(self, index: int) -> Mask:
         nodes, types = self._old.nodes, self._old.types
@@ -45,8 +49,8 @@ class Support:
             return both(*map(self.nonzero, node.inputs))
         if index in self._data.nodes:
             return gather(self._data[index]).bool()
-        if node.op == "softmax" or (node.op == "activation" and node.name in ("exp", "sigmoid")):
-            return self.visible(node.inputs[0])
+        if node.op in ("softmax", "activation"):
+            return self.weighed(node)
         return self._of_moved(index, self.nonzero)
 
     def _false(self, index: int) -> Mask:
@@ -54,22 +58,33 @@ class Support:
             return ~gather(self._data[index])
         return self._of_moved(index, self.false)
 
-    def _visible(self, index: int, factor: float = 1.0) -> Mask:
+    def weighed(self, node: Node) -> Mask:
+        """Where a node that ignores low scores may read its first input."""
+        if node.op == "activation" and node.name in ("exp", "sigmoid"):
+            return self.visible(node.inputs[0], 1.0, "exp")
+        if node.op in ("softmax", "cross_entropy"):
+            return self.visible(node.inputs[0], 1.0, "softmax")
+        if node.op == "max" or (node.op == "top" and node.ints[2]):
+            return self.visible(node.inputs[0], 1.0, "max")
+        return None
+
+    def _visible(self, index: int, factor: float, to: _Reader) -> Mask:
         """Where a score may get a weight, if it is `factor` times this node."""
         node = self._old.nodes[index]
         if node.op == "constant" and (np.float64(self._values(index)) * factor > _HIDDEN).all():
             return None
         if index in self._data.nodes:
-            return _shown(gather(self._data[index]) * factor)
+            return _shown(gather(self._data[index]) * factor, to)
         if node.op in ("add", "subtract"):
             x, y = node.inputs
             sign = 1 if node.op == "add" else -1
-            found = both(self.visible(x, factor), self.visible(y, sign * factor))
-            self.masked_sums[node] = _either(self.masked_sums.get(node, found), found)
+            found = both(self.visible(x, factor, to), self.visible(y, sign * factor, to))
+            if to == "max":
+                self.masked_sums[node] = _either(self.masked_sums.get(node, found), found)
             return found
         if scaled := self._scaled(node):
-            return self.visible(scaled[0], factor * scaled[1])
-        return self._of_moved(index, lambda source: self.visible(source, factor))
+            return self.visible(scaled[0], factor * scaled[1], to)
+        return self._of_moved(index, lambda source: self.visible(source, factor, to))
 
     def _scaled(self, node: Node) -> tuple[int, float] | None:
         """The input that a node multiplies by one number, and that number."""
@@ -111,15 +126,17 @@ def _either(x: Mask, y: Mask) -> Mask:
     return None if x is None or y is None else x | y
 
 
-def _shown(x: Tensor) -> Tensor:
-    """Where a term hides no score. A row of it is a mask if it has two levels, far apart."""
+def _shown(x: Tensor, to: _Reader) -> Mask:
+    """Where a term hides no score. A row with values just short of that is no mask."""
     if not (rows := x.type.batch):
         return x > _HIDDEN
+    if x.numel() == rows:  # It tells no tokens apart.
+        return None
     by_row = x.reshape(rows, -1)
-    low, high = -(-by_row).amax(1, keepdim=True), by_row.amax(1, keepdim=True)
-    is_high = by_row >= high - _LEVEL
-    has_more = (~is_high & (by_row > low + _LEVEL)).amax(1, keepdim=True)
-    return (is_high | has_more | (low > high + _HIDDEN)).reshape(x.shape) & (x > _VAST)
+    if to != "exp":
+        by_row = by_row - by_row.amax(1, keepdim=True).clamp(_VAST)
+    is_high = by_row > _HIDDEN
+    return (is_high | (is_high & (by_row < _LOW)).amax(1, keepdim=True)).reshape(x.shape)
 
 
 def _reshaped(x: Tensor, source: Shape, result: Shape) -> Tensor:
