@@ -10,4 +10,4 @@
 
 **Test:** `tests/api/test_feeds_process.py`: `test_a_callback_may_outlast_the_watchdog`.
 
-**Cost:** A callback that never returns holds up a fed job for good, as it does under `train_reference`.
+**Cost:** The job waits for the callback, [within a bound](hung_callback_stalls_a_fed_job_for_ever.md).

@@ -260,6 +260,36 @@ def reward(step):
     assert RunLog.open(tmp_path / "run").state.generation == 2
 
 
+def test_but_a_callback_that_hangs_is_noticed(tmp_path):
+    setup = """
+import time
+from samebits.store import RunLog
+def on_step(record):
+    while RunLog.open(folder / "run").state.generation == 1:
+        time.sleep(0.1)
+def train(_, run, **options):
+    overrides = {"cluster.watchdog": 5, "checkpoint.every": 1}
+    samebits.train(feeds.job(steps=20), run, on_step=on_step, overrides=overrides, **options)
+"""
+    assert run_script(tmp_path, setup).returncode == 0
+
+
+def test_a_host_whose_function_failed_leaves_once_it_is_asked_for_a_later_step(tmp_path):
+    """Another host has made the step between. The requests stand for its rank's."""
+    setup = """
+from types import SimpleNamespace
+from samebits.training import feeders
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(75))
+server, pipe = feeders.FeedServer(None, "", 60), SimpleNamespace(send=print)
+server._call = lambda *_: 1 / 0
+for step in 2, 2, 3:
+    server._hear(None, pipe, feeders._Request(step, 0, 1))
+sys.exit(0)
+"""
+    done = run_script(tmp_path, setup)
+    assert done.returncode == 75 and done.stdout.count("ZeroDivisionError") == 2
+
+
 MISHAPS = {
     "raises": ("raise TimeoutError", 1),
     "kills its process": ("os._exit(7)", 7),

@@ -39,6 +39,7 @@ from samebits.training.host_memory import HostMemory
 from samebits.transport.pipes import Pipe
 
 _POLL_SECONDS = 1.0
+_CALLBACK_WATCHDOGS = 3  # for which a rank waits for callbacks, before the watchdog begins to count
 
 
 class _Place(NamedTuple):
@@ -102,13 +103,9 @@ def feed_server(job: Job, watchdog: float) -> Iterator[tuple[Job, "FeedServer | 
         try:
             yield served, server
         except SystemExit:
-            if server.hung_step is None:
+            if server.why_it_left is None:
                 raise
-            raise Unavailable(
-                f"The feed's function took over {watchdog:g} s for step {server.hung_step}, and "
-                "was interrupted, which may have spoiled its state. Run the script again. If it "
-                "needs longer, raise cluster.watchdog."
-            ) from None
+            raise Unavailable(f"{server.why_it_left} Run the script again.") from None
 
 
 def rows_maker(
@@ -127,12 +124,14 @@ class _FeedClient:
         self, served: _Served, job: Job, memory: HostMemory, note_move: Callable[[], None]
     ) -> None:
         self._note_move = note_move
+        self._excused = 0.0  # seconds of this request
         self._served, self._job, self._memory = served, job, memory
         self._pipe: Pipe | None = None
         self._answers: list[Batch | SamebitsError] = []
         self._closed = threading.Event()
 
     def __call__(self, step: int) -> Batch:
+        self._excused = 0.0
         self._pipe = self._pipe or self._connect()
         self._pipe.send(_Request(step, self._memory.turn_of(step), os.getpid()))
         self._loop.run(lambda: self._answers or self._closed.is_set())
@@ -145,14 +144,14 @@ class _FeedClient:
             raise answer
         return answer
 
-    def _excuse_waits(self, queued: float = 0.0) -> None:
-        """A callback may take any time, and a lost rank's call has the watchdog's time to end."""
-        caller = self._served.caller()
-        is_queued = caller not in (None, 0, os.getpid()) and queued < self._served.watchdog
-        if caller == 0 or is_queued:
+    def _excuse_waits(self) -> None:
+        """Time in callbacks, or in a lost rank's call, is not the function's."""
+        caller, watchdog = self._served.caller(), self._served.watchdog
+        patience = {0: _CALLBACK_WATCHDOGS * watchdog, None: 0.0, os.getpid(): 0.0}
+        if self._excused < patience.get(caller, watchdog):
+            self._excused += _POLL_SECONDS
             self._note_move()
-        again = partial(self._excuse_waits, queued + is_queued * _POLL_SECONDS)
-        self._loop.later(_POLL_SECONDS, again)
+        self._loop.later(_POLL_SECONDS, self._excuse_waits)
 
     def _connect(self) -> Pipe:
         job, memory = self._job, self._memory
@@ -213,7 +212,8 @@ class FeedServer:
         self._is_calling = self._is_stopped = False
         self.call_flag = processes.memory_file()
         self._failure: SamebitsError | None = None
-        self.hung_step: int | None = None
+        self._failed_step = 0
+        self.why_it_left: str | None = None
 
     def serve_in(self, loop: Loop) -> None:
         loop.watch(self._listener, lambda _: self._accept(loop))
@@ -263,6 +263,9 @@ class FeedServer:
         if isinstance(said, _Greeting):
             self._feeds[rank] = _HostsFeed(self._job, said, self._weights.pop(rank))
             return
+        if self._failure and said.step > self._failed_step and _is_main_thread():
+            self._leave(f"The feed's function failed on this host in step {self._failed_step}.")
+            return
         if self._failure:  # That call may have left a checker's answer unread.
             pipe.send(self._failure)
             return
@@ -273,11 +276,16 @@ class FeedServer:
         except FeedInterrupted:
             self._is_calling = False
         except Exception as error:
+            self._failed_step = said.step
             self._failure = processes.portable(error, "The feed")
             pipe.send(self._failure)
         else:
             pipe.send(rows)
         os.ftruncate(self.call_flag, 0)
+
+    def _leave(self, reason: str) -> None:
+        self.why_it_left, self._is_stopped = reason, True
+        os.kill(os.getpid(), signal.SIGTERM)
 
     def _call(self, rank: socket.socket, request: _Request) -> Batch:
         # The function's child processes inherit this mask.
@@ -311,8 +319,10 @@ class FeedServer:
                     if not done.wait(_POLL_SECONDS):
                         signal.pthread_kill(caller, signal.SIGRTMIN)
                 elif waited > self._watchdog and _has_hung_up(rank):
-                    self.hung_step, self._is_stopped = step, True
-                    signal.pthread_kill(caller, signal.SIGTERM)
+                    self._leave(
+                        f"The feed's function took over {self._watchdog:g} s for step {step}, and "
+                        "was interrupted. If it needs longer, raise cluster.watchdog."
+                    )
 
         watcher = threading.Thread(target=watch, daemon=True)
         with handled({signal.Signals.SIGRTMIN: self.on_signal}):
