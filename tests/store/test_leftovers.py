@@ -74,6 +74,17 @@ def test_rows_that_no_step_was_committed_with_are_deleted(tmp_path):
     assert_sound(run)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A sweep lists only recent rows.")
+def test_so_are_those_from_the_start_of_a_long_generation(tmp_path, monkeypatch):
+    monkeypatch.setattr(fed_rows, "_STEPS_A_FOLDER", 1)
+    train(run := tmp_path / "run", 1)
+    (store := open_store(run)).create(fed_rows.file_name(2, "0" * 64), [b"rows"])
+    wait_for_the_clock(store)
+    train(run, 4)
+    train(run, 5)
+    assert rows_in(run) == [1, 2, 3, 4, 5]
+
+
 def test_rewound_rows_stay_for_an_undo(tmp_path):
     train(run := tmp_path / "run", 1)
     train(run, 3)
