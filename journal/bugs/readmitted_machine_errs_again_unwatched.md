@@ -10,6 +10,8 @@
 
 **Wrong guess:** Probation for every readmitted machine. Spot checks and self-tests see their own faults again, and it left ordinary stopped runs unproven.
 
-**Limit:** A machine that errs again after that, or that trains a proven run alone on the user's word, is like one with no evidence against it. Any finite number of right steps leaves that.
+**Limit:** A machine that errs again after that is like one with no evidence against it. Any finite number of right steps leaves that.
+
+**Still open:** One that trains a proven run alone is trusted, or `readmit` would leave a user with one machine no proven run. A model reviewer held that those steps could stay unproven. An expected failure shows it.
 
 **Test:** `test_a_machine_that_only_a_redo_caught_is_rechecked_after_a_readmit` and `test_nor_do_its_new_steps_pass_with_the_old_ones` in `tests/audit/test_lasting_verdicts.py`.

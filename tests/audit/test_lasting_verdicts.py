@@ -15,11 +15,14 @@ from samebits import nn
 from samebits.api import reference_generation
 from samebits.arithmetic import selftest
 from samebits.audit.rewind import skip_damaged
+from samebits.cluster.host.findings import FindingFile
+from samebits.cluster.protocol.messages import Finding
 from samebits.errors import Full
 from samebits.reference.trainer import Reference
 from samebits.store import Generation, Host, RunLog, Steps, Store, void_notes
 from samebits.store.authors import with_authors
 from samebits.store.contents import CheckpointReader
+from samebits.store.faults import Suspect
 from samebits.store.rechecks import Agreement, Dispute
 from samebits.store.records import entry_name
 from samebits.trained_model import model
@@ -702,3 +705,17 @@ def test_a_parent_learns_that_its_forks_replay_has_differed(run, tmp_path):
     with pytest.raises(samebits.Refused, match="Step 6 has another result"):
         train(fork, "third")
     assert is_refused(run)
+
+
+@pytest.mark.xfail(strict=True, raises=samebits.Diverged, reason="It is kept by the run's URL.")
+def test_a_kept_finding_bars_no_machine_from_a_later_run_in_that_place(run):
+    FindingFile(str(run)).update(Finding(1, 2, (Suspect("a-0", "a", True),), "It erred."))
+    for until in 4, 8:
+        train(run, "a", until)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The user's word is taken.")
+def test_a_readmitted_machine_that_trains_a_proven_run_alone_is_rechecked(in_doubt):
+    samebits.readmit(in_doubt, ["bad"])
+    train(in_doubt, "bad", spoils=[11])
+    assert is_refused(in_doubt)
