@@ -11,3 +11,5 @@
 **Test:** `test_a_slow_host_is_left_out_in_any_layout` in `tests/cluster/protocol/test_unhelpful_hosts.py`.
 
 **Cost:** none.
+
+**Still open:** On very crowded cores the script failed once, with the host still in the job after 80 s. Two traced runs beside busy loops left it out after 48 and 64 s. They charged the right host, but slowly, since only its waits beyond a quarter of a step and 50 ms count. Charging whole waits could blame sound hosts on crowded machines, and wasn't tried. `tests/cluster/test_open_limits.py` has an expected failure.
