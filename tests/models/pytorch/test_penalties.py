@@ -62,6 +62,20 @@ def test_a_penalty_counts_in_a_batch_without_a_label(tmp_path, divisor, known, g
     np.testing.assert_allclose(ours, twin.weight.detach(), atol=tolerance)
 
 
+@pytest.mark.parametrize(
+    "hidden", [lambda x, m: (x * m).pow(2), lambda x, m: x.square().masked_fill(~m, 0)]
+)
+def test_however_the_errors_are_hidden(tmp_path, hidden):
+    class Hiding(torch.nn.Linear):
+        def forward(self, x, known):
+            errors = hidden(super().forward(x) - x, known[:, None])
+            return errors.sum() / known.sum().clamp(min=1) + self.weight.square().sum()
+
+    torch.manual_seed(0)
+    trained(tmp_path, *samebits.from_torch(Hiding(3, 3)), data={"x": X, "known": KNOWN}, steps=3)
+    assert all(0.1 < step.loss < 100 for step in samebits.committed_steps(tmp_path))
+
+
 def test_ranks_get_the_same_bits(tmp_path):
     samebits.train(job_of("clamp"), tmp_path, ranks=2)
     assert samebits.replay(tmp_path, job=job_of("clamp"), plain=True).equal == 3

@@ -147,6 +147,11 @@ def _has_factor(values: Any, mask: Call) -> bool:
     values = behind(values, *_SPREADING, "sum", "mean", "neg", "abs")
     if values.op == "where" and number(values[2]) == 0:
         return _has_factor(values[0], mask)
+    if values.op == "square" or (values.op == "pow" and (number(values[1]) or 0) >= 1):
+        return _has_factor(values[0], mask)
+    if values.op == "masked_fill" and number(values[2]) == 0:
+        hidden = behind(values[1], *_SPREADING)
+        return hidden.op == "not" and _has_factor(hidden[0], mask)
     return _alike(values, mask) or any(_has_factor(x, mask) for x, _ in either_way(values, "mul"))
 
 
