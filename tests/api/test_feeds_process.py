@@ -231,11 +231,16 @@ def reward(step):
     assert run_script(tmp_path, setup).returncode == 75
 
 
-def test_a_callback_may_outlast_the_watchdog(tmp_path):
-    setup = """
+TOO_LONG = pytest.mark.xfail(strict=True, reason="The function shares the callbacks' thread.")
+
+
+@pytest.mark.parametrize("seconds", [10, pytest.param(45, marks=TOO_LONG)])
+def test_a_callback_may_outlast_the_watchdog(tmp_path, seconds):
+    setup = f"seconds = {seconds}"
+    setup += """
 import time
 options["overrides"] = {"cluster.watchdog": 6}
-options["on_step"] = lambda record: time.sleep(10 * (record.step == 1))
+options["on_step"] = lambda record: time.sleep(seconds * (record.step == 1))
 options["overrides"]["checkpoint.every"] = 1
 def train(_, run, **options):
     samebits.train(feeds.job(steps=20), run, **options)
