@@ -1,6 +1,6 @@
 # An adapter or a wrapper skipped a new run's refusals
 
-**Found by:** a model that tested the fixes to imports (`rmodels/adapter_or_wrapper_skips_the_new_run_flaws`). No release had it.
+**Found by:** a model that tested the fixes to imports (`adapter_or_wrapper_skips_the_new_run_flaws`). No release had it.
 
 **How it showed:** A new run trained on quantized tensors as raw numbers, or without its router's bias.
 

@@ -1,6 +1,6 @@
 # An export took an image's patches for the text's context
 
-**Found by:** a model that tested the clients (`tclient/export_takes_image_patches_for_the_texts_context`).
+**Found by:** a model that tested the clients (`export_takes_image_patches_for_the_texts_context`).
 
 **How it showed:** BLIP was refused its export, and with `--as-class` it didn't load. No release had this.
 

@@ -1,6 +1,6 @@
 # The harness's cache ignored a run's own end tokens
 
-**Found by:** a model that tested the clients (`tclient/harness_cache_ignores_the_runs_own_end_tokens`).
+**Found by:** a model that tested the clients (`harness_cache_ignores_the_runs_own_end_tokens`).
 
 **How it showed:** Two runs that differed only in `eos_token_id` shared their answers.
 

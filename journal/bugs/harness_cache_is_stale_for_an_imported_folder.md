@@ -1,6 +1,6 @@
 # The harness's cache gave another imported folder's scores
 
-**Found by:** a model that tested the clients (`tclient/harness_cache_is_stale_for_an_imported_folder`).
+**Found by:** a model that tested the clients (`harness_cache_is_stale_for_an_imported_folder`).
 
 **How it showed:** Two folders of one shape shared their cached answers.
 

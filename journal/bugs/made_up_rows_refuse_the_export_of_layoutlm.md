@@ -1,6 +1,6 @@
 # Made-up rows refused the export of LayoutLM
 
-**Found by:** a model that tested the clients (`tclient/made_up_rows_refuse_the_export_of_layoutlm`).
+**Found by:** a model that tested the clients (`made_up_rows_refuse_the_export_of_layoutlm`).
 
 **How it showed:** transformers failed on boxes that end before they begin. No release had this.
 

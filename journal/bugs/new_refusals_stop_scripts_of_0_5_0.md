@@ -1,6 +1,6 @@
 # New refusals kept scripts from resuming their runs of 0.5.0
 
-**Found by:** the tester of the models' fixes, and a model that tested the operator's tools (`tops/script_of_0_5_0_with_a_new_head_cannot_resume`).
+**Found by:** the tester of the models' fixes, and a model that tested the operator's tools (`script_of_0_5_0_with_a_new_head_cannot_resume`).
 
 **How it showed:** An unedited script was refused if it tied an untied import, opened a file in `forward`, or had a new head of the old one's size. The change that refused the file had also put a cache around it in `test_nor_for_a_forward_that_reads_its_surroundings`, which hid the break.
 

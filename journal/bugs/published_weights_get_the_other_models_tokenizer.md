@@ -1,6 +1,6 @@
 # Published weights got the tokenizer of the model that they were put in
 
-**Found by:** a model that tested the clients (`tclient/published_weights_get_the_other_models_tokenizer`).
+**Found by:** a model that tested the clients (`published_weights_get_the_other_models_tokenizer`).
 
 **How it showed:** A base model with an instruct model's weights generated with the base's tokenizer. No release had this.
 

@@ -1,6 +1,6 @@
 # A run from an export lost its tokenizer with that folder
 
-**Found by:** a model that tested the clients (`tclient/run_from_an_export_loses_its_tokenizer_with_that_folder`).
+**Found by:** a model that tested the clients (`run_from_an_export_loses_its_tokenizer_with_that_folder`).
 
 **How it showed:** `generate` was refused, though the base model had the same tokenizer.
 

@@ -1,6 +1,6 @@
 # A script with `rope_parameters` couldn't resume its run of 0.5.0
 
-**Found by:** a model that tested the fixes to imports (`rmodels/script_of_0_5_0_with_rope_parameters_cannot_resume`).
+**Found by:** a model that tested the fixes to imports (`script_of_0_5_0_with_rope_parameters_cannot_resume`).
 
 **How it showed:** It was refused with a flat table for Gemma 3, with a whole table, and with one that had no base.
 

@@ -1,6 +1,6 @@
 # A second stage's config needed the export that it began from
 
-**Found by:** a model that tested the fixes to imports (`rmodels/second_stage_config_now_needs_its_export`). No release had it.
+**Found by:** a model that tested the fixes to imports (`second_stage_config_now_needs_its_export`). No release had it.
 
 **How it showed:** Without that folder it didn't resume, though its tokenizer was the base model's.
 

@@ -1,6 +1,6 @@
 # A second stage's config took the base's tokenizer
 
-**Found by:** a model that tested the clients (`tclient/second_stage_config_takes_the_bases_tokenizer`).
+**Found by:** a model that tested the clients (`second_stage_config_takes_the_bases_tokenizer`).
 
 **How it showed:** With `pretrained` and `weights`, added tokens were lost, and the loss went from 0.015 to 7.2.
 

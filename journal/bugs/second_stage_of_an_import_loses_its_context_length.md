@@ -1,6 +1,6 @@
 # An import's second stage lost its context length
 
-**Found by:** a model that tested the clients (`tclient/second_stage_of_an_import_loses_its_context_length`).
+**Found by:** a model that tested the clients (`second_stage_of_an_import_loses_its_context_length`).
 
 **How it showed:** Its export had the base's 64 positions, and not the first stage's 128.
 

@@ -1,6 +1,6 @@
 # A second stage can state another context length (open)
 
-**Found by:** a model that tested the fixes to imports (`rmodels/try_more`, cases `ctx adapter` and `fromtorch`).
+**Found by:** a model that tested the fixes to imports (`try_more`, cases `ctx adapter` and `fromtorch`).
 
 **How it showed:** After an exported adapter, the export has the base's length, and not the adapter's longer rows. And a module of `from_torch` that was given a shorter length exports its weights' longer one, where 0.5.0 kept it. Both compute the trained model.
 

@@ -1,6 +1,6 @@
 # A second stage still got a wrong tokenizer
 
-**Found by:** a model that tested the fixes to imports (`rmodels/second_stage_still_gets_a_wrong_tokenizer`).
+**Found by:** a model that tested the fixes to imports (`second_stage_still_gets_a_wrong_tokenizer`).
 
 **How it showed:** Text had other ids if the weights were an adapter with added tokens, or a run whose tokenizer's folder had changed.
 

@@ -8,7 +8,7 @@
 
 **Fix:** The state is whole until the update, so the leader names the last whole step, and another thread of each rank saves it. A rank that has got on saves nothing, and the stop's own save follows as usual. With saved sums it is a full save too, and no increment may follow it. Ending the increment there was dropped: if only some ranks did so, the next one would lack steps. My first version let that save count as a move, so Ctrl-C waited 7.5 s and not 4.
 
-A tester of the fix showed that held-out data hangs after the update, when the step can be neither committed nor undone (`rcluster/stop_in_a_hung_held_out_pass_saves_nothing.py`). So ranks now read one row of each held-out set before that step.
+A tester of the fix showed that held-out data hangs after the update, when the step can be neither committed nor undone (`stop_in_a_hung_held_out_pass_saves_nothing.py`). So ranks now read one row of each held-out set before that step.
 
 **Test:** `test_sigterm_in_a_step_that_hangs_saves_the_steps_before` and the next two in `tests/cluster/test_hangs.py`, and one of that name in `tests/cluster/protocol/test_going_on.py`.
 

@@ -1,6 +1,6 @@
 # Text was read as bytes despite an inherited tokenizer
 
-**Found by:** a model that tested the clients (`tclient/text_is_read_as_bytes_despite_an_inherited_tokenizer`).
+**Found by:** a model that tested the clients (`text_is_read_as_bytes_despite_an_inherited_tokenizer`).
 
 **How it showed:** A named held-out set, amended text and a fork's text had a loss of 13.5, and not 0.04.
 

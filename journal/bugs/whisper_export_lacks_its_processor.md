@@ -1,6 +1,6 @@
 # The exports of Whisper and TrOCR lacked their processors
 
-**Found by:** a model that tested the clients (`tclient/whisper_export_lacks_its_processor`).
+**Found by:** a model that tested the clients (`whisper_export_lacks_its_processor`).
 
 **How it showed:** No pipeline loaded them, and no note said why.
 
