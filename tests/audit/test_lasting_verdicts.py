@@ -719,3 +719,12 @@ def test_a_readmitted_machine_that_trains_a_proven_run_alone_is_rechecked(in_dou
     samebits.readmit(in_doubt, ["bad"])
     train(in_doubt, "bad", spoils=[11])
     assert is_refused(in_doubt)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may only have moved.")
+@children
+def test_a_sound_run_passes_verify_after_its_parent_is_deleted(run, tmp_path, child_of):
+    train(run, "good", 8)
+    child = child_of(run, tmp_path)
+    shutil.rmtree(run)
+    assert samebits.verify(child).ok

@@ -8,6 +8,7 @@ from samebits.config import Checkpoints
 from samebits.errors import Damaged
 from samebits.store.records import entry_name
 from tests import feeds
+from tests.cluster.protocol.test_going_on import WATCHFUL
 from tests.cluster.protocol.test_spot_fleet import fleet, reach
 from tests.cluster.protocol.test_time_kept import last_times
 from tests.cluster.protocol.test_unhelpful_hosts import STEP, timed_job
@@ -66,3 +67,18 @@ def test_a_slow_host_in_a_tp_group_is_left_out_once_it_has_cost_a_minute():
     world = timed_job(lambda hosts: {"tp": 2})
     world.work[world.hosts[3].name] = 0, STEP, 0.4 * STEP
     assert world.run(21 * STEP, lambda: len(last_hosts(world)) == 3)
+
+
+def test_sigterm_in_an_update_that_hangs_saves_the_steps_before():
+    world = training(2, checkpoint=Checkpoints(every=1000), cluster=WATCHFUL)
+    ranks = world.generations[1][0]
+
+    def begin_the_update(since):
+        ranks.step += 1  # The state of the step before is gone.
+
+    ranks.apply = begin_the_update
+    world.run(2)
+    for host in world.hosts:
+        host.terminate()
+    world.finish()
+    assert world.hosts[0].result.saved == world.promises.step

@@ -76,6 +76,32 @@ def test_however_the_errors_are_hidden(tmp_path, hidden):
     assert all(0.1 < step.loss < 100 for step in samebits.committed_steps(tmp_path))
 
 
+def guarded(errors, known):
+    return errors.sum() / known.sum().clamp(min=1)
+
+
+MEANS = {
+    "plain": lambda error, known, scale: guarded(error.pow(2) * known, known),
+    "masked first": lambda error, known, scale: guarded((error * known).pow(2), known),
+    "scaled": lambda error, known, scale: guarded(error.pow(2) * known, known) * scale,
+}
+
+
+@pytest.mark.parametrize("mean", ["plain", "masked first", pytest.param("scaled", marks=OPEN)])
+def test_however_the_mean_is_written(tmp_path, mean):
+    class Written(torch.nn.Linear):
+        def forward(self, x, known):
+            error = (super().forward(x) - x)[:, 0]
+            return MEANS[mean](error, known, self.bias.sum().exp()) + self.weight.square().sum()
+
+    torch.manual_seed(0)
+    model, weights = samebits.from_torch(Written(3, 1))
+    job = samebits.Job(model, {"x": X, "known": KNOWN}, samebits.Train(3, 4), weights=weights)
+    samebits.train_reference(job, tmp_path)
+    losses = [step.loss for step in samebits.committed_steps(tmp_path)]
+    assert len(losses) == 3 and all(losses)
+
+
 def test_ranks_get_the_same_bits(tmp_path):
     samebits.train(job_of("clamp"), tmp_path, ranks=2)
     assert samebits.replay(tmp_path, job=job_of("clamp"), plain=True).equal == 3
