@@ -234,3 +234,13 @@ def test_many_hosts_share_a_lost_host_s_blocks():
     before, after = owners(range(16)), owners(range(15))
     heirs = Counter(after[id] for id, seat in before.items() if seat == 15)
     assert max(heirs.values()) < heirs.total() / 2  # Without seats, one host gets them all.
+
+
+def tighten_host_1(memories):
+    memories[1].state.is_tight = True
+
+
+@pytest.mark.parametrize(("after", "survivors"), [(TWO, [0, 2]), (UNEVEN, [0, 1, 2])])
+def test_one_host_in_tight_memory_changes_no_bit(tmp_path, after, survivors):
+    job = wide_job("delayed and partly frozen")
+    assert resized(job, tmp_path, THREE, after, survivors, tighten_host_1).state_moved
