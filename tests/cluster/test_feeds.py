@@ -102,6 +102,19 @@ def test_kills_and_resizes_change_no_committed_row(run, tmp_path, function, reci
         require_one_history(run)
 
 
+def test_survivors_get_a_layout_in_which_one_holds_the_whole_model(run):
+    for ranks in 1, 3:
+        options = {"ranks": ranks, "tp": 2, "address": "127.0.0.1"}
+        lost = start(run, "join", "sampled", settings={"cluster.min_hosts": 2}, **options)
+    run.goes_on(2)
+    start(run, "join", "sampled", settings={"cluster.min_hosts": 2}, **options | {"ranks": 2})
+    generation = run.goes_on(3).generation
+    kill(*session(lost.pid))
+    lost.ends_with(-signal.SIGKILL)
+    run.goes_on(2, after=generation)
+    stop(run)
+
+
 def test_a_leader_that_wakes_after_its_successor_commits_none_of_its_rows(run):
     quick = {"cluster.timeout": 3}
     join(run, "unrepeatable", settings=quick)

@@ -222,6 +222,19 @@ def test_sigterm_in_a_step_that_hangs_saves_the_steps_before():
     assert world.hosts[0].result.saved == world.promises.step
 
 
+def test_a_stop_of_a_fed_job_commits_no_step_that_it_doesnt_save():
+    for moment in range(80):
+        world = World(seed=moment, steps=ENDLESS, checkpoint=Checkpoints(every=1))
+        world.latency = 0.1
+        hosts = [start(world, has_feed=True) for _ in range(3)]
+        world.run(20, lambda world=world: world.promises.step >= 3)
+        world.run(moment % 40 / 100)
+        for host in hosts:
+            host.terminate()
+        world.finish()
+        assert hosts[0].result.saved == world.promises.step, moment
+
+
 def test_a_backup_calls_none_of_the_originals_hosts():
     world = training(2)
     for host in world.hosts:

@@ -276,6 +276,11 @@ class Host:
             earlier = Earlier(msgspec.convert(resize.layout, Layout), resize.places, seconds)
         shapes = host_shapes(hosts)
         layout = choose_layout(spec, shapes, wishes, resizing=bool(resize), earlier=earlier)
+        is_split = not any(map(layout.holds_whole_model, range(len(hosts))))
+        if resize and self._launch.job.feeder and is_split:
+            # A running job goes on with whichever hosts are left, and a feed needs a whole model.
+            wishes = msgspec.structs.replace(wishes, tp=1)
+            layout = choose_layout(spec, shapes, wishes, resizing=True)
         require_a_whole_model(self._launch.job, map(layout.holds_whole_model, range(len(hosts))))
         return msgspec.to_builtins(layout), layout.ranks
 

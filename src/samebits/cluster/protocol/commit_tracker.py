@@ -63,6 +63,7 @@ class CommitTracker:
         self.difference: str | None = None  # of the step after `whole_step`
         self.stopping = False
         self.stopped = False
+        self.drops_steps = False  # since nobody will wait for them to be saved
         self.abandoning = False  # whether an amendment rules out the step after `whole_step`
         self.halting = False  # whether the stop is to come in mid-step
         self.rescued = 0  # the step that ranks were told to save while the next one hung
@@ -176,6 +177,8 @@ class CommitTracker:
             case m.Written() if self.is_saving:
                 self._on_written(host, report, now)
             case m.WeightsArrived():
+                self.awaiting_weights.discard(host)
+            case m.Stepped() if self.drops_steps:
                 self.awaiting_weights.discard(host)
             case m.Stepped():
                 self.awaiting_weights.discard(host)

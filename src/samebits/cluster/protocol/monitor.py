@@ -177,7 +177,8 @@ class GenerationMonitor:
         able = [host.name for host, ranks in hosts if host.has_feed and ranks >= tp]
         caller_leaves = bool(able) and able[-1] in leavers  # `Feeding` asks the last one.
         if caller_leaves and tracker.stopping and not isinstance(tracker, RecheckTracker):
-            tracker.stopped |= tracker.reached == tracker.whole_step
+            tracker.drops_steps |= tracker.reached == tracker.whole_step
+            tracker.stopped |= tracker.drops_steps
 
     def _gives_up_the_load(self, leavers: list[str]) -> bool:
         """A leaver ends a load at once. But if others did too, none might ever be finished."""
