@@ -603,7 +603,8 @@ def each_round_did_its_work(history):
             if not lost:
                 yield f"no shard was forgotten at {began:.1f} s"
             for file in lost:
-                yield from a_lost_shard_starts_a_generation(history, file, end)
+                if not a_full_save_made_up_for(history, file, end):
+                    yield from a_lost_shard_starts_a_generation(history, file, end)
         struck = any(began < trap["at"] < end for trap in history.of["sprung"])
         if turn["name"] in ("snipe", "step 1", "amend_in_a_save") and not struck:
             yield f"no host was struck at its moment in the round at {began:.1f} s"
@@ -637,6 +638,18 @@ def each_round_did_its_work(history):
             yield f"no step was computed by {MANY} hosts or more"
         if missing := {1, 2} - {generation["layout"]["tp"] for generation, _ in crowded}:
             yield f"no step ran on {MANY} hosts or more at TP {sorted(missing)}"
+
+
+def a_full_save_made_up_for(history, file, deadline):
+    """protocol.md: hosts are told of an increment's lost shard, and a full save comes next."""
+    _, step, _, generation, *is_increment = file.split("/")[1].split("-")
+    saves = history.logged("saved")
+    later = (e for e in saves if key(e["checkpoint"]) >= (int(generation), int(step)))
+    if not (is_increment and (entry := next(later, None))) or "base" in entry["checkpoint"]:
+        return False
+    was_named = any(line["at"] < deadline and file in line["text"] for line in history.of["line"])
+    is_in_time = history.ledger.not_after(entry["index"]) < deadline
+    return was_named and is_in_time and entry["checkpoint"]["generation"] == int(generation)
 
 
 def a_lost_shard_starts_a_generation(history, file, deadline):
