@@ -148,6 +148,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [The notes of release 0.4.0, in full](notes-of-0.4.0.md)
 - [The promise check of 0.5.0](promise-check-of-0.5.0.md)
 - [The promises after the first fixes of 0.5.0](promise-check-after-the-first-fixes.md)
+- [The promises after the second fixes of 0.5.0](promise-check-after-the-second-fixes.md)
 - [Second opinions on the known faults and on changed tests](second-opinions.md)
 - [What the store's fixes cost](what-the-stores-fixes-cost.md)
 - [Tests that failed only sometimes](racy-tests.md)
