@@ -6,8 +6,10 @@
 
 **Cause:** The merged table is built, or refused, before the run is known.
 
-**Fix:** A whole table replaces the published scaling again. Ignored keys refuse only a new run.
+**Fix:** A whole table replaces the published scaling again. Ignored keys refuse only a new run. If an earlier release began the run, and its recorded table is just what that release made of the script's, the module gets that table and is traced again. The graphs are then compared as always.
 
-**Open:** Without a base the script now makes another model, which is the fix. It resumes if it states the base that it had, or with `stored_job`.
+Loading the published model again, as for a moved branch, would have left out every wrapper. The module stays changed, since a script that loads the trained weights into it would otherwise save them with the wrong base.
 
-**Test:** The last three in `tests/models/pytorch/test_accounted_tensors.py`.
+**Test:** The last four in `tests/models/pytorch/test_accounted_tensors.py`. Five runs that 0.5.0 itself began also resumed and replayed.
+
+**Cost:** Such a resume captures the model twice, and that module can then begin no new run.

@@ -286,7 +286,6 @@ def test_a_model_for_speech_keeps_its_processor(tmp_path):
     assert (out / "preprocessor_config.json").exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may be the base model's.")
 def test_a_module_keeps_a_shorter_context_that_its_script_chose(tmp_path):
     model, _ = from_torch(small("olmo2", max_position_embeddings=32))
     run = trained(tmp_path / "run", model, saved(small("olmo2"), tmp_path / "base"))

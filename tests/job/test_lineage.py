@@ -227,7 +227,6 @@ def test_an_export_that_only_pads_otherwise_hands_that_on(home):
     assert json.loads((home / "out" / path.name).read_text()).get("padding_side") == "left"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An adapter has no such record.")
 def test_an_adapter_hands_on_a_longer_context(home):
     edit_config(home / "base", max_position_embeddings=4)
     model, weights = samebits.pretrained(home / "base")

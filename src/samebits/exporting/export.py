@@ -29,7 +29,13 @@ from samebits.models.hf.load import WEIGHTS
 from samebits.store import open_store
 from samebits.system import local_disk
 from samebits.trained_model.combining import combined, frozen_part
-from samebits.trained_model.lineage import CONTEXT, inherited_length, longest_row, published_folder
+from samebits.trained_model.lineage import (
+    CONTEXT,
+    inherited_length,
+    longest_row,
+    of_run,
+    published_folder,
+)
 from samebits.trained_model.model import Trained
 from samebits.userfiles import destination, expanded, whole_output
 
@@ -117,6 +123,7 @@ def export(
             by_inputs=contents.by_inputs,
             edition=EDITION,
             as_class=as_class,
+            context_length=of_run(trained.sources, trained.graph)[CONTEXT] if adapter else None,
         )
         extras = {folder.PROVENANCE: folder.encoded(msgspec.to_builtins(provenance))} | extras
         for name, content in extras.items():

@@ -30,7 +30,8 @@ class Step(msgspec.Struct, frozen=True):
 class Provenance(msgspec.Struct, frozen=True):
     """An export's `samebits.json`. `files` has the BLAKE3 hash of each other file.
 
-    `as_class` is the class that the user named, in place of a comparison.
+    `as_class` is the class that the user named, in place of a comparison. An adapter has a
+    `context_length`, since PEFT's config has no key for it.
     """
 
     run: str | None
@@ -42,6 +43,7 @@ class Provenance(msgspec.Struct, frozen=True):
     by_inputs: tuple[str, ...] = ()
     edition: int = 1
     as_class: str | None = None
+    context_length: int | None = None
 
 
 class ExportCheck(msgspec.Struct, frozen=True):

@@ -1,4 +1,4 @@
-"""Keeps a script's job on the commit of a published model that its run began with."""
+"""Keeps a script's job on the published model that its run began with."""
 
 import copy
 import warnings
@@ -11,11 +11,14 @@ from samebits import models
 from samebits.config import Table
 from samebits.errors import Refused
 from samebits.job.definition import Job, Recorded
+from samebits.job.script import SCRIPT
 from samebits.models.arrays import FromArrays, kept_in_the_run
+from samebits.models.pytorch.earlier_rope import restore_rope
 
 
 def at_the_runs_commit(job: Job, recorded: Recorded) -> Job:
     """`job`, with its published weights found as the run first found them."""
+    job = _with_the_runs_rope(job, recorded)
     if job.weights is None or "pretrained" not in (own := job.weights.origin):
         return job
     if "weights" in own or not (earlier := recorded().get("model")):
@@ -31,6 +34,20 @@ def at_the_runs_commit(job: Job, recorded: Recorded) -> Job:
         weights = models.from_table(origin, Path())[1]
         job.weights = weights and weights.fitted(job.graph.parameters)
         job.sources, job._sealed = job.sources | {"model": origin}, False
+    return job
+
+
+def _with_the_runs_rope(job: Job, recorded: Recorded) -> Job:
+    model, spec = copy.copy(job.unchecked.model), job.draft
+    if not (model and restore_rope(model.module, job.sources, recorded())):
+        return job
+    with warnings.catch_warnings(action="ignore"):
+        again = Job(
+            model, job.data, spec.train, spec.optimizer, weights=job.weights, lora=spec.lora
+        )
+    job = job.with_spec(replace(spec, graph=again.graph))
+    job.other_batches, job.unchecked = again.other_batches, again.unchecked
+    job.sources = job.sources | model.sources | {SCRIPT: again.sources[SCRIPT]}
     return job
 
 

@@ -42,6 +42,7 @@ _UNREAD = {
     "_commit_hash",
     "generation_config",
 }
+_OUR_MARKS = "_samebits_"  # what `pretrained` notes on a module
 _PLAIN = (type(None), type(...), bool, int, float, complex, str, bytes, range)
 _WRAPPERS = (staticmethod, classmethod, property, cached_property, partial, partialmethod)
 _NO_CONSTRUCTOR = 1 << 7  # Py_TPFLAGS_DISALLOW_INSTANTIATION, as on torch.dtype
@@ -235,7 +236,7 @@ def _settings(kind: type, attributes: Mapping[str, object]) -> Iterator[tuple[st
                 continue
             if is_private and default is None and isinstance(value, dict | set) and not value:
                 continue
-        if not (of_transformers and name in _UNREAD):
+        if not (of_transformers and name in _UNREAD) and not name.startswith(_OUR_MARKS):
             yield name, value
 
 

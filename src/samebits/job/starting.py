@@ -18,7 +18,7 @@ from samebits.models.peft import FromAdapter
 from samebits.models.published_parts import changing_weights, from_each_source
 from samebits.models.pytorch.model import Imported
 from samebits.models.pytorch.module_weights import with_modules_own
-from samebits.models.pytorch.transformers_models import DRAWN_WITH, EDITED
+from samebits.models.pytorch.transformers_models import DRAWN_WITH, EDITED, chosen_length
 from samebits.models.renaming import by_models_names
 from samebits.trained_model import lineage
 from samebits.trained_model.naming import starting_arrays
@@ -64,7 +64,7 @@ def inherited(
     lineage.require_no_other_tokens(sources, handed_on[0])
     keys = lineage.inherited(sources, *handed_on)
     if isinstance(model, Imported) and (
-        own := positions_in(sources.get(EDITED, {})) or positions_in(model.origin or {})
+        own := positions_in(model.origin or {}) or chosen_length(model.module)
     ):
         keys[lineage.CONTEXT] = own  # The user has set it.
     tables = (graph.nodes[x.inputs[1]].name for x in graph.nodes if x.op == "embedding")

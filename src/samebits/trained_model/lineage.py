@@ -22,7 +22,7 @@ from samebits.data.tokenizer import (
 from samebits.data.tokenizer_hashes import own_tokenizer
 from samebits.errors import Refused, SamebitsError
 from samebits.graph.graph import Graph
-from samebits.models.hf.folder import CONFIG, is_byte_tokenizer
+from samebits.models.hf.folder import CONFIG, PROVENANCE, is_byte_tokenizer
 from samebits.models.hf.settings import positions_in, text_settings, with_positions
 from samebits.store.origins import WEIGHTS_DIGEST
 
@@ -55,6 +55,9 @@ def of_folder(folder: Path) -> Table:
         keys = of_sources({"data": {"tokenizer": str(folder)}})
     if (folder / CONFIG).exists():
         keys[CONTEXT] = positions_in(hub.read_json(folder / CONFIG))
+    elif (folder / PROVENANCE).exists():
+        length = hub.read_json(folder / PROVENANCE).get(CONTEXT)
+        keys[CONTEXT] = length if type(length) is int else 0
     return keys
 
 

@@ -185,9 +185,34 @@ def test_rope_parameters_that_the_model_would_ignore_are_refused(tmp_path):
     assert model.module.config.rope_parameters == bases | scaled
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="The script must state the base it had.")
-def test_a_script_resumes_the_run_in_which_it_lost_the_published_base(tmp_path):
+def scaled_job(folder, keys, wrapped=False):
+    model, weights = samebits.pretrained(folder, rope_parameters=keys)
+    start = samebits.from_torch(WithLoss(model.module)) if wrapped else (model, weights)
+    return model, job_of(*start, steps=2, lora=samebits.LoRA() if wrapped else None)
+
+
+@pytest.mark.parametrize("wrapped", [False, True])
+def test_a_script_resumes_the_run_in_which_it_lost_the_published_base(
+    tmp_path, monkeypatch, wrapped
+):
     saved(small("olmo2", rope_parameters={"rope_theta": 5e5}), tmp_path)
-    for until, keys in enumerate([LINEAR | {"rope_theta": 1e4}, LINEAR], 1):
-        job = job_of(*samebits.pretrained(tmp_path, rope_parameters=keys), steps=2)
-        samebits.train_reference(job, tmp_path / "run", until=until)
+    with monkeypatch.context() as earlier:
+        earlier.setattr(samebits, "__version__", "0.5.0")
+        _, job = scaled_job(tmp_path, LINEAR | {"rope_theta": 1e4}, wrapped)
+    samebits.train_reference(job, tmp_path / "run", until=1)
+    model, job = scaled_job(tmp_path, LINEAR, wrapped)
+    samebits.train_reference(job, tmp_path / "run")
+    assert len(list(samebits.committed_steps(tmp_path / "run"))) == 2
+    assert model.module.config.rope_parameters["rope_theta"] == 1e4
+    with pytest.raises(Refused, match="the whole table"):
+        trained(tmp_path / "new", *samebits.from_torch(model.module))
+
+
+@pytest.mark.parametrize(("version", "base"), [("0.5.0", 9.0), ("0.6.0", 1e4)])
+def test_but_not_one_whose_base_it_has_left_out_since(tmp_path, monkeypatch, version, base):
+    saved(small("olmo2", rope_parameters={"rope_theta": 5e5}), tmp_path)
+    monkeypatch.setattr(samebits, "__version__", version)
+    _, job = scaled_job(tmp_path, LINEAR | {"rope_theta": base})
+    samebits.train_reference(job, tmp_path / "run", until=1)
+    with pytest.raises(Refused, match="another graph"):
+        samebits.train_reference(scaled_job(tmp_path, LINEAR)[1], tmp_path / "run")

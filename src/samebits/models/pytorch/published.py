@@ -17,10 +17,11 @@ from samebits.models.arrays import QUANTIZED, FromArrays, drawn
 from samebits.models.hf.common import require_no_own_class
 from samebits.models.hf.folder import CONFIG
 from samebits.models.hf.load import INDEX, WEIGHTS, adapter_beside, link_outside, weight_files
-from samebits.models.hf.settings import TIED, text_settings
+from samebits.models.hf.settings import ROPE, TIED, text_settings
 from samebits.models.hf.tensors import TYPES, read_header
 from samebits.models.lazy_arrays import are_too_large_to_hold, arrays_in, lazy_values, unread_state
 from samebits.models.places import HEAD
+from samebits.models.pytorch.earlier_rope import GIVEN_ROPE
 from samebits.models.pytorch.model import NEW_RUN_FLAW, Imported, from_torch
 from samebits.models.pytorch.published_config import with_keys
 from samebits.models.pytorch.transformers_models import config_of
@@ -84,6 +85,9 @@ def _load(
     if flaw := quantized or ignored:
         for part in module.modules():  # A wrapper may take only one.
             setattr(part, NEW_RUN_FLAW, flaw)
+    if rope := text_settings(keys).get(ROPE):
+        for part in module.modules():
+            setattr(part, GIVEN_ROPE, rope)
     if untied := _tie_as_asked(module, origin):
         setattr(module, NEW_RUN_FLAW, untied)
     config = module.config

@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 
 from samebits.config import Table
-from samebits.models.hf.settings import text_settings
+from samebits.models.hf.settings import POSITIONS, positions_in, text_settings
 from samebits.models.lazy_arrays import unread_state
 from samebits.models.pytorch.calls import Call
 
@@ -62,14 +62,30 @@ def _was_resized(model: Any) -> bool:
     """Whether it has other tokens than the folder that it was loaded from, or that is unknown."""
     if not model.name_or_path or not hasattr(text := model.config.get_text_config(), "vocab_size"):
         return False
+    return bool(_first_value(model, "vocab_size") != text.vocab_size)
+
+
+def chosen_length(module: Any) -> int:
+    """The context length that a script gave the models that train in a module, or 0."""
+    models = [model for _, model in models_in(module)]
+    training = [x for x in models if any(p.requires_grad for p in x.parameters())]
+    lengths = set()
+    for model in training or models:
+        own = positions_in(config_of(model))
+        lengths.add(own if own and _first_value(model, POSITIONS) not in (None, own) else 0)
+    return lengths.pop() if len(lengths) == 1 else 0
+
+
+def _first_value(model: Any, key: str) -> object:
+    """A text model's setting in the folder that it came from, or by default. None if unknown."""
     options = {"local_files_only": True, "revision": getattr(model.config, "_commit_hash", None)}
     try:
-        written = model.config.get_config_dict(model.name_or_path, **options)[0]
-    except (OSError, ValueError):
-        return True
-    return bool(
-        text_settings(written).get("vocab_size", type(text)().vocab_size) != text.vocab_size
-    )
+        written = {}
+        if model.name_or_path:
+            written = text_settings(model.config.get_config_dict(model.name_or_path, **options)[0])
+        return written.get(key) or getattr(type(model.config.get_text_config())(), key, None)
+    except (OSError, ValueError, TypeError):
+        return None
 
 
 def config_of(module: Any) -> Table:
