@@ -12,4 +12,8 @@
 
 **Cost:** none.
 
-**Still open:** On very crowded cores the script failed once, with the host still in the job after 80 s. Two traced runs beside busy loops left it out after 48 and 64 s. They charged the right host, but slowly, since only its waits beyond a quarter of a step and 50 ms count. Charging whole waits could blame sound hosts on crowded machines, and wasn't tried. `tests/cluster/test_open_limits.py` has an expected failure.
+**Since:** On crowded cores the script failed, with the host still in the job after 80 s. A trace showed the right host being charged, but only about half of the time that passed: the quarter and the 50 ms were taken off every wait.
+They are now a threshold, and a wait over it counts in full, less what the host's rows save. A steady wait leaves out no host that it didn't before, only sooner. Beside two busy loops, the script's job had its speed back after 32 s, against 56 (one run each).
+
+A host under the threshold had stayed for good. Now all hosts of a group that spans hosts have its speed, and those of a slow group are charged for being later than their partners.
+The three tests that follow the one above show both, and that sound hosts which are late in turn all stay.

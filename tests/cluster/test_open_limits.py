@@ -11,9 +11,8 @@ from tests import feeds
 from tests.cluster.protocol.test_going_on import WATCHFUL
 from tests.cluster.protocol.test_spot_fleet import fleet, reach
 from tests.cluster.protocol.test_time_kept import last_times
-from tests.cluster.protocol.test_unhelpful_hosts import STEP, timed_job
 from tests.cluster.simulation.chains import with_sums
-from tests.cluster.simulation.scenes import ENDLESS, TIMEOUT, last_hosts, members, training
+from tests.cluster.simulation.scenes import ENDLESS, TIMEOUT, members, training
 from tests.cluster.simulation.schedules import ILLNESSES, kill_rank
 from tests.cluster.simulation.world import World
 
@@ -61,12 +60,6 @@ def test_a_plan_counts_the_memory_of_a_feeds_function():
         return feeds.sampled(model, step, count) | {"reward": table[:count, None]}
 
     assert samebits.plan(feeds.job(function), ranks=1, memory=8).now.most_memory > 1 << 30
-
-
-def test_a_slow_host_in_a_tp_group_is_left_out_once_it_has_cost_a_minute():
-    world = timed_job(lambda hosts: {"tp": 2})
-    world.work[world.hosts[3].name] = 0, STEP, 0.4 * STEP
-    assert world.run(21 * STEP, lambda: len(last_hosts(world)) == 3)
 
 
 def test_sigterm_in_an_update_that_hangs_saves_the_steps_before():

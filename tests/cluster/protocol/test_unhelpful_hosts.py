@@ -92,6 +92,31 @@ def test_a_slow_host_is_left_out_in_any_layout(layout, work):
     assert world.run(60 * STEP, lambda: last_hosts(world) == names(world.hosts[:3]))
 
 
+def test_a_slow_host_in_a_tp_group_is_left_out_once_it_has_cost_a_minute():
+    world = timed_job(lambda hosts: {"tp": 2})
+    world.work[world.hosts[3].name] = 0, STEP, 0.4 * STEP
+    assert world.run(21 * STEP, lambda: len(last_hosts(world)) == 3)
+
+
+@pytest.mark.parametrize("slow", [2, 3, None])
+def test_of_a_slow_tp_group_only_the_host_that_is_later_than_its_partner_goes(slow):
+    world = timed_job(lambda hosts: {"tp": 2})
+    for at, (host, rows) in enumerate(zip(world.hosts, [47, 0, 1, 0], strict=True)):
+        world.work[host.name] = rows, STEP, 0.2 * STEP * (at == slow)
+    world.run(20 * STEP, lambda: len(last_hosts(world)) < 4)
+    assert last_hosts(world) == {host.name for at, host in enumerate(world.hosts) if at != slow}
+
+
+@pytest.mark.parametrize("hosts", [4, 6])
+def test_hosts_of_tp_groups_that_take_turns_at_being_late_all_stay(hosts):
+    world = timed_job(lambda hosts: {"tp": 2}, hosts)
+    for turn in range(60):
+        for at, host in enumerate(world.hosts):
+            world.work[host.name] = 12 * (1 - at % 2), STEP, 0.6 * STEP * (at == turn % hosts)
+        world.run(3 * STEP, lambda step=world.promises.step: world.promises.step > step)
+    assert len(world.promises.generations) == 1
+
+
 def test_a_host_whose_stage_is_the_largest_by_far_stays():
     world = timed_job(lambda hosts: in_two_stages(hosts, last=1))
     world.work[world.hosts[3].name] = 36, 8 * STEP, 0.0

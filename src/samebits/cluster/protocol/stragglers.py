@@ -1,7 +1,9 @@
 """Finds the hosts that are so slow that the job would be faster without them."""
 
+import math
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from itertools import accumulate
 from statistics import median_low
 
 from samebits.cluster.protocol.messages import GenerationPlan, Stepped
@@ -12,6 +14,7 @@ SLOW = 0.5  # of the median rank's speed
 WORTH_A_RESTART = 15.0  # seconds that a host has cost the job
 OUTLIER = 4  # times the usual seconds of a transfer
 # A host that is not known to compute slowly may hold up this part of a step, and so many seconds.
+# A longer wait counts in full.
 FAIR_SHARE, NOISE = 1 / 4, 0.05
 
 
@@ -29,6 +32,8 @@ class Stragglers:
             [host for host in hosts if plan.ranks[host]]
             for hosts in stages or [range(len(plan.hosts))]
         ]
+        self._tp = plan.layout.get("tp", 1)
+        self._first_ranks = [0, *accumulate(plan.ranks)]
         self._is_slow = [False] * len(plan.hosts)  # when each last computed
         self._cost = defaultdict[str, float](float)
         self._worst = defaultdict[str, float](float)  # of one step
@@ -51,6 +56,7 @@ class Stragglers:
             if len(hosts) == 1 < len(self._stages):
                 working = [self._cost_of_a_lone_host(record, parts, hosts[0])]
             else:
+                self._note_speeds(record, hosts)
                 working = self._costs_of_work(record, hosts, ours, [reported_at[x] for x in names])
             if len(hosts) < 3:
                 linking = self._waits_for_few_links(record, parts, hosts)
@@ -102,29 +108,46 @@ class Stragglers:
     ) -> list[float]:
         rows = [record.rows[host] for host in hosts]
         compute = [record.compute[host] for host in hosts]
-        speeds = [
-            count / self._plan.ranks[host] / seconds if count and seconds else None
-            for host, count, seconds in zip(hosts, rows, compute, strict=True)
-        ]
         usual = median_low([seconds for seconds in compute if seconds] or [0.0])
         ready_at = [at - part.since_ready for at, part in zip(reported_at, parts, strict=True)]
         most_ready, most_reported = median_low(ready_at), median_low(reported_at)
-        all_rows, costs = sum(rows), []
-        for at, speed in enumerate(against_median(speeds)):
-            host = hosts[at]
-            # The speed of a TP group that spans hosts says nothing of its first host.
-            is_own = not self._plan.ranks[host] % self._plan.layout.get("tp", 1)
-            if speed and is_own:
-                self._is_slow[host] = speed < SLOW
+        waits = {}
+        for at, host in enumerate(hosts):
             late = reported_at[at] - most_reported
-            unready = max(ready_at[at] - most_ready - compute[at], 0.0)
-            if self._is_slow[host]:
-                late += max(compute[at] - usual, 0.0) + unready
-                waited = min(late, record.seconds - usual)  # A delay hides some of it.
-                costs.append(waited - usual * rows[at] / max(all_rows - rows[at], 1))
-            else:
-                costs.append(_unfair(min(late + unready, record.seconds - usual), record))
+            late += max(ready_at[at] - most_ready - compute[at], 0.0)
+            if self._is_slow[host] and not self._shares_a_group(host):
+                late += max(compute[at] - usual, 0.0)
+            waits[host] = min(late, record.seconds - usual)  # A delay hides some of it.
+        # Any host of a slow TP group may be the cause, so those are set against each other.
+        suspects = {x: waits[x] for x in hosts if self._is_slow[x] and self._shares_a_group(x)}
+        excused = median_low(suspects.values() or [0.0]) + NOISE
+        all_rows, costs = sum(rows), []
+        for host, count in zip(hosts, rows, strict=True):
+            cost = waits[host] - usual * count / max(all_rows - count, 1)
+            if (unfair := _unfair(waits[host], record)) <= 0:
+                if host in suspects:
+                    cost -= excused
+                elif not self._is_slow[host]:
+                    cost = unfair
+            costs.append(cost)
         return costs
+
+    def _note_speeds(self, record: StepRecord, hosts: list[int]) -> None:
+        """A TP group's rows count for its first host, and its other hosts have that one's speed."""
+        speeds = [
+            record.rows[host] / self._plan.ranks[host] / (record.compute[host] or math.inf)
+            for host in hosts
+        ]
+        is_slow = False
+        for host, speed in zip(hosts, against_median(speeds), strict=True):
+            if speed:
+                is_slow = speed < SLOW
+            elif not self._first_ranks[host] % self._tp:
+                is_slow = self._is_slow[host]
+            self._is_slow[host] = is_slow
+
+    def _shares_a_group(self, host: int) -> bool:
+        return any(rank % self._tp for rank in self._first_ranks[host : host + 2])
 
     def _add(self, name: str, cost: float) -> None:
         self._cost[name] = max(self._cost[name] + cost, 0.0)
