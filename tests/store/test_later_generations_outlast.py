@@ -2,8 +2,6 @@
 
 from types import SimpleNamespace
 
-import pytest
-
 from samebits.store import open_store, sweep
 
 
@@ -12,7 +10,6 @@ def increment(step, generation):
     return SimpleNamespace(name=name, folder=name, step=step, generation=generation, base=(1, 1))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the steps are compared")
 def test_an_increment_without_its_manifest_keeps_no_later_generation_s_files(tmp_path):
     store = open_store(tmp_path)
     earlier, damaged, later = increment(2, 1), increment(4, 1), increment(3, 2)

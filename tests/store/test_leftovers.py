@@ -74,7 +74,6 @@ def test_rows_that_no_step_was_committed_with_are_deleted(tmp_path):
     assert_sound(run)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A sweep lists only recent rows.")
 def test_so_are_those_from_the_start_of_a_long_generation(tmp_path, monkeypatch):
     monkeypatch.setattr(fed_rows, "_STEPS_A_FOLDER", 1)
     train(run := tmp_path / "run", 1)

@@ -52,9 +52,9 @@ def step_of(name: str) -> int:
     return int(found[1]) if found else 0
 
 
-def list_files(store: Store, last_groups: int = 0) -> Iterator[str]:
-    """All of them, or those of the last groups of a thousand steps."""
-    for group in store.list(FOLDER)[-last_groups:]:
+def list_files(store: Store) -> Iterator[str]:
+    """All of them, in the order of their steps."""
+    for group in store.list(FOLDER):
         yield from (f"{FOLDER}/{group}/{name}" for name in store.files(f"{FOLDER}/{group}"))
 
 

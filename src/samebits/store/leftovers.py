@@ -5,7 +5,7 @@ only if it is older than the last checkpoint, and no generation has begun since 
 """
 
 import os
-from collections import Counter
+from itertools import groupby
 
 from samebits.errors import Damaged
 from samebits.store import fed_rows
@@ -52,17 +52,17 @@ def _frozen_shards(store: Store, state: RunState) -> set[str]:
 
 
 def _rows(store: Store, state: RunState) -> list[str]:
-    """Those of recent saved steps for which the log has other rows.
+    """Those of saved steps for which the log has other rows.
 
     Any that could lead to a checkpoint of another history stay, for its forks and for an undo.
     """
     kept = {each.folder for each in (*state.checkpoints, *state.needed)}
     others = [each.step for each in list_folders(store) if each.name not in kept]
     floor = max([*others, *(each.step for each in (*state.voided, *state.damaged))], default=0)
-    files = {name: fed_rows.step_of(name) for name in fed_rows.list_files(store, last_groups=2)}
-    tries = Counter(step for step in files.values() if floor < step <= state.saved)
-    if not (redone := {step for step, count in tries.items() if count > 1}):
+    by_step = groupby(filter(fed_rows.step_of, fed_rows.list_files(store)), fed_rows.step_of)
+    tries = ((step, list(names)) for step, names in by_step if floor < step <= state.saved)
+    if not (redone := {step: names for step, names in tries if len(names) > 1}):
         return []
-    logged = RunLog(store, state.entries).steps_after(min(redone) - 1)
-    used = {s: fed_rows.file_name(s, x.fed) for s, x in logged.items() if x.fed and s in redone}
-    return [name for name, step in files.items() if used.get(step, name) != name]
+    logged = RunLog(store, state.entries).steps_after(min(redone) - 1, only=redone)
+    used = {step: fed_rows.file_name(step, each.fed) for step, each in logged.items() if each.fed}
+    return [name for step in used for name in redone[step] if name != used[step]]

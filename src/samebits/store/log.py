@@ -3,7 +3,7 @@
 import os
 import shlex
 from bisect import bisect_left
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from itertools import filterfalse
 from typing import Any
@@ -305,12 +305,12 @@ class RunLog:
         """Each committed step once, in order, as it was first recorded."""
         return committed(self.history())
 
-    def steps_after(self, step: int) -> dict[int, StepRecord]:
-        """The committed steps after `step`, read from the tail."""
+    def steps_after(self, step: int, only: Collection[int] = ()) -> dict[int, StepRecord]:
+        """The committed steps after `step`, or `only` some of them, read from the tail."""
         records = self.newest_first()
         if self.state.lost:
             records = backwards_with_lost_rewinds(records)
-        return logged_steps((record.entry for record in records), step, self.state.step)
+        return logged_steps((record.entry for record in records), step, self.state.step, only)
 
     def digest_of(self, step: int) -> str | None:
         """The digest of a committed step, unless its record is lost."""

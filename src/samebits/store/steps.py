@@ -1,6 +1,6 @@
 """Which steps a log's entries commit, given its rewinds, and those among its lost entries."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from typing import Any
 
 from msgspec.structs import replace
@@ -81,18 +81,21 @@ def _last_certain(before: RunState, after: RunState, begins: bool) -> int:
     return min([after.step, *(step for step in steps if step is not None)])
 
 
-def logged_steps(newest_first: Iterable[Entry], after: int, last: int) -> dict[int, StepRecord]:
-    """The records of steps `after` + 1 to `last` that no rewind has voided.
+def logged_steps(
+    newest_first: Iterable[Entry], after: int, last: int, only: Collection[int] = ()
+) -> dict[int, StepRecord]:
+    """The records of steps `after` + 1 to `last`, or `only` some, that no rewind has voided.
 
     It reads only as far back as it must.
     """
     found: dict[int, StepRecord] = {}
+    wanted = only or range(after + 1, last + 1)
     ceiling = last
     entries = iter(newest_first)
-    while len(found) < last - after and ceiling > after and (entry := next(entries, None)):
+    while len(found) < len(wanted) and ceiling > after and (entry := next(entries, None)):
         if isinstance(entry, Steps | Rewound):
             for record in entry.records or ():
-                if after < record.step <= ceiling:
+                if record.step in wanted and record.step <= ceiling:
                     found.setdefault(record.step, record)
         if isinstance(entry, Rewound):
             ceiling = min(ceiling, entry.step)

@@ -120,7 +120,8 @@ def _chain_of(
     with suppress(Damaged):
         return [part.folder for part in checkpoint_in(store, increment.name)[1].chain]
     base = next((each.base for each in state.damaged if each.folder == increment.name), None)
-    return [each.name for each in folders if base and base[0] <= each.step < increment.step]
+    earlier = (each for each in folders if each.generation <= increment.generation)
+    return [each.name for each in earlier if base and base[0] <= each.step < increment.step]
 
 
 def _delete(store: Store, folder: Folder) -> bool:
