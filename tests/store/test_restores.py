@@ -429,3 +429,17 @@ def test_a_reader_of_a_live_run_reads_nothing_that_was_saved_since_its_view(loca
     later = tuple(each.folder for each in writer.save(2, 3, 4).log.state.checkpoints[1:])
     require_not_voided(spied(local, note), view, view.latest)
     assert names and not [name for name in names if name.startswith(later)]
+
+
+def test_a_checkpoint_that_a_live_job_retired_during_a_restore_can_be_copied_again(
+    run, job, prepare, digests, tmp_path
+):
+    """The tool had skipped its files as equal, so nothing showed the job that it was wanted."""
+    backup = backup_at(job, run, 4, tmp_path / "backup", until=10)
+    replace_folder(backup, run, "log")
+    with pytest.raises(Damaged, match="copy its checkpoints again"):
+        prepare(run)
+    shutil.copytree(backup / "checkpoints", run / "checkpoints", dirs_exist_ok=True)
+    steps = []
+    prepare(run, on_step=steps.append)
+    assert steps[0].step == 5 and is_finished(run, digests)

@@ -13,6 +13,7 @@ from samebits.errors import Damaged, Refused
 from samebits.models.arrays import FromArrays
 from samebits.store import (
     Manifest,
+    Retired,
     RunLog,
     Saved,
     Steps,
@@ -21,6 +22,7 @@ from samebits.store import (
     open_store,
     write_shards,
 )
+from samebits.store.checkpoints import manifest_name
 from samebits.store.description import write_by_hash
 from samebits.store.directory import Directory
 from samebits.store.files import in_threads
@@ -52,6 +54,8 @@ def undo_deletion(store, files):
     """Leaves the store as if the sweep of these files had been killed before it began."""
     put_back(store, files)
     store.delete(SWEPT)
+    for name in map(manifest_name, RunLog(store).state.checkpoints):  # Those are the newer files.
+        store.replace(name, store.read(name))
 
 
 def cut_log(store, entries):
@@ -130,7 +134,7 @@ def restore_at_a_deletion(monkeypatch, turn, folders):
 
 
 @pytest.mark.parametrize("linked", [False, True])
-@pytest.mark.parametrize(("deleter", "turn"), [("sweep", 0), ("sweep", 2), ("prune", 0)])
+@pytest.mark.parametrize(("deleter", "turn"), [("sweep", 0), ("sweep", 1), ("prune", 0)])
 def test_a_folder_that_is_restored_in_the_middle_of_deletions_loses_nothing(
     tmp_path, monkeypatch, deleter, turn, linked
 ):
@@ -346,7 +350,6 @@ def test_an_old_entry_that_cannot_be_read_ends_no_sweep(local, monkeypatch, numb
 
 @pytest.mark.parametrize("files", ["", ".shard"])
 def test_no_later_generation_deletes_again_what_is_being_restored(store, files):
-    store.create("cluster/secret", [b"as where hosts train"])
     writer = Writer(store).save(1, 2)
     backup = copy_of(store, writer.log.state.checkpoints[0].folder)
     writer.save(3)
@@ -370,7 +373,6 @@ def test_a_restore_that_lists_and_then_deletes_leaves_no_hole(store):
 
 @pytest.mark.parametrize("files", ["", ".shard"])
 def test_nor_what_a_restore_copies_over_just_before_it_is_retired(store, files, monkeypatch):
-    store.create("cluster/secret", [b"as where hosts train"])
     writer = Writer(store).save(1, 2)
     wait_for_the_clock(store)
     for name, data in copy_of(store, writer.log.state.checkpoints[0].folder).items():
@@ -382,6 +384,41 @@ def test_nor_what_a_restore_copies_over_just_before_it_is_retired(store, files, 
     monkeypatch.setattr("samebits.store.sweep.LONGEST_RESTORE", -1)  # No log has followed.
     commit(writer, 5)
     assert steps_in(store) == [4, 5]
+
+
+def test_nor_if_the_next_generation_comes_before_its_sweep(store):
+    writer = Writer(store).save(1, 2).train(3)
+    first = writer.log.state.checkpoints[0]
+    writer.append(Saved(writer.manifest(3, writer.shards(3))))
+    writer.append(Retired((first,)))
+    wait_for_the_clock(store)
+    for name, data in copy_of(store, first.folder).items():
+        store.replace(name, data)
+    load(Writer(store).store, first)
+
+
+def test_nor_one_whose_file_was_emptied_and_still_has_its_old_time(local, monkeypatch):
+    """That is how ext4 shows a file that `cp` is opening."""
+
+    def details(directory, folder):
+        found = real(directory, folder)
+        if folder == first.folder and shard in found:
+            found[shard] = 0, found[shard][1]
+        return found
+
+    def delete_as_if_unchanged(directory, folder, _):
+        directory.delete(folder)
+        return True
+
+    writer, real = Writer(local).save(1, 2), Directory.details
+    first, shard = writer.log.state.checkpoints[0], "rank-00000-000.shard"
+    monkeypatch.setattr(Directory, "details", details)
+    monkeypatch.setattr(Directory, "delete_unchanged", delete_as_if_unchanged)
+    monkeypatch.setattr("samebits.store.sweep.LONGEST_RESTORE", -1)  # It was saved long ago.
+    commit(writer, 3)
+    load(local, first)
+    commit(writer, 4)
+    assert steps_in(local) == [3, 4]  # It is still empty, so it was only damaged.
 
 
 @pytest.mark.parametrize("is_before", [False, True])
@@ -401,7 +438,6 @@ def test_nor_what_it_copies_over_during_the_deletion(store, monkeypatch, request
     if is_before and store.backend.remote:
         reason = "A bucket can't look and delete in one request."
         request.applymarker(pytest.mark.xfail(strict=True, raises=Damaged, reason=reason))
-    store.create("cluster/secret", [b"as where hosts train"])
     writer, delete = Writer(store).save(1, 2), type(store.backend).delete
     backup = copy_of(store, (first := writer.log.state.checkpoints[0]).folder)
     wait_for_the_clock(store)
@@ -410,6 +446,22 @@ def test_nor_what_it_copies_over_during_the_deletion(store, monkeypatch, request
         commit(writer, step)
     assert not backup
     load(store, first)
+
+
+def test_but_a_backup_drops_what_is_retired_in_whatever_order_it_came(store, tmp_path):
+    def train_and_back_up(until):
+        keys = {"checkpoint.every": 2, "checkpoint.keep": 2}
+        samebits.train_reference(small_job(), tmp_path / "original", until=until, overrides=keys)
+        assert samebits.backup(tmp_path / "original", store.url).ok
+
+    train_and_back_up(4)
+    wait_for_the_clock(store)
+    for name, data in copy_of(store, RunLog(store).checkpoint(2).folder).items():
+        store.replace(name, data)
+    store.create("cluster/secret", [b"as where another tool made the first copy"])
+    samebits.prune(tmp_path / "original", [2])
+    train_and_back_up(4)
+    assert steps_in(store) == [4]
 
 
 def test_a_directory_gives_back_a_folder_that_changed_just_before_it_was_moved(local):

@@ -122,7 +122,7 @@ def _back_up(source: Store, target: Store) -> Backup:
         marked = [name for name in kept_folders(log.state) if VOIDED in target.files(name)]
         target.each(target.delete, [f"{name}/{VOIDED}" for name in marked])
         if log.state.latest not in lacking:
-            collect_garbage(target, log.state)
+            collect_garbage(target, log.state, is_backup=True)
     problems = list(dict.fromkeys(problems))
     for problem in problems:
         warnings.warn(f"A file is not sound, so the backup lacks it. {problem}", stacklevel=3)

@@ -88,7 +88,10 @@ def doubts(store: Store, state: RunState) -> Iterator[str]:
     if later and not (state.latest and files.is_whole(state.latest)):
         for checkpoint, _ in later:
             if files.is_whole(checkpoint):
-                yield f"ends before the checkpoint of step {checkpoint.step}, and its last is gone."
+                yield (
+                    f"ends before the checkpoint of step {checkpoint.step}, and its last is gone. "
+                    "(If you restored a backup under a running job, copy its checkpoints again.)"
+                )
 
 
 def require_not_voided(store: Store, state: RunState, checkpoint: Checkpoint) -> None:

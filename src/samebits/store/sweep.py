@@ -51,15 +51,18 @@ class _Swept(Struct, frozen=True):
     copied_over: list[str] = []
 
 
-def collect_garbage(store: Store, state: RunState, retired: Collection[str] | None = None) -> None:
+def collect_garbage(
+    store: Store, state: RunState, retired: Collection[str] | None = None, is_backup: bool = False
+) -> None:
     """Deletes the remains of failed saves, and the folders that were just `retired`.
 
     With None it deletes all that the log has ever retired, unless it was deleted once before.
+    Only a store that `is_backup` needs no guard against a restore that is under way.
 
     That the log doesn't name a folder proves nothing, since the log may be the older of the two.
     This also packs the log, which is the other chore that no commit should wait for.
     """
-    shared, judge = claim_checkpoints(store), _Judge(store, state, retired)
+    shared, judge = claim_checkpoints(store), _Judge(store, state, retired, is_backup)
     folders = list_folders(store)
     unkept = [each for each in folders if is_garbage(state, *each) and each.name not in shared]
     garbage = list(compress(unkept, store.each(judge.is_known_garbage, unkept)))
@@ -68,7 +71,7 @@ def collect_garbage(store: Store, state: RunState, retired: Collection[str] | No
         if not (head := head_of(ours, state)):
             return
         deleted = delete_unneeded(ours, state, garbage, folders, judge.delete)
-        if deleted or judge.copied_over:
+        if (deleted or judge.copied_over) and not is_backup:
             judge.note(ours, head, [each for each in unkept if each not in deleted])
         if retired is None:  # A writer may have died between an entry and its marks.
             ours.each(partial(_clear_marks, ours, state), state.with_files)
@@ -167,8 +170,11 @@ def _unmarked(store: Store, state: RunState) -> Iterator[Folder]:
 class _Judge:
     """Tells which of the folders that the log doesn't keep may be deleted."""
 
-    def __init__(self, store: Store, state: RunState, retired: Collection[str] | None) -> None:
+    def __init__(
+        self, store: Store, state: RunState, retired: Collection[str] | None, is_backup: bool
+    ) -> None:
         self._store, self._state, self._retired = store, state, retired
+        self._is_backup = is_backup
         self.copied_over: list[str] = []
         self._seen: dict[Folder, dict[str, Details]] = {}
         self._times: dict[Checkpoint, float] = {}
@@ -194,13 +200,12 @@ class _Judge:
         return False
 
     def note(self, ours: Store, head: str, remaining: Sequence[Folder]) -> None:
-        """Records that this sweep is done, where hosts train."""
+        """Records that this sweep is done."""
         ours = ours.with_patience(0)
         with suppress(SamebitsError):  # The next sweep's record covers this one.
-            if self._hosts_train_here:
-                left = [each.name for each in remaining if not self._has_come_back(each)]
-                swept = _Swept(self._state.entries, head, left, sorted(self.copied_over))
-                ours.replace(SWEPT, encode_hashed(swept)[0])
+            left = [each.name for each in remaining if not self._has_come_back(each)]
+            swept = _Swept(self._state.entries, head, left, sorted(self.copied_over))
+            ours.replace(SWEPT, encode_hashed(swept)[0])
 
     def _may_delete(self, folder: Folder) -> bool:
         store, state = self._store, self._state
@@ -223,24 +228,25 @@ class _Judge:
         return was_retired_here(store, state, folder)
 
     def _is_being_copied_over(self, folder: Folder) -> bool:
-        """Whether a file of it was written lately, and after a later save of the live job.
+        """Whether a file of it was written lately, and after the job had made a later save.
 
         That is how a restore looks until it gets to the log, and it may keep this checkpoint.
         """
-        state = self._state
-        own = (each for each in state.full_checkpoints if each.generation == state.generation)
+        state, full = self._state, self._state.full_checkpoints
+        own = (each for each in full if each.generation == full[-1].generation)
         later = [each for each in own if each.step > folder.step]
         is_known = self._was_copied_over(folder)
-        is_new = folder.name in (self._retired or ())
-        if not (is_known or (is_new and later and self._hosts_train_here)):
+        if self._is_backup or not (is_known or later):
             return False
         files = self._seen[folder] = self._store.details(folder.name)
         if PENDING in files or not (files and state.latest):
             return False
+        # A file that is being overwritten is empty a moment before its time changes.
+        is_emptied = not (is_known or all(each.size for each in files.values()))
         changed_at = max(each.changed_at for each in files.values())
-        if not (is_known or changed_at > self._saved_at(later[0])):
+        if not (is_known or is_emptied or changed_at > self._saved_at(later[0])):
             return False
-        is_recent = self._saved_at(state.latest) < changed_at + LONGEST_RESTORE
+        is_recent = is_emptied or self._saved_at(state.latest) < changed_at + LONGEST_RESTORE
         return is_recent and (is_known or bool(entry_that_saved(self._store, state, folder)))
 
     def _was_copied_over(self, folder: Folder) -> bool:
@@ -251,11 +257,6 @@ class _Judge:
             manifest = self._store.details(checkpoint.folder).get(MANIFEST)
             self._times[checkpoint] = manifest.changed_at if manifest else math.inf
         return self._times[checkpoint]
-
-    @cached_property
-    def _hosts_train_here(self) -> bool:
-        """A backup has no `cluster/`."""
-        return bool(self._store.with_patience(0).list(os.path.dirname(SWEPT)))
 
     def _has_come_back(self, folder: Folder) -> bool:
         """Whether it was gone after the last sweep. If it was committed, it is being restored."""
