@@ -110,4 +110,4 @@ The operations are the same, and only the user's purpose differs. The same holds
 ## No exact evidence in place of the rows
 
 An edit that no compared row reaches does leave a trace, in the graph. But an equal graph from the stock class can only confirm. An unequal one shows nothing, since every harmless patch, wrapper,
-adapter and other version of PyTorch gives one too, and those must export. So the rows would still decide each case that they decide today, after a second capture. It stays a limit.
+adapter and other version of PyTorch gives one too, and those must export. So the rows would still decide each case that they decide today, after a second capture. [A narrower comparison](bugs/export_misses_a_very_small_edit.md) came later.

@@ -177,6 +177,15 @@ def test_the_models_repetition_penalty_counts(folder, tmp_path):
     assert plain != found == peer.generate_until(asked)
 
 
+def test_a_models_temperature_makes_no_greedy_task_sample(folder, tmp_path):
+    copy = shutil.copytree(folder / "export", tmp_path / "copy")
+    keys = '{"eos_token_id": 0, "do_sample": true, "temperature": 5.0, "top_p": 0.9}'
+    (copy / "generation_config.json").write_text(keys)
+    asked = requests("generate_until", ("Number 1 is a", {"max_gen_toks": 20, "until": ["?"]}))
+    plain, found = (SamebitsLM(x).generate_until(asked) for x in (folder / "export", copy))
+    assert plain == found
+
+
 def test_a_question_is_as_long_as_the_export_says(folder, tmp_path):
     yarn = ["model.yarn={factor=4.0, original_positions=128}", "train.steps=1"]
     samebits.train_reference(folder / "tune.toml", tmp_path, overrides=yarn)

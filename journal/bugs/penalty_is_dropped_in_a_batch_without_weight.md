@@ -8,8 +8,10 @@
 
 **Fix:** Every element gets a spare weight of 2^-40, which outside the mask weighs only the penalty. The step's one division then gives the penalty whole in an empty batch, and the spare weight is lost in rounding in any other. A model tester found that the first fix missed a mask that is broadcast over features. Graphs with the first rules keep their form.
 
-**Open:** Integer sums have a quantum for ordinary batches, so they would round such a gradient away, or up to a quantum that the division makes huge. A clamped sum of float weights may be as small as any spare weight. Both need a second sum of gradients, with its own divisor. Neither was tried. The penalty is also lost if the mean is scaled by a tensor, or if its values aren't plainly 0 without weight.
+The clients' tester found more forms that lost it (`penalty_is_still_dropped_beside_a_clamped_count`). Sums of masked terms, `labels >= 0` and a mean that a tensor scales now keep it. With weights that are a difference, the spare weight had also dropped a clamp that binds.
 
-**Test:** `tests/models/pytorch/test_penalties.py`, with two expected failures.
+The rest has no such form. Integer sums round the spare weight's gradient away, and a clamp that binds is no sum over rows. Both need the whole batch's weight before any backward pass. So one rule covers every loss that is left with a penalty and no lasting weight: a new run is refused if its data may have such a batch. Refusing the loss outright would also have refused data with a target in every row, which was always right. An amendment's new data isn't checked again.
 
-**Cost:** Such a run logs `loss_weight`. A new run has other bits than 0.5.0's.
+**Test:** `tests/models/pytorch/test_penalties.py`.
+
+**Cost:** Such a run logs `loss_weight`. A new run has other bits than 0.5.0's, or reads up to 20,000 rows at its start.

@@ -247,6 +247,8 @@ class SamebitsLM(TemplateLM):  # type: ignore[misc]
         if isinstance(self._tokenizer, PublishedTokenizer):
             own = self._tokenizer.settings.get("generation_config.json", {})
             options = {k: own[k] for k in (*_SAMPLING, *_LACKING) if own.get(k)} | options
+        if not options["do_sample"]:
+            options["temperature"] = 0.0
         for name, neutral in _LACKING.items():
             if (value := options.pop(name, None)) and value != neutral:
                 raise Refused(

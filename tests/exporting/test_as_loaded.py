@@ -7,6 +7,7 @@ import samebits
 from samebits import LoRA, export, from_torch, pretrained
 from samebits.exporting import contents
 from samebits.job.kept_rows import kept_rows
+from samebits.models.hf.tensors import read_header
 from tests import needs
 from tests.data.tokenizers import byte_level
 from tests.models.folders import edit_config
@@ -290,3 +291,22 @@ def test_a_module_keeps_a_shorter_context_that_its_script_chose(tmp_path):
     model, _ = from_torch(small("olmo2", max_position_embeddings=32))
     run = trained(tmp_path / "run", model, saved(small("olmo2"), tmp_path / "base"))
     assert config_in(uncompared(run, "Olmo2ForCausalLM"))["max_position_embeddings"] == 32
+
+
+def test_tensors_have_the_names_that_transformers_saves(tmp_path):
+    base = saved(small("gpt_neox"), tmp_path / "base")
+    run = trained(tmp_path / "run", *pretrained(base))
+    export(run, out := tmp_path / "out")
+    ours, theirs = (read_header(x / "model.safetensors")[1].keys() for x in (out, base))
+    assert ours == theirs and "embed_out.weight" in ours
+    again = trained(tmp_path / "again", pretrained(base)[0], out)
+    assert_same_logits(again, load(out), step=0)
+
+
+@pytest.mark.parametrize("by_transformers", [False, True])
+def test_a_scripts_end_token_stays_beside_other_weights(tmp_path, by_transformers):
+    base = saved(small("olmo2", eos_token_id=0), tmp_path / "base")
+    model, _ = pretrained(base, eos_token_id=list(range(VOCAB)))
+    run = trained(tmp_path / "run", from_torch(model.module)[0] if by_transformers else model, base)
+    (completion,) = samebits.load(run, threads=1).generate([[5]], max_tokens=4)
+    assert len(completion.sampled) == 1

@@ -236,3 +236,10 @@ def test_an_adapter_hands_on_a_longer_context(home):
     short = {name: values[:, :4] for name, values in ROWS.items()}
     samebits.train_reference(Job(model, short, Train(1, 4), weights=home / "adapter"), home / "run")
     assert exported_length(home / "run") == 8
+
+
+def test_a_state_dict_brings_its_runs_tokenizer(home, monkeypatch):
+    monkeypatch.setitem(MODELS, "first", MODELS["tuned"])
+    weights = samebits.state_dict(trained(home, "first", chat := with_a_template(home, "chat")))
+    job = Job(samebits.pretrained(home / "base")[0], ROWS, Train(1, 4), weights=weights)
+    assert job.sources["tokenizer"]["source"] == str(chat)

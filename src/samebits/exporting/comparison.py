@@ -15,6 +15,7 @@ from functools import cache, partial
 from itertools import product
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from samebits.arithmetic.floats import Array
@@ -31,6 +32,7 @@ from samebits.exporting.predictions import (
     tokens_behind,
     with_all_positions,
 )
+from samebits.exporting.settings import Settings, changed_setting, settings_of
 from samebits.graph.graph import Graph, needed_nodes
 from samebits.job.comparison import choices_of, in_float32
 from samebits.models.hf import tensors
@@ -62,8 +64,8 @@ class Comparison:
 
     def difference(
         self, config: bytes, weights: Path, dtype: tensors.FloatName, loaded_in: str = "float32"
-    ) -> float:
-        """The largest difference on any row, as a part of the largest output.
+    ) -> tuple[float, str | None]:
+        """The largest difference on any row, as a part of the largest output, and any setting's.
 
         The stock model has the constants that it gets if it is `loaded_in` that type.
         """
@@ -78,7 +80,7 @@ class Comparison:
                     choices = choices_of(graph, working(), row, [at])
                 np.savez(folder / f"choices.{number}", *choices.values())
             self._run_stock(folder, config, weights, arguments, loaded_in)
-            gaps = []
+            gaps, changed = [], self._changed_setting(folder / "settings.json")
             with using_threads(machine.core_count()):
                 for number, (at, row) in enumerate(passes):
                     nodes = list({at, with_all_positions(graph, at)})
@@ -86,7 +88,14 @@ class Comparison:
                     theirs = _stock_outputs(folder, number, labels_of(graph, at))
                     gaps.append(_least_gap(ours, theirs, arguments[number]))
                     del ours  # A row's logits can take gigabytes.
-        return max(gaps)
+        return max(gaps), changed
+
+    def _changed_setting(self, stock: Path) -> str | None:
+        if not stock.exists():
+            return None
+        graph = self.trained.graph
+        ours = settings_of(graph, predictions(graph), set(self.trained.base_parameters))
+        return changed_setting(ours, msgspec.json.decode(stock.read_bytes(), type=Settings))
 
     def _run_stock(
         self, folder: Path, config: bytes, weights: Path, arguments: Sequence[Batch], loaded_in: str

@@ -116,7 +116,7 @@ def contents_of(
 
 
 def _as_published(contents: ExportContents, saved_as: Mapping[str, list[str]]) -> ExportContents:
-    """With a tensor for each expert, which transformers 4 and servers need."""
+    """With the saved names and a tensor for each expert, which transformers 4 and servers need."""
     saved_as = {uncompiled(name): list(map(uncompiled, x)) for name, x in saved_as.items()}
     whole = lru_cache(1)(lambda name: contents.named[name].read())
 

@@ -4,6 +4,7 @@ unpatched, computes the trained function, or if the user has named it.
 
 import dataclasses
 from contextlib import suppress
+from functools import partial
 from importlib.util import find_spec
 from pathlib import Path
 
@@ -51,10 +52,11 @@ class StockCheck:
         """Gives a note on what was compared. PEFT loads the folder `adapter` onto the model."""
         self._comparison = dataclasses.replace(self._comparison, adapter=adapter)
         try:
-            gap = self._comparison.difference(config, weights, dtype)
+            compare = partial(self._comparison.difference, config, weights, dtype)
+            gap, changed = compare()
             if gap > TOLERANCE and self._loaded_in in ("bfloat16", "float16"):
                 # Built in 16 bits, the stock class itself rounds constants, as Gemma does a scale.
-                gap = min(gap, self._comparison.difference(config, weights, dtype, self._loaded_in))
+                gap = min(gap, compare(self._loaded_in)[0])
         except (Refused, OSError) as reason:
             raise self._cannot_compare(reason) from None
         rows = f"{len(self._comparison.rows)} rows"
@@ -62,6 +64,12 @@ class StockCheck:
             raise refusal_to_claim(
                 f"Your code decides by the data at {line}, so {rows} can't show that "
                 f"transformers' {self._name} computes the trained model on all others.",
+                self._name,
+            )
+        if gap <= TOLERANCE and changed:
+            raise refusal_to_claim(
+                f"transformers' {self._name} doesn't compute the trained model, which has "
+                f"{changed} that its config doesn't give. Their outputs are close on {rows}.",
                 self._name,
             )
         if gap <= TOLERANCE:

@@ -1,21 +1,22 @@
 """A program that runs a class of transformers on an exported model, and saves its outputs.
 
-It runs in a process of its own, which has none of the user's patches, and doesn't import samebits.
+It runs in a process of its own, which has none of the user's patches.
 Its folder has the model in `model`, and the arguments of each pass in `N.npz`. It writes the
 outputs of that pass to `N.OUTPUT.npy`. With experts, `choices.N.npz` has those that samebits chose.
-PEFT loads any `adapter` onto the model.
+PEFT loads any `adapter` onto the model. `settings.json` gets the numbers in the class's graph.
 If there is a folder `parameters`, memory is short, and the model is kept in files there.
 """
 
 import copy
 import importlib
 import inspect
+import json
 import os
 import resource
 import runpy
 import sys
 import tempfile
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from pathlib import Path
 from typing import Any
 
@@ -34,6 +35,11 @@ def main(folder: Path, class_name: str, loaded_in: str) -> None:
         model = stock.from_pretrained(folder / "model", **options)
     if loaded_in != "float32":
         _round_constants(model, getattr(torch, loaded_in))
+    with suppress(Exception):  # The user may have patched the class just so that it imports.
+        from samebits.exporting.settings import stock_settings
+
+        found = stock_settings(torch, model.eval(), _arguments(model, folder / "0.npz"))
+        (folder / "settings.json").write_text(json.dumps(found))
     if (folder / "adapter").exists():
         peft = importlib.import_module("peft")
         model = peft.PeftModel.from_pretrained(model, folder / "adapter").get_base_model()

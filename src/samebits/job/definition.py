@@ -30,6 +30,7 @@ from samebits.job.adapting import layers_for
 from samebits.job.batches import OtherBatches
 from samebits.job.checks import check_parameters
 from samebits.job.kept_rows import rows_to_keep
+from samebits.job.penalties import require_weight_in_every_batch
 from samebits.job.script import SCRIPT, script_record
 from samebits.job.starting import as_weights, flaw_of, inherited, meant_for, parts_and_ties
 from samebits.models.arrays import FromArrays
@@ -97,8 +98,7 @@ class Job:
         held_out_sets: Mapping[str, Any] | None = None,
         sources: dict[str, Any] | None = None,
     ) -> None:
-        given = FromArrays(weights) if isinstance(weights, Mapping) else weights
-        weights = as_weights(given, model)
+        weights = as_weights(weights, model)
         self.data = datasets.as_dataset(data, may_be_fed=True)
         self.held_out = None if held_out is None else to_score(held_out)
         train = config.convert(train, Train, "train")
@@ -168,6 +168,8 @@ class Job:
         """Refuses what a run of an earlier release may go on with. A fork has its own weights."""
         if self._new_run_flaw:
             raise Refused(self._new_run_flaw)
+        if self.unchecked.model and self.unchecked.model.needs_weight:
+            require_weight_in_every_batch(self.draft, self.data)
         if not forked and isinstance(self.weights, FromArrays) and self.weights.new_run_flaw:
             raise Refused(self.weights.new_run_flaw)
 

@@ -1,8 +1,10 @@
 """What a job takes from its starting weights, and what its run records for reading them back."""
 
+from collections.abc import Mapping
 from operator import itemgetter
 from os import PathLike, fspath
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -12,24 +14,34 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.models.architecture import built_in_parts, table_of
 from samebits.models.arrays import FromArrays
+from samebits.models.hf.common import SPECIAL_TOKENS
 from samebits.models.hf.load import PublishedWeights
 from samebits.models.hf.settings import positions_in
 from samebits.models.peft import FromAdapter
 from samebits.models.published_parts import changing_weights, from_each_source
 from samebits.models.pytorch.model import Imported
 from samebits.models.pytorch.module_weights import with_modules_own
-from samebits.models.pytorch.transformers_models import DRAWN_WITH, EDITED, chosen_length
+from samebits.models.pytorch.transformers_models import (
+    DRAWN_WITH,
+    EDITED,
+    chosen_length,
+    chosen_tokens,
+)
 from samebits.models.renaming import by_models_names
 from samebits.trained_model import lineage
-from samebits.trained_model.naming import starting_arrays
+from samebits.trained_model.naming import StateDict, starting_arrays
 
 
 def as_weights(
-    given: models.Weights | str | PathLike[str] | None, model: nn.Module
+    given: models.Weights | Mapping[str, Any] | str | PathLike[str] | None, model: nn.Module
 ) -> models.Weights | None:
     if given is None:
         return None
-    if isinstance(given, str | PathLike):
+    if isinstance(given, Mapping):
+        handed_on = given.lineage if isinstance(given, StateDict) else ()
+        given = FromArrays(given)
+        given.lineage = list(handed_on)
+    elif isinstance(given, str | PathLike):
         given, table = starting_arrays(models.resolve({"weights": fspath(given)}, Path.cwd()))
         given.origin = given.origin | table
     elif not hasattr(given, "fitted"):
@@ -104,9 +116,11 @@ def parts_and_ties(model: nn.Module, weights: models.Weights | None) -> Table:
 
 
 def _edited_settings(model: nn.Module, weights: models.Weights | None) -> Table:
-    """The keys of a published module's config that a script has set since it was loaded."""
+    """The keys of a published module's config that a script has set."""
     if not (isinstance(model, Imported) and isinstance(weights, FromArrays)):
         return {}
     before, now = weights.loaded_config, model.sources.get("transformers", {})
     keys = sorted(before.keys() | now.keys()) if before and now else ()
-    return {key: now.get(key) for key in keys if now.get(key) != before.get(key)}
+    edited = {key: now.get(key) for key in keys if now.get(key) != before.get(key)}
+    tokens = chosen_tokens(model.module) | (model.origin or {})  # Other weights have no record.
+    return {key: tokens[key] for key in SPECIAL_TOKENS if key in tokens} | edited

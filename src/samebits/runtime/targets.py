@@ -11,6 +11,8 @@ from samebits.graph.graph import Graph, needed_nodes
 from samebits.runtime.likelihood import entropies, term_of
 from samebits.runtime.program import Forward
 
+_LEAST_WEIGHT = 2e-6  # of a row. Less may be its share of what keeps the divisor from being 0.
+
 
 def any_target(graph: Graph, read: Callable[[Array], Mapping[str, Array]], rows: Array) -> bool:
     """Whether the loss's mask holds anywhere in `rows`. True if the data alone doesn't say."""
@@ -20,6 +22,23 @@ def any_target(graph: Graph, read: Callable[[Array], Mapping[str, Array]], rows:
     masks = Forward(graph, [mask], graph.leaf_rows, Alone(), {})
     leaves = np.resize(rows, (-(-len(rows) // graph.leaf_rows), graph.leaf_rows))
     return any(masks.run(read(leaf))[0].any() for leaf in leaves)
+
+
+def weighted_rows(graph: Graph, read: Callable[[Array], Mapping[str, Array]], rows: Array) -> int:
+    """How many `rows` are known to keep the divisor of any batch above 0, and off its clamp."""
+    weights = next((each for each in graph.metrics if each.floor is not None), None)
+    node = weights.node if weights else before_broadcast(graph, graph.mask)
+    if not graph.types[node].batch:
+        return len(rows)
+    if _is_learned(graph, node):
+        return 0
+    forward = Forward(graph, [node], graph.leaf_rows, Alone(), {})
+    sums = np.zeros((-(-len(rows) // graph.leaf_rows), graph.leaf_rows))
+    for at, leaf in enumerate(np.resize(rows, sums.shape)):
+        values = forward.run(read(leaf))[0].reshape(len(leaf), -1)
+        sums[at] = values[:, 0] if weights else values.any(1)
+    enough = sums >= max((weights and weights.floor) or 0, _LEAST_WEIGHT)
+    return 0 if (sums < 0).any() else int(enough.flat[: len(rows)].sum())
 
 
 def counted_targets(graph: Graph, rows: int) -> Callable[[Mapping[str, Array]], Array] | None:

@@ -154,7 +154,10 @@ def state_dict(run: str | os.PathLike[str], step: int | None = None) -> dict[str
     For a model from `from_torch`, these are the keys of the module's own `state_dict()`.
     The adapters of `LoRA` are merged.
     """
-    return _arrays(Trained.from_run(run, step))
+    trained = Trained.from_run(run, step)
+    arrays = StateDict(_arrays(trained))
+    arrays.lineage = (lineage.of_run(trained.sources, trained.graph),)
+    return arrays
 
 
 def starting_arrays(table: Table) -> tuple[FromArrays, Table]:
@@ -186,6 +189,15 @@ def starting_arrays(table: Table) -> tuple[FromArrays, Table]:
         arrays = from_files(Path(source))
     arrays.lineage.insert(0, lineage.of_folder(Path(source)))
     return arrays, table
+
+
+class StateDict(dict[str, NDArray[Any]]):
+    """A run's arrays by name, with what they hand on to a job that starts from them."""
+
+    lineage: tuple[Table, ...] = ()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return dict, (dict(self),)  # A file of them loads without samebits.
 
 
 def _arrays(trained: Trained) -> dict[str, NDArray[Any]]:

@@ -40,13 +40,6 @@ def test_a_librarys_variable_that_no_argument_sets_is_told_from_an_upgrade(monke
     assert not is_only_upgraded(first, job_of(*samebits.from_torch(module)).sources)
 
 
-def test_a_very_small_edit_is_no_stock_model(tmp_path):
-    module = small("llama")
-    module.lm_head.register_forward_hook(lambda _, x, logits: logits * 1.0005)
-    run = trained(tmp_path / "run", *samebits.from_torch(module))
-    assert is_refused(lambda: samebits.export(run, tmp_path / "out"))
-
-
 class Mixed(WithLoss):
     def forward(self, inputs, targets):
         own = self.policy(input_ids=inputs).logits.softmax(-1)
@@ -55,3 +48,10 @@ class Mixed(WithLoss):
 
 def test_probabilities_that_change_after_their_softmax_are_not_the_logits():
     assert why_unclear(job_of(*samebits.from_torch(Mixed(small("llama")))).graph)
+
+
+def test_a_very_small_edit_with_another_operation_is_no_stock_model(tmp_path):
+    module = small("llama")
+    module.lm_head.register_forward_hook(lambda _, x, logits: 1e3 * (logits / 1e3).tanh())
+    run = trained(tmp_path / "run", *samebits.from_torch(module))
+    assert is_refused(lambda: samebits.export(run, tmp_path / "out"))

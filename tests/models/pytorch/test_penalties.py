@@ -5,6 +5,7 @@ import pytest
 
 import samebits
 from samebits.job.resuming import by_the_first_rules
+from tests.job.begun import assert_only_resumes
 from tests.models.pytorch.modules import small, torch
 from tests.models.pytorch.published import ROWS, WithLoss, trained
 
@@ -14,7 +15,6 @@ DIVISORS = {
     "plus": lambda known: known.sum() + 1e-8,
 }
 X, KNOWN = np.random.default_rng(0).normal(size=(12, 3)).astype("f"), np.arange(12) == 0
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It has no spare weight.")
 
 
 class Penalized(torch.nn.Linear):
@@ -44,8 +44,7 @@ def job_of(divisor, known=KNOWN, **keys):
         *((name, KNOWN[:, None], "fp32") for name in DIVISORS),
         ("plus", KNOWN * np.float32(0.3), "fp32"),
         ("clamp", KNOWN.astype(int), "bf16"),
-        pytest.param("cast", KNOWN * np.float32(0.3), "fp32", marks=OPEN),
-        pytest.param("clamp", KNOWN, "integer", marks=OPEN),
+        ("cast", KNOWN + np.float32(0.3), "fp32"),
     ],
 )
 def test_a_penalty_counts_in_a_batch_without_a_label(tmp_path, divisor, known, gradients):
@@ -80,14 +79,22 @@ def guarded(errors, known):
     return errors.sum() / known.sum().clamp(min=1)
 
 
+def with_labels(x, labels):
+    entropy = torch.nn.functional.cross_entropy(torch.cat([x, -x], 1), labels, reduction="sum")
+    return entropy / (labels >= 0).sum().clamp(min=1)
+
+
 MEANS = {
     "plain": lambda error, known, scale: guarded(error.pow(2) * known, known),
     "masked first": lambda error, known, scale: guarded((error * known).pow(2), known),
     "scaled": lambda error, known, scale: guarded(error.pow(2) * known, known) * scale,
+    "two terms": lambda error, known, _: guarded(error * known / 2 + error**2 * known, known),
+    "two masks": lambda error, known, _: guarded(error * (known & (error > 0)), known),
+    "labels": lambda error, known, _: with_labels(error[:, None], torch.where(known, 0, -100)),
 }
 
 
-@pytest.mark.parametrize("mean", ["plain", "masked first", pytest.param("scaled", marks=OPEN)])
+@pytest.mark.parametrize("mean", ["plain", "masked first", "scaled"])
 def test_however_the_mean_is_written(tmp_path, mean):
     class Written(torch.nn.Linear):
         def forward(self, x, known):
@@ -100,6 +107,42 @@ def test_however_the_mean_is_written(tmp_path, mean):
     samebits.train_reference(job, tmp_path)
     losses = [step.loss for step in samebits.committed_steps(tmp_path)]
     assert len(losses) == 3 and all(losses)
+
+
+@pytest.mark.parametrize(
+    ("divisor", "known", "gradients", "advice"),
+    [
+        ("cast", KNOWN * np.float32(0.3), "fp32", "1e-8"),
+        *((name, KNOWN, "integer", "fp32") for name in DIVISORS),
+        ("plus", KNOWN * np.float32(0.3), "integer", "fp32"),
+    ],
+)
+def test_a_new_run_is_refused_if_it_could_lose_the_penalty(
+    tmp_path, divisor, known, gradients, advice
+):
+    with pytest.raises(samebits.Refused, match=f"may have no target.*{advice}"):
+        samebits.train_reference(job_of(divisor, known, gradients=gradients), tmp_path)
+    labelled = np.full_like(known, known.max())
+    job_of(divisor, labelled, gradients=gradients).require_fit_for_a_new_run()
+
+
+LOST = {
+    "nested": lambda x, known, penalty: (guarded(x * known, known) + penalty) * penalty,
+    "twice": lambda x, known, penalty: (guarded(x * known, known) + penalty) * penalty + penalty,
+    "signed": lambda x, known, penalty: guarded(x * (sign := 4 * known - 1), sign) + penalty,
+    "not plainly 0": lambda x, known, penalty: guarded((x * known).tanh(), known) + penalty,
+}
+
+
+@pytest.mark.parametrize("loss", LOST)
+def test_in_any_other_form_too_though_a_stored_run_goes_on(tmp_path, loss):
+    class Written(torch.nn.Linear):
+        def forward(self, x, known):
+            return LOST[loss](super().forward(x)[:, 0], known, self.weight.square().sum())
+
+    model, weights = samebits.from_torch(Written(3, 1))
+    job = samebits.Job(model, {"x": X, "known": ~KNOWN}, samebits.Train(2, 4), weights=weights)
+    assert_only_resumes(job, tmp_path, "may have no target")
 
 
 def test_ranks_get_the_same_bits(tmp_path):

@@ -1,13 +1,22 @@
 """Sums and means over the batch, which become an `nn.Loss`."""
 
 import math
+from collections.abc import Mapping
 from dataclasses import dataclass, replace
 from typing import Any
 
 from samebits import nn
 from samebits.errors import Refused
 from samebits.graph.ops.base import require
-from samebits.models.pytorch.calls import MIXES_ROWS, Call, behind, either_way, is_op, number
+from samebits.models.pytorch.calls import (
+    MIXES_ROWS,
+    Call,
+    behind,
+    depending_on_parameters,
+    either_way,
+    is_op,
+    number,
+)
 from samebits.models.pytorch.values import Value
 from samebits.nn.loss import WeightedLoss
 from samebits.nn.tensor import as_tensor
@@ -20,7 +29,9 @@ _KEEP_WHOLE = (
     "constant_pad_nd flip roll tril triu index index_select gather add sub rsub mul neg abs sum "
     "cumsum amax amin maximum minimum clamp clamp_min clamp_max where masked_fill"
 )
+_SIGNED = ("sub", "neg")
 _SPREADING = ("cast", "reshape", "permute", "expand")
+_NO_LABEL = {"ge": 0, "gt": -1}  # the comparisons that only an ignored label fails
 _SIGNS = {"add": (1, 1), "sub": (1, -1), "rsub": (-1, 1)}
 
 
@@ -152,7 +163,15 @@ def _has_factor(values: Any, mask: Call) -> bool:
     if values.op == "masked_fill" and number(values[2]) == 0:
         hidden = behind(values[1], *_SPREADING)
         return hidden.op == "not" and _has_factor(hidden[0], mask)
-    return _alike(values, mask) or any(_has_factor(x, mask) for x, _ in either_way(values, "mul"))
+    if _alike(values, mask):
+        return True
+    if values.op in _SIGNS:
+        return _has_factor(values[0], mask) and _has_factor(values[1], mask)
+    if values.op == "div" and number(values[1]):
+        return _has_factor(values[0], mask)
+    if values.op == "cross_entropy_loss" and mask.op in _NO_LABEL:
+        return _alike(values[1], mask[0]) and number(mask[1]) == _NO_LABEL[mask.op]
+    return values.op in ("mul", "and") and any(_has_factor(values[at], mask) for at in (0, 1))
 
 
 def _is_whole(x: Any) -> bool:
@@ -195,6 +214,8 @@ def _weighted_mean(top: BatchTotal, bottom: BatchTotal) -> BatchTotal:
 
 def _spare_weight(weights: Terms, count: int) -> float:
     """What each of `count` weights can gain in place of their sum's guard against 0, if any."""
+    if weights.least and not weights.mask and behind(weights.call, *_SPREADING).op in _SIGNED:
+        return 0.0  # The clamp is no mere guard.
     if weights.mask or _is_whole(weights.call):
         return _SPARE if bool(weights.least) != bool(weights.plus) else 0.0
     return 0.0 if weights.least else weights.plus / count
@@ -207,7 +228,7 @@ def with_lasting_penalty(loss: nn.Loss, terms: list[tuple[Any, float]]) -> nn.Lo
     has_penalty = any(isinstance(x, nn.Tensor) for x, _ in scalars)
     if not (has_penalty and guards and guards[0] and all(guards)):
         return loss
-    if loss.mask is None and not (isinstance(loss, WeightedLoss) and loss.least):
+    if keeps_a_weight(loss):
         return loss  # What was added to its weights has the penalty already.
     weights, spare = guards[0]
     penalty = as_tensor(sum(x * factor for x, factor in scalars)).reshape()
@@ -218,6 +239,28 @@ def with_lasting_penalty(loss: nn.Loss, terms: list[tuple[Any, float]]) -> nn.Lo
     lasting.spare_weight = spare
     lasting.penalty = penalty
     return lasting
+
+
+def has_guarded_mean_and_penalty(calls: list[Call], made: Mapping[Call, Any]) -> bool:
+    """Whether a penalty is added to a mean that is 0 in a batch without weight."""
+    guarded = set[Call]()
+    learned = depending_on_parameters(calls)
+    for call in (each for each in calls if isinstance(made.get(each), BatchTotal)):
+        sources = list(call.inputs())
+        divisor = getattr(made.get(call[1]), "terms", None) if call.op == "div" else None
+        if (divisor and (divisor.least or divisor.plus)) or not guarded.isdisjoint(sources):
+            guarded.add(call)
+        adds = call.op in _SIGNS and any(isinstance(made[x], Value) for x in learned & {*sources})
+        if adds and call in guarded:
+            return True
+    return False
+
+
+def keeps_a_weight(loss: nn.Loss) -> bool:
+    """Whether a batch without a target still has some weight for the loss's scalars."""
+    if not isinstance(loss, WeightedLoss):
+        return loss.mask is None
+    return bool(loss.spare_weight) or (loss.mask is None and not loss.least)
 
 
 def summands(x: Any, factor: float = 1.0, detached: bool = True) -> list[tuple[Any, float]]:
@@ -267,7 +310,7 @@ def combined(call: Call, x: Any, y: Any) -> BatchTotal:
         require(isinstance(x, BatchTotal) and not isinstance(y, BatchTotal), MIXES_ROWS)
         if isinstance(y, int | float):
             return x.scaled(y if call.op == "mul" else 1 / y)  # type: ignore[no-any-return]
-        return BatchTotal(x.whole() * y if call.op == "mul" else x.whole() / y)
+        return BatchTotal(x.whole() * y if call.op == "mul" else x.whole() / y, guard=x.guard)
 
     def total(strict: bool) -> nn.Loss:
         a, b = (each.whole(strict) if isinstance(each, BatchTotal) else each for each in (x, y))

@@ -98,6 +98,7 @@ class Imported(Placed):
 
     balancing_loss = 0.0
     bias_rate = 0.0
+    needs_weight = False  # whether a batch without weight would lose the loss's penalty
     rules: Rules = NEWEST_RULES  # by which `read` recognizes layers
     origin: Table | None = None  # the `[model]` table of a published one
 
@@ -312,4 +313,5 @@ class Imported(Placed):
         with naming_the_layer(self._module):
             loss = translation.loss(scope, self._integer_sums)
         self.predicted = translation.predicted
+        self.needs_weight = translation.needs_weight
         return loss

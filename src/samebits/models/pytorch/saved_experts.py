@@ -1,4 +1,4 @@
-"""The tensors into which transformers splits a model's fused experts when it saves them."""
+"""The names under which transformers saves a model's tensors, and the parts of fused experts."""
 
 import sys
 from typing import Any
@@ -13,15 +13,13 @@ _ROWS, _COLUMNS = 12, 2  # of the stand-in for an expert's matrix
 
 
 def recorded_names(module: Any) -> Table:
-    """The key for a run's sources, if a model in `module` is published with separate experts."""
+    """The key for a run's sources, if a model in `module` is published with other tensors."""
     found = {prefix: names for prefix, model in models_in(module) if (names := _saved_names(model))}
     return {SAVED_AS: found} if found else {}
 
 
 def _saved_names(model: Any) -> dict[str, list[str]]:
     fused = {k: len(x) for k, x in model.named_parameters() if x.ndim == 3 and ".experts." in k}
-    if not fused:
-        return {}
     names = {own: [saved] for saved, own in names_by_saved_name(model).items() if own != saved}
     names |= {name: _parts(model, name, fused[name]) for name in fused if name not in names}
     return names if all(names.values()) else {}

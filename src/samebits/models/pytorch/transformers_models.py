@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 
 from samebits.config import Table
+from samebits.models.hf.common import SPECIAL_TOKENS
 from samebits.models.hf.settings import POSITIONS, positions_in, text_settings
 from samebits.models.lazy_arrays import unread_state
 from samebits.models.pytorch.calls import Call
@@ -67,13 +68,28 @@ def _was_resized(model: Any) -> bool:
 
 def chosen_length(module: Any) -> int:
     """The context length that a script gave the models that train in a module, or 0."""
-    models = [model for _, model in models_in(module)]
-    training = [x for x in models if any(p.requires_grad for p in x.parameters())]
     lengths = set()
-    for model in training or models:
+    for model in _training(module):
         own = positions_in(config_of(model))
         lengths.add(own if own and _first_value(model, POSITIONS) not in (None, own) else 0)
     return lengths.pop() if len(lengths) == 1 else 0
+
+
+def chosen_tokens(module: Any) -> Table:
+    """The special tokens that a script has changed in the one loaded model that trains."""
+    if len(models := _training(module)) != 1 or not (model := models[0]).name_or_path:
+        return {}
+    own = text_settings(config_of(model))
+    changed = (
+        key for key in SPECIAL_TOKENS if _first_value(model, key) not in (None, own.get(key))
+    )
+    return {key: own.get(key) for key in changed}
+
+
+def _training(module: Any) -> list[Any]:
+    """Its models of transformers that train, or all of them if they wait for adapters."""
+    models = [model for _, model in models_in(module)]
+    return [x for x in models if any(p.requires_grad for p in x.parameters())] or models
 
 
 def _first_value(model: Any, key: str) -> object:
@@ -83,7 +99,7 @@ def _first_value(model: Any, key: str) -> object:
         written = {}
         if model.name_or_path:
             written = text_settings(model.config.get_config_dict(model.name_or_path, **options)[0])
-        return written.get(key) or getattr(type(model.config.get_text_config())(), key, None)
+        return written.get(key, getattr(type(model.config.get_text_config())(), key, None))
     except (OSError, ValueError, TypeError):
         return None
 

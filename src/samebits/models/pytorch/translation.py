@@ -42,6 +42,7 @@ class Translation:
         self._calls, self._metrics, self._places = calls, metrics, places
         # The loss function and its operand that `predict` returns, if laid out as in PyTorch.
         self.predicted: tuple[Call, int] | None = None
+        self.needs_weight = False  # whether a batch without weight would lose a penalty
 
     def loss(self, scope: Scope, integer_sums: bool) -> nn.Loss:
         on = tape.current()
@@ -60,10 +61,13 @@ class Translation:
         if not isinstance(total, BatchTotal) or total.is_count:
             raise Refused("The module's loss must be a mean or a sum over the rows of the batch.")
         loss = total.whole()
-        if on.rules > 1 and not integer_sums:  # Integers can't hold a gradient of so little weight.
-            terms = losses.summands(self._calls[-1], detached=False)
-            if len(terms) > 1 and any(getattr(scope.made.get(x), "guard", None) for x, _ in terms):
-                loss = losses.with_lasting_penalty(loss, [(scope.scalar(x), by) for x, by in terms])
+        terms = losses.summands(self._calls[-1], detached=False)
+        is_guarded = any(getattr(scope.made.get(x), "guard", None) for x, _ in terms)
+        # Integers can't hold a gradient of so little weight.
+        if on.rules > 1 and not integer_sums and len(terms) > 1 and is_guarded:
+            loss = losses.with_lasting_penalty(loss, [(scope.scalar(x), by) for x, by in terms])
+        if losses.has_guarded_mean_and_penalty(self._calls, scope.made):
+            self.needs_weight = integer_sums or not losses.keeps_a_weight(loss)
         for name, root in self._metrics.items():
             self._report(scope, name, root)
         on.output, on.choice, on.predictions = output, choice, []

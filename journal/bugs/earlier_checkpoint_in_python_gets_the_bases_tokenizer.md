@@ -1,0 +1,11 @@
+# Weights from `state_dict` got the base's tokenizer
+
+**Found by:** a model that tested the clients (`earlier_checkpoint_in_python_gets_the_bases_tokenizer`).
+
+**How it showed:** A feed sampled past the chat's end token, and the export had the base's. No release had this.
+
+**Cause:** Only a path handed on a tokenizer, and the guide's way to an earlier checkpoint is a dict.
+
+**Fix:** The dict from `state_dict` carries what its run hands on.
+
+**Test:** `test_a_state_dict_brings_its_runs_tokenizer` in `tests/job/test_lineage.py`.
