@@ -264,7 +264,7 @@ def resumes_use_the_last_sound_checkpoint(history):
     pinned = {fault["step"] for fault in history.faults("pin")}
     last = max((until["step"] for until in history.of["until"]), default=0)
     pinned |= {after for after, _ in amendments.in_force(history) if after <= last}
-    interim, chained = set(), False
+    interim, chained, spares = set(), False, set()
     damaged = dict(history.damaged)
     for name, chain in parts(history).items():
         for part in filter(history.damaged.__contains__, map(identity, chain)):
@@ -286,9 +286,12 @@ def resumes_use_the_last_sound_checkpoint(history):
                         yield f"{where} calls {new} interim, but no increment came before it"
             case "rewound":
                 kept = [checkpoint for checkpoint in kept if checkpoint[1] <= entry["step"]]
+                spares = {checkpoint for checkpoint in spares if checkpoint[1] <= entry["step"]}
             case "generation":
                 loaded, began = identity(entry["checkpoint"]), entry["index"]
                 later = kept[kept.index(loaded) + 1 :] if loaded in kept else kept
+                if entry.get("revived") and loaded in spares:
+                    later, kept = [c for c in kept if c[1] >= loaded[1]], [*kept, loaded]
                 if (loaded and loaded not in kept) or set(later) - unsound:
                     yield f"{where} resumes from {loaded}, but {kept[-3:]} were kept"
             case "steps" if loaded in damaged:
@@ -302,6 +305,7 @@ def resumes_use_the_last_sound_checkpoint(history):
                 needed = set([c for c in full if c not in interim][-history.job["keep"] :])
                 needed |= set(kept[kept.index(full[-1]) if full else 0 :])
                 kept = [checkpoint for checkpoint in kept if checkpoint not in gone]
+                spares |= gone
                 lasting = {c for c in gone if c[1] % every == 0 or c[1] in pinned}
                 needed |= {c for c in lasting if c[1] not in {each[1] for each in kept}}
                 if entry.get("damage") and gone - unsound:
@@ -316,12 +320,11 @@ def resumes_use_the_last_sound_checkpoint(history):
 
 def damage_is_named_and_nothing_else_is(history):
     """audit.md: the readers work while the run trains, and `verify` names all damage."""
-    wrong = [folder(each) for each in voids.wrong_increments(history)]
     for call in history.of["call"]:
         named = any(f["file"].split("/")[1] in call["error"] for f in history.damaged.values())
         fine = call["code"] == 0 or (call["name"] == "verify" and call["code"] == 3 and named)
         fine |= amendments.rightly_refused(call) or restores.asks_for_recover(history, call)
-        fine |= call["code"] == 3 and any(name in call["error"] for name in wrong)
+        fine |= voids.names_only_wrong_increments(history, call)
         fine |= voids.rightly_unproven(history, call) or caches.names_a_frozen_shard(history, call)
         fine |= restores.is_an_outrun_backup(call)
         fine |= restores.misses_what_outran_a_backup(history, call)
@@ -454,8 +457,12 @@ def the_store_holds_what_the_log_says(history):
     So has one that was retired as damaged, and all that those are built on. Each void has one note.
     """
     saved = {folder(entry["checkpoint"]) for entry in history.logged("saved")}
-    dropped = [entry for entry in history.logged("retired") if not entry.get("damage")]
-    retired = {folder(c) for entry in dropped for c in entry["checkpoints"]}
+    retired = set()
+    for entry in history.entries:
+        if entry["type"] == "retired" and not entry.get("damage"):
+            retired |= set(map(folder, entry["checkpoints"]))
+        if entry.get("revived"):
+            retired.discard(folder(entry["checkpoint"]))
     for fault in history.faults("forget"):
         if fault["file"].split("/")[1] in saved:
             yield f"a save was committed without {fault['file']}"
@@ -750,6 +757,7 @@ PROMISES = [
     *fed_rows.PROMISES,
     a_stores_outage_is_waited_out,
     each_stage_lies_in_one_zone,
+    voids.no_wrong_step_passes_after_evidence,
 ]
 
 

@@ -34,11 +34,26 @@ def asks_for_recover(history, call):
     """Whether a copy's first start asked for it, or `verify` missed only what was never copied."""
     if call["code"] != 3 or call["name"] not in ("first start", "first verify"):
         return False
-    if call["name"] == "first start":
-        return "recover" in call["error"]
     *_, copy = (fault for fault in history.faults("restore") if fault["at"] <= call["began"])
+    if call["name"] == "first start":
+        lost = history.entries[copy["entries"] :]
+        is_true = any(re.search(why, call["error"]) for entry in lost for why in _causes(entry))
+        return is_true and "`samebits recover " in call["error"]
     _, *problems = call["error"].splitlines()
     return bool(problems) and all(_was_never_copied(history, copy, each) for each in problems)
+
+
+def _causes(entry):
+    """Patterns for what a start may say of a log that lacks this entry."""
+    match entry["type"]:
+        case "amended":
+            yield "lacks an amendment"
+        case "rewound":
+            yield "lacks a (rewind|void)"
+        case "saved":
+            yield f"ends before the checkpoint of step {entry['checkpoint']['step']},"
+        case "retired":
+            yield "No whole checkpoint is left"
 
 
 def _was_never_copied(history, copy, problem):

@@ -1,8 +1,9 @@
 """The check accepts a refusal for a machine in doubt only while the guide calls for one."""
 
 import math
+from types import SimpleNamespace
 
-from tests.promises.voids import OWED, spans_of_work_in_doubt
+from tests.promises.voids import OWED, names_only_wrong_increments, spans_of_work_in_doubt
 
 DISPUTE = {"type": "retired", "disputed": {"step": 1, "doubted": ["a", "b"], "authors": ["c"]}}
 
@@ -35,3 +36,23 @@ def test_anothers_bar_or_enough_steps_end_the_doubt():
     assert not spans({"type": "retired", "readmitted": ["a"]}, *train("a", 2, 5))
     assert spans({"type": "retired", "readmitted": ["a"]}, *train("ac", 2, 5))
     assert spans(*train("ac", 1, OWED), *train("ac", OWED + 1, 30, generation=2)) == [(2, 4)]
+
+
+def test_a_jury_whose_result_was_confirmed_is_not_in_doubt():
+    def after(difference):
+        disputed = DISPUTE["disputed"] | {"doubted": ["b"], "confirmed": True}
+        confirmed = {"type": "retired", "disputed": disputed | {"difference": difference}}
+        return spans(confirmed, {"type": "rewound", "step": 0}, *train("ad", 1, 5))
+
+    assert not after(None)
+    assert after("a third result")
+
+
+def test_a_wrong_increment_excuses_no_other_problem():
+    saved = {"hash": "0a", "checkpoint": {"step": 4, "generation": 1, "base": [2, 1]}}
+    ledger = SimpleNamespace(heads={"0a": {"wrong": 3}})
+    history = SimpleNamespace(logged=lambda kind: [saved], ledger=ledger)
+    error = "samebits: Found 1 problem in run:\n  step-000000004-gen-000001-sums is damaged.\n"
+    assert names_only_wrong_increments(history, {"code": 3, "error": error})
+    error += "  Entry 3 is damaged.\n"
+    assert not names_only_wrong_increments(history, {"code": 3, "error": error})

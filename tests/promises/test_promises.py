@@ -5,7 +5,7 @@ import uuid
 from contextlib import ExitStack
 
 from samebits.store import open_store
-from tests.promises import check
+from tests.promises import check, voids
 from tests.promises.backups import Backups
 from tests.promises.miscomputing import Miscomputing
 from tests.promises.steering import Steering
@@ -409,6 +409,7 @@ VOID_DOCTORS = [
     (spoil_the_first_step, BUILT, "builds on the wrong step 1"),
     (edit_entry("generation", call_the_first_a_recheck), BUILT, "commits steps in a recheck"),
     (refuse_the_last_verify, DAMAGE, "unproven"),
+    (spoil_the_first_step, voids.no_wrong_step_passes_after_evidence, "passed the wrong step 1"),
     (edit_the_void(lambda fault: fault["hosts"][0].update(hostname="a")), BLAME, "only the sound"),
     (
         edit_the_void(lambda fault: fault["hosts"].append({"hostname": "a", "confirmed": 1})),

@@ -67,3 +67,15 @@ def test_a_backup_may_lack_only_a_retired_checkpoint_and_must_say_so():
     assert not any(a_backup_lacks_only_what_the_run_retired(after_a_backup([4])))
     assert any(a_backup_lacks_only_what_the_run_retired(after_a_backup([8])))
     assert any(a_backup_lacks_only_what_the_run_retired(after_a_backup([], last=4)))
+
+
+def test_a_start_may_ask_for_recover_only_for_what_the_copied_log_lacks():
+    def asks(error):
+        entries = [{"type": "rewound"}, {"type": "amended"}]
+        history = SimpleNamespace(faults=lambda name: [{"at": 1, "entries": 1}], entries=entries)
+        call = {"name": "first start", "code": 3, "began": 2, "error": error}
+        return asks_for_recover(history, call)
+
+    assert asks("The log lacks an amendment. Run `samebits recover copy`.")
+    assert not asks("The log lacks a rewind. Run `samebits recover copy`.")
+    assert not asks("The log lacks an amendment, and is unrecoverable.")

@@ -39,6 +39,7 @@ class Ledger:
                     began = (entry["checkpoint"] or {"step": 0})["step"]
                     exposed = self.hostname in [host.get("hostname") for host in entry["hosts"]]
                     inherited = bool(wrong) and wrong[0] <= began
+                    saves += [entry["checkpoint"]] * bool(entry.get("revived"))
                 case "steps":
                     tainted = inherited or (exposed and self.in_a_spell(entry["index"]))
                     tainted |= history.is_fed  # A rewound step gets other rewards.
@@ -115,6 +116,16 @@ def wrong_increments(history):
     return [each for each, first in wrong if first and first <= each["step"]]
 
 
+def names_only_wrong_increments(history, call):
+    if call["code"] != 3:
+        return False
+    names = [
+        "step-{step:09}-gen-{generation:06}-sums".format(**c) for c in wrong_increments(history)
+    ]
+    problems = re.sub(r"^samebits: Found \S+ problems? in .*:\n", "", call["error"]).splitlines()
+    return bool(problems) and all(any(name in line for name in names) for line in problems)
+
+
 def rechecks(history):
     """The first step of each generation that is a recheck."""
     causes = {entry["number"]: entry["cause"] for entry in history.logged("generation")}
@@ -148,15 +159,29 @@ def a_rewind_that_was_cut_short_is_finished(history):
                 yield f"`verify` at {call['at']:.1f} s passed steps that a rewind had given up"
 
 
-def _new_doubts(entry, dispute):
-    """Each has the steps that its hostnames owe. `dispute` is the last since a committed step."""
+def _new_doubts(entry, dispute, agreements):
+    """Each has the result whose confirmation would end it, and the steps that its hostnames owe.
+
+    `dispute` is the last since a committed step.
+    """
     hosts = (entry.get("fault") or {}).get("hosts", ())
-    yield {host["hostname"]: math.inf for host in hosts if not host["confirmed"]}
+    yield None, {host["hostname"]: math.inf for host in hosts if not host["confirmed"]}
     if entry.get("disputed"):
-        yield dict.fromkeys(dispute.get("doubted", ()), OWED)
+        yield _result(dispute), dict.fromkeys(dispute.get("doubted", ()), OWED)
     is_given_up = entry["type"] == "rewound" and entry["step"] < dispute.get("step", 0)
-    if is_given_up or (entry.get("disputed") and dispute.get("confirmed")):
-        yield dict.fromkeys(dispute.get("authors", ()), OWED)
+    if is_given_up or _confirms(entry):
+        yield None, dict.fromkeys(dispute.get("authors", ()), OWED)
+    for agreed in agreements if _confirms(entry) else ():
+        if agreed["first"] <= dispute["step"] <= max(agreed["last"], agreed.get("compared", 0)):
+            yield None, dict.fromkeys(agreed.get("machines", ()), OWED)
+
+
+def _result(dispute):
+    return dispute["step"], dispute.get("difference")
+
+
+def _confirms(entry):
+    return bool((entry.get("disputed") or {}).get("confirmed"))
 
 
 def _settles(entry, commit):
@@ -170,36 +195,47 @@ def spans_of_work_in_doubt(entries):
     """From each entry with steps of a machine in doubt to the one that settles them.
 
     A doubt ends once its machines have trained as many new steps as they owed, or for the others
-    at a bar of one. A readmit ends one that a spot check cast. It turns any other into a probation,
-    as does the bar of a machine that erred alone. That counts only beside another machine.
+    at a bar of one, or for a jury when its result is confirmed. A readmit ends one that a spot
+    check cast. It turns any other into a probation, as does the bar of a machine that erred alone.
+    That counts only beside another machine.
     """
     doubts, dispute, workers, last = [], {}, (), 0
-    probation, erred_alone = {}, set()
+    probation, erred_alone, agreements = {}, set(), []
     for index, entry in enumerate(entries):
         dispute = {} if entry["type"] == "steps" else entry.get("disputed") or dispute
-        doubts += _new_doubts(entry, dispute)
+        agreements += filter(None, [entry.get("agreed")])
+        doubts += _new_doubts(entry, dispute, agreements)
+        if _confirms(entry):
+            doubts = [(result, owed) for result, owed in doubts if result != _result(dispute)]
+        if entry["type"] in ("steps", "rewound"):  # The dispute is over.
+            doubts = [(None, owed) for _, owed in doubts]
         hosts = (entry.get("fault") or {}).get("hosts", ())
         barred = {host["hostname"] for host in hosts if host["confirmed"]}
         readmitted = set(entry.get("readmitted", ()))
         if len(dispute.get("doubted", ())) == 1:
             erred_alone.update(dispute["doubted"])
-        of_redos = {n for owed in (*doubts, probation) for n in owed if 0 < owed[n] < math.inf}
+        debts = [owed for _, owed in doubts]
+        of_redos = {n for owed in (*debts, probation) for n in owed if 0 < owed[n] < math.inf}
         renewed = readmitted | (barred & erred_alone.union(probation))
         probation = {n: x for n, x in probation.items() if x > 0}
         probation |= dict.fromkeys(renewed & of_redos, OWED)
-        doubts = [{n: x for n, x in d.items() if x > 0 and n not in readmitted} for d in doubts]
-        doubts = [owed for owed in doubts if owed and barred.isdisjoint(owed)]
+        doubts = [
+            (result, {n: x for n, x in owed.items() if x > 0 and n not in readmitted})
+            for result, owed in doubts
+        ]
+        doubts = [(result, owed) for result, owed in doubts if owed and barred.isdisjoint(owed)]
+        debts = [owed for _, owed in doubts]
         workers = entry.get("workers", workers)
         last = entry["step"] if entry["type"] == "rewound" else last
         if entry["type"] != "steps":
             continue
         new = sum(each["step"] > last and not each.get("skipped") for each in entry["records"])
         last = max(last, entry["records"][-1]["step"])
-        watched = [*doubts, probation] if len(set(workers)) > 1 else doubts
+        watched = [*debts, probation] if len(set(workers)) > 1 else debts
         if any(name in owed for owed in watched for name in workers):
             later = (n for n in range(index, len(entries)) if _settles(entries[n], entry))
             yield index, next(later, math.inf)
-        for owed in (*doubts, probation):
+        for owed in (*debts, probation):
             for name in owed.keys() & set(workers):
                 owed[name] -= new
                 if owed[name] == math.inf and (entry.get("passed") or {}).get("cleared"):
@@ -224,6 +260,19 @@ def rightly_unproven(history, call):
         and call["began"] <= ledger.not_after(next((n for n in steps if n > index), math.inf))
         for index in evidence
     )
+
+
+def no_wrong_step_passes_after_evidence(history):
+    """silent-faults.md: `verify` passes no log that has evidence of a fault after a wrong step."""
+    refuted, is_refuted = {}, False
+    for entry in history.entries:
+        wrong = history.ledger.heads[entry["hash"]]["wrong"]
+        if is_refuted := bool(wrong and (is_refuted or _is_evidence(entry))):
+            refuted[entry["hash"]] = wrong
+    for call in history.calls("verify"):
+        (head,) = (line.split()[1] for line in call["lines"] if line.startswith("head "))
+        if head in refuted:
+            yield f"`verify` at {call['at']:.1f} s passed the wrong step {refuted[head]}"
 
 
 def nothing_is_built_on_a_barred_hosts_error(history):
