@@ -118,8 +118,11 @@ def test_a_damaged_increment_falls_back_to_the_one_before(run):
     assert [each.checkpoints for each in run.entries(Retired)] == [(damaged, *later)]
 
 
-def test_a_lost_file_of_the_chain_gets_a_full_save_and_costs_no_step(run):
+@pytest.mark.parametrize("waits_for_each_increment", [False, True])
+def test_a_lost_file_of_the_chain_gets_a_full_save_and_costs_no_step(run, waits_for_each_increment):
     run.overrides = INTEGER
+    if waits_for_each_increment:
+        run.trap("save every step").touch()
     run.train(2, 2, **SUMS)
     base = with_increments(run, 1).checkpoints[0]
     min(Path(run.url, base.folder).glob("*.shard")).unlink()

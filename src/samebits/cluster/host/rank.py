@@ -72,10 +72,10 @@ class Stopping(msgspec.Struct, frozen=True):
 class SharedOrders:
     """The leader's latest orders, in memory that the fork server shares with its ranks."""
 
-    LIMIT, SAVE, STOP, TRIAL, OUTAGES, UPLOADS, REACHED, ABANDON, POSTS, RESCUE = range(10)
+    LIMIT, SAVE, STOP, TRIAL, OUTAGES, UPLOADS, REACHED, ABANDON, POSTS, RESCUE, BROKEN = range(11)
 
     def __init__(self) -> None:
-        self._counters = Counters(10)
+        self._counters = Counters(11)
 
     def post(self, orders: Orders) -> None:
         self._counters.set(self.ABANDON, orders.abandon)
@@ -86,6 +86,7 @@ class SharedOrders:
         self._counters.set(self.OUTAGES, orders.outages)
         self._counters.set(self.UPLOADS, orders.uploads)
         self._counters.set(self.REACHED, orders.reached)
+        self._counters.set(self.BROKEN, orders.chain_is_broken)
         self._counters.set(self.LIMIT, min(orders.limit, 2**31 - 1))
         self._counters.add(self.POSTS)
 
@@ -100,15 +101,24 @@ class SharedOrders:
         """Wait until the leader allows `step`."""
         self._counters.wait(self.LIMIT, step)
 
-    def wait_until_saved(self, step: int) -> None:
-        self._counters.wait(self.REACHED, step)
+    def wait_until_saved(self, last_saved: int, step: int) -> None:
+        """Waits until the step's increment is committed, or held back for an ordered full save."""
+
+        def needs_a_base() -> bool:
+            return bool(self._counters.get(self.BROKEN) and self.flags(last_saved) & SAVE)
+
+        self._wait_until(lambda: self.reached() >= step or needs_a_base())
 
     def is_saved_without_more(self, step: int, last_saved: int) -> bool:
         """Waits until the step's increment is committed, or a full save is ordered."""
+        self._wait_until(lambda: self.reached() >= step or bool(self.flags(last_saved) & SAVE))
+        return self.reached() >= step
+
+    def _wait_until(self, holds: Callable[[], bool]) -> None:
         while True:
             posts = self._counters.get(self.POSTS)
-            if (is_saved := self.reached() >= step) or self.flags(last_saved) & SAVE:
-                return is_saved
+            if holds():
+                return
             self._counters.wait(self.POSTS, posts + 1)
 
     def wait_for_a_rescue(self) -> int:
@@ -269,8 +279,9 @@ class Rank:
             context.orders.wait_for(step)  # or a halt that is coming would tear the update
             flags = 0
             if self._increments:
+                wait = partial(context.orders.wait_until_saved, self._last_saved)
                 with span("save wait"):
-                    self._increments.wait_for_saves(context.orders.wait_until_saved)
+                    self._increments.wait_for_saves(wait)
                 context.orders.wait_for(step)
                 flags = self._increments.flags(step, context.orders.reached())
             flags |= context.orders.flags(self._last_saved)

@@ -45,7 +45,7 @@ class ChainTracker(CommitTracker):
 
         The next generation orders it again, and trains meanwhile.
         """
-        orders = replace(super().orders, reached=self.reached)
+        orders = replace(super().orders, reached=self.reached, chain_is_broken=self._is_broken)
         if not self.stopping:
             return orders
         return replace(orders, save=self.committed + RUN_AHEAD if self.stops_in_full else 0)

@@ -142,6 +142,7 @@ class Orders(Struct, frozen=True):
     In a `trial` nothing is committed, so no save falls due.
     While `outages` grows, the leader can't reach the store either, so ranks go on waiting for it.
     Ranks that save sums are told which step the committed checkpoints have `reached`.
+    While the `chain_is_broken`, only a full save moves that on.
     A host may write a save once its `upload_ticket` is below `uploads`.
     With `abandon`, ranks don't apply the step under way, but save the one before and stop.
     Ranks that still have the state after step `rescue` save it, while the next step hangs.
@@ -157,6 +158,7 @@ class Orders(Struct, frozen=True):
     uploads: int = 0
     abandon: bool = False
     rescue: int = 0
+    chain_is_broken: bool = False
 
 
 HALT = (0, Orders(0))  # the generation and orders of a ping between generations
