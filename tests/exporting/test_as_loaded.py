@@ -310,3 +310,17 @@ def test_a_scripts_end_token_stays_beside_other_weights(tmp_path, by_transformer
     run = trained(tmp_path / "run", from_torch(model.module)[0] if by_transformers else model, base)
     (completion,) = samebits.load(run, threads=1).generate([[5]], max_tokens=4)
     assert len(completion.sampled) == 1
+
+
+def test_a_second_adapter_names_its_base_only_with_the_same_settings(tmp_path):
+    def base_of(name, model, weights):
+        run = trained(tmp_path / f"{name}.run", model, weights, lora=samebits.LoRA())
+        export(run, tmp_path / name, adapter=True, as_class="transformers.Olmo2ForCausalLM")
+        return config_in(tmp_path / name, "adapter_config.json")["base_model_name_or_path"]
+
+    base, first = saved(small("olmo2"), tmp_path / "base"), tmp_path / "first"
+    assert base_of("first", *pretrained(base))
+    assert base_of("same", pretrained(base, rope_theta=1e4)[0], first)
+    assert not base_of("key", pretrained(base, rope_theta=1e6)[0], first)
+    scaled = pretrained(base, rope_parameters={"rope_type": "linear", "factor": 2.0})[0]
+    assert not base_of("module", from_torch(scaled.module)[0], first)

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 import samebits
+from samebits.models.hf.tensors import read_header
 from samebits.models.llama import ExpertsConfig, Llama
 from tests import needs
 from tests.training.harness import job_of, llama
@@ -32,6 +33,9 @@ def test_transformers_gives_the_runs_logits(kind, experts, keys, tmp_path):
     )
     assert type(loaded).__name__ == f"{kind}ForCausalLM"
     assert not any(report.values())
+    type(loaded)(loaded.config).save_pretrained(tmp_path / "saved")
+    ours, saved = (read_header(tmp_path / x / "model.safetensors")[1] for x in ("out", "saved"))
+    assert ours.keys() == saved.keys() and any(".experts.3." in name for name in ours)
     inputs = job.data.read(np.arange(4))["inputs"]
     theirs = loaded(input_ids=torch.tensor(inputs).long()).logits.detach()
     np.testing.assert_allclose(samebits.predict(run, {"inputs": inputs}), theirs, atol=1e-4)

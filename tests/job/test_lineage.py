@@ -11,6 +11,7 @@ from samebits import Job, Refused, Train, nn
 from samebits.inference.lengths import context_length
 from samebits.job.script import is_only_upgraded
 from samebits.models.llama import Llama, LlamaConfig
+from samebits.store import RunLog
 from tests.data.tokenizers import byte_level
 from tests.exporting.test_exported_folders import MODELS, trained
 from tests.job.begun import assert_only_resumes
@@ -243,3 +244,15 @@ def test_a_state_dict_brings_its_runs_tokenizer(home, monkeypatch):
     weights = samebits.state_dict(trained(home, "first", chat := with_a_template(home, "chat")))
     job = Job(samebits.pretrained(home / "base")[0], ROWS, Train(1, 4), weights=weights)
     assert job.sources["tokenizer"]["source"] == str(chat)
+
+
+@pytest.mark.parametrize("by_a_script", [False, True])
+def test_a_forks_config_that_names_no_tokenizer_gets_its_parents(home, monkeypatch, by_a_script):
+    monkeypatch.setitem(MODELS, "first", MODELS["tuned"])
+    parent = trained(home, "first", chat := with_a_template(home, "chat"))
+    if by_a_script:
+        job = Job(samebits.pretrained(home / "base")[0], ROWS, Train(1, 4), weights=parent)
+        samebits.train_reference(job, parent := home / "second")
+    longer = {"overrides": ["train.steps=9"], "reshuffle": True}
+    samebits.fork(parent, home / "tuned.toml", home / "fork", **longer)
+    assert RunLog.open(home / "fork").sources()["data"]["tokenizer"] == str(chat)

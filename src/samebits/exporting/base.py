@@ -18,6 +18,7 @@ from samebits.models.files import from_files
 from samebits.models.hf.common import SPECIAL_TOKENS
 from samebits.models.hf.folder import CONFIG
 from samebits.models.hf.load import Folder
+from samebits.models.hf.settings import earlier_rope_keys
 from samebits.models.places import HEAD, SourceRows
 from samebits.models.pytorch.transformers_models import DRAWN_WITH, EDITED
 from samebits.models.table import build
@@ -104,17 +105,26 @@ def _changed_settings(trained: Trained, origin: Table, commit: str | None) -> Ta
         elif "adapter_base" in trained.sources or not all(map(is_inert, origin)):
             theirs = hub.read_json(hub.fetch(origin["pretrained"], [CONFIG], commit) / CONFIG)
             if "adapter_base" in trained.sources:  # Its model came from elsewhere.
-                ours = _plain_settings(config, theirs) | origin
+                theirs |= _rope_keys(theirs)
+                ours = _plain_settings(config | _rope_keys(config), theirs) | origin
     except Refused:
         pass
     if theirs.get(_PADDING) is None:  # Such a base asks for one when it gets several rows.
         ours = {key: value for key, value in ours.items() if key != _PADDING}
     changed = {key: x for key, x in ours.items() if not is_inert(key) and x != theirs.get(key)}
-    edited = trained.sources.get(EDITED, {})
+    edited = {k: x for k, x in trained.sources.get(EDITED, {}).items() if x != theirs.get(k, ...)}
     changed |= {key: x for key, x in edited.items() if not (is_inert(key) or key in _NOT_COMPUTED)}
     if HEAD in origin.get("ignore", ()):  # transformers would load that from the base.
         changed["ignore"] = [HEAD]
     return changed
+
+
+def _rope_keys(config: Table) -> Table:
+    """Its rotary settings as plain keys, whichever release of transformers wrote them."""
+    keys = config | earlier_rope_keys(config)
+    scaling = keys.get("rope_scaling") or {}
+    kind = scaling.get("rope_type", scaling.get("type", "default"))
+    return earlier_rope_keys(config) | scaling | {"rope_type": kind}
 
 
 def _plain_settings(config: Table, published: Table) -> Table:

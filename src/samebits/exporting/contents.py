@@ -27,7 +27,7 @@ from samebits.exporting.loss_terms import why_unclear
 from samebits.exporting.predictions import predictions
 from samebits.models import LanguageModel
 from samebits.models.hf import tensors
-from samebits.models.hf.llama import sparse_family
+from samebits.models.hf.llama import saved_names, sparse_family
 from samebits.models.llama import Llama
 from samebits.models.lora import layer_of
 from samebits.models.peft import PREFIX
@@ -108,9 +108,11 @@ def contents_of(
         contents, unrounded=frozenset(start + uncompiled(x) for x in own)
     )
     saved_as = checkpoints[-1].sources.get(SAVED_AS, {}).get(contents.prefix)
+    if isinstance(model := contents.model, Llama) and (family := sparse_family(model.config)):
+        saved_as = saved_names(model.config.layers, family)
     return (
         _as_published(contents, saved_as)
-        if saved_as and contents.config and not adapter
+        if saved_as and (contents.config or contents.model) and not adapter
         else contents
     )
 

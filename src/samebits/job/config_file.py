@@ -93,8 +93,10 @@ def _require_known_tokens(handed_on: config.Table, model: config.Table) -> None:
         raise Refused(f"The weights' tokenizer in {source} has changed. {advice}") from None
 
 
-def _recorded_tokenizer(earlier: config.Table) -> config.Table:
-    """The same for a run that has begun, whose starting weights may be gone."""
+def _recorded_tokenizer(earlier: config.Table, table: config.Table) -> config.Table:
+    """The same for a fork, or a run that has begun, whose starting weights may be gone."""
+    if earlier and "data" not in earlier:  # A script began it.
+        return _tokenizer_of_the_weights([lineage.of_sources(earlier)], table)
     data = earlier.get("data", {})
     if data.get("tokenizer") == earlier.get("model", {}).get("pretrained"):
         return {}
@@ -161,10 +163,10 @@ def load(
     data_table = with_start_tokens(data_table, earlier)
     earlier = _with_own_paths(earlier, table, file.model)
     settings = Settings(file.checkpoint, file.layout, file.cluster, file.eval, file.trace)
-    inherits = {"weights", "pretrained"} <= table.keys() and "tokenizer" not in file.data
+    inherits = "pretrained" in table and "tokenizer" not in file.data
     inherits = inherits and "tokenizer" in data_table
     if inherits:
-        data_table |= _recorded_tokenizer(recorded())
+        data_table |= _recorded_tokenizer(recorded(), table)
     if stored and _holds_the_model(earlier, table):
         data_table = datasets.pin(data_table, earlier.get("model", {}), earlier.get("data", {}))
         return _with_stored_model(

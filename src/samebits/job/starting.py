@@ -14,9 +14,8 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.models.architecture import built_in_parts, table_of
 from samebits.models.arrays import FromArrays
-from samebits.models.hf.common import SPECIAL_TOKENS
 from samebits.models.hf.load import PublishedWeights
-from samebits.models.hf.settings import positions_in
+from samebits.models.hf.settings import EARLIER_ROPE_KEYS, positions_in
 from samebits.models.peft import FromAdapter
 from samebits.models.published_parts import changing_weights, from_each_source
 from samebits.models.pytorch.model import Imported
@@ -122,5 +121,6 @@ def _edited_settings(model: nn.Module, weights: models.Weights | None) -> Table:
     before, now = weights.loaded_config, model.sources.get("transformers", {})
     keys = sorted(before.keys() | now.keys()) if before and now else ()
     edited = {key: now.get(key) for key in keys if now.get(key) != before.get(key)}
-    tokens = chosen_tokens(model.module) | (model.origin or {})  # Other weights have no record.
-    return {key: tokens[key] for key in SPECIAL_TOKENS if key in tokens} | edited
+    origin = model.origin or {}  # The run records that only with the published weights.
+    given = (origin.keys() - weights.origin.keys()) & {*now, *EARLIER_ROPE_KEYS}
+    return chosen_tokens(model.module) | {key: origin[key] for key in sorted(given)} | edited

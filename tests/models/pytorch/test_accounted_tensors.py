@@ -216,3 +216,15 @@ def test_but_not_one_whose_base_it_has_left_out_since(tmp_path, monkeypatch, ver
     samebits.train_reference(job, tmp_path / "run", until=1)
     with pytest.raises(Refused, match="another graph"):
         samebits.train_reference(scaled_job(tmp_path, LINEAR)[1], tmp_path / "run")
+
+
+def test_tensors_with_the_modules_own_names_stay_there():
+    class Student(torch.nn.Linear):
+        def forward(self, x):
+            return (super().forward(x) - self.teacher(x)).square().mean()
+
+    (module := Student(3, 2, bias=False)).teacher = torch.nn.Linear(3, 2, bias=False)
+    given = {"teacher.weight": np.ones((2, 3), "f")}
+    with pytest.warns(match="values: weight"):
+        job = job_of(samebits.from_torch(module)[0], given, {"x": np.eye(4, 3)})
+    assert (job.weights.arrays()["teacher.weight"] == 1).all()

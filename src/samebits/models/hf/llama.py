@@ -44,6 +44,10 @@ _OF_EXPERTS = {
 }
 # Ours can be written as these, but they are read through `from_torch`.
 _SPARSE_FAMILIES = {"qwen3_moe": "Qwen3Moe", "mixtral": "Mixtral"}
+SAVED_EXPERTS = {
+    "qwen3_moe": ("mlp", "gate_proj", "up_proj", "down_proj"),
+    "mixtral": ("block_sparse_moe", "w1", "w3", "w2"),
+}
 _SCALINGS: dict[str, tuple[str, type[msgspec.Struct]]] = {
     "llama3": ("rope_scaling", RopeScaling),
     "yarn": ("yarn", Yarn),
@@ -190,6 +194,19 @@ def sparse_family(config: LlamaConfig) -> str | None:
     if config.qk_norm:
         return "qwen3_moe"
     return "mixtral" if experts.normalize and not experts.dense_layers else None
+
+
+def saved_names(layers: int, family: str) -> dict[str, list[str]]:
+    """The tensors of a published file for each fused one. "{}" stands for an expert's number."""
+    block, gate, up, down = SAVED_EXPERTS[family]
+    names = {}
+    for layer in range(layers):
+        ours, theirs = (f"{PREFIX}layers.{layer}.{name}." for name in ("mlp", block))
+        each = theirs + "experts.{}."
+        names[f"{ours}gate.weight"] = [f"{theirs}gate.weight"]
+        names[f"{ours}experts.gate_up_proj"] = [f"{each}{gate}.weight", f"{each}{up}.weight"]
+        names[f"{ours}experts.down_proj"] = [f"{each}{down}.weight"]
+    return names
 
 
 def _write_experts(experts: ExpertsConfig | None, model_type: str) -> Table:
