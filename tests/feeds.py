@@ -93,11 +93,16 @@ def held_at_a_trap(function, trap):
 
 
 def main(command, run, function, trap, train, options):
+    def on_event(event):
+        print(event)
+        while Path(trap).with_suffix(f".callback-{os.getpid()}").exists():
+            time.sleep(0.01)
+
     own = None
     if function:
         own = job(held_at_a_trap(globals()[function], Path(trap)), **json.loads(train))
     try:
-        getattr(samebits, command)(own, run, on_event=print, **json.loads(options))
+        getattr(samebits, command)(own, run, on_event=on_event, **json.loads(options))
     except samebits.SamebitsError as error:
         print(error)
         sys.exit(error.exit_code)

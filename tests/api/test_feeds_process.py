@@ -2,10 +2,13 @@
 
 import subprocess
 import sys
+from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 
 from samebits.store import RunLog
+from samebits.training import feeders
 from tests import feeds, needs
 from tests.cloud.test_gateways import gateway  # noqa: F401
 from tests.jobs import ROOT
@@ -231,22 +234,42 @@ def reward(step):
     assert run_script(tmp_path, setup).returncode == 75
 
 
-TOO_LONG = pytest.mark.xfail(strict=True, reason="The function shares the callbacks' thread.")
-
-
-@pytest.mark.parametrize("seconds", [10, pytest.param(45, marks=TOO_LONG)])
-def test_a_callback_may_outlast_the_watchdog(tmp_path, seconds):
-    setup = f"seconds = {seconds}"
-    setup += """
+def test_a_callback_may_outlast_the_watchdog(tmp_path):
+    setup = """
 import time
 options["overrides"] = {"cluster.watchdog": 6}
-options["on_step"] = lambda record: time.sleep(seconds * (record.step == 1))
+options["on_step"] = lambda record: time.sleep(45 * (record.step == 1))
 options["overrides"]["checkpoint.every"] = 1
 def train(_, run, **options):
     samebits.train(feeds.job(steps=20), run, **options)
 """
     assert run_script(tmp_path, setup).returncode == 0
     assert RunLog.open(tmp_path / "run").state.generation == 1
+
+
+def test_a_callback_may_share_the_functions_checker_and_database(tmp_path, undisturbed):
+    setup = """
+import sqlite3
+database, checked = sqlite3.connect(folder / "keys"), reward
+def reward(step):
+    return checked(step) * database.execute("select 1").fetchone()[0]
+options["on_event"] = reward
+"""
+    assert run_script(tmp_path, CHECKER + setup).returncode == 0
+    assert feeds.history(tmp_path / "run") == undisturbed
+
+
+def test_a_call_that_outlasts_its_ranks_once_runs_to_its_end(tmp_path, undisturbed):
+    setup = """
+import time
+options["overrides"] = {"cluster.watchdog": 8}
+def reward(step):
+    while step == 2 and RunLog.open(folder / "run").state.generation == 1:
+        time.sleep(0.1)
+    return 1
+"""
+    assert run_script(tmp_path, setup).returncode == 0
+    assert feeds.history(tmp_path / "run") == undisturbed
 
 
 def test_the_watchdog_doesnt_count_a_lost_ranks_call_against_the_next(tmp_path):
@@ -265,12 +288,11 @@ def reward(step):
     assert RunLog.open(tmp_path / "run").state.generation == 2
 
 
-def test_but_a_callback_that_hangs_is_noticed(tmp_path):
+def test_a_callback_that_hangs_is_noticed(tmp_path):
     setup = """
 import time
-from samebits.store import RunLog
 def on_step(record):
-    while RunLog.open(folder / "run").state.generation == 1:
+    while record.step == 1 and "nothing has followed" not in str(samebits.status(folder / "run")):
         time.sleep(0.1)
 def train(_, run, **options):
     overrides = {"cluster.watchdog": 5, "checkpoint.every": 1}
@@ -279,20 +301,16 @@ def train(_, run, **options):
     assert run_script(tmp_path, setup).returncode == 0
 
 
-def test_a_host_whose_function_failed_leaves_once_it_is_asked_for_a_later_step(tmp_path):
+def test_a_host_whose_function_failed_is_unavailable_for_a_later_step():
     """Another host has made the step between. The requests stand for its rank's."""
-    setup = """
-from types import SimpleNamespace
-from samebits.training import feeders
-signal.signal(signal.SIGTERM, lambda *_: sys.exit(75))
-server, pipe = feeders.FeedServer(None, "", 60), SimpleNamespace(send=print)
-server._call = lambda *_: 1 / 0
-for step in 2, 2, 3:
-    server._hear(None, pipe, feeders._Request(step, 0, 1))
-sys.exit(0)
-"""
-    done = run_script(tmp_path, setup)
-    assert done.returncode == 75 and done.stdout.count("ZeroDivisionError") == 2
+    sent = []
+    with closing(feeders.FeedServer(None, "", 60)) as server:
+        server._call = lambda *_: 1 / 0
+        for step in 2, 2, 3:
+            server._hear(None, SimpleNamespace(send=sent.append), feeders._Request(step, 0))
+    began, *errors = sent
+    assert began is None and [error.exit_code for error in errors] == [1, 1, 75]
+    assert ["ZeroDivisionError" in str(error) for error in errors] == [True, True, False]
 
 
 MISHAPS = {

@@ -147,12 +147,29 @@ def test_a_function_that_hangs_is_called_again_in_a_new_process(run, tmp_path):
     generation = run.goes_on(2).generation
     run.arm("feed")
     run.caught("feed")
-    said = launcher.ends_with(75)
-    assert "function took over 8 s" in said and "raise cluster.watchdog" in said
+    said = launcher.ends_with(1)
+    assert "raise cluster.watchdog" in said.splitlines()[-1]
+    assert run.state.generation >= generation + 2
     start(run, "train", "sampled", **options)
     run.goes_on(after=max(generation, run.state.generation))
     stop(run)
     require_the_references_history(run, tmp_path / "alone")
+
+
+def test_another_script_is_asked_while_the_callers_callback_hangs(run, tmp_path):
+    settings = {"cluster.watchdog": 8, "checkpoint.every": 1000}
+    launchers = [join(run, "sampled", settings=settings, min_hosts=2) for _ in range(2)]
+    state = run.goes_on(2)
+    agent = agent_of(state.current.hosts[-1].name)
+    (caller,) = (each.pid for each in launchers if agent in session(each.pid))
+    hang = run.trap("feed").with_suffix(f".callback-{caller}")
+    hang.touch()
+    run.goes_on(2, after=state.generation)
+    assert "held up the feed's function" in run.causes[-1]
+    hang.unlink()
+    stop(run)
+    require_the_references_history(run, tmp_path / "alone")
+    assert len(feeds.every_record(run.url)) == run.state.step
 
 
 def test_a_call_counts_though_another_host_with_the_function_leaves(run):

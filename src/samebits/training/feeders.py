@@ -1,7 +1,7 @@
 """How a rank gets rows from a feed's function, which runs in the user's own process.
 
 The thread that called `train` or `join` answers between its events. It maps the working copies of
-the rank's host.
+the rank's host, and shows its agents what it is doing, so that the leader can choose whom to ask.
 """
 
 import copy
@@ -11,7 +11,9 @@ import os
 import select
 import signal
 import socket
+import struct
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
@@ -29,7 +31,7 @@ from samebits.data.feed import Signalled
 from samebits.errors import SamebitsError, Unavailable
 from samebits.job import Job
 from samebits.job.definition import MakeRows
-from samebits.layout.layout import Layout
+from samebits.results.scripts import Script
 from samebits.spec import Spec
 from samebits.system import processes
 from samebits.system.loop import Loop
@@ -38,8 +40,10 @@ from samebits.system.signals import STOP_SIGNALS, handled
 from samebits.training.host_memory import HostMemory
 from samebits.transport.pipes import Pipe
 
+BEAT_SECONDS = 0.25
 _POLL_SECONDS = 1.0
-_CALLBACK_WATCHDOGS = 3  # for which a rank waits for callbacks, before the watchdog begins to count
+_TRIES = 3  # The watchdog ends a job after so many, and a call is interrupted after as long.
+_BEAT = struct.Struct("dB")  # when the script was last seen, and its state if that is long ago
 
 
 class _Place(NamedTuple):
@@ -61,7 +65,6 @@ class _Greeting(NamedTuple):
 class _Request(NamedTuple):
     step: int
     turn: int  # the working copy that the step reads
-    process: int
 
 
 class FeedInterrupted(BaseException):
@@ -69,21 +72,23 @@ class FeedInterrupted(BaseException):
 
 
 @dataclass(frozen=True)
-class _Served:
+class Served:
     """Stands for a job's `feeder` in the processes that only have the feed server's address."""
 
     address: str
-    process: int
-    call_flag: int  # that process's descriptor of a file, with the id of the rank that it serves
+    beat_file: Path
     watchdog: float
 
-    def caller(self) -> int | None:
-        """The process that the function works for: 0 between calls, and None if it is paused."""
-        folder = Path(f"/proc/{self.process}")
-        with suppress(OSError):
-            if folder.joinpath("stat").read_bytes().rpartition(b") ")[2][:1] not in b"Tt":
-                return int.from_bytes(folder.joinpath(f"fd/{self.call_flag}").read_bytes())
-        return None
+    def script(self) -> Script:
+        try:
+            seen_at, overdue = _BEAT.unpack(self.beat_file.read_bytes())
+        except OSError:  # Some systems hide the file. The watchdog then counts callbacks too.
+            return Script.READY
+        silence = time.monotonic() - seen_at
+        if overdue == Script.FAILED or silence > self.watchdog:
+            return Script(overdue)
+        is_in_callback = overdue == Script.LONG_CALLBACK and silence > _POLL_SECONDS
+        return Script.CALLBACK if is_in_callback else Script.READY
 
     def __call__(self, *_: object) -> MakeRows:
         raise SamebitsError("Only the feed server can call the feed's function.")
@@ -99,41 +104,23 @@ def feed_server(job: Job, watchdog: float) -> Iterator[tuple[Job, "FeedServer | 
     address = f"\0samebits-feed-{os.urandom(16).hex()}"
     served.data = job.data.example_only()
     with closing(FeedServer(job, address, watchdog)) as server:
-        served.feeder = _Served(address, os.getpid(), server.call_flag, watchdog)
-        try:
-            yield served, server
-        except SystemExit:
-            if server.why_it_left is None:
-                raise
-            raise Unavailable(f"{server.why_it_left} Run the script again.") from None
+        beat_file = Path(f"/proc/{os.getpid()}/fd/{server.beat_file}")
+        served.feeder = Served(address, beat_file, watchdog)
+        yield served, server
 
 
-def rows_maker(
-    job: Job, layout: Layout, memory: HostMemory, rank: int, note_move: Callable[[], None]
-) -> MakeRows | None:
-    """Only the first rank of a host with all weights gets one. `note_move` is the watchdog's."""
-    host = memory.host
-    is_first = layout.holds_whole_model(host) and rank == layout.ranks_on(host).start
-    if is_first and isinstance(job.feeder, _Served):
-        return _FeedClient(job.feeder, job, memory, note_move)
-    return None
+class FeedClient:
+    """The rank that asks its host's script for rows. `note_move` is the watchdog's."""
 
-
-class _FeedClient:
-    def __init__(
-        self, served: _Served, job: Job, memory: HostMemory, note_move: Callable[[], None]
-    ) -> None:
-        self._note_move = note_move
-        self._excused = 0.0  # seconds of this request
-        self._served, self._job, self._memory = served, job, memory
+    def __init__(self, job: Job, memory: HostMemory, note_move: Callable[[], None]) -> None:
+        self._job, self._memory, self._note_move = job, memory, note_move
         self._pipe: Pipe | None = None
         self._answers: list[Batch | SamebitsError] = []
         self._closed = threading.Event()
 
     def __call__(self, step: int) -> Batch:
-        self._excused = 0.0
         self._pipe = self._pipe or self._connect()
-        self._pipe.send(_Request(step, self._memory.turn_of(step), os.getpid()))
+        self._pipe.send(_Request(step, self._memory.turn_of(step)))
         self._loop.run(lambda: self._answers or self._closed.is_set())
         # Ranks block stop signals, so one that went to the whole job is still pending here. The
         # server misses it outside the main thread, or if the function has set its own handler.
@@ -144,24 +131,21 @@ class _FeedClient:
             raise answer
         return answer
 
-    def _excuse_waits(self) -> None:
-        """Time in callbacks, or in a lost rank's call, is not the function's."""
-        caller, watchdog = self._served.caller(), self._served.watchdog
-        patience = {0: _CALLBACK_WATCHDOGS * watchdog, None: 0.0, os.getpid(): 0.0}
-        if self._excused < patience.get(caller, watchdog):
-            self._excused += _POLL_SECONDS
+    def _hear(self, answer: Batch | SamebitsError | None) -> None:
+        if answer is None:  # The call begins, and has the watchdog's whole time.
             self._note_move()
-        self._loop.later(_POLL_SECONDS, self._excuse_waits)
+        else:
+            self._answers.append(answer)
 
     def _connect(self) -> Pipe:
         job, memory = self._job, self._memory
+        assert isinstance(job.feeder, Served)
         server = socket.socket(socket.AF_UNIX)
-        server.connect(self._served.address)
+        server.connect(job.feeder.address)
         with suppress(ConnectionError):  # The server has stopped, which the pipe shows too.
             socket.send_fds(server, [b"\n"], [memory.weights_file], socket.MSG_NOSIGNAL)
         self._loop = Loop()
-        self._excuse_waits()
-        pipe = Pipe(self._loop, server, self._answers.append, self._closed.set)
+        pipe = Pipe(self._loop, server, self._hear, self._closed.set)
         start = memory.weight_bytes.ctypes.data
         copies = [
             {
@@ -210,27 +194,39 @@ class FeedServer:
         self._weights: dict[socket.socket, mmap.mmap] = {}
         self._feeds: dict[socket.socket, _HostsFeed] = {}
         self._is_calling = self._is_stopped = False
-        self.call_flag = processes.memory_file()
+        self.beat_file = processes.memory_file()
         self._failure: SamebitsError | None = None
-        self._failed_step = 0
-        self.why_it_left: str | None = None
+        self._step = 0  # of the last call
+        self._beat(Script.LONG_CALLBACK)
 
     def serve_in(self, loop: Loop) -> None:
         loop.watch(self._listener, lambda _: self._accept(loop))
+        self._keep_beating(loop)
 
     def on_signal(self) -> None:
         self._is_stopped = True
         for rank in list(self._ranks):
             with suppress(OSError):  # It is being closed.
                 rank.shutdown(socket.SHUT_RDWR)
-        if self._is_calling:
-            raise FeedInterrupted
+        self._interrupt()
 
     def close(self) -> None:
         self._listener.close()
-        os.close(self.call_flag)
+        os.close(self.beat_file)
         for rank in list(self._ranks):
             self._forget(rank)
+
+    def _interrupt(self) -> None:
+        if self._is_calling:
+            raise FeedInterrupted
+
+    def _beat(self, overdue: Script) -> None:
+        state = Script.FAILED if self._failure else overdue
+        os.pwrite(self.beat_file, _BEAT.pack(time.monotonic(), state), 0)
+
+    def _keep_beating(self, loop: Loop) -> None:
+        self._beat(Script.LONG_CALLBACK)
+        loop.later(BEAT_SECONDS, partial(self._keep_beating, loop))
 
     def _accept(self, loop: Loop) -> None:
         rank = self._listener.accept()[0]
@@ -263,29 +259,30 @@ class FeedServer:
         if isinstance(said, _Greeting):
             self._feeds[rank] = _HostsFeed(self._job, said, self._weights.pop(rank))
             return
-        if self._failure and said.step > self._failed_step and _is_main_thread():
-            self._leave(f"The feed's function failed on this host in step {self._failed_step}.")
-            return
-        if self._failure:  # That call may have left a checker's answer unread.
+        if not self._failure:
+            self._step = said.step
+            self._answer(rank, pipe, said)
+        if self._failure and said.step > self._step:  # Another host has made the rows between.
+            text = f"The feed's function failed on this host in step {self._step}."
+            pipe.send(Unavailable(f"{text} Run the script again."))
+        elif self._failure:
             pipe.send(self._failure)
-            return
-        os.pwrite(self.call_flag, said.process.to_bytes(4), 0)
+
+    def _answer(self, rank: socket.socket, pipe: Pipe, request: _Request) -> None:
+        """A call that fails may have left a checker's answer unread, so it is the last."""
+        self._beat(Script.LONG_CALL)
+        pipe.send(None)
         try:
-            with self._watched(rank, said.step):
-                rows = self._call(rank, said)
+            with self._watched():
+                rows = self._call(rank, request)
         except FeedInterrupted:
             self._is_calling = False
         except Exception as error:
-            self._failed_step = said.step
-            self._failure = processes.portable(error, "The feed")
-            pipe.send(self._failure)
+            self._failure = self._failure or processes.portable(error, "The feed")
         else:
-            pipe.send(rows)
-        os.ftruncate(self.call_flag, 0)
-
-    def _leave(self, reason: str) -> None:
-        self.why_it_left, self._is_stopped = reason, True
-        os.kill(os.getpid(), signal.SIGTERM)
+            if not self._failure:  # or it has caught its interruption
+                pipe.send(rows)
+        self._beat(Script.LONG_CALLBACK)
 
     def _call(self, rank: socket.socket, request: _Request) -> Batch:
         # The function's child processes inherit this mask.
@@ -300,13 +297,12 @@ class FeedServer:
             signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
     @contextmanager
-    def _watched(self, rank: socket.socket, step: int) -> Iterator[None]:
-        """Stops this host as SIGTERM does, if the call outlasts both the watchdog and its rank.
+    def _watched(self) -> Iterator[None]:
+        """Interrupts a call after a stop signal, or once it has outlasted all of the job's tries.
 
-        An interrupted call may leave a checker's answer unread, so no other may follow it. After a
-        stop it is interrupted again and again, since its clean-up may wait for a dead worker.
+        That is done again and again, since its clean-up may wait for a dead worker.
         """
-        if not _is_main_thread():
+        if threading.current_thread() is not threading.main_thread():
             yield
             return
         done, caller = threading.Event(), threading.get_ident()
@@ -315,17 +311,17 @@ class FeedServer:
             waited = 0.0  # in ticks, which don't pass while this process is paused
             while not done.wait(_POLL_SECONDS):
                 waited += _POLL_SECONDS
-                if self._is_stopped:
-                    if not done.wait(_POLL_SECONDS):
-                        signal.pthread_kill(caller, signal.SIGRTMIN)
-                elif waited > self._watchdog and _has_hung_up(rank):
-                    self._leave(
-                        f"The feed's function took over {self._watchdog:g} s for step {step}, and "
-                        "was interrupted. If it needs longer, raise cluster.watchdog."
+                if waited > _TRIES * self._watchdog:
+                    self._failure = SamebitsError(
+                        f"The feed's function took over {_TRIES * self._watchdog:g} s for step "
+                        f"{self._step}, and was interrupted. If it needs longer, raise "
+                        "cluster.watchdog."
                     )
+                if (self._is_stopped or self._failure) and not done.wait(_POLL_SECONDS):
+                    signal.pthread_kill(caller, signal.SIGRTMIN)
 
         watcher = threading.Thread(target=watch, daemon=True)
-        with handled({signal.Signals.SIGRTMIN: self.on_signal}):
+        with handled({signal.Signals.SIGRTMIN: self._interrupt}):
             watcher.start()
             try:
                 yield
@@ -338,7 +334,3 @@ def _has_hung_up(sock: socket.socket) -> bool:
     poll = select.poll()
     poll.register(sock, select.POLLHUP)
     return bool(poll.poll(0))
-
-
-def _is_main_thread() -> bool:
-    return threading.current_thread() is threading.main_thread()

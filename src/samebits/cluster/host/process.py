@@ -50,6 +50,7 @@ from samebits.store.faults import hostname_of
 from samebits.system import local_disk, machine, processes
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, ChildMonitor
+from samebits.training.feeders import BEAT_SECONDS, Served
 from samebits.transport.addresses import Address, address_of, listen
 from samebits.transport.key_pairs import KeyPair
 from samebits.transport.pipes import Pipe
@@ -235,6 +236,12 @@ class Host:
         self._agent = Agent(setup)
         self._tick()
         self._watch_memory(launch.memory)
+        self._watch_script()
+
+    def _watch_script(self) -> None:
+        if isinstance(served := self._launch.job.feeder, Served):
+            self._events.append(served.script())
+            self._loop.later(BEAT_SECONDS, self._watch_script)
 
     def _watch_memory(self, offered: int) -> None:
         """Something else may have held the machine's memory when this host started."""

@@ -48,7 +48,7 @@ from samebits.system.inherited import Inherited
 from samebits.system.loop import Loop
 from samebits.system.processes import Child
 from samebits.system.shared import Counters, Semaphore
-from samebits.training.feeders import rows_maker
+from samebits.training.feeders import FeedClient
 from samebits.training.host_memory import HostMemory
 from samebits.training.kept_leaves.exchange import KeptLeafDiffers
 from samebits.training.loop import StepPart, is_scored, take_steps
@@ -167,9 +167,10 @@ class Rank:
         self._writer: threading.Thread | None = None
         self._increments: IncrementWriter | None = None
         self._saves = 0
-        self._make_rows = rows_maker(
-            context.job, context.layout, context.memory, rank, context.activity.note_move
-        )
+        self._make_rows = None
+        is_caller = context.plan.hosts[context.host].name == context.plan.caller
+        if is_caller and rank == context.layout.ranks_on(context.host).start:
+            self._make_rows = FeedClient(context.job, context.memory, context.activity.note_move)
         self._ready_at = 0.0  # for the last step's totals
         self._stepped_at = 0.0  # before any held-out pass
 

@@ -9,6 +9,7 @@ from samebits.cluster.protocol.follower import Follower
 from samebits.cluster.protocol.requests import Reply
 from samebits.cluster.protocol.wrong_hosts import last_words
 from samebits.config import Settings
+from samebits.results.scripts import Script
 from samebits.store.entries import Amended
 
 __all__ = ["Action", "Agent", "Event", "Setup"]
@@ -119,6 +120,8 @@ class Agent:
                 self._election.on_gone(address)
             case m.MoreMemory(nbytes):
                 self._context.offer_memory(nbytes)
+            case Script():
+                self._context.script = event
             case m.Terminate(interrupted):
                 self._follower.leave(interrupted)
             case _:

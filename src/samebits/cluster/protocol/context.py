@@ -19,6 +19,7 @@ from samebits.cluster.protocol.requests import (
 from samebits.cluster.protocol.terms import PROTOCOL, flatten, with_given
 from samebits.config import Settings
 from samebits.errors import Damaged, Refused, Unavailable
+from samebits.results.scripts import Script
 from samebits.store.entries import Amended, Checkpoint, RunState
 from samebits.store.faults import Gap
 from samebits.store.unproven import unproven_steps
@@ -28,6 +29,7 @@ Event = (
     | m.Gone
     | m.Terminate
     | m.MoreMemory
+    | Script
     | Reply
     | m.Progress
     | m.Trouble
@@ -151,6 +153,7 @@ class Context:
         self.beat = min(0.5, self.timeout / 6)
         self.late = 4 * self.beat  # a silence that an agent's own sleep can't explain
         self.left_out_until = 0.0
+        self.script = Script.READY if setup.me.has_feed else Script.ABSENT
         self.now = 0.0
         self.inbox: deque[Event] = deque()
         self.actions: list[Action] = []

@@ -267,5 +267,6 @@ class Follower:
                 reaches_store=self._context.now < self._reached_until,
                 activity=self._activity,
                 interrupted=self._interrupted,
+                script=self._context.script,
             )
         )

@@ -20,6 +20,7 @@ from samebits.cluster.protocol.search import Recheck
 from samebits.cluster.protocol.terms import amended_settings
 from samebits.errors import Diverged
 from samebits.results.record import StepRecord
+from samebits.results.scripts import Script
 from samebits.results.times import Times
 from samebits.store.entries import RunState
 from samebits.store.faults import hostname_of, machine_of
@@ -272,7 +273,7 @@ class Gatherer:
             entry = replace(entry, cause=plan.cause)
         else:
             plan = replace(plan, kept_leaves=kept_leaves.permit_for(plan, state, pongs))
-        plan = replace(plan, donors=tuple(sorted(self.donors)))
+        plan = replace(plan, donors=tuple(sorted(self.donors)), caller=_caller(plan, pongs))
         if self._policy.has_failed_at(state.step):
             plan = replace(plan, lone_step=state.step + 1)
         begin = m.Begin(plan, self._admission.given(state), amended_settings(state, checkpoint))
@@ -295,6 +296,13 @@ class Gatherer:
             self._context.actions.append(m.Show(notice))
             for name in sorted(self._membership.members.keys() - {self._context.name}):
                 self._membership.tell(name, notice)
+
+
+def _caller(plan: m.GenerationPlan, pongs: list[m.Pong]) -> str:
+    """The last host whose script should answer soonest. A short callback makes no difference."""
+    scripts = {pong.host.name: min(pong.script, Script.CALLBACK) for pong in pongs}
+    able = [name for name in reversed(plan.with_whole_model) if scripts[name]]
+    return max(able, key=scripts.__getitem__, default="")
 
 
 def _in_places(names: Collection[str], state: RunState) -> list[str]:

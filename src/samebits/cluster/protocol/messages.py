@@ -9,6 +9,7 @@ from msgspec import Struct
 from samebits import errors
 from samebits.config import Checkpoints, Evaluation, Trace
 from samebits.results.record import StepRecord
+from samebits.results.scripts import Script
 from samebits.results.spot_checks import Round, Turns
 from samebits.store.entries import Amended, Checkpoint
 from samebits.store.faults import Suspect
@@ -101,6 +102,7 @@ class GenerationPlan(Struct, frozen=True):
     donors: tuple[str, ...] = ()  # leavers that only stay to hand over their state
     sitting_out: tuple[str, ...] = ()  # the hosts that must have no part in a recheck
     spot_checks: bool = True  # unless a recheck has too few machines to say which one is wrong
+    caller: str = ""  # the host that calls a feed's function
 
     @property
     def step(self) -> int:
@@ -115,6 +117,12 @@ class GenerationPlan(Struct, frozen=True):
     @property
     def workers(self) -> list[str]:
         return [host.name for host in self.working_hosts]
+
+    @property
+    def with_whole_model(self) -> list[str]:
+        """The hosts that hold all weights, in a layout without stages."""
+        hosts, tp = zip(self.hosts, self.ranks, strict=True), self.layout.get("tp", 1)
+        return [host.name for host, ranks in hosts if ranks >= tp]
 
     @property
     def only_hands_over(self) -> bool:
@@ -362,6 +370,7 @@ class Pong(Struct, frozen=True, tag=True):
     reaches_store: bool = False
     activity: Activity = Activity()
     interrupted: bool = False  # if it is `leaving` for Ctrl-C, and so works through no notice
+    script: Script = Script.ABSENT
 
 
 class Begin(Struct, frozen=True, tag=True):

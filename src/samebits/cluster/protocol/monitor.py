@@ -15,10 +15,12 @@ from samebits.cluster.protocol.stragglers import WORTH_A_RESTART, SlowUploaders
 from samebits.cluster.protocol.watchdog import Watchdog
 from samebits.errors import Unavailable
 from samebits.layout.layout import NO_SEAT
+from samebits.results.scripts import Script
 from samebits.store.entries import RunState
 
 AMENDED = "the run was amended"
 LOADS_GIVEN_UP = 2  # in a row, after which leavers wait for the next load and a step
+SCRIPTS_LAG = 1.0  # seconds for which agents that share a script may see it in different states
 STRAGGLER_STEPS = 10  # about what it costs to try a slow host again: two restarts and slow steps
 
 
@@ -40,6 +42,7 @@ class GenerationMonitor:
         self._planned = {host.name for host in tracker.plan.hosts}
         policy.restarts.on_begin(context.now)
         self._cause = f"some hosts were to train only until step {tracker.plan.until}"
+        self._best_caller_at = context.now  # when no other host would have been a better one
         self._own_trouble: m.Trouble | None = None
         new = {name for name, member in membership.members.items() if not member.pong.veteran}
         self._joiners = new if set(tracker.workers) - new else set()
@@ -171,14 +174,30 @@ class GenerationMonitor:
             self._membership.ping(*self.heartbeat)
 
     def _end_if_the_feed_stops(self, leavers: list[str]) -> None:
-        """A host that must leave calls its feed no more, so the ranks may take no further step."""
-        tracker, plan = self.tracker, self.tracker.plan
-        hosts, tp = zip(plan.hosts, plan.ranks, strict=True), plan.layout.get("tp", 1)
-        able = [host.name for host, ranks in hosts if host.has_feed and ranks >= tp]
-        caller_leaves = bool(able) and able[-1] in leavers  # `Feeding` asks the last one.
-        if caller_leaves and tracker.stopping and not isinstance(tracker, RecheckTracker):
+        """A stop waits for no rows from a caller that must leave, or is in a long callback.
+
+        Such a callback is itself a cause to stop, if another host's script has been ready a while.
+        """
+        tracker, plan, now = self.tracker, self.tracker.plan, self._context.now
+        if not plan.caller or isinstance(tracker, RecheckTracker):
+            return
+        scripts = {name: each.pong.script for name, each in self._membership.members.items()}
+        is_away = tracker.ready and scripts.get(plan.caller) == Script.LONG_CALLBACK
+        if not (is_away and Script.READY in map(scripts.get, plan.with_whole_model)):
+            self._best_caller_at = now
+        cause = ""
+        if tracker.ready and plan.caller in leavers:  # It can't work on through its notice.
+            cause = f"{some(leavers)} left"
+        elif now > self._best_caller_at + SCRIPTS_LAG + self._context.late:
+            cause = f"a callback on host {plan.caller} held up the feed's function"
+        if cause and not tracker.stopping:
+            self._cause, tracker.stopping = cause, True
+            self._membership.ping(*self.heartbeat)
+        if tracker.stopping and (is_away or plan.caller in leavers):
             tracker.drops_steps |= tracker.reached == tracker.whole_step
             tracker.stopped |= tracker.drops_steps
+        if tracker.stopping and is_away:
+            tracker.rescue()
 
     def _gives_up_the_load(self, leavers: list[str]) -> bool:
         """A leaver ends a load at once. But if others did too, none might ever be finished."""

@@ -6,6 +6,7 @@ from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.membership import Membership, some
 from samebits.cluster.protocol.overdue import Overdue
 from samebits.errors import Unavailable
+from samebits.results.scripts import Script
 
 UPLOAD_PATIENCE = 3  # watchdogs. A host's shards share its link, and may all end together.
 _ADVICE = "(if they need longer, raise cluster.watchdog)"
@@ -21,10 +22,10 @@ class Watchdog:
     ) -> None:
         self._context, self._membership = context, membership
         self._tracker, self._overdue = tracker, overdue
-        self._store_back_at = 0.0
+        self._store_back_at = self._in_callback_at = 0.0
 
     def find_stall(self) -> Stall | None:
-        """Time spent waiting for the log is the store's fault, not the ranks'."""
+        """Time spent waiting for the log, or for the callbacks of a feed's caller, is excused."""
         context, tracker = self._context, self._tracker
         watchdog = context.setup.settings.cluster.watchdog
         pongs = {name: self._membership.members[name].pong for name in tracker.workers}
@@ -34,6 +35,9 @@ class Watchdog:
             tracker.moved_at = max(tracker.moved_at, context.now - watchdog / 2)
         if context.lacks_store:
             self._store_back_at = context.now
+        caller = pongs.get(tracker.plan.caller)
+        if caller and caller.script in (Script.CALLBACK, Script.LONG_CALLBACK):
+            self._in_callback_at = context.now
         waits = {
             name: min(activity.upload_wait, context.now - self._store_back_at)
             for name, activity in tracker.activities.items()
@@ -50,6 +54,8 @@ class Watchdog:
             is_own = self._are_few(list(waits)) and min(waits.values()) > watchdog / 2
             is_overdue = context.now > tracker.moved_at + UPLOAD_PATIENCE * watchdog
             return self._slow_store(waits) if is_own or is_overdue else None
+        if context.now <= self._in_callback_at + watchdog / 2:
+            return None
         text = f"the ranks were alive, but stuck for {watchdog:g} s {_ADVICE}"
         busy = sorted(self._overdue.busy_hosts)
         return self._trouble("stuck", m.Failure(text)), busy if len(busy) < len(pongs) else []
