@@ -4,22 +4,28 @@ import numpy as np
 import pytest
 
 import samebits
+from samebits.data import held_out_leaks
 from samebits.data.held_out_leaks import require_other_tokens
+from samebits.data.passages import PassageIndex, Passages
+from samebits.store import open_store
+from samebits.store.memo import StoreMemo
 
 ALL = np.random.default_rng(0).integers(1, 500, 90_000)
 OTHER = np.random.default_rng(1).integers(1, 500, 3000)
 PADDED = ALL.reshape(-1, 300) * (np.arange(300) < 40)
 PROMPTED = np.where(np.arange(300) < 285, OTHER[:300], ALL.reshape(-1, 300))
+PAIRS = np.stack(np.divmod(np.random.default_rng(2).permutation(3600), 60), 1)
+SUMS = np.c_[np.tile(OTHER[:63], (3600, 1)), PAIRS, PAIRS.sum(1), np.zeros((3600, 234), int)]
 
 
-def check(folder, shards, held_out, seq=299):
+def check(folder, shards, held_out, seq=299, memo=None):
     for number, shard in enumerate(shards):
         np.save(folder / f"train{number}.npy", shard.astype(np.uint16))
     np.save(folder / "valid.npy", held_out)
     training, valid = (
         samebits.Tokens(folder / x, seq=seq, vocab=500) for x in ("t*.npy", "v*.npy")
     )
-    require_other_tokens(training, [valid])
+    require_other_tokens(training, [valid], memo)
 
 
 LEAKS = {
@@ -30,6 +36,11 @@ LEAKS = {
     "two slices": ([ALL], np.r_[ALL[60_000:65_000], ALL[5000:9000]]),
     "padding after it": ([ALL], np.r_[ALL[5000:9000], [0] * 100]),
     "padded rows": ([PADDED], PADDED[100:120]),
+    "scattered rows": ([ALL], ALL.reshape(-1, 300)[::5].ravel()),
+    "scattered documents": ([ALL[:50_000], ALL[50_000:]], ALL.reshape(-1, 200)[::-7].ravel()),
+    "scattered padded rows": ([PADDED], PADDED[::7]),
+    "scattered short answers": ([PROMPTED], PROMPTED[::7]),
+    "rows that were drawn twice": ([ALL], ALL.reshape(-1, 300)[[5, 90, 5, 30, 90, 30]]),
     "a training file is its middle": ([ALL[1000:80_000]], ALL),
 }
 SOUND = {
@@ -38,6 +49,7 @@ SOUND = {
     "shards that overlap by a row": ([ALL[:80_300]], ALL[80_000:]),
     "the same padding": ([PADDED[:200]], PADDED[200:]),
     "one prompt, and one row in both": ([PROMPTED[:200]], PROMPTED[np.r_[200:250, 70, 250:300]]),
+    "other sums of the same numbers": ([SUMS[:3500]], SUMS[3500:]),
     "a cycle": ([np.arange(9000) % 97], np.arange(5, 2000) % 97),
 }
 
@@ -55,7 +67,45 @@ def test_other_data_is_not(tmp_path, name):
     check(tmp_path, *SOUND[name])
 
 
-@pytest.mark.xfail(strict=True, reason="Only 16 places in the training data are compared.")
-def test_scattered_rows_are_refused(tmp_path):
+def test_one_short_row_of_a_large_file_is_refused(tmp_path):
+    tokens = np.random.default_rng(3).integers(1, 500, 40_000_000, np.uint16)
     with pytest.raises(samebits.Refused, match="would be trained on"):
-        check(tmp_path, [ALL], ALL.reshape(-1, 300)[::5].ravel())
+        check(tmp_path, [tokens], tokens[(20 << 20) - 40 :][:81], seq=80)
+
+
+def test_other_answers_about_the_same_texts_pass(tmp_path):
+    rows = ALL.reshape(-1, 300)
+    is_answer = np.tile(np.arange(300) >= 270, (100, 1))
+    np.save(tmp_path / "train.npy", rows)
+    np.save(tmp_path / "valid.npy", np.c_[rows[::3, :270], OTHER.reshape(100, 30)])
+    np.save(tmp_path / "mask.npy", is_answer)
+    valid = samebits.Tokens(tmp_path / "valid.npy", seq=299, vocab=500, mask=tmp_path / "mask.npy")
+    require_other_tokens(samebits.Tokens(tmp_path / "train.npy", seq=299, vocab=500), [valid])
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_index_finds_just_what_a_plain_search_does(seed):
+    random = np.random.default_rng(seed)
+    trained = ALL[:9000].astype(np.int32)
+    files = []
+    for _ in range(3):
+        tokens = trained[random.integers(8000) :][: random.integers(64, 3000)].copy()
+        tokens[random.integers(len(tokens), size=9)] = 0
+        files.append(Passages(tokens, random.random(len(tokens)) < 0.9, random.integers(5, 400)))
+    index = PassageIndex(files)
+    passages = np.split(index.tokens, index.starts[1:])
+    places = [trained.tobytes().find(each.tobytes()) // 4 for each in passages]
+    expected = {(number, place) for number, place in enumerate(places) if place >= 0}
+    assert set(zip(*index.find(trained), strict=True)) == expected
+
+
+def test_another_host_takes_the_results_from_the_store(tmp_path, monkeypatch):
+    monkeypatch.setattr(held_out_leaks, "_SEARCHED", 1000)
+    monkeypatch.setattr(held_out_leaks, "_LEAST_PART", 20_000)
+    memo = StoreMemo(open_store(tmp_path / "run"))
+    for _ in range(2):
+        check(tmp_path, [ALL[::-1]], LEAKS["scattered rows"][1], memo=memo)
+        check(tmp_path, [ALL], OTHER, memo=memo)
+        with pytest.raises(samebits.Refused, match=r"train0\.npy holds"):
+            check(tmp_path, *LEAKS["scattered rows"], memo=memo)
+        monkeypatch.setattr(PassageIndex, "find", None)

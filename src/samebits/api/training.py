@@ -266,7 +266,7 @@ def job_for(
             if job.unchecked.model:
                 name, timeout = f"cluster/imports/{job.spec.hash}", settings.cluster.timeout
                 check_once(store, name, timeout, partial(require_as_in_pytorch, job))
-            sources = with_samples(job)
+            sources = with_samples(job, memo=memo_of(log))
         job = _with_kept_weights(store, job)
         job.sources = sources
         return job

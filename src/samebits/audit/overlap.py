@@ -36,6 +36,7 @@ from samebits.data.held_out_leaks import (
     trained_held_out_rows,
     trained_part,
 )
+from samebits.data.memo import Memo
 from samebits.data.new_files import require_boundaries_read, require_sound_files
 from samebits.data.recorded import RecordedSource, sources_of
 from samebits.data.shares import with_a_weight
@@ -44,7 +45,7 @@ from samebits.errors import Refused, SamebitsError
 from samebits.job import Job
 from samebits.job.batches import BATCHES
 from samebits.job.callers_rows import callers_rows
-from samebits.job.data_finder import Era
+from samebits.job.data_finder import Era, memo_of
 from samebits.job.masks import require_mask_read
 from samebits.job.padding import require_no_padding
 from samebits.spec import Spec, vocab_of
@@ -56,7 +57,7 @@ _KEY = "trained_before"  # in a fork's sources
 _TOKENS_OF = "the tokens of "
 
 
-def with_samples(job: Job, inherited: Container[str] = ()) -> Table:
+def with_samples(job: Job, inherited: Container[str] = (), memo: Memo | None = None) -> Table:
     """The sources to record, by which `job`'s files are known wherever they are later.
 
     They also say which batches an amendment may set, when the model's code is no longer at hand.
@@ -67,13 +68,14 @@ def with_samples(job: Job, inherited: Container[str] = ()) -> Table:
     files = [file for corpus in corpora for file in corpus.files]
     held_out = _held_out_sets_but(job, inherited)
     sources = sources_of(job.data).values()
-    require_sound_files([*sources, *held_out], but=[x for x in sources if x.seal() in inherited])
+    old = [each for each in sources if each.seal() in inherited]
+    require_sound_files([*sources, *held_out], but=old)
     require_boundaries_read(job.data, held_out)
     batches = {BATCHES: job.other_batches.span} if job.other_batches else {}
     samples = samples_of(files)
     _require_split_off(job, _held_out_sets(job))
     require_no_copies(job.data, samples, _held_out_sets(job), _named_sets_files(job.sources))
-    require_other_tokens(job.data, _held_out_sets(job))
+    require_other_tokens(job.data, _held_out_sets(job), memo, () if held_out else old)
     samples |= token_samples_of(job.data)
     return job.sources | batches | callers_rows(job) | {"samples": samples}
 
@@ -198,7 +200,7 @@ def require_untrained(job: Job, eras: Sequence[Era]) -> None:
     if flaw := trained_held_out_rows(job.data, new):
         raise Refused(flaw)
     _require_split_off(job, new)
-    require_other_tokens(job.data, new)
+    require_other_tokens(job.data, new, memo_of(log))
     require_mask_read(job, new)
     require_no_padding(job, new)
 

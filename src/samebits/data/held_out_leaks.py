@@ -3,21 +3,25 @@
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise, product
 from typing import NamedTuple
 
 import numpy as np
+from blake3 import blake3
 from numpy.typing import NDArray
 
 from samebits.arithmetic.tree import Span
-from samebits.data.bucket import File
+from samebits.data.bucket import REQUESTS, File
+from samebits.data.chunks import fingerprint_of
 from samebits.data.corpus import Corpus, Samples, samples_of
-from samebits.data.dataset import Dataset, Rows, Targets
+from samebits.data.dataset import Dataset, Indices, Rows, Targets
 from samebits.data.formats import identity
+from samebits.data.memo import Memo, work_together
 from samebits.data.mixture import Joined, Mixture
+from samebits.data.passages import PASSAGE, PassageIndex, Passages
 from samebits.data.shares import with_a_weight
 from samebits.data.tokens import InMemoryTokens, Tokens
-from samebits.data.window_index import WINDOW, WindowIndex
 from samebits.errors import Refused
 
 _OPENING, _COMPARED = 64, 1 << 16  # tokens by which files are paired, and that are read at a time
@@ -26,10 +30,10 @@ _FEW_SHARED = 1 << 10  # tokens that may lead a set
 _MOST_SHARED = 1 << 16  # tokens: more than any licence has
 _SAMPLED = 64  # rows that show whether two datasets have the same
 _INDEXED = 1 << 22  # held-out tokens that are looked for anywhere in the training files
-_PROBES_A_FILE = 16  # training windows in a held-out file's length, since some may be padding
-_LOCAL_PROBES, _REMOTE_PROBES = 1 << 17, 1 << 12  # the most windows that are read of one source
+_SEARCHED = 1 << 20  # training tokens that a thread reads at a time
+_LEAST_PART, _MOST_PARTS = 1 << 26, 256  # tokens that a host claims at a time, and such parts
+_THREADS = 4
 _MOST_MATCHES = 16  # places in the training data with which a held-out file is compared
-_NEARLY_ALL = 0.9
 _EDGE = 8  # A text that was cut ends in other tokens.
 
 
@@ -147,10 +151,18 @@ def require_no_copies(
                 )
 
 
-def require_other_tokens(training: Dataset, held_out: Sequence[Dataset]) -> None:
+def require_other_tokens(
+    training: Dataset,
+    held_out: Sequence[Dataset],
+    memo: Memo | None = None,
+    searched: Iterable[Dataset] = (),
+) -> None:
     """Refuses held-out files that have training files' tokens until one of the two ends.
 
     Such are any slice of a file, and a text with other line ends, which no sample of bytes shows.
+    So it does a file most of whose passages are anywhere in the training files. That search reads
+    them whole, but for the sources that were `searched` for these sets. Hosts share it by `memo`.
+
     A few files may hold nothing but a licence. So the tokens must be many, or most of a source's
     held-out ones, or most of its first ones, which are those that training scores.
     """
@@ -165,7 +177,9 @@ def require_other_tokens(training: Dataset, held_out: Sequence[Dataset]) -> None
             }
             _require_few_shared(counts, "ends with" if backwards else "begins with")
     sources = _compared_files(held_out, backwards=False)
-    inner = _inner_counts(training, [file for files in sources for file in files])
+    known = [part for each in searched for part in ranges_of(each)]
+    parts = [part for part in ranges_of(training) if part not in known]
+    inner = _inner_counts(parts, [file for files in sources for file in files], memo)
     for files in sources:
         _require_few_shared({file: inner.get(file, []) for file in files}, "holds")
 
@@ -180,41 +194,89 @@ def _compared_files(held_out: Iterable[Dataset], backwards: bool) -> list[list["
     return compared
 
 
-def _inner_counts(training: Dataset, files: Sequence["_File"]) -> "_Counts":
-    """Looks up evenly spread windows of the training tokens in the first tokens of `files`."""
-    if not files:
+def _inner_counts(
+    parts: Iterable[tuple[Dataset, Span]], files: Sequence["_File"], memo: Memo | None
+) -> "_Counts":
+    """Looks for the passages at the start of each of `files` in all tokens of these `parts`."""
+    files = [file for file in files if file.span.size >= PASSAGE]
+    sources = [list(_files(*part, backwards=False)) for part in parts] if files else []
+    sources = [each for each in sources if each and len({x.name for x in (*each, *files)}) > 1]
+    if not sources:
         return {}
     sizes = [min(file.span.size, max(_INDEXED // len(files), _COMPARED)) for file in files]
-    index = WindowIndex(
-        file.read(file.span.lo, file.span.lo + size, backwards=False)[0]
-        for file, size in zip(files, sizes, strict=True)
-    )
+    index = PassageIndex(list(map(_File.passages, files, sizes)))
+    found = np.zeros(len(index.files), np.bool_)
     matches: dict[int, Counter[tuple[_File, int]]] = defaultdict(Counter)
-    for part in ranges_of(training):
-        probes = _spread(list(_files(*part, backwards=False)), min(sizes) // _PROBES_A_FILE)
-        for first in range(0, len(probes), _REMOTE_PROBES):
-            some = probes[first : first + _REMOTE_PROBES]
-            windows = some[0][0].dataset.stretches([(x.name, at) for x, at in some], WINDOW)
-            for probe, number, place in index.find(windows):
-                (other, at), file = some[probe], files[number]
-                if other.name != file.name:
-                    matches[number][other, at - file.span.lo - place] += 1
+    for trained in sources:
+        for result in _Search(index, files, trained).results(memo):
+            found |= np.unpackbits(result["found"], count=len(found)).view(np.bool_)
+            for number, (passages, other, shift) in enumerate(result["best"].tolist()):
+                if passages:
+                    matches[number][trained[other], shift] += passages
     counts = {}
-    for number, found in matches.items():
-        file, size, best = files[number], sizes[number], dict(found.most_common(_MOST_MATCHES))
+    for number, places in matches.items():
+        file, best = files[number], dict(places.most_common(_MOST_MATCHES))
         counts[file] = _counted(file, best, backwards=False)
-        # It may be made of several slices, or be padded.
-        parts = (_facing(file, size, *match) for match, windows in best.items() if windows > 1)
-        if size > _FEW_SHARED and index.share_in(number, parts) > _NEARLY_ALL:
-            counts[file].append((next(iter(best))[0].name, size))
+        own = index.files == number
+        if 2 * index.sizes[own & found].sum() > index.sizes[own].sum():
+            counts[file].append((next(iter(best))[0].name, sizes[number]))
     return counts
 
 
-def _facing(file: "_File", size: int, other: "_File", shift: int) -> tuple[int, NDArray[np.int32]]:
-    """The tokens of `other` that lie against the first `size` of `file`, and where they begin."""
-    first = file.span.lo + shift
-    start, stop = max(first, other.span.lo), min(first + size, other.span.hi)
-    return start - first, other.read(start, stop, backwards=False)[0]
+class _Search:
+    """Looks for the passages of held-out `files` in one source's `trained` files.
+
+    The result of a part has a bit for each passage. For each file, it also has the most passages
+    that one training file holds at one shift, that file's number, and the shift.
+    """
+
+    def __init__(
+        self, index: PassageIndex, files: Sequence["_File"], trained: Sequence["_File"]
+    ) -> None:
+        self._index, self._trained = index, trained
+        numbers = {file.name: number for number, file in enumerate(trained)}
+        self._itself = np.array([numbers.get(file.name, -1) for file in files])[index.files]
+        self._origins = index.origins + np.array([file.first for file in files])[index.files]
+        found = "found", "u1", (-(-len(index.files) // 8),)
+        self._result = np.dtype([found, ("best", "<i8", (len(files), 3))])
+        self._overlap = int(index.sizes.max()) + PASSAGE
+
+    def results(self, memo: Memo | None) -> NDArray[np.void]:
+        index, trained = self._index, self._trained
+        places = [
+            (number, start)
+            for number, file in enumerate(trained)
+            for start in range(file.first, file.span.hi, _SEARCHED)
+        ]
+        parts = min(sum(file.span.size for file in trained) // _LEAST_PART, _MOST_PARTS)
+        if memo is None or parts < 2:
+            return np.frombuffer(self._search(places), self._result)
+        arrays = index.tokens, index.starts, index.files, self._origins, self._itself
+        wanted = (blake3(each.tobytes()).hexdigest() for each in arrays)
+        key = fingerprint_of(trained[0].dataset.seal(), *(x.span for x in trained), *wanted)[:32]
+        sizes = [self._result.itemsize] * parts
+        joined = work_together(memo, key, sizes, lambda part: self._search(places[part::parts]))
+        return np.frombuffer(joined, self._result)
+
+    def _search(self, places: Sequence[tuple[int, int]]) -> bytes:
+        found, result = np.zeros(len(self._origins), np.bool_), np.zeros((), self._result)
+        with ThreadPoolExecutor(REQUESTS if self._trained[0].dataset.remote else _THREADS) as pool:
+            for other, passages, begins in pool.map(self._find, places):
+                found[passages] = True
+                files, shifts = self._index.files[passages], begins - self._origins[passages]
+                for (file, shift), count in Counter(zip(files, shifts, strict=True)).items():
+                    if count > result["best"][file, 0]:
+                        result["best"][file] = count, other, shift
+        result["found"] = np.packbits(found)
+        return result.tobytes()
+
+    def _find(self, place: tuple[int, int]) -> tuple[int, Indices, Indices]:
+        number, start = place
+        file = self._trained[number]
+        stop = min(start + _SEARCHED + self._overlap, file.span.hi)
+        passages, begins = self._index.find(file.read(start, stop, backwards=False)[0])
+        is_another = self._itself[passages] != number
+        return number, passages[is_another], start + begins[is_another]
 
 
 def _counted(
@@ -225,17 +287,6 @@ def _counted(
         for other, shift in others
         if other.name != file.name
     ]
-
-
-def _spread(files: Sequence["_File"], stride: int) -> list[tuple["_File", int]]:
-    """Places of windows, `stride` tokens apart unless those would be too many."""
-    most = _REMOTE_PROBES if any(file.dataset.remote for file in files) else _LOCAL_PROBES
-    stride = max(stride, WINDOW, sum(file.span.size for file in files) // most) | 1
-    places, start = [], 0
-    for file in files:
-        places += [(file, x) for x in range(file.span.lo + start, file.span.hi - WINDOW, stride)]
-        start = (start - file.span.size) % stride
-    return places
 
 
 def _require_few_shared(by_file: "_Counts", how: str) -> None:
@@ -265,6 +316,16 @@ class _File(NamedTuple):
     length: int
     span: Span
     opening: bytes
+
+    @property
+    def first(self) -> int:
+        """The first input, which comes before the first target."""
+        return max(self.span.lo - 1, 0)
+
+    def passages(self, size: int) -> Passages:
+        tokens = self.read(self.first, self.span.lo + size, backwards=False)[0]
+        targets = self.dataset.are_targets((self.name, self.first), len(tokens))
+        return Passages(tokens, targets, self.dataset.stride)
 
     def read(self, start: int, stop: int, backwards: bool) -> NDArray[np.int32]:
         first = self.length - stop if backwards else start

@@ -92,8 +92,8 @@ class Tokens(Dataset):
             self._firsts = TokenStream(boundaries, 2, "boundary")
         self._streams = [stream for stream in (self._tokens, self._mask, self._firsts) if stream]
         self.remote = any(stream.files.remote for stream in self._streams)
-        self._stride = _stride(arrays, seq)
-        self._rows = _count_rows(self._tokens.length, seq, self._stride, arrays[0].extent.path)
+        self.stride = _stride(arrays, seq)
+        self._rows = _count_rows(self._tokens.length, seq, self.stride, arrays[0].extent.path)
         self.has_starts = False
         if self.end is not None:
             self.has_starts = document_starts.has_start_tokens(head_of(arrays[0]), self.end)
@@ -102,7 +102,7 @@ class Tokens(Dataset):
         return self._rows
 
     def read(self, indices: Indices) -> Batch:
-        starts, width = indices * self._stride, self._seq + 1
+        starts, width = indices * self.stride, self._seq + 1
         mask = self._mask.rows(starts, width) if self._mask else None
         rows = self._tokens.rows(starts, width)
         if self.end is not None:
@@ -116,7 +116,7 @@ class Tokens(Dataset):
         if not self.has_starts:
             return ends
         starts = document_starts.starts_in(rows, end)
-        if self._stride == self._seq:  # In a stream, the token before the row decides.
+        if self.stride == self._seq:  # In a stream, the token before the row decides.
             unsure = starts[:, 0] & (places > 0)
             starts[unsure, 0] = self._tokens.rows(places[unsure] - 1, 1)[:, 0] == end
         return ends & ~starts
@@ -130,18 +130,23 @@ class Tokens(Dataset):
 
     def prefetch(self, indices: Indices) -> None:
         for stream in self._streams:
-            stream.prefetch(indices * self._stride, self._seq + 1)
+            stream.prefetch(indices * self.stride, self._seq + 1)
 
     def position(self, row: int) -> tuple[str, int]:
-        return self._tokens.position(row * self._stride)
+        return self._tokens.position(row * self.stride)
 
     def targets(self, start: int, stop: int) -> list[Targets]:
-        last = (stop - 1) * self._stride + self._seq
-        return _within(self._files, start * self._stride + 1, last + 1)
+        last = (stop - 1) * self.stride + self._seq
+        return _within(self._files, start * self.stride + 1, last + 1)
 
     def stretches(self, places: Sequence[Place], width: int) -> NDArray[np.int32]:
         """`width` tokens from each of these places on."""
         return self._tokens.rows(_located(self._offsets, places), width)
+
+    def are_targets(self, place: Place, width: int) -> NDArray[np.bool_]:
+        if self._mask is None:
+            return np.ones(width, np.bool_)
+        return np.asarray(self._mask.rows(_located(self._offsets, [place]), width)[0], np.bool_)
 
     def seal(self, memo: Memo | None = None) -> str:
         streams = [self._tokens.seal(memo)]
@@ -153,7 +158,7 @@ class Tokens(Dataset):
             streams += ["end", str(self.end)]
         if self.has_starts:
             streams.append("starts")
-        return fingerprint_of("tokens", self._seq, self._stride, *streams)
+        return fingerprint_of("tokens", self._seq, self.stride, *streams)
 
 
 class InMemoryTokens(Dataset):
@@ -176,6 +181,7 @@ class InMemoryTokens(Dataset):
         self._files, self._offsets = files, _offsets(files)
         self.fields = token_fields(seq, firsts is not None)
         self._name, self._seq, self._firsts = name, seq, firsts
+        self.stride = seq
         self._rows = _count_rows(len(tokens), seq, seq, name)
         require_in_range(tokens, vocab, "token", name, 0)
         self.tokens = tokens.astype(np.min_scalar_type(int(tokens.max())))
@@ -199,7 +205,11 @@ class InMemoryTokens(Dataset):
 
     def stretches(self, places: Sequence[Place], width: int) -> NDArray[np.int32]:
         starts = _located(self._offsets, places)
-        return np.asarray(self.tokens[starts[:, None] + np.arange(width)], np.int32)
+        rows = [self.tokens[start : start + width] for start in starts]
+        return np.array(rows, np.int32).reshape(len(rows), width)
+
+    def are_targets(self, place: Place, width: int) -> NDArray[np.bool_]:
+        return np.ones(width, np.bool_)
 
     def seal(self, memo: Memo | None = None) -> str:
         arrays = [each for each in (self.tokens, self._firsts) if each is not None]

@@ -1,0 +1,105 @@
+"""Cuts held-out rows into passages, and finds each one wherever it occurs in other tokens.
+
+Every window of the rows is indexed. So a search need only look up windows that lie end to end,
+since a passage that occurs holds one of those.
+"""
+
+from collections.abc import Sequence
+from itertools import accumulate
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from samebits.data.dataset import Indices
+
+WINDOW = 32  # tokens, a power of two
+PASSAGE = 2 * WINDOW
+_FACTOR = 0x9E3779B97F4A7C15
+_FILTER_BITS = 4  # The filter of hashes has 2**4 times as many places as there are windows.
+
+
+class Passages:
+    """The distinct rows of `width` in some `tokens`, each cut into as many passages as it can be.
+
+    A passage is a whole row, or has `PASSAGE` tokens that tell it from others: `targets` that are
+    in no window that repeats, as those of padding or of a common prompt do.
+    """
+
+    def __init__(self, tokens: NDArray[np.int32], targets: NDArray[np.bool_], width: int) -> None:
+        width *= -(-PASSAGE // width)
+        firsts = range(0, len(tokens) - PASSAGE + 1, width)
+        rows = {tokens[at : at + width].tobytes(): slice(at, at + width) for at in firsts}.values()
+        self.tokens = np.concatenate([tokens[row] for row in rows])
+        hashes, places, counts = np.unique(
+            _hashes(self.tokens), return_index=True, return_counts=True
+        )
+        self.hashes, self.places = hashes[counts == 1], places[counts == 1]
+        repeats = np.ones(len(self.tokens) - WINDOW + 1, np.bool_)
+        repeats[self.places] = False
+        tells = np.concatenate([targets[row] for row in rows])
+        tells &= ~np.convolve(repeats, np.ones(WINDOW, np.bool_))
+        starts = []
+        for first in range(0, len(self.tokens), width):
+            telling = first + np.flatnonzero(tells[first : first + width])
+            starts += [first, *telling[PASSAGE : 1 - PASSAGE : PASSAGE]]
+        self.starts = np.array(starts)
+        row, within = np.divmod(self.starts, width)
+        self.origins = np.array([each.start for each in rows])[row] + within  # in `tokens`
+
+
+class PassageIndex:
+    """The passages of several files, numbered in order. `files` has each one's file."""
+
+    def __init__(self, files: Sequence[Passages]) -> None:
+        offsets = list(accumulate((len(each.tokens) for each in files), initial=0))
+        placed = list(zip(files, offsets, strict=False))
+        self.tokens = np.concatenate([each.tokens for each in files])
+        self.starts = np.concatenate([each.starts + offset for each, offset in placed])
+        self.origins = np.concatenate([each.origins for each in files])
+        self.sizes = np.diff(self.starts, append=len(self.tokens))
+        self.files = np.searchsorted(offsets, self.starts, "right") - 1
+        hashes = np.concatenate([each.hashes for each in files])
+        order = np.argsort(hashes, kind="stable")
+        self._hashes = hashes[order]
+        self._places = np.concatenate([each.places + offset for each, offset in placed])[order]
+        bits = len(hashes).bit_length() + _FILTER_BITS
+        self._filter, self._shift = np.zeros(1 << bits, np.bool_), np.uint64(64 - bits)
+        self._filter[hashes >> self._shift] = True
+
+    def find(self, tokens: NDArray[np.int32]) -> tuple[Indices, Indices]:
+        """The passages that occur in `tokens`, and where each begins there. Pairs may repeat."""
+        ours, theirs = self._equal_windows(tokens)
+        ends = np.concatenate([ours, ours + WINDOW - 1])
+        numbers = np.searchsorted(self.starts, ends, "right") - 1
+        begins = self.starts[numbers] + np.tile(theirs - ours, 2)
+        is_equal = (begins >= 0) & (begins + self.sizes[numbers] <= len(tokens))
+        left, done = np.flatnonzero(is_equal), 0
+        while len(left):
+            sizes, starts = self.sizes[numbers[left]], self.starts[numbers[left]]
+            at = np.minimum(done + np.arange(WINDOW), sizes[:, None] - 1)
+            equal = tokens[begins[left, None] + at] == self.tokens[starts[:, None] + at]
+            is_equal[left] = equal.all(axis=1)
+            done += WINDOW
+            left = left[is_equal[left] & (sizes > done)]
+        return numbers[is_equal], begins[is_equal]
+
+    def _equal_windows(self, tokens: NDArray[np.int32]) -> tuple[Indices, Indices]:
+        """The places of windows with equal hashes: in the passages, and in `tokens`."""
+        windows = tokens[: len(tokens) // WINDOW * WINDOW].view(np.uint32).reshape(-1, WINDOW)
+        hashes = np.einsum("ij,j->i", windows, _hashes(np.eye(WINDOW))[:, 0])
+        likely = np.flatnonzero(self._filter[hashes >> self._shift])
+        first = np.searchsorted(self._hashes, hashes[likely])
+        counts = np.searchsorted(self._hashes, hashes[likely], "right") - first
+        entries = np.repeat(first + counts - counts.cumsum(), counts) + np.arange(counts.sum())
+        return self._places[entries], np.repeat(likely * WINDOW, counts)
+
+
+def _hashes(tokens: NDArray[Any]) -> NDArray[np.uint64]:
+    """One for each window along the last axis, from those of its two halves. It is linear."""
+    hashes, half = tokens.astype(np.uint64), 1
+    while half < WINDOW:
+        factor = np.uint64(pow(_FACTOR, half, 1 << 64))
+        hashes = hashes[..., :-half] * factor + hashes[..., half:]
+        half *= 2
+    return hashes * np.uint64(_FACTOR)
