@@ -1,13 +1,10 @@
 """The cluster's open bugs, each with a file in journal/bugs/. None gives a wrong result."""
 
-import numpy as np
 import pytest
 
-import samebits
 from samebits.config import Checkpoints
 from samebits.errors import Damaged
 from samebits.store.records import entry_name
-from tests import feeds
 from tests.cluster.protocol.test_going_on import WATCHFUL
 from tests.cluster.protocol.test_spot_fleet import fleet, reach
 from tests.cluster.protocol.test_time_kept import last_times
@@ -52,14 +49,6 @@ def test_the_logs_entries_dont_grow_with_the_kept_checkpoints():
     world = with_sums(World(steps=ENDLESS, checkpoint=Checkpoints(keep_every=2)))
     world.launch(1)
     assert 1.5 * largest_entry_by(30) > largest_entry_by(120)
-
-
-def test_a_plan_counts_the_memory_of_a_feeds_function():
-    def function(model, step, count):
-        table = np.ones(1 << 30, np.uint8)
-        return feeds.sampled(model, step, count) | {"reward": table[:count, None]}
-
-    assert samebits.plan(feeds.job(function), ranks=1, memory=8).now.most_memory > 1 << 30
 
 
 def test_sigterm_in_an_update_that_hangs_saves_the_steps_before():

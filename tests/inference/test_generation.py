@@ -31,7 +31,7 @@ def test_logits_are_those_of_the_training_forward_pass(run, layout):
 
 
 def test_a_completion_depends_on_its_prompt_and_seed_alone(run):
-    crowd = [f"word {index}" for index in range(2 * generation._SLOTS)]
+    crowd = [f"word {index}" for index in range(2 * generation.SLOTS)]
     (alone,) = generate(run, "The ", ranks=1, **SAMPLED)
     *_, first, repeat = generate(run, [*crowd, "The ", "The "], ranks=1, stop=[], **SAMPLED)
     assert first == alone == generate(run, ["x", "The "], ranks=5, **SAMPLED)[1]
@@ -39,7 +39,7 @@ def test_a_completion_depends_on_its_prompt_and_seed_alone(run):
 
 
 def test_a_stop_token_ends_only_its_own_completion(run):
-    prompts = [f"word {index}" for index in range(generation._SLOTS + 5)]
+    prompts = [f"word {index}" for index in range(generation.SLOTS + 5)]
     free, ended = (generate(run, prompts, ranks=1, stop=s, **SAMPLED) for s in ([], [32]))
     assert sum(done.stopped for done in ended) > 0
     for whole, cut in zip(free, ended, strict=True):
@@ -48,12 +48,12 @@ def test_a_stop_token_ends_only_its_own_completion(run):
 
 
 def test_a_waiting_prompt_takes_the_place_of_the_first_that_ends(run):
-    prompts, order = [f"word {index}" for index in range(generation._SLOTS + 1)], []
+    prompts, order = [f"word {index}" for index in range(generation.SLOTS + 1)], []
     options = SAMPLED | {"ranks": 1, "on_token": lambda number, *_: order.append(number)}
     stop = generate(run, prompts[0], stop=[], **SAMPLED)[0].tokens[1]
     done = generate(run, prompts, stop=[stop], **options)
     assert len(done[0].tokens) <= 1 and done[-1].tokens
-    assert set(order[order.index(generation._SLOTS) :]) > {generation._SLOTS}
+    assert set(order[order.index(generation.SLOTS) :]) > {generation.SLOTS}
 
 
 @pytest.mark.parametrize(
@@ -69,7 +69,7 @@ def test_a_cache_has_room_only_for_the_prompts_it_may_get(run, monkeypatch, leng
 
     with samebits.load(run, threads=1) as model:
         alone = [model.generate([prompt], **options)[0] for prompt in prompts]
-        monkeypatch.setattr(generation, "_SLOTS", 2)
+        monkeypatch.setattr(generation, "SLOTS", 2)
         monkeypatch.setattr(CachePool, "open", open_caches)
         assert model.generate(prompts, **options) == alone
     assert opened == capacities

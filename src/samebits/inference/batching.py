@@ -16,13 +16,12 @@ from samebits.calls.group import Group
 from samebits.graph.graph import Graph
 from samebits.inference.prefixes import Prefixes
 from samebits.runtime.decoder import Decoder, Tokens, Work
-from samebits.runtime.decoding import cache_bytes, logits_node
+from samebits.runtime.decoding import cache_bytes, logits_node, prefix_bytes
 from samebits.system import machine
 
 Lock = Callable[[], AbstractContextManager[object]]
 
 _MOST_SEQUENCES = 64  # Callers with more wait for others to finish.
-_PREFIX_BYTES = 256 << 20  # or an eighth of the weights' bytes, if that is more
 _PATIENCE = 0.01  # the seconds for which a pass waits for the callers of the one before
 
 
@@ -137,7 +136,7 @@ class Decoders:
         self._group, self._weights, self._lock = group, weights, lock
         self.quantized: dict[str, Array] = {}
         nbytes = sum(each.nbytes for each in weights.values())
-        self._prefix_bytes = max(_PREFIX_BYTES, nbytes // 8) // replicas
+        self._prefix_bytes = prefix_bytes(nbytes) // replicas
         self._made: dict[int, SharedDecoder] = {}
 
     def get(self, graph: Graph) -> SharedDecoder:

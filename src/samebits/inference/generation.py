@@ -26,12 +26,11 @@ from samebits.inference.prompts import Prompt, encode, has_text, listed, require
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, StrPath, runner_for
 from samebits.inference.sampling import Sampling, choose, penalized
-from samebits.runtime.decoding import cache_bytes, vocabulary
+from samebits.runtime.decoding import SLOTS, cache_bytes, vocabulary
 from samebits.runtime.log_probs import log_probs, softmax_leaves
 from samebits.system import shared
 
 DEFAULT_TOKENS = 100
-_SLOTS = 32  # prompts that one replica decodes together
 _WORTH_A_REPLICA = 16  # prompts; with fewer, reading the weights once more costs too much
 
 _NewTokens = list[tuple[int, int, str]]  # prompts' numbers, each with its new token and text
@@ -222,8 +221,8 @@ def _work(request: _Request, rank: RankState) -> dict[int, Completion]:
 def _capacities(tasks: Iterable[_Task]) -> list[int]:
     """The positions in each of a replica's caches, which takes one task and then any that waits."""
     sizes = [len(task.prompt) + task.max_tokens - 1 for task in tasks]  # A last token isn't fed.
-    longest_waiting = max(sizes[_SLOTS:], default=0)
-    return [max(size, longest_waiting) for size in sizes[:_SLOTS]]
+    longest_waiting = max(sizes[SLOTS:], default=0)
+    return [max(size, longest_waiting) for size in sizes[:SLOTS]]
 
 
 def _stops(

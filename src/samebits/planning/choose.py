@@ -15,9 +15,10 @@ from samebits.layout.layout import HostShape, Layout
 from samebits.planning.costs import CostModel
 from samebits.planning.known_sizes import recall_sizes, with_known_sizes
 from samebits.planning.moves import Earlier
-from samebits.planning.overhead import usable_bytes, with_usual_memory
+from samebits.planning.overhead import HEADROOM, usable_bytes, with_usual_memory
 from samebits.planning.pipelines import PipelineSearch, check_stages
 from samebits.planning.ranking import rough_seconds, simulated_seconds
+from samebits.planning.sampler import sampler_bytes
 from samebits.spec import Spec
 from samebits.zero.summed_gradients import summed_bytes
 from samebits.zero.working_copy import bytes_of_copies
@@ -47,7 +48,27 @@ def choose_layout(
     A wish for a TP degree or for stages that can't work is refused, unless the job is `resizing`: a
     running job must go on with whichever hosts are left. It also gives no ranks to hosts whose
     little memory would make it slower. Survivors keep their `earlier` stages, unless a move pays.
+
+    It leaves room for a feed's sampler if the same ranks can. The function may never generate, so
+    no job is refused for that.
     """
+    layout = _for_training(spec, hosts, wishes, resizing, earlier)
+    if room := int(sampler_bytes(spec) / (1 - HEADROOM)):
+        smaller = [replace(host, memory=max(host.memory - room, 1)) for host in hosts]
+        with suppress(Refused):
+            lean = _for_training(spec, smaller, wishes, resizing, earlier)
+            if lean.ranks == layout.ranks and any(map(lean.holds_whole_model, range(len(hosts)))):
+                return lean
+    return layout
+
+
+def _for_training(
+    spec: Spec,
+    hosts: Sequence[HostShape],
+    wishes: LayoutWishes,
+    resizing: bool,
+    earlier: Earlier | None,
+) -> Layout:
     usual = with_usual_memory([host.memory for host in hosts]) if resizing and hosts else []
     if earlier:
         recall_sizes(spec.graph, earlier.layout)

@@ -18,6 +18,7 @@ from samebits.layout.stages import Stage, stages_of
 from samebits.layout.timing import Traffic
 from samebits.optim import optimizer
 from samebits.planning import overhead
+from samebits.planning.sampler import sampler_bytes
 from samebits.runtime.crossing import frame_bytes
 from samebits.runtime.program import activation_bytes, exchanged_bytes
 from samebits.runtime.weights import copy_bytes
@@ -274,11 +275,15 @@ class CostModel:
         return max(0, rank * layout.ranks[host] - memory.activations - memory.gradients)
 
     def most_memory(self, host: int) -> int:
-        """With all that moving rows between hosts may take, and a slow save's copies."""
+        """With all that moving rows may take, a slow save's copies, and a sampler."""
         layout = self.layout
         moving = 0 if layout.stack_levels is None else self.moving_bytes(host, layout.stack_levels)
         copies = self.save_bytes(host) if layout.save_bytes is None else layout.save_bytes
-        return self.memory(host).total + moving + copies
+        return self.memory(host).total + moving + copies + self.sampler_bytes
+
+    @cached_property
+    def sampler_bytes(self) -> int:
+        return sampler_bytes(self.spec)
 
     def save_bytes(self, host: int) -> int:
         """What a copy of the host's whole part of a checkpoint would add."""

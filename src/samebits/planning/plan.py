@@ -263,9 +263,12 @@ def _situation(spec: Spec, layout: Layout, host: HostShape, rates: Rates) -> Sit
     speeds = Speeds(tuple(leaf / rate for rate in gflops), byte)
     step = partial(expected_step, costs, speeds, rates.jitter, host.cores)
     seconds = {leaves: step(leaves).total for leaves in spec.ramp_leaves}
+    memory = max(map(costs.memory, costs.hosts), key=sum)._asdict()
+    if costs.sampler_bytes:
+        memory["sampler"] = costs.sampler_bytes
     return Situation(
         layout,
-        max(map(costs.memory, costs.hosts), key=sum)._asdict(),
+        memory,
         max(map(costs.most_memory, costs.hosts)),
         max(map(costs.traffic, costs.hosts)),
         least_traffic(spec, len(costs.hosts)),

@@ -26,7 +26,7 @@ from samebits.system import pages
 Tokens = Sequence[int] | Array
 Work = Sequence[tuple[Cache, Tokens]]  # caches, each with some tokens
 
-_LONGEST_PIECE = 512
+LONGEST_PIECE = 512
 _LONGEST_WITH_LOGITS = 256
 # Making a program takes about as long as passing a token by so many weights.
 _PROGRAM_COST = 1 << 34
@@ -53,9 +53,7 @@ class Decoder:
         self.graph, self.pool = graph, CachePool()
         self._path, self._limit = decoded_path(graph), position_limit(graph)
         self._group, self._weights, self._quantized = group, weights, quantized
-        self._inputs = {
-            name: np.zeros(_LONGEST_PIECE, np.int32) for name in ("tokens", "positions")
-        }
+        self._inputs = {name: np.zeros(LONGEST_PIECE, np.int32) for name in ("tokens", "positions")}
         self._programs: dict[_Kind, Bound] = {}
         self._arena = private_arena(0)
         self._padding: Counter[_Kind] = Counter()  # computed for want of each program
@@ -73,7 +71,7 @@ class Decoder:
 
     def fill(self, work: Work) -> None:
         """Appends the tokens to their caches."""
-        for piece in _pieces(work, _LONGEST_PIECE):
+        for piece in _pieces(work, LONGEST_PIECE):
             self._run(piece, logits=False)
 
     def logits(self, work: Work) -> Iterator[Array]:

@@ -11,6 +11,7 @@ from samebits.graph.graph import PRODUCTS, Graph, needed_nodes
 from samebits.graph.ops import OPS
 from samebits.graph.ops.base import require
 
+SLOTS = 32  # prompts that one replica decodes together
 _OTHER_LOGITS = (
     "This model can't generate, because what it gives to its first loss function is not the "
     "logits of its cross-entropy. Export it, or train it with the cross-entropy first."
@@ -24,6 +25,11 @@ def cache_bytes(graph: Graph, capacity: int) -> int:
     states = sum(OPS[x.op].carried(x, [graph.types[i] for i in x.inputs]) for x in nodes)
     number = PRECISIONS[graph.precision].attention.dtype.itemsize
     return 4 * states + capacity * graph.cached * number
+
+
+def prefix_bytes(weight_bytes: int) -> int:
+    """The most that a loaded model keeps of recent prefixes."""
+    return max(256 << 20, weight_bytes // 8)
 
 
 def position_limit(graph: Graph) -> int | None:
