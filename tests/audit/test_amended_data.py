@@ -136,7 +136,7 @@ def test_a_host_scores_no_part_of_a_source_that_got_a_weight(go_on):
 
 
 def begin_as_the_first_release(keys):
-    def as_then(job):
+    def as_then(job, memo):
         return {key: job.sources[key] for key in ("model", "data")}
 
     with pytest.MonkeyPatch.context() as patch:

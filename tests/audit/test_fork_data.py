@@ -186,7 +186,7 @@ def test_moved_text_is_known(line):
 
 def test_a_run_that_recorded_no_samples_is_compared_with_its_files(line, monkeypatch):
     with monkeypatch.context() as earlier_release:
-        earlier_release.setattr("samebits.api.training.with_samples", lambda job: job.sources)
+        earlier_release.setattr("samebits.api.training.with_samples", lambda job, memo: job.sources)
         line.step(A)
     shutil.copy(line.folder / "a.npy", line.folder / "copy.npy")
     with pytest.raises(Refused, match="rows would repeat"):

@@ -40,7 +40,7 @@ LEAKS = {
     "scattered documents": ([ALL[:50_000], ALL[50_000:]], ALL.reshape(-1, 200)[::-7].ravel()),
     "scattered padded rows": ([PADDED], PADDED[::7]),
     "scattered short answers": ([PROMPTED], PROMPTED[::7]),
-    "rows that were drawn twice": ([ALL], ALL.reshape(-1, 300)[[5, 90, 5, 30, 90, 30]]),
+    "rows that were drawn twice": ([ALL], ALL.reshape(-1, 300)[2 * [*range(0, 300, 30)]]),
     "a training file is its middle": ([ALL[1000:80_000]], ALL),
 }
 SOUND = {

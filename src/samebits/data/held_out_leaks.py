@@ -33,6 +33,7 @@ _INDEXED = 1 << 22  # held-out tokens that are looked for anywhere in the traini
 _SEARCHED = 1 << 20  # training tokens that a thread reads at a time
 _LEAST_PART, _MOST_PARTS = 1 << 26, 256  # tokens that a host claims at a time, and such parts
 _THREADS = 4
+_NEARLY_ALL = 0.9
 _MOST_MATCHES = 16  # places in the training data with which a held-out file is compared
 _EDGE = 8  # A text that was cut ends in other tokens.
 
@@ -217,8 +218,9 @@ def _inner_counts(
     for number, places in matches.items():
         file, best = files[number], dict(places.most_common(_MOST_MATCHES))
         counts[file] = _counted(file, best, backwards=False)
-        own = index.files == number
-        if 2 * index.sizes[own & found].sum() > index.sizes[own].sum():
+        own = found[index.files == number]
+        is_scattered = 2 * (own.sum() - max(best.values())) > len(own)  # One may be a licence.
+        if is_scattered or (sizes[number] > _FEW_SHARED and own.mean() > _NEARLY_ALL):
             counts[file].append((next(iter(best))[0].name, sizes[number]))
     return counts
 

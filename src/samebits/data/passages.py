@@ -68,7 +68,7 @@ class PassageIndex:
         self._filter[hashes >> self._shift] = True
 
     def find(self, tokens: NDArray[np.int32]) -> tuple[Indices, Indices]:
-        """The passages that occur in `tokens`, and where each begins there. Pairs may repeat."""
+        """The passages that occur in `tokens`, and where each begins there."""
         ours, theirs = self._equal_windows(tokens)
         ends = np.concatenate([ours, ours + WINDOW - 1])
         numbers = np.searchsorted(self.starts, ends, "right") - 1
@@ -82,7 +82,7 @@ class PassageIndex:
             is_equal[left] = equal.all(axis=1)
             done += WINDOW
             left = left[is_equal[left] & (sizes > done)]
-        return numbers[is_equal], begins[is_equal]
+        return np.divmod(np.unique((numbers * len(tokens) + begins)[is_equal]), len(tokens))
 
     def _equal_windows(self, tokens: NDArray[np.int32]) -> tuple[Indices, Indices]:
         """The places of windows with equal hashes: in the passages, and in `tokens`."""
