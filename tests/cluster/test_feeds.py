@@ -159,12 +159,14 @@ def test_a_function_that_hangs_is_called_again_in_a_new_process(run, tmp_path):
 def test_another_script_is_asked_while_the_callers_callback_hangs(run, tmp_path):
     settings = {"cluster.watchdog": 8, "checkpoint.every": 1000}
     launchers = [join(run, "sampled", settings=settings, min_hosts=2) for _ in range(2)]
-    state = run.goes_on(2)
+    run.wait(lambda: run.state.step, "a step, which has no checkpoint")
+    state = run.state
     agent = agent_of(state.current.hosts[-1].name)
     (caller,) = (each.pid for each in launchers if agent in session(each.pid))
     hang = run.trap("feed").with_suffix(f".callback-{caller}")
     hang.touch()
-    run.goes_on(2, after=state.generation)
+    run.wait(lambda: run.state.generation > state.generation, "another caller")
+    run.wait(lambda: run.state.step > run.state.saved, "its first step")
     assert "held up the feed's function" in run.causes[-1]
     hang.unlink()
     stop(run)
