@@ -15,8 +15,12 @@ A folder can't stay for good, since `chmod` and a backup by hard links look the 
 It then failed in 2 of 30 crowded runs. A trace of one showed the whole copy within the 40 ms of the folder's own deletion. So in a directory, the sweep moves the files away first, and gives them back if one has changed.
 A tester of that fix found that a lower layer of an overlay can't rename a folder, so that nothing was deleted. Such a folder is now deleted in place.
 
-**Open:** The script still failed in 1 of 86 crowded runs, which we couldn't trace. It may have been a generation's first sweep, which makes no such check.
-A bucket can't look and delete in one request, and a tool that skips equal files leaves no sign of a restore. The job deletes such a checkpoint only because it has newer whole ones. The backup is untouched, and the next start names `recover`.
+It still failed in 1 of 86 crowded runs, and in 2 of 97 with each sweep traced. Both traces showed a shard of 0 bytes with its old time: `cp` was opening it, and ext4 empties a file before it stamps it. So a folder with an empty file now waits for the next sweep.
+We had guessed at a generation's first sweep, which made no such check. That was a gap too, but not this one, and now every sweep checks. Only `backup` skips it in its own copy, and says so itself: the earlier sign, a missing `cluster/`, doesn't hold in a bucket.
+
+**No fix is possible for the rest.** A tool that skips equal files, as rsync does, touches nothing of a checkpoint that the job still keeps. Until it gets to the log, the store is just as without a restore, and then the job must delete what it retires. A bucket also can't look and delete in one request: a delete can depend only on the ETag, which equal bytes keep.
+Putting the manifest back after a second look would pass the expected failure, but only moves that window. A delay before every deletion would keep hundreds of checkpoints, and a restore can outlast any.
+The job deletes such a checkpoint only because it has newer whole ones, and the backup is untouched. The next start now says to copy the checkpoints again, and a test follows that advice.
 
 **Test:** `tests/store/test_sweep.py`: `test_no_later_generation_deletes_again_what_is_being_restored` and `test_nor_what_a_restore_copies_over_just_before_it_is_retired`, and the next.
 

@@ -11,6 +11,7 @@
 import errno
 import itertools
 import random
+import re
 import shutil
 from contextlib import suppress
 
@@ -54,10 +55,11 @@ def as_advised(run, command):
 
 
 def unsound_files(run):
-    """What is wrong with the files that its kept checkpoints need."""
+    """The missing or damaged files that its kept checkpoints need."""
     store = open_store(run)
     files, state = FileCheck(store, Depth.BLOCKS), last_good_state(survey(store))
-    return [x.replace(str(run), "") for each in state.checkpoints for x in files.problems(each)]
+    problems = (problem for each in state.checkpoints for problem in files.problems(each))
+    return [re.search(r"checkpoints/\S+", problem)[0] for problem in problems]
 
 
 def rate_of(rates, step):
@@ -68,6 +70,7 @@ class Operator:
     """Works on a run that begins with a chain of increments, and notes what was confirmed.
 
     `rates` has each amendment's first step and learning rate. `pins` are the steps of `--until`.
+    Of those, only the log knows the `trials`, which came between a rewind and its undoing.
     """
 
     def __init__(self, folder, choose):
@@ -76,16 +79,21 @@ class Operator:
         self.saved, self.rates, self.pins = state_of(self.run).saved, [], {2}
         self.before_rewind = self.backed_up = None
         self.logs, self.damaged = [], set()
+        self.trials, self.passed_over = set(), []
 
     def act(self):
         self.logs.append(self.folder / f"moment-{len(self.logs)}")
         shutil.copytree(self.run / "log", self.logs[-1] / "log")
         actions = [self.train, self.train, self.amend, self.amend, self.rewind, self.undo]
         actions += [self.undo, self.back_up, self.back_up, self.prune, self.restore, self.damage]
-        action = self.choose.choice(actions)
+        action = self.choose.choice([*actions, *self.more_actions()])
         print(action.__name__, self.saved, self.rates, self.pins)
         action()
         self.check(self.run, self.saved, self.rates, self.pins)
+        assert all(map(FileCheck(open_store(self.run), Depth.BLOCKS).is_whole, self.passed_over))
+
+    def more_actions(self):
+        return []
 
     def check(self, run, saved, rates, pins):
         log = RunLog.open(run)
@@ -112,7 +120,7 @@ class Operator:
 
         if self.choose.random() < 0.5:
             with pytest.MonkeyPatch.context() as patch, suppress(Killed):
-                for method in "create", "delete":
+                for method in "create", "replace", "delete":
                     patch.setattr(Directory, method, mortal(getattr(Directory, method)))
                 return command()
             self.after_a_kill()
@@ -161,6 +169,7 @@ class Operator:
         steps = range(1, step + 1)
         parting = next((n for n in steps if rate_of(rates, n) != rate_of(self.rates, n)), None)
         self.pins = pins | {pin for pin in self.pins if parting is None or pin < parting}
+        self.trials |= self.pins - pins
         self.saved, self.rates = step, rates if parting else self.rates
 
     def prune(self):
@@ -176,10 +185,15 @@ class Operator:
         self.check(self.copy, *self.backed_up)
 
     def restore(self):
-        """An older log may cost steps, but no amendment."""
+        """An older log may cost steps, but no amendment. Checkpoints that it never knew stay."""
+        trials = [each for each in state_of(self.run).checkpoints if each.step in self.trials]
         replace_folder(self.choose.choice(self.logs), self.run, "log")
+        unknown = set(trials).difference(state_of(self.run).checkpoints)
         self.saved = self.with_a_kill(lambda: samebits.recover(self.run)).step
         self.pins, self.before_rewind = {pin for pin in self.pins if pin <= self.saved}, None
+        unknown -= {each for each in unknown if each.step in kept(self.run)}
+        self.pins -= {each.step for each in unknown}
+        self.passed_over += unknown
         self.copy, self.backed_up = self.folder / f"copy-{len(self.logs)}", None
 
     def damage(self):
@@ -245,6 +259,40 @@ class UnluckyOperator(Operator):
             assert "no whole checkpoint" in str(error)
         flip(self.run / name, 90)
         self.back_up()
+
+
+class RestoringOperator(Operator):
+    """It also goes back to its backup, copies that over the run, and recovers past a lost file."""
+
+    def more_actions(self):
+        return [self.restore_the_backup, self.copy_the_backup_over, self.lose_a_file_for_a_while]
+
+    def restore_the_backup(self):
+        if self.backed_up:
+            shutil.rmtree(self.run)
+            shutil.copytree(self.copy, self.run)
+            self.saved, self.rates, self.pins = self.backed_up
+            self.before_rewind, self.passed_over = None, []
+            for moment in self.logs:  # Those are of another history now.
+                replace_folder(self.run, moment, "log")
+
+    def copy_the_backup_over(self):
+        if self.backed_up:
+            shutil.copytree(self.copy, self.run, dirs_exist_ok=True)
+            self.with_a_kill(lambda: samebits.recover(self.run))
+
+    def lose_a_file_for_a_while(self):
+        folder = self.choose.choice(sorted(kept_folders(state_of(self.run))))
+        file = self.choose.choice(sorted((self.run / folder).iterdir()))
+        data = file.read_bytes()
+        file.unlink()
+        try:
+            self.with_a_kill(lambda: samebits.recover(self.run))
+            assert samebits.verify(self.run).problems == ()
+        except Damaged as error:
+            assert "No whole checkpoint" in str(error)
+        file.write_bytes(data)
+        self.with_a_kill(lambda: samebits.recover(self.run))
 
 
 def an_error(*_):

@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 from samebits.errors import Damaged, Full, NoBucket, Refused, Rejected, Unavailable
 from samebits.store.backend import Backend
 from samebits.store.directory import Directory, disk_of, expected_mount
+from samebits.store.hashed import bears_its_hash
 from samebits.store.witnesses import BAD_MEDIUM, DENIED, DESCRIPTION, LASTING, fails_alone
 from samebits.system.signals import interruptible
 
@@ -33,6 +34,7 @@ PATIENCE = 30.0
 TIMEOUT = 60.0  # for a command. A job's hosts use `cluster.timeout`.
 _FIRST_PATIENCE = 3.0  # with a rejection, until the store has accepted a request of that kind
 MAX_DOCUMENT_BYTES = 64 << 20
+_LARGEST_PAGE = 64 << 10  # Readers of larger files check them, and read them again themselves.
 THREADS = 8
 MOST_AHEAD = 96  # requests under way. More would only queue for the interpreter's lock.
 _WRONG_PATH = (errno.ENAMETOOLONG, errno.ELOOP)
@@ -72,7 +74,7 @@ class Store:
     A bucket may be silent for `timeout` seconds. Set that before the first call.
 
     No one answer makes a run's file missing or damaged. It must be given again, just after other
-    files have shown that the store is there.
+    files have shown that the store is there. So must a small file that bears no hash of its own.
     """
 
     timeout = TIMEOUT
@@ -178,7 +180,7 @@ class Store:
 
     def read(self, name: str, limit: int = MAX_DOCUMENT_BYTES) -> bytes | None:
         """The whole file, or None if there is none."""
-        data = self._look("read", name, lambda: self.backend.read(name, limit + 1), None)
+        data = self._look("read", name, lambda: self._confirmed(name, limit + 1), None)
         if data is not None and len(data) > limit:
             raise Damaged(f"{self.path(name)} is over its limit of {limit:,} bytes.")
         return data
@@ -191,7 +193,7 @@ class Store:
 
     def appeared(self, name: str) -> bytes | None:
         """`read` of a file that is likely not to exist yet, so that one miss is believed."""
-        return self.retry("read", name, lambda: self.backend.read(name, MAX_DOCUMENT_BYTES))
+        return self.retry("read", name, lambda: self._confirmed(name))
 
     def read_into(self, name: str, offset: int, parts: Sequence[Buffer]) -> int:
         """Fills `parts` in order from `offset`, until the file ends. Returns the bytes read."""
@@ -335,8 +337,10 @@ class Store:
                 if top in DESCRIPTION and kind == "read":
                     self._accepted.add("run")
                 return found
-            if top not in LASTING or "run" not in self._accepted:
+            if top not in LASTING:
                 return found
+            if "run" not in self._accepted:
+                return ask() if kind == "read" else found
             if not any(self.backend.list(folder, True) for folder in DESCRIPTION):
                 raise OSError("The run's folder was restored, deleted or unmounted, and is empty")
             return ask()
@@ -349,7 +353,17 @@ class Store:
                 self.backend.settle(name)
         except FileNotFoundError:
             return None
-        return self.backend.read(name, MAX_DOCUMENT_BYTES)
+        data = self._confirmed(name)
+        return self._confirmed(name) if data is None else data
+
+    def _confirmed(self, name: str, most: int = MAX_DOCUMENT_BYTES) -> bytes | None:
+        """Reads a file, and again if it may be a gateway's page. A third read breaks a tie."""
+        data = self.backend.read(name, most)
+        if data is None or len(data) > _LARGEST_PAGE or name.partition("/")[0] not in LASTING:
+            return data
+        if bears_its_hash(data) or self.backend.read(name, most) == data:
+            return data
+        return self.backend.read(name, most)
 
 
 def open_store(url: str | os.PathLike[str], patience: float = PATIENCE) -> Store:

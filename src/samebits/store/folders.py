@@ -15,7 +15,7 @@ from samebits.store.checkpoints import (
     Manifest,
 )
 from samebits.store.entries import FOLDER_NAME, Checkpoint, RunState, Saved, checkpoint_folder
-from samebits.store.files import Store
+from samebits.store.files import Store, read_twice
 from samebits.store.hashed import decode_hashed
 from samebits.store.marks import is_copied, is_pending, is_voided
 from samebits.store.records import (
@@ -54,6 +54,7 @@ def last_generation(store: Store) -> int:
     return max((folder.generation for folder in list_folders(store)), default=0)
 
 
+@read_twice
 def checkpoint_in(store: Store, folder: str) -> Stored:
     """What a folder's own manifest says, without the log's word for it."""
     name = f"{folder}/{MANIFEST}"

@@ -51,6 +51,10 @@ def decode_hashed(data: bytes | None, kind: type[Document], path: str) -> tuple[
         raise Damaged(f"{path} is malformed: {error}.") from None
 
 
+def bears_its_hash(data: bytes) -> bool:
+    return data[:_OPENING_BYTES] == _opening(blake3(data[_OPENING_BYTES:]).hexdigest())
+
+
 def format_of(data: bytes) -> int | None:
     with suppress(msgspec.DecodeError, UnicodeDecodeError):
         return msgspec.json.decode(data, type=_Version).format

@@ -99,14 +99,16 @@ def copy_entries(source: Store, target: Store, state: RunState, notes: dict[str,
     previous = target.read(entry_name(after)) if after >= 0 else None
     commit = _Commit(after, previous, state.entries - 1, parts, notes)
     target.create(_COMMIT, [encode_hashed(commit)[0]])
-    finish_incoming(target)
+    _finish(target, commit)
 
 
 def finish_incoming(store: Store) -> None:
     """Logs the entries that a backup has committed, unless the log has parted from them."""
-    if (data := store.appeared(_COMMIT)) is None:
-        return
-    commit, _ = decode_hashed(data, _Commit, store.path(_COMMIT))
+    if (data := store.appeared(_COMMIT)) is not None:
+        _finish(store, decode_hashed(data, _Commit, store.path(_COMMIT))[0])
+
+
+def _finish(store: Store, commit: _Commit) -> None:
     for name, note in commit.notes.items():
         store.ensure(name, note)
     if commit.after < 0 or store.read(entry_name(commit.after)) == commit.previous:

@@ -11,7 +11,7 @@ from samebits.store.backend import Backend
 DENIED = (errno.EACCES, errno.EPERM, errno.EROFS, errno.EEXIST)
 BAD_MEDIUM = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 DESCRIPTION = ("specs", "log")  # A run has files in these for as long as it exists.
-LASTING = (*DESCRIPTION, "sources", "checkpoints", "weights", "rows")
+LASTING = (*DESCRIPTION, "sources", "checkpoints", "weights", "rows", "log-incoming")
 FIRST_ENTRY = "log/000000/000000000.json"
 _MOST_FOLDERS = 4
 _MOST_BYTES = 64 << 20
