@@ -12,6 +12,7 @@
 
 **Limit:** If none of the job's machines ever starts the run again, only their output has it. Nothing that outlasts them could be written.
 
-**Still open:** The file goes by the run's URL, so a later run in that place bars the machine too, until `readmit`. A model tester found that, and `tests/audit/test_lasting_verdicts.py` has its expected failure.
+**Second fix:** The file went by the run's URL, so a later run in that place barred the machine too, as a model tester found. And readers ignored it, as a model reviewer noted.
+It now counts for the run whose log has that host in that generation, wherever the run is, and readers on that machine call the suspect's steps unproven. `tests/store/test_findings.py` shows both.
 
 **Test:** `test_the_next_start_logs_a_finding_that_an_outage_kept_out` in `tests/cluster/test_voiding.py`. An expected failure in `tests/cluster/protocol/test_juries.py` shows the limit.

@@ -12,6 +12,8 @@
 
 **Limit:** A machine that errs again after that is like one with no evidence against it. Any finite number of right steps leaves that.
 
-**Still open:** One that trains a proven run alone is trusted, or `readmit` would leave a user with one machine no proven run. A model reviewer held that those steps could stay unproven. An expected failure shows it.
+**Second fix:** One that trained a proven run alone was trusted, until a model reviewer objected. That exception is deleted.
+
+**Cost:** All that such a machine trains alone is unproven until another has rechecked it, which takes as long again. Twenty steps beside another machine avoid that.
 
 **Test:** `test_a_machine_that_only_a_redo_caught_is_rechecked_after_a_readmit` and `test_nor_do_its_new_steps_pass_with_the_old_ones` in `tests/audit/test_lasting_verdicts.py`.

@@ -8,6 +8,6 @@
 
 **Fix:** The fork [replays them itself](fork_keeps_the_parents_steps_of_a_machine_that_it_caught.md), since a replay reads the parent's log as it was at the fork.
 
-**Still open** for `weights=RUN`, which records no head of that log.
+That left out `weights=RUN`, which records no head of that log. Both kinds now find the parent's history by the step's digest.
 
 **Test:** `test_a_sound_fork_can_be_proven_after_its_parent_has_taken_another_path` in `tests/audit/test_lasting_verdicts.py`.

@@ -1,11 +1,18 @@
-# A sound run never passes `verify` once its parent is deleted (open)
+# A sound run never passed `verify` once its parent was deleted
 
-**Found by:** the model that [fixed K10](unproven_fork_passes_once_its_parent_cannot_be_read.md), as a cost of that fix.
+**Found by:** the model that [fixed K10](unproven_fork_passes_once_its_parent_cannot_be_read.md), as a cost of that fix. It was in no release.
 
-**How it showed:** `verify` of a sound fork, or of a run from `weights=RUN`, gives 2 for good.
+**How it showed:** `verify` of a sound fork, or of a run from `weights=RUN`, gave 2 for good. The other readers only warned, even if the parent had found the step wrong before it went.
 
-**Cause:** A deleted parent looks like one that has moved, and has since found the child's first state wrong.
+**Cause:** The evidence lived only in the parent. So a deleted sound parent looked like a moved one with a dispute.
 
-**Fix:** None yet. Keep the parent.
+**Fix:** Evidence goes to every run that it bears on. A child leaves its place in the parent, and the jobs of both keep a note in the child. Once the parent is gone, all readers take the note's verdict.
 
-**Test:** `test_a_sound_run_passes_verify_after_its_parent_is_deleted` in `tests/audit/test_lasting_verdicts.py`, an expected failure.
+**Not chosen:** Only going back to code 0. Deleting a disputed parent would then prove its forks. Nor an entry in the child's log, which may belong to a live job of another release.
+
+**Limit:** A parent can't tell a child that it can't find or write to, as [the reference](../../docs/reference/spot-checks.md#when-the-parent-is-gone) lists, nor if its job dies between the entry and the note and never starts again.
+A child that first suspects a machine after its parent has gone can't know which steps that machine computed there. In all these cases readers say that the parent was not checked.
+
+**Cost:** A fork writes up to two small files into its parent. A run with evidence reads its log once for each child at each change of that evidence, in the background except under `reference`.
+
+**Test:** `tests/audit/test_parents.py`.

@@ -6,10 +6,8 @@
 
 **Cause:** `doubt_about` suppressed every error.
 
-**Fix:** A parent that is there, but can't be read whole, makes the child unproven for every reader. For one that is gone, the verdict is unknown: `verify` and `report` give 2, unless `--parent` says where it is.
+**Fix:** A parent that is there, but can't be read whole, makes the child unproven for every reader. One that is gone has [left its evidence with the child](sound_run_never_passes_verify_without_its_parent.md).
 
-**Still open:** other readers then only warn. A fork is promised to work without its parent, deleting a parent is ordinary, and nothing says where a renamed one is.
-
-**Cost:** `verify` of a fork whose parent was deleted never gives 0 again.
+**Limit:** For a parent in another store, `verify` and `report` give 2 until `--parent` names it, and other readers only warn. A run may come from anyone, so it may not make a reader or a job call another store.
 
 **Test:** `test_a_parent_that_cannot_be_read_is_never_taken_for_a_sound_one` and the next, in `tests/audit/test_lasting_verdicts.py`.

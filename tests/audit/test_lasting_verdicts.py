@@ -15,14 +15,11 @@ from samebits import nn
 from samebits.api import reference_generation
 from samebits.arithmetic import selftest
 from samebits.audit.rewind import skip_damaged
-from samebits.cluster.host.findings import FindingFile
-from samebits.cluster.protocol.messages import Finding
 from samebits.errors import Full
 from samebits.reference.trainer import Reference
 from samebits.store import Generation, Host, RunLog, Steps, Store, void_notes
 from samebits.store.authors import with_authors
 from samebits.store.contents import CheckpointReader
-from samebits.store.faults import Suspect
 from samebits.store.rechecks import Agreement, Dispute
 from samebits.store.records import entry_name
 from samebits.trained_model import model
@@ -287,8 +284,7 @@ def test_a_parent_that_cannot_be_read_is_never_taken_for_a_sound_one(spoiled, tm
     flip(max(spoiled.glob("log/*/[0-9]*.json")))
     assert is_refused(child)
     moved = spoiled.rename(tmp_path / "moved")
-    with pytest.warns(UserWarning, match="Can't tell whether .* is proven"):
-        samebits.state_dict(child)
+    assert is_refused(child)
     assert samebits.status(child).unknown in samebits.verify(child).notes
     for words in ["verify"], ["report", "-o", tmp_path / "page.html"]:
         assert command(*words, child).returncode == 2
@@ -296,23 +292,26 @@ def test_a_parent_that_cannot_be_read_is_never_taken_for_a_sound_one(spoiled, tm
 
 
 @children
-def test_a_sound_parent_vouches_only_where_it_can_be_read(run, tmp_path, child_of):
+def test_a_sound_parent_that_is_there_vouches_only_if_it_can_be_read(run, tmp_path, child_of):
     train(run, "good", 8)
     child = child_of(run, tmp_path)
     flip(entry := max(run.glob("log/*/[0-9]*.json")))
     assert is_refused(child)
     flip(entry)
     moved = run.rename(tmp_path / "moved")
-    assert not samebits.verify(child).ok
+    with pytest.warns(UserWarning, match="Can't tell whether .* is proven"):
+        samebits.state_dict(child)
+    assert command("verify", child, "--parent", tmp_path / "misspelt").returncode == 2
     assert command("verify", child, "--parent", moved).returncode == 0
 
 
 @pytest.mark.parametrize("until", [4, 16])
 def test_a_rerun_in_its_parents_place_does_not_vouch_for_a_fork(spoiled, tmp_path, until):
     fork = fork_of(spoiled, tmp_path)
+    dispute(spoiled)
     shutil.rmtree(spoiled)
     train(spoiled, "good", until)
-    assert samebits.verify(fork).unknown
+    assert is_refused(fork) and samebits.status(fork).unknown
 
 
 def test_a_fork_is_read_without_the_disk_of_its_parents_checkpoints(run, tmp_path):
@@ -490,8 +489,10 @@ def test_a_fork_that_catches_a_machine_doubts_its_steps_in_the_parent(run, child
     samebits.readmit(fork, ["bad"])
     own("bad", 10, spoils)
     assert is_refused(fork) and not is_refused(run)
-    with pytest.raises(samebits.Refused, match="--from 1 --to 6` ") if spoils else nullcontext():
+    with pytest.raises(samebits.Refused, match="Step 6 has another") if spoils else nullcontext():
         own("third")
+    assert is_refused(fork) == is_refused(run) == bool(spoils)
+    shutil.rmtree(run)
     assert is_refused(fork) == bool(spoils)
 
 
@@ -505,11 +506,11 @@ def left_by_its_parent(run, child_of):
     return child
 
 
-@pytest.mark.xfail(strict=True, raises=samebits.Refused, reason="It has no head of that log.")
 def test_a_run_from_weights_can_be_proven_after_their_run_has_taken_another_path(run, monkeypatch):
     child = left_by_its_parent(run, with_weights_of)
     monkeypatch.setenv("NODE_NAME", "third")
     samebits.train_reference(samebits.stored_job(child, job().data), child)
+    assert not is_refused(child)
 
 
 def test_a_sound_fork_can_be_proven_after_its_parent_has_taken_another_path(run):
@@ -571,7 +572,9 @@ def test_a_recheck_that_differs_leaves_the_suspects_cleared_steps_unproven(run, 
 
 def test_it_may_train_a_proven_run_alone(in_doubt):
     samebits.readmit(in_doubt, ["bad"])
-    assert train(in_doubt, "bad").reason == "finished" and not is_refused(in_doubt)
+    train(in_doubt, "bad", 12)
+    assert train(in_doubt, "bad").reason == "finished"
+    assert train(in_doubt, "third").reason == "finished" and not is_refused(in_doubt)
 
 
 def test_its_probation_ends_after_enough_right_steps(in_doubt):
@@ -688,43 +691,28 @@ def test_a_bar_of_a_disputed_steps_author_leaves_the_other_side_in_no_doubt(spoi
     assert samebits.status(spoiled).step == 8 and not samebits.status(spoiled).doubted
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing says where it is.")
-@pytest.mark.filterwarnings("ignore:Can't tell whether")
-def test_a_fork_stays_refused_after_its_parent_has_moved(spoiled, tmp_path):
-    fork = fork_of(spoiled, tmp_path)
-    dispute(spoiled)
-    spoiled.rename(tmp_path / "moved")
-    assert is_refused(fork)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No run writes to another's log.")
-def test_a_parent_learns_that_its_forks_replay_has_differed(run, tmp_path):
-    train(run, "bad", 8, spoils=[6])
-    train(fork := fork_of(run, tmp_path), "other", 9)
-    fail_a_self_test(fork, "bad")
-    with pytest.raises(samebits.Refused, match="Step 6 has another result"):
-        train(fork, "third")
-    assert is_refused(run)
-
-
-@pytest.mark.xfail(strict=True, raises=samebits.Diverged, reason="It is kept by the run's URL.")
-def test_a_kept_finding_bars_no_machine_from_a_later_run_in_that_place(run):
-    FindingFile(str(run)).update(Finding(1, 2, (Suspect("a-0", "a", True),), "It erred."))
-    for until in 4, 8:
-        train(run, "a", until)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The user's word is taken.")
 def test_a_readmitted_machine_that_trains_a_proven_run_alone_is_rechecked(in_doubt):
     samebits.readmit(in_doubt, ["bad"])
     train(in_doubt, "bad", spoils=[11])
     assert is_refused(in_doubt)
+    with pytest.raises(samebits.Diverged, match="Step 11 was redone"):
+        train(in_doubt, "third")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may only have moved.")
-@children
-def test_a_sound_run_passes_verify_after_its_parent_is_deleted(run, tmp_path, child_of):
-    train(run, "good", 8)
-    child = child_of(run, tmp_path)
-    shutil.rmtree(run)
-    assert samebits.verify(child).ok
+class Replaced(Rows):
+    def __getitem__(self, index):
+        x = np.full(4, index % 7 / 7 + Rows.broken, np.float32)
+        return {"x": x, "y": x[:1]}
+
+
+def test_the_steps_before_a_sampled_row_is_found_changed_are_unproven(run, monkeypatch):
+    def on_step(record):
+        monkeypatch.setattr(Rows, "broken", record.step >= 4)
+
+    own = samebits.Job(Line(), Replaced(), samebits.Train(64, 1))
+    with pytest.raises(samebits.Refused, match="has changed"):
+        samebits.train_reference(own, run, on_step=on_step, overrides={"checkpoint.every": 1})
+    monkeypatch.undo()
+    assert is_refused(run)
+    with pytest.raises(samebits.Diverged, match="Step 5 was redone"):
+        samebits.train_reference(own, run)

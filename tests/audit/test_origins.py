@@ -51,8 +51,7 @@ def test_a_plain_rewind_or_a_lost_parent_is_nothing_against_a_fork(run, fork):
     samebits.rewind(run, 4)
     assert samebits.verify(forked).ok
     shutil.rmtree(run)
-    found = samebits.verify(forked)
-    assert found.unknown and not (found.problems or found.unproven)
+    assert samebits.verify(forked).ok
 
 
 def test_no_step_selects_a_rewound_checkpoint_of_a_host_that_was_then_found_wrong(run, fork):

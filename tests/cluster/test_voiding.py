@@ -74,7 +74,9 @@ def test_the_next_start_logs_a_finding_that_an_outage_kept_out(run, tmp_path, mo
     run.wait(lambda: any(path.stat().st_size for path in state.rglob("*.json")), "a finding")
     kill(*descendants(job.pid), job.pid)
     job.wait()
-    assert not run.state.checks.faults and samebits.verify(run.url).ok
+    assert not run.state.checks.faults
+    found = samebits.verify(run.url)
+    assert not found.problems and bool(found.unproven) == bool(found.step)
     with pytest.raises(samebits.Diverged, match="samebits readmit"):
         samebits.train(CONFIG, run.url, ranks=1)
     assert [host.hostname for host in run.state.checks.suspects] == [machine.name()]

@@ -21,4 +21,7 @@ def test_it_resumes_on_that_machine_only_after_a_readmit(tmp_path, monkeypatch):
     samebits.readmit(run, ["b"])
     samebits.train_reference(job, run)
     assert steps_of(run) == (undecided.STORED / "steps.txt").read_text()
+    assert samebits.verify(run).unproven
+    monkeypatch.setenv("NODE_NAME", "c")
+    samebits.train_reference(job, run)
     assert samebits.verify(run).ok

@@ -35,4 +35,8 @@ def test_it_resumes_to_the_same_bits(name, machine, tmp_path, monkeypatch):
     samebits.train_reference(JOB, run := shutil.copytree(STORED / name, tmp_path / "run"))
     wanted = (undecided.STORED / "steps.txt").read_text().splitlines()
     assert steps_of(run).splitlines()[-6:] == wanted[6:]
+    if name == "probation":
+        assert samebits.verify(run).unproven
+        monkeypatch.setenv("NODE_NAME", "c")
+        samebits.train_reference(JOB, run)
     assert samebits.verify(run, parents=[STORED / "parent"]).ok

@@ -33,7 +33,7 @@ def test_token_files_are_scored_by_its_rule(tmp_path, name):
 
 
 def test_a_fork_that_trains_by_the_new_rule_scores_by_it(tmp_path):
-    config, parent = write_inputs(tmp_path), STORED / "earlier"
+    config, parent = write_inputs(tmp_path), shutil.copytree(STORED / "earlier", tmp_path / "run")
     keys = {"data.tokenizer_starts": True}
     samebits.fork(parent, config, tmp_path / "a", overrides=keys, reshuffle=True)
     assert samebits.train_reference(None, tmp_path / "a").step == 4

@@ -32,9 +32,7 @@ def test_a_config_starts_from_weights_and_resumes_without_them(tmp_path, kind, s
     for name in ("first", "out"):
         shutil.rmtree(tmp_path / name)
     samebits.train_reference(path, run, overrides=overrides)
-    found = samebits.verify(run)
-    assert not found.problems and not found.unproven and samebits.replay(run).ok
-    assert bool(found.unknown) == (source == "first")  # A deleted run can't vouch for its step.
+    assert samebits.verify(run).ok and samebits.replay(run).ok
     samebits.export(run, tmp_path / "start", step=0)
     assert (tmp_path / "start/model.safetensors").read_bytes() == expected
 

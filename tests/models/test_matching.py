@@ -104,7 +104,8 @@ def test_a_shared_weight_is_laid_out_as_the_layer_that_names_it(tmp_path, names)
 
 @pytest.mark.parametrize("source", ["shared", "shared.export"])
 def test_a_shared_weight_that_an_earlier_release_wrote_is_not_transposed(tmp_path, source):
-    run = trained(tmp_path / "run", TwoLayers(shared=True), POINTS, weights=STORED / source)
+    weights = shutil.copytree(STORED / source, tmp_path / source)
+    run = trained(tmp_path / "run", TwoLayers(shared=True), POINTS, weights=weights)
     wanted = samebits.predict(STORED / "shared", POINTS, ranks=1)
     assert np.array_equal(samebits.predict(run, POINTS, step=0, ranks=1), wanted)
 

@@ -35,6 +35,7 @@ from samebits.reference.trainer import Reference
 from samebits.results.record import StepRecord, redo_difference
 from samebits.spec import Spec, differences
 from samebits.store.authors import with_authors
+from samebits.store.children import Notes
 from samebits.store.commit import write_manifest
 from samebits.store.earlier_tries import NO_DIGEST, results_to_repeat
 from samebits.store.faults import Gap, Suspect, hostname_of, machine_of
@@ -89,13 +90,14 @@ class ReferenceGeneration:
     def __init__(self, job: Job, place: store.Store, settings: Settings, plain: bool) -> None:
         store.probe(place)
         self._log = log = store.RunLog(place)
+        self._notes = Notes(place)
         log.start(job.spec.encode(), job.sources)
         if lines := differences(Spec.decode(log.spec()), job.spec):
             raise Refused(
                 f"The run in {place.url} has another spec than this job: "
                 f"{'; '.join(lines)}. Use another --run, or fork the run."
             )
-        state = log.state
+        self._notes.update(state := log.state)
         self.steps = state.length(job.spec.train.steps)
         self._unamended = with_given(settings, unamended_values(state, not_default(settings)))
         self._number = max(state.generation, last_generation(place)) + 1
@@ -165,6 +167,10 @@ class ReferenceGeneration:
         except Signalled:
             for event in [*self._commit(), self._save(unsaved)] if unsaved else ():
                 tell(event)
+        except Refused as error:
+            if entry := search.changed_rows(self._log.state, [str(error)]):
+                self._append(entry)
+            raise
         except NonFinite as error:  # The steps just before it are the ones that will be looked at.
             self._commit()
             if (step := reference.steps + 1) in logged and logged[step].digest != NO_DIGEST:
@@ -350,6 +356,7 @@ class ReferenceGeneration:
         while True:
             head, amendments = log.head, log.state.amendments
             if log.append(entry):
+                self._notes.update(log.state)
                 return
             if not log.pass_harmless(head):
                 raise Refused(f"Something else is writing to {log.store.url}. Use another --run.")
@@ -381,6 +388,7 @@ def require_sound_kernels(place: store.Store) -> None:
             if not entry or log.append(entry):
                 break
             log.refresh()
+        Notes(place).update(log.state)
         raise
 
 

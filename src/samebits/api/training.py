@@ -20,9 +20,9 @@ from samebits.audit.overlap import require_untrained, with_samples
 from samebits.audit.parent_steps import require_proven_origin
 from samebits.cloud.notices import Notices
 from samebits.cluster.events import Event, Notice
-from samebits.cluster.host.findings import late_entry, unlogged_findings
 from samebits.cluster.host.launch import Outcome, require_counts, run_hosts, spread
 from samebits.cluster.protocol.terms import with_given
+from samebits.cluster.protocol.wrong_hosts import late_void
 from samebits.config import Overrides, Settings
 from samebits.data.memo import afresh, confirmed
 from samebits.errors import Damaged
@@ -41,6 +41,9 @@ from samebits.reference.imports import require_as_in_pytorch
 from samebits.results.record import StepRecord
 from samebits.spec import Spec
 from samebits.store import RunLog, Store, open_store
+from samebits.store.children import Notes
+from samebits.store.faults import Finding
+from samebits.store.findings import forget_finding, unlogged_findings
 from samebits.store.held_out import held_out_in
 from samebits.store.once import check_once
 from samebits.store.restores import require_consistent
@@ -270,9 +273,10 @@ def job_for(
         job = _with_kept_weights(store, job)
         job.sources = sources
         return job
-    for finding in unlogged_findings(log):
-        require_consistent(store)
-        interject(open_store(store.url), partial(late_entry, finding))
+    for path, finding in unlogged_findings(store, log.state):
+        if (path, finding) in unlogged_findings(store, log.state):  # Each host kept its own copy.
+            _log_finding(log, finding)
+        forget_finding(path, store)
     require_proven_origin(log, job, listener(None, on_event), may_replay=not joining, plain=alone)
     eras = eras_of(log)
     jobs_era = next((era for era in (eras[0], *eras[:0:-1]) if has_spec(job, era)), None)
@@ -318,3 +322,10 @@ def _with_kept_weights(store: Store, job: Job) -> Job:
     kept = copy.copy(job)
     kept.weights = keep_weights(store, job.weights)
     return kept
+
+
+def _log_finding(log: RunLog, finding: Finding) -> None:
+    require_consistent(log.store)
+    interject(open_store(log.store.url), lambda now: late_void(finding, now.state))
+    log.refresh()
+    Notes(log.store).update(log.state)

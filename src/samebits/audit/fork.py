@@ -44,6 +44,7 @@ from samebits.store import (
     write_shards,
 )
 from samebits.store.checkpoints import amendments_hash, manifest_name
+from samebits.store.children import Notes
 from samebits.store.contents import CheckpointReader
 from samebits.store.description import describe, unplaced
 from samebits.store.entries import FOLDER_NAME, Descent
@@ -153,6 +154,7 @@ def fork(
 
     with _refusing_another_forks_files(target.store):
         commit_checkpoint(target, manifest, start)
+    Notes(target.store).update(target.state)
     if supersede:
         _supersede(source, target, manifest.step)
     if jump := next(rate_jumps(old, new, manifest.step), None):

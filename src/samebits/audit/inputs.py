@@ -40,10 +40,13 @@ class Difference(Struct, frozen=True):
 
 
 class Mismatch(Exception):
-    """Something is not what the run recorded."""
+    """Something is not what the run recorded. `redo` says it as a recheck of the step would."""
 
-    def __init__(self, kind: Kind, detail: str, step: int | None = None) -> None:
+    def __init__(
+        self, kind: Kind, detail: str, step: int | None = None, redo: str | None = None
+    ) -> None:
         super().__init__(detail)
+        self.redo = redo
         self.difference = Difference(kind, step, detail)
 
 

@@ -1,8 +1,9 @@
 """Computes a stretch again, from the nearest state that is whole, and compares it with the log."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import zip_longest
 
 from samebits.audit.computers import OnStep
 from samebits.audit.inputs import Inputs, Mismatch
@@ -15,7 +16,7 @@ from samebits.job import Job
 from samebits.job.data_finder import Era, era_after
 from samebits.optim.optimizer import Floats
 from samebits.results import digest
-from samebits.results.record import StepRecord
+from samebits.results.record import StepRecord, redo_difference
 from samebits.store import (
     Checkpoint,
     Manifest,
@@ -44,6 +45,14 @@ class Recomputer:
     compute: Compute
     matched: OnStep
     on_event: Callable[[Notice], None]
+
+    def recompute_all(self, stretches: Sequence[Stretch]) -> None:
+        for stretch, following in zip_longest(stretches, stretches[1:]):
+            # With no digest there is no checkpoint either, so the next stretch covers its end.
+            goes_on = following and following.log is stretch.log
+            if not (goes_on and following.first == stretch.last + 1):
+                stretch.require_digest(stretch.last)
+            self.recompute(stretch)
 
     def recompute(self, stretch: Stretch, on_block: OnBlock | None = None) -> Job:
         """Raises `Mismatch` at a difference. `on_block` gets the state after the last step."""
@@ -153,6 +162,7 @@ def compare_steps(logged: StepRecord, found: StepRecord) -> None:
                 "machine or the run's computed wrongly, or the log was edited. A replay on a third "
                 "machine shows which. If only a plain replay differs, samebits has a bug.",
                 found.step,
+                redo_difference(found, logged),
             )
     for name, ours in found.metrics.items():
         if (theirs := logged.metrics.get(name)) != ours:

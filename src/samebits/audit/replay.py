@@ -3,7 +3,6 @@
 import time
 from collections.abc import Callable, Sequence
 from functools import partial
-from itertools import zip_longest
 from os import PathLike
 from typing import Any
 
@@ -130,7 +129,7 @@ def replay(
     )
     try:
         inputs = _inputs(bring, eras, in_range, stretches)
-        _recompute(Recomputer(inputs, computers.compute, matched, tell), stretches)
+        Recomputer(inputs, computers.compute, matched, tell).recompute_all(stretches)
     except Mismatch as found:
         difference = found.difference
     for step in computers.undecided:
@@ -179,15 +178,6 @@ def _inputs(
             "What you brought is the run's, but not that of the stretches that were drawn. "
             "Leave it out, or narrow the steps with --from and --to."
         ) from None
-
-
-def _recompute(recomputer: Recomputer, stretches: Sequence[Stretch]) -> None:
-    for stretch, following in zip_longest(stretches, stretches[1:]):
-        # With no digest there is no checkpoint either, so the next stretch covers its end.
-        goes_on = following and following.log is stretch.log
-        if not (goes_on and following.first == stretch.last + 1):
-            stretch.require_digest(stretch.last)
-        recomputer.recompute(stretch)
 
 
 def _require_sample(sample: int | None, seed: str | None) -> None:

@@ -150,7 +150,9 @@ def open_parent(parent: Parent, digest: str, moved: Sequence[Run]) -> tuple[RunL
             f"Steps up to {parent.step} are in the parent run, and there is none in "
             f"{moved[0] if moved else parent.url}."
         ) from None
-    history = _history_at(log, parent.head) or _history_with(log, parent, digest)
+    history = _history_at(log, parent.head)
+    if not history and log.state.start and log.state.start.spec == parent.spec:
+        history = history_with(log, parent.step, digest)  # The log has lost the fork's head.
     if not history:
         raise Refused(f"{log.store.url} is not the parent run, or its log has been changed.")
     # A checkpoint that an older log took up has no record of its step.
@@ -176,15 +178,15 @@ def _history_at(log: RunLog, head: str) -> list[Record]:
     return []
 
 
-def _history_with(log: RunLog, parent: Parent, digest: str) -> list[Record]:
-    """The entries up to the first with a fork's origin, for a log that has lost the fork's head."""
+def history_with(log: RunLog, step: int, digest: str) -> list[Record]:
+    """The entries up to the first that has this state, or none."""
     history: list[Record] = []
-    for record in log.history() if log.state.start and log.state.start.spec == parent.spec else ():
+    for record in log.history():
         history.append(record)
         steps = record.entry.records if isinstance(record.entry, Steps) else ()
         states = [(each.step, each.digest) for each in steps]
         if record.state:
             states += [(each.step, each.digest) for each in record.state.checkpoints]
-        if (parent.step, digest) in states:
+        if (step, digest) in states:
             return history
     return []

@@ -27,6 +27,7 @@ from samebits.graph.nodes import DTYPES, Field
 from samebits.userfiles import expanded
 
 Source = Dataset | Mapping[str, ArrayLike] | Indexable
+ONLY_SAMPLED = " Only some rows are compared, so the last steps may have read changed ones."
 _SAMPLED = 16  # rows that each process compares before its first read
 _MOST_HASHED_ROWS, _MOST_HASHED_BYTES = 4096, 16 << 20  # of a class that states its fingerprint
 _BETWEEN_PROBES = 16  # rows with no hash, after which one with a hash is read again
@@ -320,10 +321,12 @@ class _MapStyle(Dataset):
             )
         first = self._some_hashes.get(index) if self._hashes is None else self._hashes[index]
         if first is not None and _hash_row(row) != first:
+            is_sampled = self._hashes is None and len(self._some_hashes) < self._rows
             raise Refused(
                 f"{self._name}[{index}] has changed since it was first read. A row must depend "
                 "on its index alone: seed any random augmentation with the index, and keep every "
                 "setting in the object, and in what its __getstate__ or __reduce__ returns."
+                + (ONLY_SAMPLED if is_sampled else "")
             )
         return row
 

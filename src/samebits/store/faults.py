@@ -84,6 +84,16 @@ class Suspect(Struct, frozen=True):
         return share_cores(hostname, self.hostname) and name not in self.beside
 
 
+class Finding(Struct, frozen=True):
+    """A wrong result in `step`, and the hosts that may have computed it."""
+
+    generation: int
+    step: int
+    hosts: tuple[Suspect, ...]
+    text: str
+    at_start: bool = False  # if it was a self-test, and no step
+
+
 class Fault(Struct, frozen=True):
     """A wrong result, seen at `step` of `generation`. One in a redone step has no `hosts`.
 

@@ -3,6 +3,7 @@
 A fork begins from its parent's checkpoint, and a run with `weights=RUN` from that run's weights.
 A parent rechecks the steps that it has and doubts. Only the child's replay can prove those that the
 parent has left behind, and those of a machine that only the child suspects.
+For a parent that is gone, the child's own note answers, which `store.children` keeps.
 """
 
 from collections.abc import Iterator, Sequence
@@ -10,6 +11,7 @@ from contextlib import suppress
 from functools import cached_property
 from typing import NamedTuple
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from samebits.errors import Damaged, Refused, SamebitsError
@@ -19,13 +21,15 @@ from samebits.store.description import read_sources
 from samebits.store.entries import Checkpoint, Descent, RunState, checkpoint_folder
 from samebits.store.faults import Fault, Gap, share_cores
 from samebits.store.files import Store, open_store
+from samebits.store.findings import doubt_from_a_finding
 from samebits.store.folders import checkpoint_in, list_folders, saved_past_the_log
+from samebits.store.hashed import decode_hashed
 from samebits.store.intents import Outcome
 from samebits.store.log import RunLog
 from samebits.store.lost_evidence import unlogged_evidence
 from samebits.store.marks import is_marked_wrong
 from samebits.store.rechecks import ANY_MACHINE, Rechecks
-from samebits.store.records import Flaw, Record, read_record
+from samebits.store.records import Flaw, Record, last_index, read_record
 from samebits.store.self_description import intact_description
 from samebits.store.survey import last_good_state, survey
 from samebits.store.suspicions import not_rechecked, suspicion_of
@@ -33,7 +37,12 @@ from samebits.store.unproven import why_unproven
 from samebits.store.void_notes import has_fault, lost_faults, noted_faults
 
 WEIGHTS_DIGEST = "weights_digest"  # in the sources: of the checkpoint that `weights=RUN` read
+OBJECTIONS = "objections.json"
 _NOTES_PATIENCE = 1.0
+
+
+class Gone(Refused):
+    """A parent is no longer in the place that its child recorded."""
 
 
 class Origin(NamedTuple):
@@ -50,17 +59,28 @@ class Origin(NamedTuple):
     accepted: bool = False
 
 
-class Objection(NamedTuple):
-    """Why an origin is unproven. A replay of these `steps` of `run` on other machines lifts it.
+class Objection(Struct, frozen=True):
+    """Why the state with `digest` after `step` of `run` is unproven.
 
-    With no steps, only the parent can. Unless it is the `parents` own, the child may train on.
+    A replay of these `steps` on other machines lifts it. With no steps, only that run can.
+    Unless it is the `parents` own, the child may train on. A user may have `accepted` it.
     """
 
     text: str
     run: str
+    step: int
     digest: str
     steps: tuple[Gap, ...]
-    parents: bool
+    parents: bool = True
+    accepted: bool = False
+
+    def describe(self) -> str:
+        advice = " On another machine, `samebits train` of this run replays those steps."
+        return self.text + advice if self.steps else self.text
+
+
+class Noted(Struct, frozen=True):
+    objections: tuple[Objection, ...]
 
 
 def unproven_origins(
@@ -70,29 +90,48 @@ def unproven_origins(
 
     Unless the `accepted` are wanted too, it ends at a fork that was made from a named folder.
     The `moved` places, nearest first, replace the recorded ones.
-    It raises at its end if one of those runs can't be read whole.
+    It raises at its end if one of those runs can't be read whole, or is `Gone`.
     """
-    seen = set()
+    seen: set[Origin] = set()
     children: list[Rechecks] = []
     unread: SamebitsError | None = None
-    while (origin := _origin_of(store, state)) and (accepted or not origin.accepted):
+    places = iter(moved)
+    while (origin := origin_of(store, state)) and (accepted or not origin.accepted):
         if origin in seen:  # Another run has taken the parent's place.
             break
         seen.add(origin)
-        if moved:
-            origin, moved = origin._replace(url=moved[0]), moved[1:]
-        elif not is_in_the_same_store(origin.url, store.url):
+        if not ((place := next(places, "")) or is_in_the_same_store(origin.url, store.url)):
             raise Refused(f"{origin.url} is in another store.")
         children.append(state.rechecks)
-        parent = _Parent(origin, store, children)
-        yield from parent.objections()
-        unread = unread or parent.unread
+        try:
+            parent = _Parent(origin._replace(url=place or origin.url), store, children)
+            found, problem = list(parent.objections()), parent.unread
+        except Refused as error:
+            parent, found, problem = None, [], error
+        if problem:
+            found += _noted_in(store)
+        if any(each.accepted for each in seen):
+            found = [replace(each, accepted=True) for each in found]
+        yield from (each for each in dict.fromkeys(found) if accepted or not each.accepted)
+        if isinstance(problem, Gone) and place and open_store(place).url != origin.url:
+            problem = Refused(str(problem))  # The user has named a wrong place.
+        unread = unread or problem
+        if not parent:
+            break
         store, state = parent.store, parent.state
     if unread:
         raise unread
 
 
-def _origin_of(store: Store, state: RunState) -> Origin | None:
+def _noted_in(child: Store) -> list[Objection]:
+    """What its parent had against it when that was last read. No replay can lift those now."""
+    if (data := child.read(OBJECTIONS)) is None:
+        return []
+    noted, _ = decode_hashed(data, Noted, child.path(OBJECTIONS))
+    return [replace(each, steps=()) for each in noted.objections]
+
+
+def origin_of(store: Store, state: RunState) -> Origin | None:
     if not (start := state.start):
         return None
     if start.origin:
@@ -113,21 +152,29 @@ def doubt_about_rewound(log: RunLog, checkpoint: Checkpoint) -> str | None:
     return departed.reason or why_unproven(log.state, departed.shared or 0)
 
 
+def _open_parent(url: str) -> RunLog:
+    try:
+        return RunLog.open(url)
+    except Refused:
+        if last_index(open_store(url)) >= 0:
+            raise
+    raise Gone(f"There is no run in {url}.")
+
+
 class _Parent:
     """The run that has an origin. `unread` says what kept some of it from being read."""
 
     def __init__(self, origin: Origin, child: Store, children: Sequence[Rechecks]) -> None:
         """`children` has the rechecks of the `child`, and of the runs that began from it."""
         self._origin, self._child = origin, child
-        self._replayed_in = child.url if origin.spec else origin.url
         self.unread: SamebitsError | None = None
         self._log: RunLog | None = None
         with suppress(Damaged):  # `_history` then reads what is left of it.
-            self._log = RunLog.open(origin.url)
+            self._log = _open_parent(origin.url)
         self.store = self._log.store if self._log else open_store(origin.url)
         self.state = self._log.state if self._log else last_good_state(self._history)
         if origin.spec and self.state.start and self.state.start.spec != origin.spec:
-            raise Refused(f"{origin.url} holds another run now.")
+            raise Gone(f"{origin.url} holds another run now.")
         self._digest = origin.digest or self._digest_at(read_record(child, 0).time)
         self._suspects = sorted({name for each in children for name in each.accused})
         replays = tuple(x for each in children for x in each.replayed.get(self._digest, ()))
@@ -143,15 +190,11 @@ class _Parent:
             first = min(steps)
             name = first.machine or "a machine"
             reason = f"{name} computed step {first.first}, and has been suspected since."
-            yield self._objection(reason, steps)._replace(parents=False)
+            yield replace(self._objection(reason, steps), parents=False)
 
     def _objection(self, reason: str, steps: tuple[Gap, ...] = ()) -> Objection:
         text = f"it goes on from step {self._origin.step} of {self._origin.url}, where {reason}"
-        if not self._origin.spec and self._departed[0] != self._origin.step:
-            steps = ()  # Only a fork records which history it was of.
-        if steps:
-            text += " On another machine, `samebits train` of this run replays those steps."
-        return Objection(text, self._replayed_in, self._digest, steps, parents=True)
+        return Objection(text, self._origin.url, self._origin.step, self._digest, steps)
 
     @cached_property
     def _left_behind(self) -> tuple[Gap, ...]:
@@ -187,7 +230,7 @@ class _Parent:
         for record in earlier:
             for digest in digests_in(record, self._origin.step):
                 return digest
-        raise Refused(f"{self.store.url} has no record of its step {self._origin.step} of then.")
+        raise Gone(f"{self.store.url} has no record of its step {self._origin.step} of then.")
 
     @cached_property
     def _departed(self) -> tuple[int | None, str | None, tuple[Gap, ...]]:
@@ -217,14 +260,14 @@ class _Parent:
     def _logged_doubt(self) -> str | None:
         state, shared = self.state, self._departed[0]
         if shared is not None:
-            return why_unproven(state, shared)
+            return why_unproven(state, shared) or doubt_from_a_finding(self.store, state, shared)
         lost = "a restore has lost that step, and there has been"
         if faults := state.checks.faults:
             return f"{lost} a void. {faults[-1].text}"
         if state.rechecks.accused:
             return f"{lost} a wrong result."
         if not self.unread and (not self._origin.spec or self._is_another_run()):
-            self.unread = Refused(f"{self.store.url} has no record of that state.")
+            self.unread = Gone(f"{self.store.url} has no record of that state.")
         return why_unproven(state, self._origin.step)
 
     def _noted_doubt(self) -> str | None:
@@ -239,7 +282,7 @@ class _Parent:
             if self._was_rewound_in_lost_entries(store):
                 return "that step was rewound after a wrong result, in entries that its log lacks."
         except SamebitsError as error:  # The disk of its checkpoints may be gone.
-            self.unread = self.unread or Refused(str(error))
+            self.unread = self.unread or (Refused if store.backend.remote else Gone)(str(error))
         return None
 
     def _was_rewound_in_lost_entries(self, store: Store) -> bool:

@@ -13,9 +13,10 @@ from samebits.errors import Damaged, Refused, SamebitsError, Unavailable
 from samebits.store.checkpoints import MANIFEST, manifest_name
 from samebits.store.entries import FOLDER_NAME, Checkpoint, RunState
 from samebits.store.files import Store, open_store
+from samebits.store.findings import doubt_from_a_finding
 from samebits.store.folders import checkpoint_in
 from samebits.store.log import RunLog
-from samebits.store.origins import unproven_origins
+from samebits.store.origins import Gone, unproven_origins
 from samebits.store.restores import pending_rewind, require_not_voided
 from samebits.store.settling import open_settled, settled_log
 from samebits.store.unproven import why_unproven
@@ -87,13 +88,15 @@ def was_retired(store: Store, checkpoint: Checkpoint) -> bool:
 
 
 class Verdict(NamedTuple):
-    """Why a state is `unproven`, and why that is `unknown` for a run that it began from.
+    """Why a state is `unproven`, and why a run that it began from is `unknown` today.
 
-    If that run's log is there, but can't be read, the state counts as unproven too.
+    If that run `is_gone`, what it left in the child's note counts in its place. If its log is
+    there, but can't be read, the state counts as unproven.
     """
 
     unproven: tuple[str, ...]
     unknown: str | None
+    is_gone: bool = False
 
     @property
     def doubt(self) -> str | None:
@@ -108,15 +111,16 @@ def verdict_on(
     A fork that was made from a named folder answers for its parent only if the `accepted` count.
     """
     own = why_unproven(state, step) or pending_rewind(store, step)
+    own = own or doubt_from_a_finding(store, state, step)
     unproven = [own] if own else []
     try:
         objections = unproven_origins(store, state, accepted=accepted, moved=moved)
-        unproven.extend(each.text for each in objections)
+        unproven.extend(each.describe() for each in objections)
     except SamebitsError as error:  # A run is whole without the one that it began from.
         unknown = f"Its parent was not checked for wrong results: {error}"
         if not (unproven or isinstance(error, Refused)):
             unproven.append(f"its parent may hold evidence that can't be read. {error}")
-        return Verdict(tuple(unproven), unknown)
+        return Verdict(tuple(unproven), unknown, isinstance(error, Gone))
     return Verdict(tuple(unproven), None)
 
 

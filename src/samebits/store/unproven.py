@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from samebits.store.authors import authors
 from samebits.store.doubts import Doubt
 from samebits.store.entries import RunState
-from samebits.store.faults import Fault, Gap, joined, machine_of, share_cores
+from samebits.store.faults import Fault, Gap, joined, share_cores
 from samebits.store.old_rechecks import with_stored_suspicions
 from samebits.store.rechecks import ANY_MACHINE, LOGGED, Suspicion
 from samebits.store.spans import between, steps_in, without
@@ -42,18 +42,9 @@ def _trained_in_doubt(state: RunState) -> Suspicion:
 
 
 def stays_in_doubt(state: RunState, doubt: Doubt) -> list[Gap]:
-    """The steps that each machine of `doubt` has trained since it arose.
-
-    A readmitted one is trusted to train alone once all of its older steps are proven.
-    """
+    """The steps that each machine of `doubt` has trained since it arose."""
     later = between(authors(state), doubt.after + 1, state.step)
-    unproven = {gap.machine for each in state.rechecks.suspicions or () for gap in each.steps}
-    stays: list[Gap] = []
-    for stay in (stay for stay in later if doubt.names_any([stay.machine])):
-        others = (each for each in later if machine_of(each.machine) != machine_of(stay.machine))
-        is_trusted = doubt.probation and not doubt.names_any(unproven)
-        stays += without([stay], without([stay], others) if is_trusted else ())
-    return stays
+    return [stay for stay in later if doubt.names_any([stay.machine])]
 
 
 def unproven_gaps(state: RunState) -> tuple[Gap, ...]:

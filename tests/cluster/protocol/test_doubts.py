@@ -129,6 +129,10 @@ def test_it_does_not_train_alone_until_it_is_readmitted():
     assert len(world.promises.generations) == generations and "readmit" in notices(alone)
     readmit(world, alone)
     world.run(4 * TIMEOUT)
+    assert goes_on_undisturbed(world, TIMEOUT) and not passes(world)
+    Host(world, joining=True)
+    assert world.run(20 * TIMEOUT, lambda: passes(world))
+    run_to(world, world.promises.step + 30)
     assert goes_on_undisturbed(world, TIMEOUT) and passes(world)
 
 

@@ -2,8 +2,10 @@
 
 import pytest
 
+from samebits.cluster.protocol.search import with_parties
 from samebits.config import Checkpoints, Cluster
-from samebits.errors import Diverged, NonFinite, Refused, Unavailable
+from samebits.data.arrays import ONLY_SAMPLED
+from samebits.errors import Diverged, NonFinite, Refused, SamebitsError, Unavailable
 from samebits.store import Retired, Rewound, RunLog
 from samebits.store.doubts import Doubt
 from samebits.store.faults import machine_of
@@ -179,6 +181,52 @@ def test_a_rewound_step_with_another_result_is_never_committed_as_proven():
     assert goes_on_undisturbed(world, TIMEOUT) and not world.promises.wrong_steps
 
 
+@pytest.mark.parametrize("wrong", [[], [20]])
+def test_a_live_job_decides_a_dispute_that_a_forks_replay_has_logged(wrong):
+    start(world := misreading(wrong, "a"), "a b c")
+    run_to(world, 70)
+    redo = Dispute(20, "It differed.", (("replay", "elsewhere"),))
+    assert RunLog(world.store).append(Retired((), disputed=with_parties(redo, state_of(world))))
+    assert world.run(8 * TIMEOUT, lambda: passes(world) or not world.listening)
+    assert not wrong_steps_that_pass(world)
+    assert wrong or world.run(8 * TIMEOUT, lambda: world.promises.step > 100 and passes(world))
+
+
+def with_idle_hosts(workers, fits_on_all=True, joining=True):
+    def place_on_few(hosts, resize):
+        layout, ranks = place(hosts, resize)
+        if resize and resize.on_every_host and fits_on_all:
+            return layout, ranks
+        largest = sorted(host.name for host in hosts)[:workers]
+        return layout, tuple(int(host.name in largest) for host in hosts)
+
+    world = World(0, ENDLESS)
+    world.sweep, world.place = SWEEP, place_on_few
+    world.excuses |= {Diverged, SamebitsError}
+    world.launch(4, joining=joining)
+    world.run(12)
+    (bad, *_) = state_of(world).current.hosts
+    world.wrong[bad.address] = 0
+    return world, bad
+
+
+@pytest.mark.parametrize("joining", [False, True])
+@pytest.mark.parametrize("workers", [1, 2])
+def test_hosts_that_had_no_ranks_find_out_which_is_wrong(workers, joining):
+    world, bad = with_idle_hosts(workers, joining=joining)
+    assert world.run(8 * TIMEOUT, lambda: world.promises.barred)
+    assert world.promises.barred == {bad.hostname}
+    world.run(2 * TIMEOUT)
+    assert goes_on_undisturbed(world, TIMEOUT) and passes(world) and not world.promises.wrong_steps
+
+
+def test_if_they_cannot_get_any_the_job_ends():
+    world, _ = with_idle_hosts(2, fits_on_all=False, joining=False)
+    world.finish(8 * TIMEOUT)
+    assert all("at least three hosts" in host.result.text for host in world.hosts)
+    assert not world.promises.wrong_steps
+
+
 def stopped_with_a_finding_in_an_outage():
     world = checked(3, checkpoint=Checkpoints(every=1000))
     world.excuses.add(Unavailable)
@@ -215,3 +263,20 @@ def test_two_sound_hosts_of_one_machine_go_on_without_a_bad_host_of_another():
     world.promises.bad, world.promises.kind = site.add(1), 0
     world.run(4 * TIMEOUT, lambda: world.promises.faults)
     assert not world.promises.faults[0].stops
+
+
+def test_a_host_that_finds_its_rows_changed_keeps_no_wrong_step():
+    def read_changed_rows(ranks, step):
+        misread(ranks, step)
+        has_noticed = step >= 53 or ranks.plan.generation > 1
+        if hit := has_noticed and ranks.plan.hosts[ranks.index].hostname == "bad":
+            ranks.trouble("error", f"A row has changed.{ONLY_SAMPLED}", Refused.exit_code)
+        return hit
+
+    world = misreading([49], "bad")
+    misread, world.sabotage = world.sabotage, read_changed_rows
+    world.write_seconds = 0.001
+    world.excuses.add(Refused)
+    start(world, "bad a b c")
+    assert world.run(20 * TIMEOUT, lambda: world.promises.step > 150 and passes(world))
+    assert not world.promises.wrong_steps

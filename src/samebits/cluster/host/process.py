@@ -25,7 +25,6 @@ from samebits.cloud.notices import POLL_SECONDS, Notices
 from samebits.cluster.host import forkserver, writers
 from samebits.cluster.host.control_channel import ControlChannel
 from samebits.cluster.host.facts import terms_of
-from samebits.cluster.host.findings import FindingFile
 from samebits.cluster.host.gate import Gate
 from samebits.cluster.host.rank import Stopping
 from samebits.cluster.host.secret import agree_on_secret
@@ -47,6 +46,7 @@ from samebits.planning.moves import RECENT_CHANGES, Earlier, until_next_change
 from samebits.spec import Spec, differences
 from samebits.store import Amended, Checkpoint, RunLog, Store, probe
 from samebits.store.faults import hostname_of
+from samebits.store.findings import FindingFile
 from samebits.system import local_disk, machine, processes
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, ChildMonitor
@@ -105,7 +105,7 @@ class Host:
         self._timeout = launch.settings.cluster.timeout
         self._events: list[Any] = []
         self._agent: Agent | None = None
-        self._finding_file = FindingFile(launch.store.url)
+        self._finding_file = FindingFile(launch.store.url, launch.job.spec.hash)
         self._result: m.Outcome | m.Failure | None = None
         self._plan: m.GenerationPlan | None = None
         self._starts: deque[float] = deque(maxlen=RECENT_CHANGES)  # when it heard of generations

@@ -14,6 +14,7 @@ from samebits.cluster.protocol.requests import Reply, Request
 from samebits.errors import Damaged, Full, SamebitsError, Unavailable
 from samebits.results.times import Times
 from samebits.store import Entry, Generation, RunLog, RunState, Store
+from samebits.store.children import Notes
 from samebits.store.commit import Incomplete, write_manifest
 from samebits.store.downtime import times_at
 from samebits.store.earlier_tries import results_to_repeat
@@ -47,6 +48,7 @@ class StoreClient:
         self._blocks = blocks
         self._held_out = held_out
         self._scrubber = Scrubber(store)
+        self._notes = Notes(store)
         self._log: RunLog
 
     def perform(self, request: Request) -> Reply:
@@ -105,6 +107,7 @@ class StoreClient:
             case requests.ChooseLayout(choose):
                 return choose()
             case requests.CollectGarbage(state, retired):
+                self._notes.update(state)
                 collect_garbage(self._store, state, retired)
         return None
 

@@ -235,9 +235,11 @@ class Gatherer:
             self.donors = set()
             return
         if isinstance(placed, m.Failure):
-            if recheck and placed.exit_code == Diverged.exit_code and recheck.can_wait(state):
+            lacks_judges = placed.exit_code == Diverged.exit_code
+            more_may_come = self._setup.joining or len(pongs) < self._launched_and_not_barred()
+            if recheck and lacks_judges and recheck.can_wait(state):
                 self._referee.train_without(recheck, placed.text)
-            elif resizing:
+            elif resizing and (more_may_come or not lacks_judges):
                 self._wait_for(placed.text)
                 # Hosts that each gave way at once would never hold the lease long enough to meet.
                 context = self._context

@@ -133,6 +133,8 @@ class LogWriter:
     def _move_to(self, state: RunState) -> None:
         if self._retired is not None:
             self._retired |= retired_between(self.state, state)
+        if state.rechecks != self.state.rechecks:  # A collection also tells the run's forks.
+            self.collect_later()
         self.state = state
 
     def ask(self, request: requests.Request, then: Then) -> None:

@@ -12,7 +12,7 @@ from samebits.results.record import StepRecord
 from samebits.results.scripts import Script
 from samebits.results.spot_checks import Round, Turns
 from samebits.store.entries import Amended, Checkpoint
-from samebits.store.faults import Suspect
+from samebits.store.faults import Finding as Finding
 from samebits.store.loading import Loading
 from samebits.store.retention import save_due
 from samebits.store.shards import Shard
@@ -332,16 +332,6 @@ class Ping(Struct, frozen=True, tag=True):
     orders: Orders
     lacks_store: bool = False
     silence_limit: float = 0.0
-
-
-class Finding(Struct, frozen=True):
-    """A wrong result in `step`, and the hosts that may have computed it."""
-
-    generation: int
-    step: int
-    hosts: tuple[Suspect, ...]
-    text: str
-    at_start: bool = False  # if it was a self-test, and no step
 
 
 class Pong(Struct, frozen=True, tag=True):

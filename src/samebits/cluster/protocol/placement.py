@@ -1,7 +1,7 @@
 """Which hosts a generation runs on, in what layout, and how its ranks and the log are told."""
 
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
 from itertools import compress, count
 from typing import Any, NamedTuple
@@ -162,7 +162,13 @@ def _lacks_a_third_judge(placed: Placement, state: RunState) -> bool:
     """Whether idle hosts could let the spot checks name a machine in doubt."""
     workers = list(compress(placed.hosts, placed.ranks))
     has_doubted = in_doubt(workers, state) or state.rechecks.owed_by([x.hostname for x in workers])
-    return bool(has_doubted) and len(workers) < JUDGES <= len(placed.hosts)
+    return bool(has_doubted) and _judges(workers) < _judges(placed.hosts)
+
+
+def _judges(hosts: Iterable[m.Peer]) -> int:
+    """How many machines could have a say in a spot check, or 0 with too few hosts for one."""
+    hostnames = [host.hostname for host in hosts]
+    return min(len(machines_in(hostnames)), JUDGES) if len(hostnames) >= JUDGES else 0
 
 
 def _on_every_host(setup: Setup, placed: Placement) -> Placement:
@@ -170,7 +176,7 @@ def _on_every_host(setup: Setup, placed: Placement) -> Placement:
     with suppress(Refused):
         anew = Resize({}, (None,) * len(placed.hosts), may_move=False, on_every_host=True)
         layout, ranks = setup.place(placed.hosts, anew)
-        if sum(map(bool, ranks)) >= JUDGES:
+        if _judges(compress(placed.hosts, ranks)) > _judges(compress(placed.hosts, placed.ranks)):
             return Placement(placed.hosts, layout, ranks)
     return placed
 

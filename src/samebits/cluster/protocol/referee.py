@@ -65,6 +65,10 @@ class Referee:
         """Starts to log a wrong result that the log lacks. Returns whether there was one."""
         state, needed = self._log.state, self._context.setup.settings.cluster.min_hosts
         pongs = [member.pong for member in self._membership.members.values()]
+        is_disputed = any(each.disputed for each in state.rechecks.suspicions or ())
+        if is_disputed and tracker and not isinstance(tracker, RecheckTracker):
+            self._halt()  # A fork's replay has logged that.
+            return True
         finding = wrong_hosts.unrecorded(pongs, state)
         if tracker and not finding:
             finding = self_tests.witnessed(pongs, tracker.plan, tracker.loaded, state)
@@ -73,7 +77,11 @@ class Referee:
         elif bar := wrong_hosts.singled_out(self._hosts, needed, state):
             self._halt()
             self._log.propose(bar, self._on_void, afresh=lambda: None)
-        elif entry := search.unlogged_dispute(state) or self._not_finite_try(tracker):
+        elif (
+            entry := search.unlogged_dispute(state)
+            or self._not_finite_try(tracker)
+            or self._changed_rows(tracker)
+        ):
             self._log.propose(entry, lambda: None, afresh=lambda: None)
         else:
             self._log_failed_test(pongs, tracker.plan.generation if tracker else 0)
@@ -240,6 +248,10 @@ class Referee:
             if failure.exit_code == NonFinite.exit_code and not self._was_finite(tracker, step):
                 return search.not_finite_try(state, step, failure.text, state.current.workers)
         return None
+
+    def _changed_rows(self, tracker: CommitTracker | None) -> Retired | None:
+        troubles = self._troubles_in(tracker.plan) if tracker else ()
+        return search.changed_rows(self._log.state, [each.failure.text for each in troubles])
 
     def _was_finite(self, tracker: CommitTracker, step: int) -> bool:
         """Whether the step is committed, or has a rewound result to repeat."""

@@ -35,6 +35,7 @@ from samebits.cluster.protocol.juries import (
     tries_of,
     wrong_results_of,
 )
+from samebits.data.arrays import ONLY_SAMPLED
 from samebits.errors import Diverged
 from samebits.results.non_finite import names_bad_data
 from samebits.results.record import StepRecord, redo_difference
@@ -42,8 +43,9 @@ from samebits.store.authors import authors_of
 from samebits.store.entries import Amended, Checkpoint, Retired, RunState
 from samebits.store.evidence import accused_authors, all_stored, state_after
 from samebits.store.faults import Gap, machine_of
-from samebits.store.rechecks import ANY_MACHINE, LOGGED, Agreement, Dispute, EarlierTry
+from samebits.store.rechecks import ANY_MACHINE, LOGGED, Agreement, Dispute, EarlierTry, Suspicion
 from samebits.store.spans import between, steps_in, without
+from samebits.store.suspicions import not_rechecked, with_suspicions
 from samebits.store.unproven import (
     cause_of_doubt,
     disputed_step,
@@ -58,6 +60,7 @@ from samebits.store.unproven import (
 from samebits.text import first_few, step_range
 
 MOST_WRONG_RESULTS = 16  # that one machine may have a part in, while none of them is explained
+STEPS_BEFORE_A_CHANGED_ROW = 100  # that are rechecked. A wrong one sends the search further back.
 
 _NO_WITNESS = "These hosts can't tell which result is wrong."
 _SEVERAL_RESULTS = (
@@ -262,9 +265,7 @@ def judge(
     is_new = machines_in(redo.hostnames) not in tries_of(state, redo.step).get(redo.difference, ())
     to_hear = present if is_new else Jury()
     if redo.difference:
-        authors = () if accused_authors(state, redo.step) else authors_of(state, redo.step)
-        named = tuple(sorted(name for name in authors if name != ANY_MACHINE))
-        redo = replace(redo, doubted=redo.hostnames, authors=named)
+        redo = with_parties(redo, state)
         entry = replace(entry, disputed=redo)
     elif agreement and disputed_step(state) == redo.step:
         provisional = Retired((), agreed=replace(agreement, provisional=True))
@@ -290,6 +291,13 @@ def judge(
     elif juries_for_dispute(after, redo.step, present, turns):
         return Ruling(entry)
     return _stop(after, entry, _SEVERAL_RESULTS if len(present) > 1 else _NO_WITNESS)
+
+
+def with_parties(redo: Dispute, state: RunState) -> Dispute:
+    """A redo that differed from the log, with the machines that answer for each result."""
+    authors = () if accused_authors(state, redo.step) else authors_of(state, redo.step)
+    named = tuple(sorted(name for name in authors if name != ANY_MACHINE))
+    return replace(redo, doubted=redo.hostnames, authors=named)
 
 
 def _against_an_earlier_try(state: RunState, redo: Dispute, present: Jury) -> Ruling:
@@ -322,6 +330,20 @@ def not_finite_try(
         return None
     earlier = EarlierTry(state.entries, tuple(Gap(step, step, x) for x in hostnames), finite=False)
     return Retired((), rechecks=all_stored(state).rechecks.plus_try(earlier))
+
+
+def changed_rows(state: RunState, failures: Iterable[str]) -> Retired | None:
+    """The entry that leaves the last steps unproven, if a host has found a sampled row changed.
+
+    Only its data was wrong, so any machine may recheck them.
+    """
+    if not any(ONLY_SAMPLED in text for text in failures):
+        return None
+    first = max(state.first_step, state.step - STEPS_BEFORE_A_CHANGED_ROW) + 1
+    steps = without(not_rechecked([Gap(first, state.step)], state), unproven_gaps(state))
+    rechecks, new = all_stored(state).rechecks, Suspicion("a host's rows had changed", (), steps)
+    rechecks = with_suspicions(rechecks, [*(rechecks.suspicions or ()), new])
+    return Retired((), rechecks=rechecks) if steps else None
 
 
 def _is_confirmed(state: RunState, redo: Dispute) -> bool:

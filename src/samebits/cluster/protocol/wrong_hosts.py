@@ -128,7 +128,17 @@ def void_for_finding(finding: m.Finding, state: RunState) -> Rewound:
     if loaded and finding.hosts and finding.generation == state.generation and not finding.at_start:
         sound = max(sound, loaded.step)  # A recheck's steps are older, and were not committed.
     stops = bool(finding.hosts) and not finding.hosts[0].confirmed
+    if stops and _has_idle_judges(finding, state):
+        stops = False
     return _void(finding, min([sound, *_marks(finding, state)]), stops, state)
+
+
+def _has_idle_judges(finding: m.Finding, state: RunState) -> bool:
+    """Whether hosts with no ranks may yet tell which is wrong. They get one try at that."""
+    hosts = state.current.hosts if state.current else ()
+    doubts = (state.checks.against(x.name, x.hostname, confirmed=False) for x in finding.hosts)
+    have_tried = any(fault and fault.generation < finding.generation for fault in doubts)
+    return len(hosts) >= JUDGES and not all(host.hostname for host in hosts) and not have_tried
 
 
 def late_void(finding: m.Finding, state: RunState) -> Rewound:
@@ -157,7 +167,8 @@ def _void(finding: m.Finding, kept: int, stops: bool, state: RunState) -> Rewoun
 
 
 def notice_of(fault: Fault, state: RunState) -> m.Voided:
-    advice = f" {fault.advice}" if fault.hosts and not fault.stops else ""
+    is_a_bar = any(host.confirmed for host in fault.hosts)
+    advice = f" {fault.advice}" if is_a_bar and not fault.stops else ""
     return m.Voided(fault.text + advice, fault.kept, state.saved)
 
 

@@ -1,0 +1,150 @@
+"""Evidence reaches every run that it bears on, so moving or deleting one changes no verdict."""
+
+import shutil
+from contextlib import suppress
+
+import pytest
+
+import samebits
+from samebits.store import RunLog
+from tests.audit.runs import command
+from tests.audit.test_lasting_verdicts import (
+    children,
+    dispute,
+    fail_a_self_test,
+    fork_of,
+    is_refused,
+    job,
+    preempted_at,
+    train,
+)
+from tests.frozen.open_evidence import flip
+
+pytestmark = pytest.mark.filterwarnings("ignore:Can't tell whether")
+
+
+@pytest.fixture
+def spoiled(tmp_path):
+    preempted_at(9, tmp_path / "run", "bad", spoils=(6, 9))
+    return tmp_path / "run"
+
+
+@pytest.fixture
+def sound(tmp_path):
+    preempted_at(9, tmp_path / "run", "good")
+    return tmp_path / "run"
+
+
+@children
+def test_a_sound_run_passes_after_its_parent_is_deleted(sound, tmp_path, child_of):
+    child = child_of(sound, tmp_path)
+    shutil.rmtree(sound)
+    done = command("verify", child)
+    assert done.returncode == 0 and "parent was not checked" in done.stdout
+    assert not is_refused(child) and not sound.exists()
+
+
+@children
+def test_so_it_does_if_that_had_proved_its_steps_again(sound, tmp_path, child_of):
+    child = child_of(sound, tmp_path)
+    dispute(sound, "bad", spoils=[9])
+    moved = sound.rename(tmp_path / "moved")
+    assert is_refused(child)
+    train(moved, "third", 10)
+    shutil.rmtree(moved)
+    assert samebits.verify(child).ok and not is_refused(child)
+
+
+@children
+def test_an_unproven_one_stays_so_and_so_does_its_backup(spoiled, tmp_path, child_of):
+    child = child_of(spoiled, tmp_path)
+    dispute(spoiled)
+    shutil.rmtree(spoiled)
+    assert samebits.backup(child, tmp_path / "backup").ok
+    assert is_refused(child) and is_refused(tmp_path / "backup")
+    with pytest.raises(samebits.Refused, match="unproven"):
+        samebits.train_reference(samebits.stored_job(child, job().data), child)
+    flip(child / "objections.json")
+    assert is_refused(child)
+
+
+def test_a_job_of_hosts_tells_the_fork_too(spoiled, tmp_path):
+    fork = fork_of(spoiled, tmp_path)
+    with pytest.raises(samebits.Diverged, match="Step 9 was redone"):
+        samebits.train(job(), spoiled, ranks=1)
+    spoiled.rename(tmp_path / "moved")
+    assert is_refused(fork)
+
+
+@pytest.mark.parametrize("together", [False, True])
+def test_a_parent_that_has_moved_still_tells_its_fork(tmp_path, together):
+    preempted_at(9, parent := tmp_path / "old" / "run", "bad", spoils=(6, 9))
+    fork = fork_of(parent, parent.parent)
+    (new := tmp_path / "new").mkdir()
+    if together:
+        fork = fork.rename(new / fork.name)
+    dispute(parent.rename(new / "run"))
+    assert is_refused(fork)
+
+
+def test_the_evidence_reaches_a_forks_fork(spoiled, tmp_path):
+    second = fork_of(first := fork_of(spoiled, tmp_path), tmp_path / "second")
+    dispute(spoiled)
+    for gone in spoiled, first:
+        shutil.rmtree(gone)
+        assert is_refused(second)
+
+
+def test_only_verify_refuses_the_forks_of_a_named_folder(spoiled, tmp_path):
+    dispute(spoiled)
+    with pytest.warns(UserWarning, match="unproven"):
+        first = fork_of(spoiled / RunLog.open(spoiled).checkpoint().folder, tmp_path)
+    second = fork_of(first, tmp_path / "second")
+    for gone in spoiled, first:
+        shutil.rmtree(gone)
+        assert samebits.verify(second).unproven and samebits.state_dict(second)
+
+
+def test_a_later_run_in_a_forks_place_is_left_alone(spoiled, tmp_path):
+    shutil.rmtree(fork_of(spoiled, tmp_path))
+    train(other := tmp_path / "other", "good", 8)
+    fork = fork_of(other, tmp_path)
+    dispute(spoiled)
+    samebits.rewind(spoiled, 5)
+    train(spoiled, "third", 6)
+    shutil.rmtree(other)
+    assert samebits.verify(fork).ok
+
+
+def test_a_parent_that_cannot_be_written_to_is_forked(sound, tmp_path):
+    (sound / "children").touch()
+    assert samebits.verify(fork_of(sound, tmp_path)).ok
+
+
+@pytest.mark.parametrize("wrong", ["parent", "replay"])
+def test_a_forks_replay_that_differs_is_a_dispute_in_the_parent(tmp_path, wrong):
+    train(parent := tmp_path / "run", "first", 8, spoils=[6] if wrong == "parent" else [])
+    train(fork := fork_of(parent, tmp_path), "other", 9)
+    fail_a_self_test(fork, "first")
+    with pytest.raises(samebits.Refused, match="Step 6 has another result"):
+        train(fork, "third", spoils=[6] if wrong == "replay" else [])
+    assert is_refused(parent) and samebits.status(parent).step == 8
+    if wrong == "parent":
+        with pytest.raises(samebits.Diverged, match="samebits rewind"):
+            train(parent, "fourth", 8)
+        samebits.rewind(parent, 5)
+    train(parent, "fifth", 8)
+    assert not is_refused(parent) and samebits.replay(parent, job=job(), plain=True).ok
+    with suppress(samebits.Refused):
+        train(fork, "fifth")
+    assert is_refused(fork) == (wrong == "parent")
+
+
+def test_but_not_on_a_machine_that_the_fork_suspects(tmp_path):
+    train(parent := tmp_path / "run", "first", 8)
+    train(fork := fork_of(parent, tmp_path), "other", 9)
+    for machine in "first", "bad":
+        fail_a_self_test(fork, machine)
+    with pytest.raises(samebits.Refused, match="Try on a third"):
+        train(fork, "bad", spoils=[6])
+    assert not is_refused(parent)

@@ -1,0 +1,21 @@
+"""A stored fork's note, and its place in its parent, keep their meaning."""
+
+import shutil
+
+import samebits
+from samebits.store import RunLog
+from samebits.store.children import Notes
+from tests.frozen.noted_objections import STORED
+
+
+def test_the_note_answers_for_a_parent_that_is_gone():
+    found = samebits.verify(STORED / "fork")
+    assert not found.problems and "had two results" in found.unproven[0]
+
+
+def test_the_parent_finds_its_fork(tmp_path):
+    copy = shutil.copytree(STORED, tmp_path / "runs", ignore=shutil.ignore_patterns("objections*"))
+    assert samebits.verify(copy / "fork").ok
+    parent = RunLog.open(copy / "parent")
+    Notes(parent.store).update(parent.state)
+    assert samebits.verify(copy / "fork").unproven
