@@ -33,7 +33,7 @@ def test_anothers_bar_or_enough_steps_end_the_doubt():
     bar = {"type": "rewound", "step": 1, "fault": {"hosts": [{"hostname": "b", "confirmed": True}]}}
     assert not spans(bar, *train("ac", 2, 5))
     assert not spans(bar, {"type": "retired", "readmitted": ["b"]}, *train("bc", 2, 5))
-    assert not spans({"type": "retired", "readmitted": ["a"]}, *train("a", 2, 5))
+    assert spans({"type": "retired", "readmitted": ["a"]}, *train("a", 2, 5)) == [(3, math.inf)]
     assert spans({"type": "retired", "readmitted": ["a"]}, *train("ac", 2, 5))
     assert spans(*train("ac", 1, OWED), *train("ac", OWED + 1, 30, generation=2)) == [(2, 4)]
 

@@ -197,7 +197,6 @@ def spans_of_work_in_doubt(entries):
     A doubt ends once its machines have trained as many new steps as they owed, or for the others
     at a bar of one, or for a jury when its result is confirmed. A readmit ends one that a spot
     check cast. It turns any other into a probation, as does the bar of a machine that erred alone.
-    That counts only beside another machine.
     """
     doubts, dispute, workers, last = [], {}, (), 0
     probation, erred_alone, agreements = {}, set(), []
@@ -231,8 +230,7 @@ def spans_of_work_in_doubt(entries):
             continue
         new = sum(each["step"] > last and not each.get("skipped") for each in entry["records"])
         last = max(last, entry["records"][-1]["step"])
-        watched = [*debts, probation] if len(set(workers)) > 1 else debts
-        if any(name in owed for owed in watched for name in workers):
+        if any(name in owed for owed in (*debts, probation) for name in workers):
             later = (n for n in range(index, len(entries)) if _settles(entries[n], entry))
             yield index, next(later, math.inf)
         for owed in (*debts, probation):

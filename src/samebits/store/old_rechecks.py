@@ -3,6 +3,7 @@
 Stored states are compared with `derived_rechecks`, so what it returns can never change.
 """
 
+import re
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
@@ -48,13 +49,16 @@ def _open_evidence(state: RunState) -> Iterator[Suspicion]:
         saved = last_step_of(steps_of(state, suspicion.suspects), test.step)
         yield replace(suspicion, steps=suspicion.steps + saved)
     dispute = state.rechecks.dispute
-    # Before release 0.5.0, only the job's ending told of a dispute.
-    ended_at = min(state.ended.differed, state.step) if state.ended else 0
-    if not (step := dispute.step if dispute else ended_at):
+    if not (step := dispute.step if dispute else _step_that_ended_the_job(state)):
         return
     redo = suspicion_of(state, dispute.hostnames if dispute else (), two_results(step))
     if state.first_step < step <= state.step and not _covers(state.rechecks, step):
-        yield suspicion_of_the_log(state, step, [ANY_MACHINE])
+        logged = suspicion_of_the_log(state, step, [ANY_MACHINE])
+        known = {*state.checks.machines, *(stay.machine for stay in authors(state))}
+        guesses = (
+            replace(x, machine=name) for x in logged.steps for name in known if not x.machine
+        )
+        yield replace(logged, steps=joined((*logged.steps, *guesses)))
         if dispute and redo.suspects:
             redo = replace(redo, disputed=step, difference=dispute.difference)
     elif dispute:
@@ -62,6 +66,14 @@ def _open_evidence(state: RunState) -> Iterator[Suspicion]:
     if dispute and (dispute.repeated or step > state.step):
         yield suspicion_of(state, [ANY_MACHINE], redo.cause)
     yield redo
+
+
+def _step_that_ended_the_job(state: RunState) -> int:
+    """Before release 0.5.0 only the ending told of a dispute, and before 0.4.0 only its text."""
+    if not (ended := state.ended):
+        return 0
+    named = re.search(r"Step (\d+) was redone with ", ended.cause)
+    return min(int(named[1]) if named else ended.differed, state.step)
 
 
 def derived_rechecks(state: RunState, entry: Retired | Rewound) -> Rechecks:

@@ -5,7 +5,7 @@ import pytest
 from samebits.cluster.protocol.search import with_parties
 from samebits.config import Checkpoints, Cluster
 from samebits.data.arrays import ONLY_SAMPLED
-from samebits.errors import Diverged, NonFinite, Refused, SamebitsError, Unavailable
+from samebits.errors import Diverged, NonFinite, Refused, Unavailable
 from samebits.store import Retired, Rewound, RunLog
 from samebits.store.doubts import Doubt
 from samebits.store.faults import machine_of
@@ -202,7 +202,7 @@ def with_idle_hosts(workers, fits_on_all=True, joining=True):
 
     world = World(0, ENDLESS)
     world.sweep, world.place = SWEEP, place_on_few
-    world.excuses |= {Diverged, SamebitsError}
+    world.excuses |= {Diverged, Unavailable}
     world.launch(4, joining=joining)
     world.run(12)
     (bad, *_) = state_of(world).current.hosts
