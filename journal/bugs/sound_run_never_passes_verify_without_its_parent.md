@@ -16,3 +16,6 @@ A child that first suspects a machine after its parent has gone can't know which
 **Cost:** A fork writes up to two small files into its parent. A run with evidence reads its log once for each child at each change of that evidence, in the background except under `reference`.
 
 **Test:** `tests/audit/test_parents.py`.
+
+**Seen on the way:** A first version asked for more collections, which changed the simulator's schedules. Seed 1391 of `test_machines.py` then finished on wrong steps: one bad machine proved the steps of another with the very same error (K12).
+With fewer collections that seed takes another course and passes. That is no fix of K12, which keeps its expected failure.

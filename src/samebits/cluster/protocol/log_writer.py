@@ -8,6 +8,8 @@ from samebits.cluster.protocol.context import Context, Then
 from samebits.store.checkpoints import Manifest
 from samebits.store.commit import commit_protocol, retired_between
 from samebits.store.entries import Checkpoint, Ended, Entry, Retired, RunState, Saved, Steps
+from samebits.store.spans import without
+from samebits.store.unproven import unproven_gaps
 
 
 class LogWriter:
@@ -133,8 +135,11 @@ class LogWriter:
     def _move_to(self, state: RunState) -> None:
         if self._retired is not None:
             self._retired |= retired_between(self.state, state)
-        if state.rechecks != self.state.rechecks:  # A collection also tells the run's forks.
-            self.collect_later()
+        if state.rechecks != self.state.rechecks:
+            # A collection also tells the run's forks. Good news can wait for a generation's.
+            is_bad_news = without(unproven_gaps(state), unproven_gaps(self.state))
+            if is_bad_news or state.saved == state.step:
+                self.collect_later()
         self.state = state
 
     def ask(self, request: requests.Request, then: Then) -> None:
