@@ -336,9 +336,10 @@ def require_right_bits(run, saved, rates, fresh):
     assert samebits.replay(run, plain=True, job=format4.job("increments")).ok
 
 
-@pytest.mark.parametrize("seed", range(20))
+@pytest.mark.parametrize("seed", range(26))
 def test_the_run_and_its_backup_keep_all_that_was_confirmed(seed, tmp_path):
-    operator = (Operator if seed < 12 else UnluckyOperator)(tmp_path, random.Random(seed))
+    kind = Operator if seed < 12 else UnluckyOperator if seed < 20 else RestoringOperator
+    operator = kind(tmp_path, random.Random(seed))
     for _ in range(14):
         operator.act()
     require_right_bits(operator.run, operator.saved, operator.rates, tmp_path / "fresh")
