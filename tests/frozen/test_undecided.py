@@ -27,6 +27,15 @@ def test_a_rewind_keeps_its_dispute(tmp_path):
     assert samebits.verify(run).unproven
 
 
+def test_the_loss_of_its_ending_proves_nothing(tmp_path):
+    run = shutil.copytree(STORED / "run", tmp_path / "run")
+    max(run.glob("log/*/*.json")).write_bytes(b"x")
+    samebits.recover(run)
+    assert between(unproven_gaps(RunLog.open(run).state), 5, 5) and samebits.verify(run).unproven
+    samebits.train_reference(STORED / "job.toml", run)
+    assert steps_of(run) == (STORED / "steps.txt").read_text() and samebits.verify(run).ok
+
+
 def test_an_older_ending_names_the_step_only_in_its_text_and_no_author():
     state = RunLog.open(STORED / "run").state
     ended = replace(state.ended, differed=0, cause="Step 9 was redone with digest 1, but not 2.")

@@ -6,30 +6,39 @@ from msgspec.structs import replace
 
 from samebits.errors import Damaged, Refused
 from samebits.store.appending import claim_slot, head_is_stored, record_for
+from samebits.store.authors import steps_of
 from samebits.store.entries import (
     Lost,
     Rewound,
     RunState,
 )
+from samebits.store.evidence import all_stored
 from samebits.store.files import Store
+from samebits.store.hashed import format_of
 from samebits.store.incoming import finish_incoming
 from samebits.store.intents import (
     Outcome,
 )
 from samebits.store.lease import require_no_other_release
 from samebits.store.log import no_run
+from samebits.store.rechecks import ANY_MACHINE
 from samebits.store.records import (
     Flaw,
     Record,
+    entry_name,
     last_index,
     read_record,
     scan,
 )
 from samebits.store.rules import fold
 from samebits.store.soundness import Depth, FileCheck
+from samebits.store.spans import between
+from samebits.store.suspicions import suspicion_of, with_suspicions
 from samebits.store.void_notes import (
     finish_intents,
 )
+
+_FORMAT_WITH_INTENTS = 4  # which note a step's two results beside the checkpoints too
 
 
 def survey(store: Store) -> list[Record | Flaw]:
@@ -81,12 +90,15 @@ def skip_damage(store: Store, protocol: str | None = None) -> tuple[Flaw, ...]:
         raise Damaged(f"{flaws[0].problem} No entry that describes the run is left.")
     # Any of the unreadable entries may have begun a generation, and a number is never used twice.
     unknown = sum(flaw.count for flaw in flaws if flaw.index >= state.entries)
+    last_certain = state.entries - 1
     state = replace(state, entries=entries, generation=state.generation + unknown)
     if unknown:  # They may also have retired checkpoints.
         files = FileCheck(store, Depth.HEADERS)
         gone = [c for c in state.checkpoints if c != state.origin and not files.is_whole(c)]
         kept = tuple(c for c in state.checkpoints if c not in gone)
         state = replace(state, checkpoints=kept, damaged=(*state.damaged, *gone))
+        if (format_of(store.read(entry_name(last_certain)) or b"") or 0) < _FORMAT_WITH_INTENTS:
+            state = _with_redo_in_doubt(state)
     gaps = tuple(Lost(flaw.index, flaw.previous, flaw.count) for flaw in flaws)
     head = found[-1].hash if isinstance(found[-1], Record) else ""
     entry = Rewound(state.step, "damaged entries were skipped", gaps, settles=True)
@@ -94,3 +106,14 @@ def skip_damage(store: Store, protocol: str | None = None) -> tuple[Flaw, ...]:
     if not (head_is_stored(store, state, head) and claim_slot(store, record)):
         raise Refused(f"Something is still writing to {store.url}. Stop it first.")
     return flaws
+
+
+def _with_redo_in_doubt(state: RunState) -> RunState:
+    """If steps were being redone, a lost entry may be the only record that one of them differed."""
+    if not (state.live and state.position < state.step):
+        return state
+    state = all_stored(state)
+    new = suspicion_of(state, [ANY_MACHINE], "the entry that told how their redo ended is lost")
+    redone = between(steps_of(state, [ANY_MACHINE]), state.position + 1, state.step)
+    found = *(state.rechecks.suspicions or ()), replace(new, steps=new.steps + redone)
+    return replace(state, rechecks=with_suspicions(state.rechecks, found))
