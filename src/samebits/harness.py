@@ -24,6 +24,7 @@ from samebits.config import PrecisionName
 from samebits.data.messages import Messages
 from samebits.data.tokenizer import PublishedTokenizer
 from samebits.errors import Refused
+from samebits.trained_model.lineage import GENERATION, lacking_generation
 from samebits.inference.lengths import context_length
 from samebits.inference.loaded import load
 from samebits.inference.prompts import template_of
@@ -102,7 +103,7 @@ class SamebitsLM(TemplateLM):  # type: ignore[misc]
         elif not weights and trained.starting:  # a published import
             weights = trained.starting.seal()
         model = trained.spec, weights, trained.graph, self.max_length, self._seed
-        tokens = self._tokenizer_fingerprint(), trained.given_tokens
+        tokens = self._tokenizer_fingerprint(), trained.given_tokens, trained.sources.get(GENERATION)
         return _hash_of((samebits.__version__, model, tokens))
 
     def _tokenizer_fingerprint(self) -> str:
@@ -246,6 +247,7 @@ class SamebitsLM(TemplateLM):  # type: ignore[misc]
         options: dict[str, Any] = normalize_gen_kwargs(given, _NEW_TOKENS)
         if isinstance(self._tokenizer, PublishedTokenizer):
             own = self._tokenizer.settings.get("generation_config.json", {})
+            own = own or lacking_generation(self.loaded.trained.sources, self._tokenizer)
             options = {k: own[k] for k in (*_SAMPLING, *_LACKING) if own.get(k)} | options
         if not options["do_sample"]:
             options["temperature"] = 0.0

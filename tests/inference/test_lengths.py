@@ -58,6 +58,11 @@ def test_so_may_a_dropped_layer(tmp_path):
     assert_keeps_to_its_rows(trained(tmp_path, *from_torch(module)))
 
 
+def test_so_may_layer_types_that_the_class_ignores(tmp_path):
+    module = small("phi3", sliding_window=12, layer_types=BOTH_KINDS, use_cache=False)
+    assert_keeps_to_its_rows(trained(tmp_path, *from_torch(module)))
+
+
 def test_so_may_a_copied_layer(tmp_path):
     module = small("mistral", sliding_window=20, use_cache=False, **HEADS)
     module.model.layers[1] = copy.deepcopy(module.model.layers[0])

@@ -8,6 +8,7 @@ import pytest
 
 import samebits
 from samebits import Job, Refused, Train, nn
+from samebits.data.tokenizer import load_tokenizer
 from samebits.inference.lengths import context_length
 from samebits.job.script import is_only_upgraded
 from samebits.models.llama import Llama, LlamaConfig
@@ -256,3 +257,29 @@ def test_a_forks_config_that_names_no_tokenizer_gets_its_parents(home, monkeypat
     longer = {"overrides": ["train.steps=9"], "reshuffle": True}
     samebits.fork(parent, home / "tuned.toml", home / "fork", **longer)
     assert RunLog.open(home / "fork").sources()["data"]["tokenizer"] == str(chat)
+
+
+def test_a_tokenizer_that_was_saved_alone_generates_as_its_model(home, monkeypatch):
+    own = shutil.copytree(home / "tokenizer", home / "own")
+    backend = load_tokenizer(own).backend
+    backend.add_special_tokens(["<turn>"])
+    backend.save(str(own / "tokenizer.json"))
+    keys = {"eos_token_id": [409, 7], "repetition_penalty": 1.5}  # 7 is no special token there.
+    (home / "base" / "generation_config.json").write_text(json.dumps(keys))
+    monkeypatch.setitem(MODELS, "more", f"{MODELS['tuned']}vocab = 410\n")
+    samebits.export(run := trained(home, "more", own), home / "out")
+    found = json.loads((home / "out" / "generation_config.json").read_text())
+    assert (set(found["eos_token_id"]), found["repetition_penalty"]) == ({0, 409}, 1.5)
+    texts = samebits.load(run, threads=1).generate([[5]] * 32, max_tokens=300, temperature=9.0)
+    assert {text.sampled[-1] for text in texts if text.stopped} == {0, 409}
+
+
+def test_token_files_take_no_tokenizer_that_has_changed(home, monkeypatch):
+    monkeypatch.setitem(MODELS, "first", MODELS["tuned"])
+    trained(home, "first", chat := with_a_template(home, "chat"))
+    (chat / "chat_template.jinja").write_text("{{ 8 }}")
+    np.save(home / "ids.npy", IDS.ravel())
+    rest = 'weights = "first"\n[data]\nfiles = "ids.npy"\nseq = 8\n[train]\nsteps = 1\nbatch = 2'
+    (home / "second.toml").write_text(f"[model]\n{MODELS['tuned']}{rest}")
+    with pytest.raises(Refused, match="has changed"):
+        samebits.train_reference(home / "second.toml", home / "second")

@@ -13,7 +13,7 @@ from samebits import job as jobs
 from samebits.config import Table
 from samebits.data import Dataset, Source, as_dataset, hub
 from samebits.data.links import LinkOutside
-from samebits.data.tokenizer import BYTES, TokenizerName
+from samebits.data.tokenizer import BYTES, TokenizerName, load_tokenizer
 from samebits.errors import Refused
 from samebits.exporting.base import base_keys
 from samebits.exporting.class_names import NamedClass, named_class
@@ -32,6 +32,7 @@ from samebits.trained_model.combining import combined, frozen_part
 from samebits.trained_model.lineage import (
     CONTEXT,
     inherited_length,
+    lacking_generation,
     longest_row,
     of_run,
     published_folder,
@@ -243,7 +244,9 @@ def _tokenizer_files(
     if named.source == BYTES:  # transformers would drop a line feed that is named as such a token.
         notes.append("Bytes have no start token. Give the harness's hf class prefix_token_id=10.")
     try:
-        return folder.tokenizer_files(named, config["model_type"], config.get("vocab_size", 0))
+        beside = folder.tokenizer_files(named, config["model_type"], config.get("vocab_size", 0))
+        lacking = lacking_generation(trained.sources, load_tokenizer(*named))
+        return beside._replace(files=folder.with_given_tokens(beside.files, lacking))
     except Refused as error:
         if chosen or isinstance(error, LinkOutside):
             raise

@@ -81,10 +81,10 @@ def _tokenizer_of_the_weights(handed_on: list[config.Table], base: config.Table)
     return {key: x for key, x in zip(_TOKENIZER_KEYS, values, strict=True) if x is not None}
 
 
-def _require_known_tokens(handed_on: config.Table, model: config.Table) -> None:
-    """Refuses to choose a tokenizer for text if it may not be the one that the weights had."""
+def _require_known_tokens(handed_on: config.Table, may_have_more: bool) -> None:
+    """Refuses to choose a tokenizer if it may not be the one that the weights had."""
     advice = "Set data.tokenizer to the one that they were trained with."
-    if "vocab" in model and lineage.TOKENIZER not in handed_on:
+    if may_have_more and lineage.TOKENIZER not in handed_on:
         raise Refused(f"The weights name no tokenizer, and may have added tokens. {advice}")
     try:
         unchanged_tokenizer(handed_on)
@@ -179,8 +179,7 @@ def load(
         arrays.origin = found | (weights.origin if weights else {})
         weights = arrays
         if inherits and not earlier:
-            if tokenizes(data_table):
-                _require_known_tokens(arrays.lineage[0], table)
+            _require_known_tokens(arrays.lineage[0], "vocab" in table and tokenizes(data_table))
             data_table |= _tokenizer_of_the_weights(arrays.lineage, arrays.origin)
     sources = {"model": weights.origin if weights else table}
     sources["data"] = datasets.pin(data_table, sources["model"], earlier.get("data", {}))

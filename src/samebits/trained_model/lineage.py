@@ -11,11 +11,13 @@ from pathlib import Path
 
 from samebits.config import Table
 from samebits.data import hub, tokenizer_of, vocabulary
+from samebits.data.links import require_inside
 from samebits.data.table import tokenizes
 from samebits.data.tokenizer import (
     BYTES,
     PublishedTokenizer,
     TokenizerName,
+    as_list,
     find_tokenizer,
     load_tokenizer,
 )
@@ -28,7 +30,9 @@ from samebits.store.origins import WEIGHTS_DIGEST
 
 TOKENIZER = "tokenizer"  # in the sources: the fields of a `TokenizerName`
 CONTEXT = "context_length"  # in the sources: the longest of the models that the run descends from
+GENERATION = "generation"  # in the sources: the base model's `generation_config.json`
 MIXING = ("attention", "causal_conv", "delta_rule")  # the operations that look across positions
+_GENERATION_FILE = "generation_config.json"
 _HASHES = "tokenizer_hashes"
 
 
@@ -76,6 +80,31 @@ def inherited(sources: Table, *handed_on: Table) -> Table:
         if hashes := sources.get(_HASHES, {}) | nearest[_HASHES]:
             keys[_HASHES] = hashes
     return keys
+
+
+def base_generation(sources: Table, origin: Table) -> Table:
+    """The key for a run whose tokenizer may lack how its published model generates."""
+    own = own_tokenizer(sources | {"model": origin})
+    with suppress(Refused):
+        if not (own and own.source == origin.get("pretrained")):
+            folder = published_folder(origin, [_GENERATION_FILE])
+            if folder and (folder / _GENERATION_FILE).exists():
+                require_inside(folder, [folder / _GENERATION_FILE])
+                return {GENERATION: hub.read_json(folder / _GENERATION_FILE)}
+    return {}
+
+
+def lacking_generation(sources: Table, tokenizer: object) -> Table:
+    """The base model's settings, for a tokenizer that was saved without any.
+
+    Of its tokens only the end tokens count, and only if that tokenizer has them as special too.
+    """
+    if not isinstance(tokenizer, PublishedTokenizer) or _GENERATION_FILE in tokenizer.settings:
+        return {}
+    keys, added = sources.get(GENERATION, {}), tokenizer.backend.get_added_tokens_decoder()
+    ends = [token for token in as_list(keys.get("eos_token_id")) if token in added]
+    options = {key: value for key, value in keys.items() if not key.endswith("_token_id")}
+    return options | ({"eos_token_id": ends} if ends else {})
 
 
 def require_no_other_tokens(sources: Table, handed_on: Table) -> None:

@@ -185,6 +185,16 @@ def test_rope_parameters_that_the_model_would_ignore_are_refused(tmp_path):
     assert model.module.config.rope_parameters == bases | scaled
 
 
+def test_rope_parameters_take_in_the_earlier_keys_beside_them(tmp_path):
+    saved(small("olmo2"), tmp_path)
+    base = {"rope_theta": 9.0}
+    for keys in base | {"rope_parameters": LINEAR}, {"rope_parameters": base, "rope_scaling": LINEAR}:
+        model, _ = samebits.pretrained(tmp_path, **keys)
+        assert model.module.config.rope_parameters == LINEAR | base
+    model, _ = samebits.pretrained(tmp_path, rope_theta=8.0, rope_parameters=base)
+    assert "conflicts" in model.new_run_flaw
+
+
 def scaled_job(folder, keys, wrapped=False):
     model, weights = samebits.pretrained(folder, rope_parameters=keys)
     start = samebits.from_torch(WithLoss(model.module)) if wrapped else (model, weights)

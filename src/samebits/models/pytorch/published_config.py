@@ -41,6 +41,8 @@ def _merged(published: Any, written: Table, keys: Table, where: str, flaws: list
     if not keys:
         return written
     own = {published.attribute_map.get(key, key): value for key, value in keys.items()}
+    if isinstance(own.get(ROPE), dict):
+        own = _in_one_table(own, where, flaws)
     merged = _without_derived(published, written, own, where)
     for key, value in own.items():
         if not (key in merged or key in written or _has_setting(published, key)):
@@ -57,6 +59,17 @@ def _merged(published: Any, written: Table, keys: Table, where: str, flaws: list
                 flaws.append(str(flaw))
         merged[key] = value
     return without_lost_layers(merged) | {k: x for k, x in own.items() if isinstance(x, list)}
+
+
+def _in_one_table(keys: Table, where: str, flaws: list[str]) -> Table:
+    """Beside `rope_parameters`, transformers would ignore the keys of its earlier releases."""
+    moved = {key: keys[key] for key in ("rope_theta", "partial_rotary_factor") if key in keys}
+    moved |= keys.get("rope_scaling") or {}
+    others = (EARLIER_ROPE_KEYS & keys.keys()) - {*moved, "rope_scaling"}
+    if twice := others or {key for key in moved if keys[ROPE].get(key, moved[key]) != moved[key]}:
+        flaws.append(f"{where}.{ROPE} conflicts with {min(twice)} beside it. Give only the table.")
+    rest = {key: x for key, x in keys.items() if key not in ("rope_theta", "rope_scaling")}
+    return rest | {ROPE: moved | keys[ROPE]}
 
 
 def _merged_rope(published: Table, keys: Table, where: str) -> Table:

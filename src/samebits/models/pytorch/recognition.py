@@ -66,13 +66,17 @@ def _window(config: Any, index: int | None) -> int | None:
 def has_unclear_windows(module: Any, calls: Collection[Call]) -> bool:
     """Whether a layer's own settings give it another window than its place in its model does.
 
-    That happens when a script drops, moves or copies layers.
+    That happens when a script drops, moves or copies layers. And a class may ignore `layer_types`
+    that its config doesn't declare.
     """
     for call in (call for call in calls if call.op == "attention"):
         if not (place := re.fullmatch(r"(?:(.+)\.)?\w+\.(\d+)\.\D+", call.layer)):
             continue
         layer, model = module.get_submodule(call.layer), module.get_submodule(place[1] or "")
-        own = _window(getattr(layer, "config", None), getattr(layer, "layer_idx", None))
+        config = getattr(layer, "config", None)
+        own = _window(config, getattr(layer, "layer_idx", None))
+        if not hasattr(type(config), "layer_types") and own != _window(config, None):
+            return True
         if own != _window(getattr(model, "config", None), int(place[2])):
             return True
     return False
