@@ -24,12 +24,12 @@ from samebits.config import PrecisionName
 from samebits.data.messages import Messages
 from samebits.data.tokenizer import PublishedTokenizer
 from samebits.errors import Refused
-from samebits.trained_model.lineage import GENERATION, lacking_generation
 from samebits.inference.lengths import context_length
 from samebits.inference.loaded import load
 from samebits.inference.prompts import template_of
 from samebits.inference.runner import StrPath
 from samebits.models.hf.load import PublishedWeights
+from samebits.trained_model.lineage import GENERATION, lacking_generation
 
 _NEW_TOKENS = 256  # the harness's default
 _AT_ONCE = 128  # requests, after which the harness's cache gets their answers
@@ -103,7 +103,11 @@ class SamebitsLM(TemplateLM):  # type: ignore[misc]
         elif not weights and trained.starting:  # a published import
             weights = trained.starting.seal()
         model = trained.spec, weights, trained.graph, self.max_length, self._seed
-        tokens = self._tokenizer_fingerprint(), trained.given_tokens, trained.sources.get(GENERATION)
+        tokens = (
+            self._tokenizer_fingerprint(),
+            trained.given_tokens,
+            trained.sources.get(GENERATION),
+        )
         return _hash_of((samebits.__version__, model, tokens))
 
     def _tokenizer_fingerprint(self) -> str:

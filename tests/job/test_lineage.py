@@ -5,11 +5,13 @@ import shutil
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import samebits
 from samebits import Job, Refused, Train, nn
 from samebits.data.tokenizer import load_tokenizer
 from samebits.inference.lengths import context_length
+from samebits.job.resuming import by_the_first_rules
 from samebits.job.script import is_only_upgraded
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.store import RunLog
@@ -264,14 +266,15 @@ def test_a_tokenizer_that_was_saved_alone_generates_as_its_model(home, monkeypat
     backend = load_tokenizer(own).backend
     backend.add_special_tokens(["<turn>"])
     backend.save(str(own / "tokenizer.json"))
-    keys = {"eos_token_id": [409, 7], "repetition_penalty": 1.5}  # 7 is no special token there.
+    turn = backend.token_to_id("<turn>")
+    keys = {"eos_token_id": [turn, 7], "repetition_penalty": 1.5}  # 7 is no special token there.
     (home / "base" / "generation_config.json").write_text(json.dumps(keys))
     monkeypatch.setitem(MODELS, "more", f"{MODELS['tuned']}vocab = 410\n")
     samebits.export(run := trained(home, "more", own), home / "out")
     found = json.loads((home / "out" / "generation_config.json").read_text())
-    assert (set(found["eos_token_id"]), found["repetition_penalty"]) == ({0, 409}, 1.5)
+    assert (set(found["eos_token_id"]), found["repetition_penalty"]) == ({0, turn}, 1.5)
     texts = samebits.load(run, threads=1).generate([[5]] * 32, max_tokens=300, temperature=9.0)
-    assert {text.sampled[-1] for text in texts if text.stopped} == {0, 409}
+    assert {text.sampled[-1] for text in texts if text.stopped} == {0, turn}
 
 
 def test_token_files_take_no_tokenizer_that_has_changed(home, monkeypatch):
@@ -283,3 +286,16 @@ def test_token_files_take_no_tokenizer_that_has_changed(home, monkeypatch):
     (home / "second.toml").write_text(f"[model]\n{MODELS['tuned']}{rest}")
     with pytest.raises(Refused, match="has changed"):
         samebits.train_reference(home / "second.toml", home / "second")
+
+
+def test_a_fork_adapts_the_layers_that_its_patterns_meant_for_its_parent(tmp_path):
+    def job(layers):
+        return Job(Policy(), ROWS, Train(2, 4), lora=samebits.LoRA(layers=layers))
+
+    earlier, now = by_the_first_rules(job(["up"])), job(["up", "down"])
+    earlier = earlier.with_spec(replace(earlier.spec, lora=now.spec.lora))
+    samebits.train_reference(earlier, tmp_path / "run", until=1)
+    samebits.fork(tmp_path / "run", now, tmp_path / "fork")
+    assert samebits.train_reference(now, tmp_path / "fork").step == 2
+    with pytest.raises(Refused, match="has no parameter"):
+        samebits.fork(tmp_path / "run", job(["up", "gate"]), tmp_path / "other")

@@ -29,6 +29,7 @@ from samebits.inference.sampling import Sampling, choose, penalized
 from samebits.runtime.decoding import SLOTS, cache_bytes, vocabulary
 from samebits.runtime.log_probs import log_probs, softmax_leaves
 from samebits.system import shared
+from samebits.trained_model.lineage import lacking_generation
 
 DEFAULT_TOKENS = 100
 _WORTH_A_REPLICA = 16  # prompts; with fewer, reading the weights once more costs too much
@@ -117,7 +118,8 @@ def generate(
     if stop is None or strings:
         stop_tokens |= frozenset(np.ravel(trained.given_tokens.get("eos_token_id", ())).tolist())
     if loaded and (stop is None or strings):
-        stop_tokens |= loaded.stops
+        lacking = lacking_generation(trained.sources, loaded)
+        stop_tokens |= loaded.stops.union(lacking.get("eos_token_id", ()))
     elif stop is None and (place := lost_tokenizer(trained.sources, surely=True)):
         raise Refused(
             f"The run's tokenizer is no longer in {place}, so its end tokens are unknown. Restore "

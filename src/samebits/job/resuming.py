@@ -60,11 +60,15 @@ def resuming(job: Job, stored: Spec, log: RunLog) -> Job:
 
 def has_only_newer_rules(job: Job, stored: Graph) -> bool:
     """Whether a job's model traces to another graph than the `stored` one for that cause alone."""
-    return job.graph != stored and stored.rules == 1 and by_the_first_rules(job).graph == stored
+    is_earlier = job.graph != stored and stored.rules == 1
+    return is_earlier and by_the_first_rules(job, stored).graph == stored
 
 
-def by_the_first_rules(job: Job) -> Job:
-    """`job` with its model traced by a graph's first rules, if it has one that can be."""
+def by_the_first_rules(job: Job, stored: Graph | None = None) -> Job:
+    """`job` with its model traced by a graph's first rules, if it has one that can be.
+
+    It adapts the layers that a `stored` graph does, since LoRA's patterns then meant others.
+    """
     if job.other_batches is None:
         return job
     try:
@@ -73,7 +77,7 @@ def by_the_first_rules(job: Job) -> Job:
         return job
     if lora := job.spec.lora:
         trained = [info.name for info in job.graph.parameters if info.trainable]
-        graph = with_adapters(graph, lora, adapted(job.graph), trained)
+        graph = with_adapters(graph, lora, adapted(stored or job.graph), trained)
     return job.with_spec(replace(job.spec, graph=graph))
 
 
@@ -152,7 +156,11 @@ def _results(job: Job, batch: Mapping[str, Array]) -> comparison.Results:
 
 
 def forking(job: Job, parent: Spec) -> Job:
-    """`job` with its parent's rules, if those decided which parameters have Muon's moments."""
+    """`job` with its parent's rules, if those decided what has Muon's moments, or adapters."""
+    ours, theirs = job.draft.lora, parent.lora
+    has_its_patterns = ours and theirs and ours.layers == theirs.layers and parent.graph.rules == 1
+    if has_its_patterns and adapted(job.graph) != adapted(parent.graph):
+        return by_the_first_rules(job, parent.graph)
     earlier = job.graph.with_rules(min(job.graph.rules, parent.graph.rules))
     if parent.optimizer.kind == "muon" and earlier.hidden_matrices != job.graph.hidden_matrices:
         return job.with_spec(replace(job.spec, graph=earlier))

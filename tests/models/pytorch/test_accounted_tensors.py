@@ -188,7 +188,10 @@ def test_rope_parameters_that_the_model_would_ignore_are_refused(tmp_path):
 def test_rope_parameters_take_in_the_earlier_keys_beside_them(tmp_path):
     saved(small("olmo2"), tmp_path)
     base = {"rope_theta": 9.0}
-    for keys in base | {"rope_parameters": LINEAR}, {"rope_parameters": base, "rope_scaling": LINEAR}:
+    for keys in (
+        base | {"rope_parameters": LINEAR},
+        {"rope_parameters": base, "rope_scaling": LINEAR},
+    ):
         model, _ = samebits.pretrained(tmp_path, **keys)
         assert model.module.config.rope_parameters == LINEAR | base
     model, _ = samebits.pretrained(tmp_path, rope_theta=8.0, rope_parameters=base)
