@@ -249,6 +249,24 @@ def test_a_leaver_hands_over_its_state_before_it_goes(role, sums):
     assert handover == after | {leaver.name: NO_SEAT}
 
 
+@roles
+@pytest.mark.parametrize("sums", [True, False])
+def test_so_does_one_that_takes_the_job_under_min_hosts(role, sums):
+    world = World(steps=ENDLESS, cluster=Cluster(min_hosts=3))
+    (with_sums(world) if sums else world).launch(3, remote=True)
+    reach(world, 10)
+    leaver = pick(world, role)
+    leaver.terminate()
+    assert world.run(12, lambda: leaver.result)
+    world.run(4 * TIMEOUT)
+    assert [len(each.hosts) for each in world.promises.generations] == [3, 3]
+    handover = world.promises.generations[1]
+    assert handover.hosts[handover.layout["seats"].index(NO_SEAT)].name == leaver.name
+    Host(world, remote=True)
+    reach(world, world.promises.step + 3)
+    assert not redone(world)
+
+
 @pytest.mark.parametrize("sums", [False, True])
 def test_leaves_that_come_sooner_than_a_load_ends_dont_stop_all_progress(sums):
     world = fleet(1, sums=sums)

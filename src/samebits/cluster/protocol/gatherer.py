@@ -136,7 +136,8 @@ class Gatherer:
         members = self._membership.members
         staying = sum(not member.pong.leaving for member in members.values())
         in_time = all(x in members and self._context.now < members[x].deadline for x in self.donors)
-        return in_time and staying >= self._setup.settings.cluster.min_hosts
+        are_enough = staying + len(self.donors) >= self._setup.settings.cluster.min_hosts
+        return in_time and are_enough and staying > 0
 
     def _launched_and_not_barred(self) -> int:
         """How many of the hosts that were launched with this one may take part."""
