@@ -89,6 +89,12 @@ def test_a_degree_that_only_a_member_gave_is_the_jobs(run):
     run.check()
 
 
+def test_a_time_out_counts_as_given_at_its_default_value_too():
+    job, settings = jobs.load(CONFIG, ["cluster.timeout=15"])
+    assert terms_of(job, settings, ["cluster.timeout"]).given["cluster.timeout"] == 15
+    assert "cluster.timeout" not in terms_of(job, settings, ()).given
+
+
 def test_another_rule_for_owners_shows_though_its_constants_are_the_same(monkeypatch):
     job, settings = jobs.load(CONFIG)
     before, cut = terms_of(job, settings, ()), Partition._cut

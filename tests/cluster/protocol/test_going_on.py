@@ -7,6 +7,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Refused, SamebitsError, Unavailable
 from tests.cluster.simulation import schedules
+from tests.cluster.simulation.ranks import Ranks
 from tests.cluster.simulation.scenes import (
     ENDLESS,
     TIMEOUT,
@@ -220,6 +221,25 @@ def test_sigterm_in_a_step_that_hangs_saves_the_steps_before():
         host.terminate()
     world.finish()
     assert world.hosts[0].result.saved == world.promises.step
+
+
+@pytest.mark.parametrize("is_new", [False, True])
+def test_sigterm_in_a_first_step_that_hangs_waits_for_no_watchdog(is_new):
+    class Hanging(Ranks):
+        def compute(self):
+            pass
+
+    world = World(steps=ENDLESS)
+    if not is_new:
+        (host,) = world.launch(1)
+        world.run(5)
+        host.terminate()
+        assert world.run(20, lambda: not host.alive)
+    world.ranks_class = Hanging
+    (host,) = world.launch(1)
+    world.run(10)
+    host.terminate()
+    assert world.run(15, lambda: host.result)
 
 
 def test_a_stop_of_a_fed_job_commits_no_step_that_it_doesnt_save():

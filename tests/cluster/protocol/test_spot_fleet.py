@@ -8,7 +8,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.requests import CollectGarbage
 from samebits.config import Checkpoints, Cluster
 from samebits.layout.layout import NO_SEAT
-from samebits.store import RunLog, Steps
+from samebits.store import RunLog, Saved, Steps
 from tests.cluster.simulation.chains import SummingRanks, with_sums
 from tests.cluster.simulation.ranks import SAVE, Ranks
 from tests.cluster.simulation.scenes import (
@@ -223,6 +223,22 @@ def test_a_stop_waits_for_the_full_save_of_a_step_that_is_kept_for_good(leavers)
         host.terminate()
     world.run(15)
     assert 10 in [each.step for each in RunLog(world.store).state.full_checkpoints]
+
+
+def test_a_hang_that_passes_during_a_notice_costs_only_a_few_full_saves():
+    def full_saves():
+        saves = (each for each in world.promises.entries if isinstance(each, Saved))
+        return sum(not each.checkpoint.is_increment for each in saves)
+
+    world = fleet(1, notice=120.0, checkpoint=Checkpoints(seconds=10**6))
+    world.shortest_increment = 8
+    members(world)[0].terminate()
+    world.run(3)
+    before, world.step_seconds = full_saves(), 10
+    world.run(3)
+    world.step_seconds = 1
+    world.run(60)
+    assert 0 < full_saves() - before <= 3 and len(world.promises.generations) == 1
 
 
 def test_ctrl_c_works_through_no_notice():

@@ -27,7 +27,7 @@ def terms_of(job: Job, settings: Settings, named: Collection[str], inherits: boo
             f"held-out set {name} (fingerprint)": job.sources["held_out_sets"][name]
             for name in job.held_out_sets
         },
-        TIMEOUT: f"{values.pop(TIMEOUT):g}",
+        TIMEOUT: f"{values[TIMEOUT]:g}",
         **_ownership(job.graph),
     }
     if samples := job.sources.get(ROW_SAMPLES):

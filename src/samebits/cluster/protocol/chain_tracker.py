@@ -120,7 +120,7 @@ class ChainTracker(CommitTracker):
         self.stopped |= stopped
         if self._is_broken:
             self._summed = {step: each for step, each in self._summed.items() if step > self.saved}
-            self._is_broken = bool(self.rescued)
+            self._is_broken = self.saved <= self.rescued
         self.saved_at, self._full_at, self._asked_for_interim = saved_at, now, False
 
     def _on_written(self, host: str, report: m.Written, now: float) -> None:

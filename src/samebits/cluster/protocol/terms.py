@@ -102,7 +102,7 @@ def conflicts(
             yield f"{key}: {_show(job.facts.get(key))} against {_show(host.facts.get(key))}"
     fixed = (flatten(Settings()) if running else {}) | job.given
     for key, value in sorted(host.given.items()):
-        if key not in amended and fixed.get(key, value) != value:
+        if key not in amended and key not in host.facts and fixed.get(key, value) != value:
             yield f"{key}: {_show(fixed[key])} against {_show(value)}"
 
 
