@@ -10,4 +10,4 @@
 
 **Test:** `tests/data/test_held_out_slices.py`.
 
-**Cost:** A file of many more slices, or of scattered rows, still passes.
+**Cost:** None. [Scattered rows](small_or_scattered_held_out_rows_pass.md) came later.

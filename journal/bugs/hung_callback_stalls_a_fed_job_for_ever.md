@@ -6,9 +6,10 @@
 
 **Cause:** [The wait for callbacks](slow_callback_ends_a_fed_job.md) had no bound.
 
-**Fix:** In part. It is excused for three times the watchdog's time. **Still open:** in its script no other host took over within 40 s, and a callback of seven such times costs a restart.
-The long case of `test_a_callback_may_outlast_the_watchdog` is an expected failure. Not tried: no bound for a job with one script, and a leave of this host for any other.
+**Fix:** [The leader chooses the caller](../where-a-feed-runs.md#the-leader-chooses-whom-to-ask) by what each script is doing. Past the watchdog another script takes over. With no other the job waits, shows the stall, and saves at a stop.
 
-**Test:** `tests/api/test_feeds_process.py`: `test_but_a_callback_that_hangs_is_noticed`.
+**What failed:** Excusing the wait for three watchdogs. A longer callback then restarted the ranks, a hung one ended the job, and the same host was asked again.
 
-**Cost:** A callback of over four such times, 40 minutes by default, restarts the ranks.
+**Test:** `tests/cluster/protocol/test_feed_callers.py`; `test_another_script_is_asked_while_the_callers_callback_hangs`, `test_a_callback_may_outlast_the_watchdog` and `test_a_callback_that_hangs_is_noticed`.
+
+**Cost:** The job stands still for the watchdog's time before another script is asked.

@@ -6,8 +6,8 @@
 
 **Cause:** The call was interrupted between its write and its read. I had seen that risk [in the move](../where-a-feed-runs.md), and wrongly accepted it for hangs.
 
-**Fix:** A process in which a call was interrupted never calls the function again. Its host leaves with code 75.
+**Fix:** A process in which a call was interrupted never calls the function again.
 
 **Test:** `tests/cluster/test_feeds.py`: `test_a_function_that_hangs_is_called_again_in_a_new_process`. It replaces one that asked the same script to go on, and also compares the history with the reference's.
 
-**Cost:** A hang needs a restart of the script. A function that is always too slow gives 75 at each start, where it gave 1 after three tries.
+**Cost:** A hang needs a restart of the script.

@@ -9,8 +9,7 @@
 **Fix:** Every window of 64 tokens in the held-out files' first 4 Mi is indexed, and evenly spread windows of the training data are looked up. A match gives a shift, and the old rule then decides: the files must agree
 until one of them ends. So a licence or a duplicate document inside both is no leak. A window that repeats in its file is left out, or padding and the cycles of toy data would match everywhere.
 
-A scan of every training token would find any slice, but every host of a new run would read the corpus once more. So the windows are limited, and a slice that lies between two is missed:
-one under 1/131,072 of a source on disk, or 1/4,096 in a bucket.
+A slice between two windows was missed, so [a search of all tokens](small_or_scattered_held_out_rows_pass.md) has replaced them.
 
 **Test:** `tests/data/test_held_out_slices.py`.
 

@@ -6,8 +6,8 @@
 
 **Cause:** A process whose call had failed repeated that error for every step.
 
-**Fix:** Asked for a later step, its host leaves with `Unavailable`. Outside the main thread it can't, and still repeats the error.
+**Fix:** Such a host is asked only if no other can be, and for a later step it answers `Unavailable`.
 
-**Test:** `tests/api/test_feeds_process.py`: `test_a_host_whose_function_failed_leaves_once_it_is_asked_for_a_later_step`.
+**Test:** `tests/api/test_feeds_process.py`: `test_a_host_whose_function_failed_is_unavailable_for_a_later_step`.
 
 **Cost:** None.

@@ -1,11 +1,15 @@
-# `plan` leaves out a feed's memory
+# `plan` left out a feed's sampler
 
-**Open.** The function's own memory can't be known. A second model pointed out that the usual size of the sampler's cache could be estimated. That wasn't tried.
+**Found by:** the guide to feeds, which stated it. It is the rest of K54, and has no script.
 
-**Found by:** the guide to feeds, which states it. It is the rest of K54, and has no script.
+**Cause:** We took all of the function's memory for unknowable. A second model pointed out that the sampler is the library's.
 
-**Cause:** The function is the user's code. Its memory, and the rows and tokens that it samples at once, can differ at every step, and show only when it runs on trained weights. What the script has loaded before `train` does count in a real job, since a host offers only the memory that is free.
+**Fix:** `planning/sampler.py` counts caches, kept prefixes, quantized weights and a pass, for a batch of samples as long as the rows. The layout leaves that room if the same ranks can.
+It refuses no job, since a function may never generate. For 64 samples of 256 tokens it gave 394 MiB in fp32 and 213 in int8, and the script grew by 396 and 213.
 
+**No fix:** What the function itself allocates can differ at every step, and shows only when it runs. What the script loads before `train` counts, since a host offers only free memory.
 K54 also says that the reference chooses its footprint only once. No choice holds against another program that takes the memory later, and a resume chooses again.
 
-**Test:** An expected failure in `tests/cluster/test_open_limits.py`.
+**Test:** `tests/planning/test_sampler.py`.
+
+**Cost:** A fed job's layout is chosen twice, and on a tight host may have smaller passes.

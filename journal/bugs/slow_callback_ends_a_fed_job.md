@@ -6,8 +6,8 @@
 
 **Cause:** Callbacks and the function share a thread, so the ranks waited for rows and seemed stuck.
 
-**Fix:** That wait counts as a move, unless the script is in the function or is paused.
+**Fix:** The watchdog doesn't count that wait.
 
 **Test:** `tests/api/test_feeds_process.py`: `test_a_callback_may_outlast_the_watchdog`.
 
-**Cost:** The job waits for the callback, [within a bound](hung_callback_stalls_a_fed_job_for_ever.md).
+**Cost:** The job waits for the callback, [unless another script can take over](hung_callback_stalls_a_fed_job_for_ever.md).

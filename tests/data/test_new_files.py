@@ -148,6 +148,40 @@ def test_an_answer_is_scored_with_its_question_by_a_run_that_cuts_at_a_token():
     assert len(losses) == 2
 
 
+@pytest.mark.parametrize("documents", ["0", "false"])
+def test_chats_are_scored_as_if_prepared_one_to_a_row(documents):
+    tokenizers.byte_level(Path("tok"))
+    Path("tok/chat_template.jinja").write_text(tokenizers.CHAT)
+    path = config(f'kind = "text", files = "a.txt", tokenizer = "tok", documents = {documents}')
+    samebits.train_reference(path, "run", until=1, overrides={"model.vocab": 400, "data.seq": 64})
+    lines = (json.dumps({"messages": chat("Why? " * count, "Green.")}) for count in (1, 2, 3))
+    Path("c.jsonl").write_text("\n".join(lines))
+    options = {"tokenizer": "tok", "field": "messages", "seq": 64, "pack": documents == "0"}
+    rows = samebits.prepare("c.jsonl", "rows.npy", **options)
+    with samebits.load("run") as model:
+        prepared = model.evaluate(rows.path, mask=rows.mask)
+        assert model.evaluate("c.jsonl", field="messages").loss == prepared.loss
+        assert model.evaluate("c.jsonl", field="messages", seq=7).tokens == prepared.tokens
+
+
+def test_a_restart_with_another_tokenizer_needs_an_amendment():
+    tokenizers.byte_level(Path("first"))
+    shutil.copytree("first", "copy")
+    shutil.copytree("first", "chat")
+    Path("chat/chat_template.jinja").write_text(tokenizers.CHAT)
+
+    def train(until, tokenizer):
+        path = config(f'files = "a.npy", tokenizer = "./{tokenizer}"')
+        samebits.train_reference(path, "run", until=until, overrides={"model.vocab": 400})
+
+    train(1, "first")
+    train(2, "copy")
+    with pytest.raises(Refused, match="samebits amend"):
+        train(3, "chat")
+    samebits.amend("run", {"data.tokenizer": "./chat"})
+    train(3, "chat")
+
+
 def test_each_source_of_a_mixture_needs_a_target():
     short, cut = (tokens(x.path, mask=x.mask) for x in (pairs("s.npy"), pairs("l.npy", "Q" * 20)))
     samebits.train_reference(job(samebits.Mixture(a=(short, 1), b=(cut, 0))), "idle", until=1)

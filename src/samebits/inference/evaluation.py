@@ -5,11 +5,13 @@ import tempfile
 import warnings
 from collections.abc import Callable
 from functools import partial
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
 import msgspec
 import numpy as np
+from numpy.lib.format import open_memmap
 
 from samebits import data as datasets
 from samebits.arithmetic import elementary
@@ -119,9 +121,13 @@ def evaluate(
                 pack = "documents" in trained.graph.fields
                 if field is None:
                     field = trained_field(trained.sources.get("data", {}), find(paths))
-                done = prepare(paths, out, tokenizer=runner.tokenizer, field=field, pack=pack)
+                done = prepare(paths, out, tokenizer=runner.tokenizer, field=field, pack=True)
                 paths, seq = [str(out)], seq or max(1, min(trained.seq, done.tokens - 1))
-                mask = done.mask or mask
+                if done.mask:
+                    mask = done.mask
+                    _give_chats_rows(out, done.mask, seq)
+                if not pack:
+                    documents_beside(out).unlink()
             options: dict[str, Any] = {"seq": seq or trained.seq, "dtype": dtype, "mask": mask}
             options["documents"] = _documents(trained, paths, has_mask=mask is not None)
             dataset = datasets.Tokens(paths, vocab=trained.vocab, **options)
@@ -137,6 +143,22 @@ def evaluate(
         for key, each in named.items()
     }
     return msgspec.structs.replace(score, sets=sets)
+
+
+def _give_chats_rows(tokens: Path, mask: Path, seq: int) -> None:
+    """Rewrites prepared files so that each chat has a padded row, or several if it is too long."""
+    firsts = np.load(documents_beside(tokens), mmap_mode="r")
+    chats = pairwise([*np.flatnonzero(firsts), len(firsts)])
+    rows = [
+        (at, min(at + seq + 1, end)) for first, end in chats for at in range(first, end - 1, seq)
+    ]
+    for path in tokens, mask, documents_beside(tokens):
+        stream = np.load(path, mmap_mode="r")
+        path.unlink()
+        table = open_memmap(path, "w+", stream.dtype, (len(rows), seq + 1))
+        for row, (start, stop) in zip(table, rows, strict=True):
+            row[: stop - start] = stream[start:stop]
+        table.flush()
 
 
 def _score(
