@@ -9,11 +9,13 @@
 **Fix:** Held-out rows are cut into passages, and all training tokens are searched for each (`data/passages.py`). Every 50th file of Python's library, as bytes, was refused while it was left in the training file, and passed once it was taken out, in three of three splits.
 
 **What failed:** "Most passages are found" refused short texts under one licence, so the longest shared stretch doesn't count towards the half.
-A passage takes 64 targets that don't repeat, or it would be a common prompt with one digit, which is found by chance.
+A reviewer's shared contexts with new questions were refused, so rows without a target don't count.
+A passage takes 32 or 64 targets that don't repeat, or it would be a common prompt with one digit, which is found by chance.
 
-**Left as it is:** Shorter shared texts, and a set of which under half is shared, can't be told from a corpus's own duplicates.
+**Still open:** Shuffled texts of under two passages, in a stream or packed, and rows of under 16 tokens. I tried passages of 16 tokens, which found texts of 40, but feared refusing sound splits of templated data, with no way around.
+Nor is a text found if the training data has it only in overlapping rows of under four passages.
 
 **Test:** `tests/data/test_held_out_slices.py`.
 
 **Cost:** New training or held-out data costs another read of the whole training data, in a bucket too. Starting hosts divide it, but `fork` and `amend` do it alone.
-On 200 million cached tokens it took 0.3, 0.3 and 2.0 s, with 2,000, 100,000 and 5 million held-out tokens.
+On 200 million cached tokens it took 0.3 to 2.7 s, with 2,000 to 5 million held-out tokens.

@@ -14,6 +14,7 @@ ALL = np.random.default_rng(0).integers(1, 500, 90_000)
 OTHER = np.random.default_rng(1).integers(1, 500, 3000)
 PADDED = ALL.reshape(-1, 300) * (np.arange(300) < 40)
 PROMPTED = np.where(np.arange(300) < 285, OTHER[:300], ALL.reshape(-1, 300))
+WORDS = ALL * 4
 PAIRS = np.stack(np.divmod(np.random.default_rng(2).permutation(3600), 60), 1)
 SUMS = np.c_[np.tile(OTHER[:63], (3600, 1)), PAIRS, PAIRS.sum(1), np.zeros((3600, 234), int)]
 
@@ -23,7 +24,7 @@ def check(folder, shards, held_out, seq=299, memo=None):
         np.save(folder / f"train{number}.npy", shard.astype(np.uint16))
     np.save(folder / "valid.npy", held_out)
     training, valid = (
-        samebits.Tokens(folder / x, seq=seq, vocab=500) for x in ("t*.npy", "v*.npy")
+        samebits.Tokens(folder / x, seq=seq, vocab=2000) for x in ("t*.npy", "v*.npy")
     )
     require_other_tokens(training, [valid], memo)
 
@@ -41,6 +42,9 @@ LEAKS = {
     "scattered padded rows": ([PADDED], PADDED[::7]),
     "scattered short answers": ([PROMPTED], PROMPTED[::7]),
     "rows that were drawn twice": ([ALL], ALL.reshape(-1, 300)[2 * [*range(0, 300, 30)]]),
+    "a slice twice": ([ALL], np.tile(ALL[5000:9001], 2)),
+    "a long slice, and then other text": ([ALL], np.r_[ALL[5000:75_000], ALL[:20_000][::-1]]),
+    "short texts of words": ([WORDS], WORDS.reshape(-1, 80)[::7].ravel()),
     "a training file is its middle": ([ALL[1000:80_000]], ALL),
 }
 SOUND = {
@@ -50,6 +54,7 @@ SOUND = {
     "the same padding": ([PADDED[:200]], PADDED[200:]),
     "one prompt, and one row in both": ([PROMPTED[:200]], PROMPTED[np.r_[200:250, 70, 250:300]]),
     "other sums of the same numbers": ([SUMS[:3500]], SUMS[3500:]),
+    "the same in words": ([4 * SUMS[:3500]], 4 * SUMS[3500:]),
     "a cycle": ([np.arange(9000) % 97], np.arange(5, 2000) % 97),
 }
 
@@ -73,14 +78,28 @@ def test_one_short_row_of_a_large_file_is_refused(tmp_path):
         check(tmp_path, [tokens], tokens[(20 << 20) - 40 :][:81], seq=80)
 
 
-def test_other_answers_about_the_same_texts_pass(tmp_path):
-    rows = ALL.reshape(-1, 300)
-    is_answer = np.tile(np.arange(300) >= 270, (100, 1))
-    np.save(tmp_path / "train.npy", rows)
-    np.save(tmp_path / "valid.npy", np.c_[rows[::3, :270], OTHER.reshape(100, 30)])
-    np.save(tmp_path / "mask.npy", is_answer)
-    valid = samebits.Tokens(tmp_path / "valid.npy", seq=299, vocab=500, mask=tmp_path / "mask.npy")
-    require_other_tokens(samebits.Tokens(tmp_path / "train.npy", seq=299, vocab=500), [valid])
+def test_scattered_short_rows_of_a_table_are_refused(tmp_path):
+    rows = ALL.reshape(-1, 20)
+    with pytest.raises(samebits.Refused, match="would be trained on"):
+        check(tmp_path, [rows], rows[::7], seq=19)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="Most passages span two texts."
+)
+def test_scattered_short_texts_in_a_stream_are_refused(tmp_path):
+    with pytest.raises(samebits.Refused, match="would be trained on"):
+        check(tmp_path, [ALL], ALL.reshape(-1, 40)[::7].ravel())
+
+
+@pytest.mark.parametrize("seq", [64, 300])
+def test_other_answers_about_the_same_texts_pass(tmp_path, seq):
+    rows = np.c_[ALL.reshape(-1, 300)[::3, :270], OTHER.reshape(100, 30)]
+    np.save(tmp_path / "train.npy", ALL)
+    np.save(tmp_path / "valid.npy", rows.ravel())
+    np.save(tmp_path / "mask.npy", np.tile(np.arange(300) >= 270, 100))
+    valid = samebits.Tokens(tmp_path / "valid.npy", seq=seq, vocab=500, mask=tmp_path / "mask.npy")
+    require_other_tokens(samebits.Tokens(tmp_path / "train.npy", seq=seq, vocab=500), [valid])
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -91,7 +110,8 @@ def test_the_index_finds_just_what_a_plain_search_does(seed):
     for _ in range(3):
         tokens = trained[random.integers(8000) :][: random.integers(64, 3000)].copy()
         tokens[random.integers(len(tokens), size=9)] = 0
-        files.append(Passages(tokens, random.random(len(tokens)) < 0.9, random.integers(5, 400)))
+        targets = random.random(len(tokens)) < 0.9
+        files.append(Passages(tokens, targets, random.integers(5, 400), 8 << seed % 3))
     index = PassageIndex(files)
     passages = np.split(index.tokens, index.starts[1:])
     places = [trained.tobytes().find(each.tobytes()) // 4 for each in passages]

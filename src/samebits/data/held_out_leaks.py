@@ -19,7 +19,7 @@ from samebits.data.dataset import Dataset, Indices, Rows, Targets
 from samebits.data.formats import identity
 from samebits.data.memo import Memo, work_together
 from samebits.data.mixture import Joined, Mixture
-from samebits.data.passages import PASSAGE, PassageIndex, Passages
+from samebits.data.passages import PassageIndex, Passages, window_for
 from samebits.data.shares import with_a_weight
 from samebits.data.tokens import InMemoryTokens, Tokens
 from samebits.errors import Refused
@@ -199,13 +199,28 @@ def _inner_counts(
     parts: Iterable[tuple[Dataset, Span]], files: Sequence["_File"], memo: Memo | None
 ) -> "_Counts":
     """Looks for the passages at the start of each of `files` in all tokens of these `parts`."""
-    files = [file for file in files if file.span.size >= PASSAGE]
+    files = [file for file in files if file.span.size >= _OPENING]
     sources = [list(_files(*part, backwards=False)) for part in parts] if files else []
     sources = [each for each in sources if each and len({x.name for x in (*each, *files)}) > 1]
     if not sources:
         return {}
-    sizes = [min(file.span.size, max(_INDEXED // len(files), _COMPARED)) for file in files]
-    index = PassageIndex(list(map(_File.passages, files, sizes)))
+    most = max(_INDEXED // len(files), _COMPARED)
+    by_window: dict[int, dict[_File, Passages]] = defaultdict(dict)
+    for file in files:
+        passages = file.passages(min(file.span.size, most))
+        by_window[passages.window][file] = passages
+    found = (_found_in(sources, each, most, memo) for each in by_window.values())
+    return {file: counts for each in found for file, counts in each.items()}
+
+
+def _found_in(
+    sources: Iterable[Sequence["_File"]],
+    wanted: Mapping["_File", Passages],
+    most: int,
+    memo: Memo | None,
+) -> "_Counts":
+    """The `wanted` passages are those of at `most` so many tokens of each file."""
+    files, index = list(wanted), PassageIndex(list(wanted.values()))
     found = np.zeros(len(index.files), np.bool_)
     matches: dict[int, Counter[tuple[_File, int]]] = defaultdict(Counter)
     for trained in sources:
@@ -218,10 +233,13 @@ def _inner_counts(
     for number, places in matches.items():
         file, best = files[number], dict(places.most_common(_MOST_MATCHES))
         counts[file] = _counted(file, best, backwards=False)
-        own = found[index.files == number]
+        if not (own := found[(index.files == number) & index.are_scored]).any():
+            continue
         is_scattered = 2 * (own.sum() - max(best.values())) > len(own)  # One may be a licence.
-        if is_scattered or (sizes[number] > _FEW_SHARED and own.mean() > _NEARLY_ALL):
-            counts[file].append((next(iter(best))[0].name, sizes[number]))
+        size = min(file.span.size, most)
+        is_long = own.mean() * size > max(_MOST_SHARED, size / 2)
+        if is_scattered or is_long or (size > _FEW_SHARED and own.mean() > _NEARLY_ALL):
+            counts[file].append((next(iter(best))[0].name, size))
     return counts
 
 
@@ -241,7 +259,7 @@ class _Search:
         self._origins = index.origins + np.array([file.first for file in files])[index.files]
         found = "found", "u1", (-(-len(index.files) // 8),)
         self._result = np.dtype([found, ("best", "<i8", (len(files), 3))])
-        self._overlap = int(index.sizes.max()) + PASSAGE
+        self._overlap = int(index.sizes.max()) + 2 * index.window
 
     def results(self, memo: Memo | None) -> NDArray[np.void]:
         index, trained = self._index, self._trained
@@ -327,7 +345,9 @@ class _File(NamedTuple):
     def passages(self, size: int) -> Passages:
         tokens = self.read(self.first, self.span.lo + size, backwards=False)[0]
         targets = self.dataset.are_targets((self.name, self.first), len(tokens))
-        return Passages(tokens, targets, self.dataset.stride)
+        width = self.dataset.stride
+        is_table = width > self.dataset.fields["inputs"].shape[0]
+        return Passages(tokens, targets, width, window_for(tokens, width if is_table else None))
 
     def read(self, start: int, stop: int, backwards: bool) -> NDArray[np.int32]:
         first = self.length - stop if backwards else start
