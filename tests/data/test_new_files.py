@@ -154,7 +154,7 @@ def test_chats_are_scored_as_if_prepared_one_to_a_row(documents):
     Path("tok/chat_template.jinja").write_text(tokenizers.CHAT)
     path = config(f'kind = "text", files = "a.txt", tokenizer = "tok", documents = {documents}')
     samebits.train_reference(path, "run", until=1, overrides={"model.vocab": 400, "data.seq": 64})
-    lines = (json.dumps({"messages": chat("Why? " * count, "Green.")}) for count in (1, 2, 3))
+    lines = (json.dumps({"messages": chat("Why? " * count, "Green.")}) for count in (4, 5, 6))
     Path("c.jsonl").write_text("\n".join(lines))
     options = {"tokenizer": "tok", "field": "messages", "seq": 64, "pack": documents == "0"}
     rows = samebits.prepare("c.jsonl", "rows.npy", **options)
