@@ -292,7 +292,7 @@ def test_a_callback_that_hangs_is_noticed(tmp_path):
     setup = """
 import time
 def on_step(record):
-    while record.step == 1 and "nothing has followed" not in str(samebits.status(folder / "run")):
+    while record.step == 1 and "is in a callback" not in str(samebits.status(folder / "run")):
         time.sleep(0.1)
 def train(_, run, **options):
     overrides = {"cluster.watchdog": 5, "checkpoint.every": 1}

@@ -50,6 +50,7 @@ from samebits.store.restores import require_consistent
 from samebits.store.starting import keep_weights, stored_weights
 from samebits.system.processes import default_ranks
 from samebits.system.signals import fatal_by_default
+from samebits.trained_model.lineage import require_the_runs_tokenizer
 from samebits.training.feeders import feed_server
 
 OnStep = Callable[[StepRecord], object]
@@ -298,6 +299,7 @@ def job_for(
         on_event(Notice(jobs_era.amendments[-1].describe()))  # It names a superseding fork.
     if isinstance(job, HostJob) and on_event and not records_settings(log):
         on_event(Notice(_NO_SETTINGS))
+    require_the_runs_tokenizer(job.sources, [era.sources for era in eras])
     require_untrained(resumed, eras)
     host_job = _with_kept_weights(store, for_the_run(resumed, eras))
     require_the_runs_rows(log, resumed, settings.cluster.timeout, alone, listener(None, on_event))

@@ -118,6 +118,25 @@ def require_no_other_tokens(sources: Table, handed_on: Table) -> None:
             )
 
 
+def require_the_runs_tokenizer(sources: Table, recorded: Sequence[Table]) -> None:
+    """Refuses a restart on token files with a tokenizer that the run never had, and ignores."""
+    table = sources.get("data", {})
+    if "tokenizer" not in table or tokenizes(table) or "data" not in recorded[0]:
+        return
+    named, known = tokenizer_of(sources), [x for x in map(tokenizer_of, recorded) if x]
+    if named is None or any(named.source == each.source for each in known):
+        return
+    try:
+        if _behaviour(named) in (_behaviour(x._replace(rules=named.rules)) for x in known):
+            return
+    except SamebitsError:  # It may have moved.
+        return
+    raise Refused(
+        f"The run has never had the tokenizer of {named.source}. To change to it, first run "
+        f"`samebits amend RUN --set data.tokenizer={named.source}`."
+    )
+
+
 def with_the_tokenizer(handed_on: Sequence[Table]) -> Table | None:
     """The nearest ancestor that has a tokenizer, or an earlier one that it has copied it from.
 

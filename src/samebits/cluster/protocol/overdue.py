@@ -7,6 +7,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.commit_tracker import CommitTracker
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.membership import Membership
+from samebits.results.scripts import Script
 from samebits.text import first_few
 
 STEPS = 3  # A step is overdue after so many of the longest recent one,
@@ -46,9 +47,16 @@ class Overdue:
         elif self._since is not None and not self.report and context.now > self._report_at:
             self.report = (
                 f"nothing has followed step {tracker.whole_step} for over {waited:.0f} s. "
-                f"These are not waiting for others:\n{_describe(self._stacks)}"
+                f"{self._cause()}"
             )
             self._membership.tell_all(m.Notice(f"Stalled: {self.report}"))
+
+    def _cause(self) -> str:
+        name = self._tracker.plan.caller
+        caller = self._membership.members.get(name)
+        if caller and caller.pong.script in (Script.CALLBACK, Script.LONG_CALLBACK):
+            return f"The script of host {name}, which calls the feed, is in a callback or paused."
+        return f"These are not waiting for others:\n{_describe(self._stacks)}"
 
     def _patience(self) -> float:
         most = WATCHDOG * self._context.setup.settings.cluster.watchdog
