@@ -10,7 +10,9 @@
 
 The clients' tester found more forms that lost it (`penalty_is_still_dropped_beside_a_clamped_count`). Sums of masked terms, `labels >= 0` and a mean that a tensor scales now keep it. With weights that are a difference, the spare weight had also dropped a clamp that binds.
 
-The rest has no such form. Integer sums round the spare weight's gradient away, and a clamp that binds is no sum over rows. Both need the whole batch's weight before any backward pass. So one rule covers every loss that is left with a penalty and no lasting weight: a new run is refused if its data may have such a batch. Refusing the loss outright would also have refused data with a target in every row, which was always right. An amendment's new data isn't checked again.
+The rest has no such form. Integer sums round the spare weight's gradient away, and a clamp that binds is no sum over rows. Both need the whole batch's weight before any backward pass. So one rule covers every loss that is left with a penalty and no lasting weight: a new run is refused if its data may have such a batch. Refusing the loss outright would also have refused data with a target in every row, which was always right.
+
+**Open:** Rows after the first 20,000, and an amendment's new data, aren't checked. `test_a_late_batch_that_would_lose_its_penalty_is_refused` is expected to fail.
 
 **Test:** `tests/models/pytorch/test_penalties.py`.
 

@@ -8,6 +8,7 @@ from samebits.exporting.loss_terms import why_unclear
 from samebits.job.script import is_only_upgraded
 from tests.models.pytorch.modules import VOCAB, small, torch
 from tests.models.pytorch.published import WithLoss, job_of, trained
+from tests.models.pytorch.test_penalties import Penalized
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -55,3 +56,15 @@ def test_a_very_small_edit_with_another_operation_is_no_stock_model(tmp_path):
     module.lm_head.register_forward_hook(lambda _, x, logits: 1e3 * (logits / 1e3).tanh())
     run = trained(tmp_path / "run", *samebits.from_torch(module))
     assert is_refused(lambda: samebits.export(run, tmp_path / "out"))
+
+
+def test_a_late_batch_that_would_lose_its_penalty_is_refused():
+    def job(known):
+        model, weights = samebits.from_torch(Penalized("clamp"))
+        data = {"x": np.ones((len(known), 3)), "known": known}
+        train = samebits.Train(201, 100, leaf_rows=100, gradients="integer")
+        return samebits.Job(model, data, train, weights=weights)
+
+    first = job(np.ones(20_100, bool))
+    last = first.spec.order(first.data, first.spec.rows(201))
+    assert is_refused(job(~np.isin(np.arange(20_100), last)).require_fit_for_a_new_run)

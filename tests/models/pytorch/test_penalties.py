@@ -94,7 +94,7 @@ MEANS = {
 }
 
 
-@pytest.mark.parametrize("mean", ["plain", "masked first", "scaled"])
+@pytest.mark.parametrize("mean", MEANS)
 def test_however_the_mean_is_written(tmp_path, mean):
     class Written(torch.nn.Linear):
         def forward(self, x, known):
