@@ -8,4 +8,6 @@
 
 **Fix:** The dict from `state_dict` carries what its run hands on.
 
+**Review:** The fix's tester found that `state_dict` of an earlier run then needed the hub (`state_dict_of_an_earlier_run_needs_the_hub`). Only a job asks now, and it warns if the hub is down.
+
 **Test:** `test_a_state_dict_brings_its_runs_tokenizer` in `tests/job/test_lineage.py`.

@@ -8,6 +8,8 @@
 
 **Fix:** It does so for every model.
 
+**Review:** Tensors that transformers splits as it loads them, such as Nomic BERT's `Wqkv`, aren't joined again. transformers 5 loads that export rightly.
+
 **Test:** `test_tensors_have_the_names_that_transformers_saves` in `tests/exporting/test_as_loaded.py`.
 
 **Cost:** `load_state_dict` doesn't take such a file, but `from_pretrained` does. Runs of 0.5.0 have no record of the names, and export as before.

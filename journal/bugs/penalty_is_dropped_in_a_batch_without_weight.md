@@ -12,7 +12,9 @@ The clients' tester found more forms that lost it (`penalty_is_still_dropped_bes
 
 The rest has no such form. Integer sums round the spare weight's gradient away, and a clamp that binds is no sum over rows. Both need the whole batch's weight before any backward pass. So one rule covers every loss that is left with a penalty and no lasting weight: a new run is refused if its data may have such a batch. Refusing the loss outright would also have refused data with a target in every row, which was always right.
 
-**Open:** Rows after the first 20,000, and an amendment's new data, aren't checked. `test_a_late_batch_that_would_lose_its_penalty_is_refused` is expected to fail.
+**Open:** Rows after a source's first 20,000, and an amendment's new data, aren't checked. `test_a_late_batch_that_would_lose_its_penalty_is_refused` is expected to fail.
+
+**Review:** The refusal's tester got past it with a source that begins late, an amendment to a smaller batch, and `(mean - 0.5) * weight` (`penalty_is_dropped_past_the_new_check`). All three are refused now.
 
 **Test:** `tests/models/pytorch/test_penalties.py`.
 

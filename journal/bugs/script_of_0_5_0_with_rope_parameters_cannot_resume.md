@@ -10,6 +10,8 @@
 
 Loading the published model again, as for a moved branch, would have left out every wrapper. The module stays changed, since a script that loads the trained weights into it would otherwise save them with the wrong base.
 
+**Review:** The fix's tester found that a script which also casts its module to 16 bits was still refused. The new frequencies are now rounded as the old were.
+
 **Test:** The last four in `tests/models/pytorch/test_accounted_tensors.py`. Five runs that 0.5.0 itself began also resumed and replayed.
 
 **Cost:** Such a resume captures the model twice, and that module can then begin no new run.

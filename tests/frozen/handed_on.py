@@ -8,6 +8,7 @@ import numpy as np
 
 import samebits
 from samebits.models.llama import Llama, LlamaConfig
+from tests.data.tokenizers import byte_level
 
 STORED = Path(__file__).with_suffix("")
 _IDS = np.arange(18).reshape(2, 9) % 8
@@ -19,6 +20,7 @@ def write(home):
     short, train = {name: x[:, :4] for name, x in ROWS.items()}, samebits.Train(1, 2)
     samebits.train_reference(samebits.Job(model, short, train), home / "first")
     samebits.export(home / "first", base := home / "base")
+    byte_level(base)
     (base / "generation_config.json").write_text('{"eos_token_id": 0, "top_k": 3}')
     model, weights = samebits.pretrained(base, vocab=9)
     job = samebits.Job(model, ROWS, train, weights=weights, lora=samebits.LoRA(rank=1))

@@ -9,7 +9,9 @@ from msgspec.structs import replace
 
 import samebits
 from samebits import Job, Refused, Train, nn
+from samebits.data import hub
 from samebits.data.tokenizer import load_tokenizer
+from samebits.errors import Unavailable
 from samebits.inference.lengths import context_length
 from samebits.job.resuming import by_the_first_rules
 from samebits.job.script import is_only_upgraded
@@ -265,12 +267,17 @@ def test_a_tokenizer_that_was_saved_alone_generates_as_its_model(home, monkeypat
     own = shutil.copytree(home / "tokenizer", home / "own")
     backend = load_tokenizer(own).backend
     backend.add_special_tokens(["<turn>"])
+    backend.save(str(home / "base" / "tokenizer.json"))
+    backend.add_special_tokens(["<sep>"])
     backend.save(str(own / "tokenizer.json"))
     turn = backend.token_to_id("<turn>")
-    keys = {"eos_token_id": [turn, 7], "repetition_penalty": 1.5}  # 7 is no special token there.
+    keys = {"eos_token_id": [turn, turn + 1], "repetition_penalty": 1.5}  # It has no <sep>.
     (home / "base" / "generation_config.json").write_text(json.dumps(keys))
     monkeypatch.setitem(MODELS, "more", f"{MODELS['tuned']}vocab = 410\n")
-    samebits.export(run := trained(home, "more", own), home / "out")
+    model = Llama(samebits.pretrained(home / "base", vocab=410)[0].config)
+    second = Job(model, ROWS, Train(1, 4), weights=trained(home, "more", own))
+    samebits.train_reference(second, run := home / "second")
+    samebits.export(run, home / "out")
     found = json.loads((home / "out" / "generation_config.json").read_text())
     assert (set(found["eos_token_id"]), found["repetition_penalty"]) == ({0, turn}, 1.5)
     texts = samebits.load(run, threads=1).generate([[5]] * 32, max_tokens=300, temperature=9.0)
@@ -299,3 +306,25 @@ def test_a_fork_adapts_the_layers_that_its_patterns_meant_for_its_parent(tmp_pat
     assert samebits.train_reference(now, tmp_path / "fork").step == 2
     with pytest.raises(Refused, match="has no parameter"):
         samebits.fork(tmp_path / "run", job(["up", "gate"]), tmp_path / "other")
+
+
+def test_a_config_forks_a_scripts_run_whose_base_has_moved(home):
+    model, weights = samebits.pretrained(shutil.copytree(home / "base", home / "old"))
+    samebits.train_reference(Job(model, ROWS, Train(1, 4), weights=weights), home / "run")
+    shutil.rmtree(home / "old")
+    longer = {"overrides": ["train.steps=9"], "reshuffle": True}
+    samebits.fork(home / "run", home / "tuned.toml", home / "fork", **longer)
+    assert samebits.load(home / "fork").tokenizer.stops == {0}
+
+
+def test_an_earlier_runs_weights_need_no_hub(home, monkeypatch):
+    def fetch(*_):
+        raise Unavailable("The hub is down.")
+
+    model, weights = samebits.pretrained(home / "base")
+    del (job := Job(model, ROWS, Train(1, 4), weights=weights)).sources["context_length"]
+    samebits.train_reference(job, home / "run")
+    monkeypatch.setattr(hub, "fetch", fetch)
+    arrays = samebits.state_dict(home / "run")
+    with pytest.warns(match="context length is left out"):
+        Job(Policy(), ROWS, Train(1, 4), weights=arrays)

@@ -95,7 +95,7 @@ def _require_known_tokens(handed_on: config.Table, may_have_more: bool) -> None:
 
 def _recorded_tokenizer(earlier: config.Table, table: config.Table) -> config.Table:
     """The same for a fork, or a run that has begun, whose starting weights may be gone."""
-    if earlier and "data" not in earlier:  # A script began it.
+    if lineage.TOKENIZER in earlier and "data" not in earlier:  # A script began it.
         return _tokenizer_of_the_weights([lineage.of_sources(earlier)], table)
     data = earlier.get("data", {})
     if data.get("tokenizer") == earlier.get("model", {}).get("pretrained"):

@@ -7,6 +7,8 @@ import numpy as np
 
 from samebits.arithmetic.tree import Span
 from samebits.data import Dataset
+from samebits.data.dataset import sample_order
+from samebits.data.recorded import sources_of
 from samebits.errors import Refused
 from samebits.runtime.targets import weighted_rows
 from samebits.spec import Spec
@@ -15,12 +17,15 @@ _ROWS_READ = 20_000
 _NEVER = 1e-6  # the chance of such a batch in the whole run
 
 
+def _empty_share(spec: Spec, source: Dataset) -> float:
+    rows = sample_order(len(source), spec.train.seed, Span(0, min(len(source), _ROWS_READ)))
+    unread = len(rows) < len(source)  # The next one may have no weight.
+    return 1 - weighted_rows(spec.graph, source.read, rows) / (len(rows) + unread)
+
+
 def require_weight_in_every_batch(spec: Spec, data: Dataset) -> None:
-    train, share = spec.train, 1.0
-    if not data.is_fed:
-        rows = spec.order(data, Span(0, min(len(data), _ROWS_READ)))
-        unread = len(rows) < len(data)  # The next one may have no weight.
-        share = 1 - weighted_rows(spec.graph, data.read, rows) / (len(rows) + unread)
+    train = spec.train
+    share = 1.0 if data.is_fed else max(_empty_share(spec, x) for x in sources_of(data).values())
     smallest = np.min([train.batch, *(rows for _, rows in train.ramp)])
     if train.steps * share**smallest < _NEVER:
         return

@@ -37,9 +37,9 @@ def as_weights(
     if given is None:
         return None
     if isinstance(given, Mapping):
-        handed_on = given.lineage if isinstance(given, StateDict) else ()
+        handed_on = [given.lineage()] if isinstance(given, StateDict) else []
         given = FromArrays(given)
-        given.lineage = list(handed_on)
+        given.lineage = handed_on
     elif isinstance(given, str | PathLike):
         given, table = starting_arrays(models.resolve({"weights": fspath(given)}, Path.cwd()))
         given.origin = given.origin | table

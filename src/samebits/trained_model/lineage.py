@@ -5,6 +5,7 @@ that start from its weights. Every tool reads them there, so none needs the earl
 """
 
 import os
+import warnings
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -22,7 +23,7 @@ from samebits.data.tokenizer import (
     load_tokenizer,
 )
 from samebits.data.tokenizer_hashes import own_tokenizer
-from samebits.errors import Refused, SamebitsError
+from samebits.errors import Refused, SamebitsError, Unavailable
 from samebits.graph.graph import Graph
 from samebits.models.hf.folder import CONFIG, PROVENANCE, is_byte_tokenizer
 from samebits.models.hf.settings import positions_in, text_settings, with_positions
@@ -33,6 +34,7 @@ CONTEXT = "context_length"  # in the sources: the longest of the models that the
 GENERATION = "generation"  # in the sources: the base model's `generation_config.json`
 MIXING = ("attention", "causal_conv", "delta_rule")  # the operations that look across positions
 _GENERATION_FILE = "generation_config.json"
+_ENDS = "end_tokens"  # in that record, by their text, since another tokenizer may have other ids
 _HASHES = "tokenizer_hashes"
 
 
@@ -43,7 +45,12 @@ def of_sources(sources: Table) -> Table:
         keys[TOKENIZER] = named._replace(source=os.fspath(named.source))._asdict()
         keys[_HASHES] = sources.get(_HASHES, {})
     with suppress(Refused):  # A run from before 0.6.0 has no record, and its base may be gone.
-        keys[CONTEXT] = inherited_length(sources)
+        try:
+            keys[CONTEXT] = inherited_length(sources)
+        except Unavailable as error:
+            warnings.warn(f"The base model's context length is left out. {error}", stacklevel=2)
+    if GENERATION in sources:
+        keys[GENERATION] = sources[GENERATION]
     return keys
 
 
@@ -72,6 +79,8 @@ def inherited(sources: Table, *handed_on: Table) -> Table:
         keys[WEIGHTS_DIGEST] = handed_on[0][WEIGHTS_DIGEST]
     if length := max(each.get(CONTEXT, 0) for each in (sources, *handed_on)):
         keys[CONTEXT] = length
+    if found := [each[GENERATION] for each in (sources, *handed_on) if GENERATION in each]:
+        keys[GENERATION] = found[0]
     nearest = with_the_tokenizer(handed_on)
     if not nearest or tokenizer_of({"data": sources.get("data", {})}):
         return keys
@@ -84,27 +93,32 @@ def inherited(sources: Table, *handed_on: Table) -> Table:
 
 def base_generation(sources: Table, origin: Table) -> Table:
     """The key for a run whose tokenizer may lack how its published model generates."""
-    own = own_tokenizer(sources | {"model": origin})
-    with suppress(Refused):
-        if not (own and own.source == origin.get("pretrained")):
-            folder = published_folder(origin, [_GENERATION_FILE])
-            if folder and (folder / _GENERATION_FILE).exists():
-                require_inside(folder, [folder / _GENERATION_FILE])
-                return {GENERATION: hub.read_json(folder / _GENERATION_FILE)}
+    own, base = own_tokenizer(sources | {"model": origin}), tokenizer_of({"model": origin})
+    if not base or (own and own.source == base.source):
+        return {}
+    with suppress(SamebitsError):
+        folder = hub.fetch(base.source, [_GENERATION_FILE], base.revision)
+        require_inside(folder, [folder / _GENERATION_FILE])
+        keys = hub.read_json(folder / _GENERATION_FILE)
+        ids, added = as_list(keys.get("eos_token_id")), _added_tokens(load_tokenizer(*base))
+        options = {key: value for key, value in keys.items() if not key.endswith("_token_id")}
+        return {GENERATION: options | {_ENDS: [text for text in added if added[text] in ids]}}
     return {}
 
 
 def lacking_generation(sources: Table, tokenizer: object) -> Table:
-    """The base model's settings, for a tokenizer that was saved without any.
-
-    Of its tokens only the end tokens count, and only if that tokenizer has them as special too.
-    """
+    """The base model's settings, for a tokenizer that was saved without any."""
     if not isinstance(tokenizer, PublishedTokenizer) or _GENERATION_FILE in tokenizer.settings:
         return {}
-    keys, added = sources.get(GENERATION, {}), tokenizer.backend.get_added_tokens_decoder()
-    ends = [token for token in as_list(keys.get("eos_token_id")) if token in added]
-    options = {key: value for key, value in keys.items() if not key.endswith("_token_id")}
-    return options | ({"eos_token_id": ends} if ends else {})
+    keys, added = dict(sources.get(GENERATION, {})), _added_tokens(tokenizer)
+    ends = [added[text] for text in keys.pop(_ENDS, ()) if text in added]
+    return keys | ({"eos_token_id": ends} if ends else {})
+
+
+def _added_tokens(tokenizer: object) -> dict[str, int]:
+    if not isinstance(tokenizer, PublishedTokenizer):
+        return {}
+    return {x.content: id for id, x in sorted(tokenizer.backend.get_added_tokens_decoder().items())}
 
 
 def require_no_other_tokens(sources: Table, handed_on: Table) -> None:

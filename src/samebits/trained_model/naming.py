@@ -156,7 +156,7 @@ def state_dict(run: str | os.PathLike[str], step: int | None = None) -> dict[str
     """
     trained = Trained.from_run(run, step)
     arrays = StateDict(_arrays(trained))
-    arrays.lineage = (lineage.of_run(trained.sources, trained.graph),)
+    arrays.lineage = partial(lineage.of_run, trained.sources, trained.graph)
     return arrays
 
 
@@ -194,7 +194,7 @@ def starting_arrays(table: Table) -> tuple[FromArrays, Table]:
 class StateDict(dict[str, NDArray[Any]]):
     """A run's arrays by name, with what they hand on to a job that starts from them."""
 
-    lineage: tuple[Table, ...] = ()
+    lineage: Callable[[], Table] = dict  # It may ask the hub.
 
     def __reduce__(self) -> tuple[Any, ...]:
         return dict, (dict(self),)  # A file of them loads without samebits.

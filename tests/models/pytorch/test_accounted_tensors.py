@@ -196,11 +196,14 @@ def test_rope_parameters_take_in_the_earlier_keys_beside_them(tmp_path):
         assert model.module.config.rope_parameters == LINEAR | base
     model, _ = samebits.pretrained(tmp_path, rope_theta=8.0, rope_parameters=base)
     assert "conflicts" in model.new_run_flaw
+    saved(small("olmo2", rope_parameters=LINEAR | base), tmp_path)
+    model, _ = samebits.pretrained(tmp_path, rope_scaling=None, rope_parameters=base)
+    assert model.module.config.rope_parameters["rope_type"] == "default"
 
 
 def scaled_job(folder, keys, wrapped=False):
     model, weights = samebits.pretrained(folder, rope_parameters=keys)
-    start = samebits.from_torch(WithLoss(model.module)) if wrapped else (model, weights)
+    start = samebits.from_torch(WithLoss(model.module.bfloat16())) if wrapped else (model, weights)
     return model, job_of(*start, steps=2, lora=samebits.LoRA() if wrapped else None)
 
 

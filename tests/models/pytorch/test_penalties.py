@@ -129,6 +129,7 @@ def test_a_new_run_is_refused_if_it_could_lose_the_penalty(
 LOST = {
     "nested": lambda x, known, penalty: (guarded(x * known, known) + penalty) * penalty,
     "twice": lambda x, known, penalty: (guarded(x * known, known) + penalty) * penalty + penalty,
+    "shifted": lambda x, known, penalty: (guarded(x * known, known) - 0.5) * penalty,
     "signed": lambda x, known, penalty: guarded(x * (sign := 4 * known - 1), sign) + penalty,
     "not plainly 0": lambda x, known, penalty: guarded((x * known).tanh(), known) + penalty,
 }
@@ -143,6 +144,20 @@ def test_in_any_other_form_too_though_a_stored_run_goes_on(tmp_path, loss):
     model, weights = samebits.from_torch(Written(3, 1))
     job = samebits.Job(model, {"x": X, "known": ~KNOWN}, samebits.Train(2, 4), weights=weights)
     assert_only_resumes(job, tmp_path, "may have no target")
+
+
+def test_so_is_a_source_that_comes_late_or_a_smaller_batch():
+    def job(data):
+        model, weights = samebits.from_torch(Penalized("clamp"))
+        return samebits.Job(
+            model, data, samebits.Train(99, 4, gradients="integer"), weights=weights
+        )
+
+    full, sparse = (samebits.Arrays(x=X, known=known) for known in (KNOWN | True, KNOWN))
+    late = samebits.Mixture(full=(full, 1), sparse=(sparse, [(1, 0.0), (90, 1.0)]))
+    with pytest.raises(samebits.Refused, match="may have no target"):
+        job(late).require_fit_for_a_new_run()
+    assert job(full).other_batches.span[0] == 4
 
 
 def test_ranks_get_the_same_bits(tmp_path):

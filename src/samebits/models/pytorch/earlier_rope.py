@@ -34,7 +34,7 @@ def restore_rope(module: Any, own: Table, recorded: Table) -> bool:
         config = model.config.get_text_config()
         table = getattr(config.from_dict(config.to_dict() | {ROPE: copy.deepcopy(given)}), ROPE)
         layers = [x for x in model.modules() if "rope_type" in vars(x) and x.config is config]
-        if table == then.get(prefix) and all(map(_is_as_built, layers)):
+        if table == then.get(prefix) and all(map(_rounded_to, layers)):
             _set_table(model, layers, table)
             setattr(model, NEW_RUN_FLAW, _FLAW.format(ROPE, table))
             is_changed = True
@@ -47,14 +47,19 @@ def _tables(sources: Table) -> dict[str, Table | None]:
     return {prefix: text_settings(config).get(ROPE) for prefix, config in configs.items()}
 
 
-def _is_as_built(layer: Any) -> bool:
-    built = type(layer)(layer.config)
-    return all(layer.get_buffer(name).equal(x) for name, x in built.named_buffers())
+def _rounded_to(layer: Any) -> Any:
+    """The type in which a layer has the frequencies of its config, or None if they were edited."""
+    torch, built = sys.modules["torch"], dict(type(layer)(layer.config).named_buffers())
+    for dtype in (torch.float32, torch.bfloat16, torch.float16):
+        if all((layer.get_buffer(name) == x.to(dtype)).all() for name, x in built.items()):
+            return dtype
+    return None
 
 
 def _set_table(model: Any, layers: list[Any], table: Table) -> None:
     """Changes the rotary `layers`' frequencies, and each setting that any layer takes from it."""
     before = _built_settings(model)
+    dtypes = {layer: _rounded_to(layer) for layer in layers}
     setattr(model.config.get_text_config(), ROPE, table)
     parts = dict(model.named_modules())
     for part, name, value in _built_settings(model) - before:
@@ -62,7 +67,7 @@ def _set_table(model: Any, layers: list[Any], table: Table) -> None:
             setattr(parts[part], name, value)
     for layer in layers:
         for name, value in type(layer)(layer.config).named_buffers(remove_duplicate=False):
-            setattr(layer, name, value)
+            setattr(layer, name, value.to(dtypes[layer]).to(layer.get_buffer(name)))
 
 
 def _built_settings(model: Any) -> set[tuple[str, str, object]]:

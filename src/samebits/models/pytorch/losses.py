@@ -243,15 +243,18 @@ def with_lasting_penalty(loss: nn.Loss, terms: list[tuple[Any, float]]) -> nn.Lo
 
 def has_guarded_mean_and_penalty(calls: list[Call], made: Mapping[Call, Any]) -> bool:
     """Whether a penalty is added to a mean that is 0 in a batch without weight."""
-    guarded = set[Call]()
+    guarded, shifted = set[Call](), set[Call]()
     learned = depending_on_parameters(calls)
     for call in (each for each in calls if isinstance(made.get(each), BatchTotal)):
         sources = list(call.inputs())
         divisor = getattr(made.get(call[1]), "terms", None) if call.op == "div" else None
         if (divisor and (divisor.least or divisor.plus)) or not guarded.isdisjoint(sources):
             guarded.add(call)
-        adds = call.op in _SIGNS and any(isinstance(made[x], Value) for x in learned & {*sources})
-        if adds and call in guarded:
+        is_sum = call.op in _SIGNS and call in guarded
+        adds = is_sum and sum(isinstance(made.get(x), BatchTotal) for x in sources) == 1
+        if adds or not shifted.isdisjoint(sources):  # A factor makes a penalty of a number too.
+            shifted.add(call)
+        if call in shifted and any(isinstance(made[x], Value) for x in learned & {*sources}):
             return True
     return False
 

@@ -64,7 +64,9 @@ def _merged(published: Any, written: Table, keys: Table, where: str, flaws: list
 def _in_one_table(keys: Table, where: str, flaws: list[str]) -> Table:
     """Beside `rope_parameters`, transformers would ignore the keys of its earlier releases."""
     moved = {key: keys[key] for key in ("rope_theta", "partial_rotary_factor") if key in keys}
-    moved |= keys.get("rope_scaling") or {}
+    if "rope_scaling" in keys:
+        has_type = {"rope_type", "type"} & keys[ROPE].keys()
+        moved |= keys["rope_scaling"] or ({} if has_type else {"rope_type": "default"})
     others = (EARLIER_ROPE_KEYS & keys.keys()) - {*moved, "rope_scaling"}
     if twice := others or {key for key in moved if keys[ROPE].get(key, moved[key]) != moved[key]}:
         flaws.append(f"{where}.{ROPE} conflicts with {min(twice)} beside it. Give only the table.")
