@@ -12,6 +12,9 @@ If later increments were committed before the kill, no generation loads that one
 
 We tried holding later increments back until that full save is committed. In the simulator, with steps of 1 s and a slow save, a lost host then cost 8 finished steps where it had cost none. That is worse than the bug.
 
+We then worked out the save in the middle of a load, and didn't build it. A recovery would give up the state that survivors hold, and wait for a whole full save. A fleet that loses hosts faster than that would never train again, and such a fleet is the one that meets this bug. `recover` also takes a later generation's folder for the newer one.
+Keeping the period's next full checkpoint instead would delete a step that the user was promised. As it is, that step stays, and every command reads it.
+
 **Test:** `tests/store/test_lasting_chains.py`: `test_an_increment_that_would_be_kept_for_good_is_saved_in_full`.
 
 **Cost:** One full save.

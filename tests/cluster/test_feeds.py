@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 from collections import defaultdict
+from pathlib import Path
 
 import pytest
 
@@ -25,6 +26,11 @@ STEPS = 1_000_000
 BAD_CORE = (
     "import sys; from tests import feeds; from tests.training.spot_checks import bad_core;"
     "bad_core.plant_in_last_rank('backward', 1); feeds.main(*sys.argv[1:])"
+)
+WAITS_IN_STEP_5 = (
+    "import sys, time; from tests import feeds; sampled = feeds.sampled;"
+    "feeds.sampled = lambda m, step, n: time.sleep(1e6) if step == 5 else sampled(m, step, n);"
+    "feeds.main(*sys.argv[1:])"
 )
 
 
@@ -172,6 +178,18 @@ def test_another_script_is_asked_while_the_callers_callback_hangs(run, tmp_path)
     stop(run)
     require_the_references_history(run, tmp_path / "alone")
     assert len(feeds.every_record(run.url)) == run.state.step
+
+
+def test_a_stop_in_the_function_saves_in_full_if_the_chain_has_lost_a_file(run):
+    """With `eval.every` at 1, each step gets an increment of its own."""
+    program = "-c", WAITS_IN_STEP_5
+    settings = {"checkpoint.every": STEPS, "checkpoint.sums": True, "eval.every": 1}
+    launcher = start(run, "train", "sampled", RECIPES["integer"], settings, program, ranks=1)
+    run.wait(lambda: run.state.saved == 4, "the increment of step 4")
+    min(Path(run.url, run.state.full_checkpoints[-1].folder).glob("*.shard")).unlink()
+    launcher.terminate()
+    launcher.ends_with(75)
+    assert samebits.verify(run.url).checkpoints == (4,)
 
 
 def test_a_call_counts_though_another_host_with_the_function_leaves(run):

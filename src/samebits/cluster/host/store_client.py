@@ -13,7 +13,7 @@ from samebits.cluster.protocol.messages import Failure
 from samebits.cluster.protocol.requests import Reply, Request
 from samebits.errors import Damaged, Full, SamebitsError, Unavailable
 from samebits.results.times import Times
-from samebits.store import Entry, Generation, RunLog, RunState, Store
+from samebits.store import Entry, Generation, RunLog, RunState, Store, read_manifest
 from samebits.store.children import Notes
 from samebits.store.commit import Incomplete, write_manifest
 from samebits.store.downtime import times_at
@@ -104,6 +104,11 @@ class StoreClient:
                 return write_manifest(
                     self._store, manifest, self._blocks, description, self._scrubber
                 )
+            case requests.CheckChain(increment):
+                try:
+                    self._scrubber.require_files(read_manifest(self._store, increment))
+                except Damaged as error:
+                    return Failure.of(error)
             case requests.ChooseLayout(choose):
                 return choose()
             case requests.CollectGarbage(state, retired):

@@ -7,7 +7,7 @@ from samebits.cluster.protocol.commit_tracker import RUN_AHEAD, CommitTracker, H
 from samebits.results.record import StepRecord
 from samebits.results.spot_checks import Round
 from samebits.store.chains import LONG_CHAIN, MOST_STEPS_FOR_BYTES, STEPS_A_FULL_SAVE, WRITES_APART
-from samebits.store.entries import RunState
+from samebits.store.entries import Checkpoint, RunState
 
 
 class ChainTracker(CommitTracker):
@@ -30,6 +30,8 @@ class ChainTracker(CommitTracker):
         self.increment_seconds = 0.0  # that the last one took to write
         self.last_due_step = plan.step  # of those that get a full save whatever the clock says
         self.is_hurried = False  # by a leaver, while other hosts are to go on
+        self.to_check: Checkpoint | None = None  # an increment that a stop is about to rely on
+        self._checked: Checkpoint | None = None
 
     @property
     def reached(self) -> int:
@@ -68,6 +70,21 @@ class ChainTracker(CommitTracker):
     def begin_new_chain(self) -> None:
         """Holds all increments back for a full save, which even stopped ranks can make."""
         self._is_broken = True
+
+    def may_drop_the_step(self) -> bool:
+        """No commit follows such a stop, so this asks for the chain's check, and waits for it."""
+        if not super().may_drop_the_step():
+            return False
+        if self.saved < self.reached and self.chain[-1] != self._checked:
+            self.to_check = self.chain[-1]
+        return not self.to_check
+
+    def on_checked(self, is_whole: bool) -> None:
+        """If it is not, its step counts as unsaved again."""
+        self._checked, self.to_check = self.to_check if is_whole else None, None
+        if not is_whole:
+            self.chain = self.chain[:-1]
+            self.begin_new_chain()
 
     def rescue(self) -> bool:
         """No increment ends at that step, so none can be built on its save."""
@@ -109,6 +126,7 @@ class ChainTracker(CommitTracker):
         return self._summed[min(self._summed)] if self._summed else super()._oldest_save()
 
     def on_saved(self, parts: list[m.Written], now: float) -> None:
+        self.to_check = None  # The chain changes.
         if isinstance(parts[0], m.Summed):
             self._summed.pop(parts[0].step, None)
             self.stopped, self.moved_at = parts[0].last, now

@@ -269,6 +269,10 @@ class CommitTracker:
             self._order_save(now)
         return is_free
 
+    def may_drop_the_step(self) -> bool:
+        """Whether ranks may end in mid-step with no further save."""
+        return self.reached == self.whole_step
+
     def rescue(self) -> bool:
         """Orders a save of the last whole step, unless one may be on its way or isn't needed."""
         is_uploading = any(each.upload_wait for each in self.activities.values())

@@ -14,6 +14,7 @@ from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.monitor import GenerationMonitor
 from samebits.cluster.protocol.recheck_tracker import RecheckTracker
+from samebits.cluster.protocol.requests import CheckChain
 from samebits.errors import Unavailable
 from samebits.store.chains import shortest_chain
 from samebits.store.checkpoints import Manifest
@@ -68,6 +69,8 @@ class Committer:
             entry = tracker.take_steps()
             self._log_at, self._look_at = now + beat / 2, now + 2 * beat
             self._log.append(entry, partial(self._on_steps, entry))
+        elif running and isinstance(tracker, ChainTracker) and tracker.to_check:
+            self._log.ask(CheckChain(tracker.to_check), partial(self._on_checked, tracker))
         elif running and now >= self._look_at:
             # By the next commit, ranks would have begun the step after it.
             self._look_at = now + 2 * beat
@@ -113,6 +116,11 @@ class Committer:
         self._policy.on_saved(tracker.workers)
         news = m.Committed(tracker.plan.generation, tracker.orders, saved=announced)
         self._membership.tell_all(news)
+
+    def _on_checked(self, tracker: ChainTracker, failure: m.Failure | None) -> None:
+        tracker.on_checked(is_whole=not failure)
+        if failure:
+            self._membership.tell_all(m.Notice(f"{failure.text} A full save follows."))
 
     def _on_lost_increment(self, tracker: ChainTracker, step: int, failure: m.Failure) -> None:
         """The ranks still have the whole state, so a full save makes up for any lost file."""

@@ -194,7 +194,7 @@ class GenerationMonitor:
             self._cause, tracker.stopping = cause, True
             self._membership.ping(*self.heartbeat)
         if tracker.stopping and (is_away or plan.caller in leavers):
-            tracker.drops_steps |= tracker.reached == tracker.whole_step
+            tracker.drops_steps |= tracker.may_drop_the_step()
             tracker.stopped |= tracker.drops_steps
         if tracker.stopping and is_away:
             tracker.rescue()

@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from samebits.cluster.protocol.messages import Failure
 from samebits.store.checkpoints import Manifest
-from samebits.store.entries import Entry, RunState
+from samebits.store.entries import Checkpoint, Entry, RunState
 from samebits.store.lease import Lease
 
 
@@ -105,6 +105,12 @@ class WriteManifest(Request, frozen=True):
     """
 
     manifest: Manifest
+
+
+class CheckChain(Request, frozen=True):
+    """Checks a committed increment's files as its commit did. Answers with the failure, if any."""
+
+    increment: Checkpoint
 
 
 class CollectGarbage(Request, frozen=True):
