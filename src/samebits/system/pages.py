@@ -29,13 +29,13 @@ def zeros(nbytes: int, flags: int = mmap.MAP_PRIVATE) -> NDArray[np.uint8]:
     return room[start : start + nbytes]
 
 
-def release_freed_buffers() -> None:
-    """From now on, this process gives large buffers back to the system when it frees them.
+def release_freed_buffers(least: int = MAPPED_BYTES) -> None:
+    """From now on, this process gives freed buffers of `least` bytes or more back to the system.
 
     Otherwise glibc raises its thresholds at each such free, up to 32 MiB, and every thread's heap
     then stays as large as it has ever been. See journal/freed-buffers.md.
     """
     with suppress(AttributeError):  # Other C libraries have no such thresholds.
         mallopt = ctypes.CDLL(None).mallopt
-        mallopt(_M_MMAP_THRESHOLD, MAPPED_BYTES)
-        mallopt(_M_TRIM_THRESHOLD, 2 * MAPPED_BYTES)
+        mallopt(_M_MMAP_THRESHOLD, least)
+        mallopt(_M_TRIM_THRESHOLD, 2 * least)

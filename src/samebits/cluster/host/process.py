@@ -47,7 +47,7 @@ from samebits.spec import Spec, differences
 from samebits.store import Amended, Checkpoint, RunLog, Store, probe
 from samebits.store.faults import hostname_of
 from samebits.store.findings import FindingFile
-from samebits.system import local_disk, machine, processes
+from samebits.system import local_disk, machine, pages, processes
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, ChildMonitor
 from samebits.training.feeders import BEAT_SECONDS, Served
@@ -128,6 +128,8 @@ class Host:
         self._adopt(processes.fork("sb-forks", serve))
         # After the fork, so that this port is refused from the moment that the agent dies.
         self._listener = listen(launch.address)
+        # A leader reads its chain's shards on many threads, and each would keep its buffers.
+        pages.release_freed_buffers(128 << 10)
 
     def run(self) -> m.Outcome | m.Failure:
         handlers = {
