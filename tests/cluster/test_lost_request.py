@@ -12,7 +12,7 @@ class Launched(Exception):
     pass
 
 
-def test_a_host_uses_its_time_out_from_its_first_request(tmp_path, monkeypatch):
+def timeouts_of(monkeypatch, job, run, overrides):
     def stop(*arguments, **options):
         raise Launched
 
@@ -22,5 +22,18 @@ def test_a_host_uses_its_time_out_from_its_first_request(tmp_path, monkeypatch):
     )
     monkeypatch.setattr(launch, "run_clean", stop)
     with pytest.raises(Launched):
-        samebits.join(CONFIG, tmp_path / "run", ranks=1, overrides={"cluster.timeout": 7})
-    assert timeouts == {7}
+        samebits.join(job, run, ranks=1, overrides=overrides)
+    return timeouts
+
+
+def test_a_host_uses_its_time_out_from_its_first_request(tmp_path, monkeypatch):
+    assert timeouts_of(monkeypatch, CONFIG, tmp_path / "run", {"cluster.timeout": 7}) == {7}
+
+
+UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the run has it.")
+
+
+@pytest.mark.parametrize("given", [{"cluster.timeout": 7}, pytest.param({}, marks=UNKNOWN)])
+def test_so_does_one_that_reads_its_job_from_the_run(tmp_path, monkeypatch, given):
+    samebits.train_reference(CONFIG, tmp_path, until=1, overrides={"cluster.timeout": 7})
+    assert timeouts_of(monkeypatch, None, tmp_path, given) == {7}

@@ -22,7 +22,7 @@ from samebits.job.amended import HostJob
 from samebits.job.callers_rows import as_the_runs_read, as_the_runs_scored
 from samebits.job.data_finder import DataFinder, Era, OtherData, eras_of, memo_of
 from samebits.spec import Place, vocab_of
-from samebits.store import RunLog
+from samebits.store import RunLog, Store
 from samebits.store.held_out import HeldOut, held_out_for
 from samebits.store.starting import stored_weights
 from samebits.trained_model import lineage
@@ -78,7 +78,7 @@ def stored_job(
 
 
 def from_the_run(
-    run: str | PathLike[str], overrides: Overrides, joining: bool
+    run: str | PathLike[str], overrides: Overrides, joining: bool, timeout: float = Store.timeout
 ) -> tuple[Job, Settings]:
     """The job that a run has stored, with its last generation's settings.
 
@@ -86,7 +86,7 @@ def from_the_run(
 
     Its layout and its least number of hosts hold only for a host that is `joining` it.
     """
-    log = RunLog.open(run)
+    log = RunLog.open(run, timeout)
     last = log.state.current.settings if log.state.current else log.sources().get("settings", {})
     if not joining:
         last = {key: last[key] for key in last if not key.startswith(_OF_THE_CLUSTER)}

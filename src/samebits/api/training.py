@@ -23,7 +23,7 @@ from samebits.cluster.events import Event, Notice
 from samebits.cluster.host.launch import Outcome, require_counts, run_hosts, spread
 from samebits.cluster.protocol.terms import with_given
 from samebits.cluster.protocol.wrong_hosts import late_void
-from samebits.config import Overrides, Settings
+from samebits.config import Cluster, Overrides, Settings
 from samebits.data.memo import afresh, confirmed
 from samebits.errors import Damaged
 from samebits.inference.feeder import with_a_feeder
@@ -141,7 +141,8 @@ def join(
     job, settings = _prepare(job, run, overrides, on_event, joining=True, tp=tp, threads=threads)
     if min_hosts is not None:
         settings = replace(settings, cluster=replace(settings.cluster, min_hosts=min_hosts))
-    layout = with_given(settings, RunLog.open(run).state.settings if inherits else {}).layout
+    amended = RunLog.open(run, settings.cluster.timeout).state.settings if inherits else {}
+    layout = with_given(settings, amended).layout
     with feed_server(job, settings.cluster.watchdog) as (served, feed):
         return run_hosts(
             served,
@@ -185,25 +186,31 @@ def resolve_for(
     joining: bool = False,
 ) -> tuple[Job, Settings]:
     """A job and its settings, with whatever the run has fixed since it began."""
+    given = config.dotted(_given_tables(job, overrides)).get("cluster.timeout")
+    timeout = Store.timeout if job is None else Cluster().timeout
+    if given is not None:
+        timeout = config.convert({"timeout": given}, Cluster, "cluster").timeout
     if job is None:
-        return from_the_run(run, overrides, joining)
+        return from_the_run(run, overrides, joining, timeout)
 
     def stored() -> tuple[Spec, Weights | None]:
-        log = RunLog.open(run)
+        log = RunLog.open(run, timeout)
         spec = Spec.decode(log.spec())
         return spec, stored_weights(log.store, spec.weights, log.sources())
 
-    return resolve(job, overrides, partial(recorded_sources, run), stored)
+    return resolve(job, overrides, partial(recorded_sources, run, timeout), stored)
 
 
-def recorded_sources(run: str | PathLike[str]) -> config.Table:
+def recorded_sources(run: str | PathLike[str], timeout: float) -> config.Table:
     """Where the run found its inputs when it began, and the named sets that a restart brought.
 
     Damage is for its start to report.
     """
     sources: config.Table = {}
+    store = open_store(run)
+    store.timeout = timeout
     with suppress(Damaged):
-        log = RunLog(open_store(run))
+        log = RunLog(store)
         sources = log.sources()
         if brought := held_out_in(log.store, log.state.current):
             tables = sources.get("held_out_tables", {}) | brought.tables
@@ -211,14 +218,17 @@ def recorded_sources(run: str | PathLike[str]) -> config.Table:
     return sources
 
 
-def _named_keys(job: object, overrides: Overrides) -> frozenset[str]:
-    """The keys that the user wrote, which other hosts must respect even at their default value."""
+def _given_tables(job: object, overrides: Overrides) -> config.Table:
     # This is a second reading, which would use up a pipe or an iterator.
     overrides = () if isinstance(overrides, Iterator) else overrides
     if isinstance(job, str | PathLike) and isfile(job):
-        tables = config.read_tables(Path(job), overrides)
-    else:
-        tables = config.override({}, overrides)
+        return config.read_tables(Path(job), overrides)
+    return config.override({}, overrides)
+
+
+def _named_keys(job: object, overrides: Overrides) -> frozenset[str]:
+    """The keys that the user wrote, which other hosts must respect even at their default value."""
+    tables = _given_tables(job, overrides)
     sections = {name: table for name, table in tables.items() if isinstance(table, dict)}
     return frozenset(f"{name}.{key}" for name, table in sections.items() for key in table)
 

@@ -96,9 +96,11 @@ class RunLog:
             self._read_through(entries - 1)
 
     @classmethod
-    def open(cls, url: str | os.PathLike[str]) -> "RunLog":
+    def open(cls, url: str | os.PathLike[str], timeout: float = Store.timeout) -> "RunLog":
         """The log of a run that must exist."""
-        log = cls(open_store(url))
+        store = open_store(url)
+        store.timeout = timeout
+        log = cls(store)
         if not log.state.entries:
             raise no_run(log.store)
         return log
