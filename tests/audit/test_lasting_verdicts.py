@@ -20,6 +20,7 @@ from samebits.reference.trainer import Reference
 from samebits.store import Generation, Host, RunLog, Steps, Store, void_notes
 from samebits.store.authors import with_authors
 from samebits.store.contents import CheckpointReader
+from samebits.store.evidence import all_stored
 from samebits.store.rechecks import Agreement, Dispute
 from samebits.store.records import entry_name
 from samebits.trained_model import model
@@ -493,7 +494,7 @@ def test_a_fork_that_catches_a_machine_doubts_its_steps_in_the_parent(run, child
         own("third")
     assert is_refused(fork) == is_refused(run) == bool(spoils)
     shutil.rmtree(run)
-    assert is_refused(fork) == bool(spoils)
+    assert is_refused(fork) == bool(spoils) != samebits.verify(fork).ok
 
 
 def left_by_its_parent(run, child_of):
@@ -713,6 +714,6 @@ def test_the_steps_before_a_sampled_row_is_found_changed_are_unproven(run, monke
     with pytest.raises(samebits.Refused, match="has changed"):
         samebits.train_reference(own, run, on_step=on_step, overrides={"checkpoint.every": 1})
     monkeypatch.undo()
-    assert is_refused(run)
+    assert is_refused(run) and not all_stored(RunLog.open(run).state).rechecks.accused
     with pytest.raises(samebits.Diverged, match="Step 5 was redone"):
         samebits.train_reference(own, run)

@@ -95,6 +95,50 @@ def test_the_evidence_reaches_a_forks_fork(spoiled, tmp_path):
         assert is_refused(second)
 
 
+def test_even_past_a_fork_that_was_deleted_first(sound, tmp_path):
+    train(first := fork_of(sound, tmp_path), "other", 10)
+    second = fork_of(first, tmp_path / "second")
+    shutil.rmtree(first)
+    dispute(sound, "bad", spoils=[9])
+    assert is_refused(second)
+    moved = sound.rename(tmp_path / "moved")
+    assert is_refused(second)
+    train(moved, "third", 10)
+    assert samebits.verify(second).ok
+
+
+def test_a_restored_parent_tells_the_fork_and_its_backup(spoiled, tmp_path):
+    samebits.backup(fork := fork_of(spoiled, tmp_path), tmp_path / "copy")
+    samebits.backup(spoiled, tmp_path / "backup")
+    shutil.rmtree(spoiled)
+    samebits.backup(tmp_path / "backup", spoiled)
+    dispute(spoiled)
+    shutil.rmtree(spoiled)
+    assert is_refused(fork) and is_refused(tmp_path / "copy")
+
+
+@pytest.mark.parametrize("moves_first", [False, True])
+def test_a_forks_own_dispute_bears_on_its_parents_steps(tmp_path, moves_first):
+    train(parent := tmp_path / "run", "bad", 8, spoils=[6])
+    preempted_at(9, fork := fork_of(parent, tmp_path), "bad", spoils=[9])
+    if moves_first:
+        parent.rename(tmp_path / "moved")
+    dispute(fork)
+    assert not samebits.verify(fork).ok
+    samebits.rewind(fork, 8)
+    if not moves_first:
+        parent.rename(tmp_path / "moved")
+    assert is_refused(fork)
+
+
+def test_but_not_a_suspect_that_never_trained_the_parent(sound, tmp_path):
+    train(fork := fork_of(sound, tmp_path), "other", 9)
+    shutil.rmtree(sound)
+    fail_a_self_test(fork, "other")
+    train(fork, "third")
+    assert samebits.verify(fork).ok
+
+
 def test_only_verify_refuses_the_forks_of_a_named_folder(spoiled, tmp_path):
     dispute(spoiled)
     with pytest.warns(UserWarning, match="unproven"):

@@ -5,12 +5,20 @@ import shutil
 import samebits
 from samebits.store import RunLog
 from samebits.store.children import Notes
+from samebits.store.origins import read_note
+from tests.frozen import noted_origins
 from tests.frozen.noted_objections import STORED
 
 
 def test_the_note_answers_for_a_parent_that_is_gone():
     found = samebits.verify(STORED / "fork")
     assert not found.problems and "had two results" in found.unproven[0]
+
+
+def test_it_has_the_origins_and_the_suspects_that_were_looked_for():
+    noted = read_note(RunLog.open(noted_origins.STORED).store)
+    assert [each.url for each in noted.origins] == ["/tmp/runs/fork", "/tmp/runs/parent"]
+    assert noted.suspects == ("d",) and samebits.verify(noted_origins.STORED).ok
 
 
 def test_the_parent_finds_its_fork(tmp_path):

@@ -41,7 +41,6 @@ from samebits.reference.imports import require_as_in_pytorch
 from samebits.results.record import StepRecord
 from samebits.spec import Spec
 from samebits.store import RunLog, Store, open_store
-from samebits.store.children import Notes
 from samebits.store.faults import Finding
 from samebits.store.findings import forget_finding, unlogged_findings
 from samebits.store.held_out import held_out_in
@@ -340,4 +339,3 @@ def _log_finding(log: RunLog, finding: Finding) -> None:
     require_consistent(log.store)
     interject(open_store(log.store.url), lambda now: late_void(finding, now.state))
     log.refresh()
-    Notes(log.store).update(log.state)

@@ -27,6 +27,7 @@ from samebits.store import (
 )
 from samebits.store.chains import kept_folders
 from samebits.store.checkpoints import MANIFEST, VOIDED
+from samebits.store.children import copy_notes, tell_ancestors
 from samebits.store.copying import CheckpointCopier, check_named_by_hash, copy_file
 from samebits.store.enclosures import restore_enclosed
 from samebits.store.files import in_threads
@@ -39,7 +40,6 @@ from samebits.store.lease import renewed_lease
 from samebits.store.links import claim_checkpoints
 from samebits.store.lost_amendments import amendment_intents
 from samebits.store.marks import is_copied, is_pending
-from samebits.store.origins import OBJECTIONS
 from samebits.store.reading import ATTEMPTS
 from samebits.store.records import Flaw, entry_name, has_entry, last_index
 from samebits.store.restores import pending_rewind, require_current
@@ -105,12 +105,12 @@ def _back_up(source: Store, target: Store) -> Backup:
     mend_entries(source, target)
     _delete_leftovers(source, target)
     log, intents, lacking, problems = _copy_checkpoints(source, target)
-    if objections := source.read(OBJECTIONS):
-        target.replace(OBJECTIONS, objections)
+    copy_notes(source, target)
     copy_entries(source, target, log.state, sound_notes(source, but=target) | intents)
     if not has_entry(target, log.state.entries - 1, log.head):
         raise Unavailable(f"Something else is writing to {target.url}. Stop it, and try again.")
     restore_enclosed(target, log.state)
+    tell_ancestors(target, log.state)
     entries = survey(target)
     if flaw := next((each for each in entries if isinstance(each, Flaw)), None):
         raise Damaged(

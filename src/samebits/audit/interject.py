@@ -13,6 +13,7 @@ from samebits.cluster.protocol.terms import PROTOCOL, TIMEOUT
 from samebits.config import LONGEST_TIMEOUT, Cluster
 from samebits.errors import Unavailable
 from samebits.store import Entry, Rewound, RunLog, RunState, Store
+from samebits.store.children import Notes
 from samebits.store.incoming import finish_incoming
 from samebits.store.lease import Lease, read_lease, require_no_other_release, write_lease
 
@@ -38,15 +39,20 @@ def interject(store: Store, entry_for: Callable[[RunLog], Written]) -> tuple[Run
     try:
         for attempt in range(_ATTEMPTS):
             log = RunLog(store)
-            if log.append(entry := entry_for(log)):
+            evidence = log.state.rechecks
+            if is_logged := log.append(entry := entry_for(log)):
                 fenced = isinstance(entry, Rewound)
-                return log.state, entry
+                break
             if attempt + 1 >= _RACES:
                 lender = _borrow_lease(store, holder) or lender
     finally:
         if (lease := read_lease(store)).holder == holder:
             after = replace(lease, released=True) if fenced else lender
             write_lease(store, replace(after, number=lease.number + 1))
+    if is_logged:
+        if log.state.rechecks != evidence:
+            Notes(store).update(log.state)
+        return log.state, entry
     raise Unavailable(
         f"Something wrote to {store.url} first, {_ATTEMPTS} times, so nothing was changed. "
         "Stop it, and try again."

@@ -22,7 +22,6 @@ from samebits.errors import Damaged, Refused, SamebitsError
 from samebits.job import Job
 from samebits.job.data_finder import era_after
 from samebits.store import Retired, RunLog, open_store
-from samebits.store.children import Notes
 from samebits.store.departed import Departed
 from samebits.store.evidence import all_stored
 from samebits.store.faults import hostname_of
@@ -128,8 +127,7 @@ def _after_a_difference(
     text = f"Step {step} has another result on this machine."
     with suppress(SamebitsError):  # It may be another user's.
         require_current(parent.store)
-        state, _ = interject(open_store(parent.store.url), dispute)
-        Notes(parent.store).update(state)
+        interject(open_store(parent.store.url), dispute)
         return f"{text} So the parent is unproven too. Train it on other machines, which decide."
     return (
         f"{text} Try on a third. If it differs there too, `samebits replay "

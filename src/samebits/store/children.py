@@ -1,17 +1,20 @@
 """Takes a run's evidence to its children: its forks, and the runs that took its weights.
 
 Readers ask a child's parent. But that may be moved or deleted, which must change no verdict.
-So a child leaves its place with its parent, and the jobs of both keep a note in the child of what
-the parent has against it.
+So a child leaves its place with each of its ancestors, and the jobs of all of them keep a note in
+the child of what they have against it.
 """
 
 import os
+from collections.abc import Sequence
 from contextlib import suppress
 
 import msgspec
 from blake3 import blake3
+from msgspec.structs import replace
 
-from samebits.errors import SamebitsError
+from samebits.errors import Damaged, SamebitsError
+from samebits.store.authors import steps_of
 from samebits.store.entries import RunState
 from samebits.store.files import Store, open_store
 from samebits.store.hashed import encode_hashed
@@ -21,10 +24,15 @@ from samebits.store.origins import (
     Gone,
     Noted,
     Objection,
+    Origin,
     is_in_the_same_store,
     origin_of,
+    read_note,
+    suspects_in,
     unproven_origins,
 )
+from samebits.store.rechecks import ANY_MACHINE
+from samebits.store.spans import between
 
 _PATIENCE = 1.0  # Another run may be another user's, and no job ends or waits for it.
 
@@ -39,74 +47,115 @@ class Notes:
     def update(self, state: RunState) -> None:
         if not state.start:
             return
-        if self._evidence is None:
-            with suppress(SamebitsError):
-                _tell_the_parent(self._store, state)
         evidence = state.rechecks, [state.step < void.last for void in state.checks.faults]
-        if evidence != self._evidence:
-            self._evidence = evidence
-            _update(self._store, state, ())
+        if evidence == self._evidence:
+            return
+        if self._evidence is None:
+            tell_ancestors(self._store, state)
+        self._evidence = evidence
+        with suppress(SamebitsError):
+            _write_note(self._store, state, ())
+        with suppress(SamebitsError):
+            has_had_evidence = (
+                state.rechecks.accused or state.rechecks.agreements or state.rechecks.suspicions
+            )
+            for name in _child_files(self._store) if has_had_evidence else ():
+                with suppress(SamebitsError):
+                    _tell_child(self._store, name)
 
 
-def _tell_the_parent(child: Store, state: RunState) -> None:
+def copy_notes(source: Store, target: Store) -> None:
+    """Gives a backup the places of a run's children, and its note, unless that is damaged."""
+    names = _child_files(source)
+    with suppress(Damaged):
+        read_note(source)
+        names.append(OBJECTIONS)
+    for name in names:
+        if (data := source.read(name)) and not target.holds(name, data):
+            target.replace(name, data)
+            target.settled(name)
+
+
+def _child_files(store: Store) -> list[str]:
+    return [f"children/{name}" for name in store.files("children")]
+
+
+def tell_ancestors(child: Store, state: RunState) -> None:
     """A relative path holds if both runs move together, and an absolute one if the parent does."""
-    origin = origin_of(child, state)
-    if not (origin and is_in_the_same_store(origin.url, child.url)):
-        return
-    parent = open_store(origin.url, _PATIENCE)
-    places = [child.url]
-    if not parent.backend.remote:
-        places.append(os.path.relpath(child.url, parent.url))
-    for place in places:
-        name = f"children/{_name_of(place, child, state)}"
-        if parent.size(name) is None and parent.list("log"):
-            parent.claim(name, place.encode())
-
-
-def _name_of(place: str, child: Store, state: RunState) -> str:
-    """It tells a child from a later run in its place."""
-    origin = origin_of(child, state)
-    began_from = origin and (origin.url, origin.step, origin.digest)
-    return blake3(msgspec.json.encode((place, began_from))).hexdigest(16)
-
-
-def _update(store: Store, state: RunState, ancestors: tuple[str, ...]) -> None:
-    """`ancestors` has the places of the runs that led here, nearest first."""
-    is_noted = False
     with suppress(SamebitsError):
-        is_noted = _note_objections(store, state, ancestors)
-    if not (is_noted or ancestors or state.rechecks.accused or state.rechecks.suspicions):
-        return
-    with suppress(SamebitsError):
-        for name in store.files("children"):
+        for origin in _origins_of(child, state):
+            if not is_in_the_same_store(origin.url, child.url):
+                continue
+            parent, places = open_store(origin.url, _PATIENCE), [child.url]
+            if not child.backend.remote:
+                places.append(os.path.relpath(child.url, parent.url))
             with suppress(SamebitsError):
-                _update_child(store, name, (store.url, *ancestors))
+                for place in places:
+                    if parent.size(name := _name_of(place, origin)) is None and parent.list("log"):
+                        parent.claim(name, place.encode())
 
 
-def _update_child(parent: Store, name: str, ancestors: tuple[str, ...]) -> None:
-    place = (parent.read(f"children/{name}") or b"").decode(errors="replace")
+def _origins_of(store: Store, state: RunState) -> list[Origin]:
+    """Nearest first. A note knows those behind a run that is gone."""
+    found: list[Origin] = []
+    with suppress(SamebitsError):
+        while (origin := origin_of(store, state)) and origin not in found:
+            found.append(origin)
+            with suppress(Damaged):
+                if noted := read_note(store).origins:
+                    return [*found, *noted[1:]]
+            if not is_in_the_same_store(origin.url, store.url):
+                break
+            state = RunLog(store := open_store(origin.url, _PATIENCE)).state
+    return found
+
+
+def _name_of(place: str, origin: Origin) -> str:
+    """It tells a child from a later run in its place."""
+    key = place, (origin.url, origin.step, origin.digest)
+    return f"children/{blake3(msgspec.json.encode(key)).hexdigest(16)}"
+
+
+def _tell_child(parent: Store, name: str) -> None:
+    place = (parent.read(name) or b"").decode(errors="replace")
     url = place if "://" in place else os.path.normpath(os.path.join(parent.url, place))
-    if url not in ancestors and is_in_the_same_store(url, parent.url):
+    if is_in_the_same_store(url, parent.url):
         child = RunLog(open_store(url, _PATIENCE))
-        if _name_of(place, child.store, child.state) == name:
-            _update(child.store, child.state, ancestors)
+        origins = _origins_of(child.store, child.state)
+        moved = [parent.url if _name_of(place, each) == name else "" for each in origins]
+        if any(moved):
+            _write_note(child.store, child.state, moved)
 
 
-def _note_objections(store: Store, state: RunState, ancestors: tuple[str, ...]) -> bool:
-    """Returns whether the run has a note. No failure to read a parent takes one away."""
-    if not origin_of(store, state):
-        return False
+def _write_note(store: Store, state: RunState, moved: Sequence[str]) -> None:
+    """No failure to read a parent takes an objection away."""
+    if not (origins := _origins_of(store, state)):
+        return
+    noted = Noted()
+    with suppress(Damaged):  # It is mended only if the parent can be read.
+        noted = read_note(store)
+    if not noted.origins:
+        noted = replace(noted, origins=tuple(origins), authors=_authors_of(origins[0], store))
     found: list[Objection] = []
     try:
         with suppress(Gone):
-            found.extend(unproven_origins(store, state, accepted=True, moved=ancestors))
+            found.extend(unproven_origins(store, state, accepted=True, moved=moved))
+        noted = replace(noted, suspects=suspects_in([state.rechecks]))
     except SamebitsError:
-        if not found:
-            raise
-    if not found and store.size(OBJECTIONS) is None:
-        return False
-    data, _ = encode_hashed(Noted(tuple(found)))
+        found += read_note(store).objections
+    data, _ = encode_hashed(replace(noted, objections=tuple(dict.fromkeys(found))))
     if not store.holds(OBJECTIONS, data):
         store.replace(OBJECTIONS, data)
         store.settled(OBJECTIONS)
-    return True
+
+
+def _authors_of(origin: Origin, child: Store) -> tuple[str, ...]:
+    """The hostnames that led to a state, which only a run that still keeps it is sure to know."""
+    with suppress(SamebitsError):
+        if is_in_the_same_store(origin.url, child.url):
+            state = RunLog(parent := open_store(origin.url, _PATIENCE)).state
+            if any(each.digest == origin.digest for each in state.checkpoints):
+                own = between(steps_of(state, [ANY_MACHINE]), 1, origin.step)
+                earlier = read_note(parent).authors if origin_of(parent, state) else ()
+                return tuple(sorted({*earlier, *(gap.machine for gap in own)}))
+    return (ANY_MACHINE,)

@@ -298,7 +298,9 @@ def _with(state: RunState, stored: Iterable[Suspicion]) -> RunState:
     stored = list(stored)
     accused = state.rechecks.accused.copy()
     for each in stored:
-        names = () if each.disputed else each.suspects or (gap.machine for gap in each.steps)
+        names = (
+            () if each.disputed else each.suspects or (x.machine for x in each.steps if x.machine)
+        )
         accused.update(dict.fromkeys(names, state.generation))
     rechecks = with_suspicions(state.rechecks, stored)
     return replace(state, rechecks=replace(rechecks, accused=accused))

@@ -6,10 +6,9 @@ parent has left behind, and those of a machine that only the child suspects.
 For a parent that is gone, the child's own note answers, which `store.children` keeps.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import cached_property
-from typing import NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -45,7 +44,7 @@ class Gone(Refused):
     """A parent is no longer in the place that its child recorded."""
 
 
-class Origin(NamedTuple):
+class Origin(Struct, frozen=True):
     """The state after `step` of the run at `url`. Releases up to 0.5.0 may have no `digest`.
 
     A user who has `accepted` it was warned that its run doesn't vouch for it.
@@ -80,7 +79,23 @@ class Objection(Struct, frozen=True):
 
 
 class Noted(Struct, frozen=True):
-    objections: tuple[Objection, ...]
+    """A child's note: its origins, nearest first, and what their runs last had against them.
+
+    Those runs were then searched for the steps of these `suspects` of the child.
+    """
+
+    objections: tuple[Objection, ...] = ()
+    origins: tuple[Origin, ...] = ()
+    suspects: tuple[str, ...] = ()
+    authors: tuple[str, ...] = (ANY_MACHINE,)  # the hostnames that trained those runs
+
+    def may_have_trained(self, hostnames: Iterable[str], surely: bool = False) -> list[str]:
+        """Those of them whose steps were never looked for."""
+        is_open = ANY_MACHINE in self.authors and not surely
+        new = (name for name in hostnames if name not in self.suspects)
+        return [
+            x for x in new if is_open or not x or any(share_cores(x, each) for each in self.authors)
+        ]
 
 
 def unproven_origins(
@@ -96,7 +111,9 @@ def unproven_origins(
     children: list[Rechecks] = []
     unread: SamebitsError | None = None
     places = iter(moved)
-    while (origin := origin_of(store, state)) and (accepted or not origin.accepted):
+    told: set[Objection] = set()
+    origin = origin_of(store, state)
+    while origin and (accepted or not origin.accepted):
         if origin in seen:  # Another run has taken the parent's place.
             break
         seen.add(origin)
@@ -104,31 +121,52 @@ def unproven_origins(
             raise Refused(f"{origin.url} is in another store.")
         children.append(state.rechecks)
         try:
-            parent = _Parent(origin._replace(url=place or origin.url), store, children)
+            parent = _Parent(replace(origin, url=place or origin.url), store, children)
             found, problem = list(parent.objections()), parent.unread
         except Refused as error:
             parent, found, problem = None, [], error
-        if problem:
-            found += _noted_in(store)
+        noted = read_note(store) if problem else Noted()
+        further = [each for each in noted.origins if each not in seen]
+        for each in noted.objections:
+            if not (each.parents and any(each.digest == x.digest for x in further)):
+                found.append(replace(each, steps=()))  # No replay can lift it now.
+        if isinstance(problem, Gone) and noted.may_have_trained(suspects_in(children)):
+            problem = Refused(f"{problem} A machine that is suspected since may have trained it.")
+            found += _by_accused_authors(origin, noted, children)
         if any(each.accepted for each in seen):
             found = [replace(each, accepted=True) for each in found]
-        yield from (each for each in dict.fromkeys(found) if accepted or not each.accepted)
+        yield from (each for each in found if each not in told and (accepted or not each.accepted))
+        told.update(found)
         if isinstance(problem, Gone) and place and open_store(place).url != origin.url:
             problem = Refused(str(problem))  # The user has named a wrong place.
-        unread = unread or problem
-        if not parent:
-            break
-        store, state = parent.store, parent.state
+        if problem and (not unread or isinstance(unread, Gone)):
+            unread = problem
+        origin = next(iter(further), None)
+        if parent and not (origin and isinstance(problem, Gone)):
+            store, state = parent.store, parent.state
+            origin = origin_of(store, state)
     if unread:
         raise unread
 
 
-def _noted_in(child: Store) -> list[Objection]:
-    """What its parent had against it when that was last read. No replay can lift those now."""
-    if (data := child.read(OBJECTIONS)) is None:
-        return []
-    noted, _ = decode_hashed(data, Noted, child.path(OBJECTIONS))
-    return [replace(each, steps=()) for each in noted.objections]
+def _by_accused_authors(
+    origin: Origin, noted: Noted, children: Sequence[Rechecks]
+) -> Iterator[Objection]:
+    accused = {name for each in children for name in each.accused if name}
+    for name in noted.may_have_trained(sorted(accused), surely=True):
+        text = f"{name} trained {origin.url}, which is gone, and has been suspected since."
+        yield Objection(text, origin.url, origin.step, origin.digest or "", (), parents=False)
+
+
+def suspects_in(runs: Sequence[Rechecks]) -> tuple[str, ...]:
+    """The hostnames that these runs have ever accused, and both sides of an open dispute."""
+    disputing = (name for run in runs for each in run.suspicions or () for name in each.suspects)
+    return tuple(sorted({*disputing, *(name for run in runs for name in run.accused)}))
+
+
+def read_note(child: Store) -> Noted:
+    data = child.read(OBJECTIONS)
+    return Noted() if data is None else decode_hashed(data, Noted, child.path(OBJECTIONS))[0]
 
 
 def origin_of(store: Store, state: RunState) -> Origin | None:
@@ -176,7 +214,7 @@ class _Parent:
         if origin.spec and self.state.start and self.state.start.spec != origin.spec:
             raise Gone(f"{origin.url} holds another run now.")
         self._digest = origin.digest or self._digest_at(read_record(child, 0).time)
-        self._suspects = sorted({name for each in children for name in each.accused})
+        self._suspects = suspects_in(children)
         replays = tuple(x for each in children for x in each.replayed.get(self._digest, ()))
         self._replays = RunState(rechecks=Rechecks(replays))
 
