@@ -162,7 +162,18 @@ def test_a_later_run_in_a_forks_place_is_left_alone(spoiled, tmp_path):
 
 def test_a_parent_that_cannot_be_written_to_is_forked(sound, tmp_path):
     (sound / "children").touch()
-    assert samebits.verify(fork_of(sound, tmp_path)).ok
+    assert samebits.verify(fork := fork_of(sound, tmp_path)).ok
+    shutil.rmtree(sound)
+    assert "give its old place" in samebits.verify(fork).unknown
+    assert samebits.verify(fork, parents=[sound]).ok
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The parent has its old place.")
+def test_a_fork_that_has_moved_hears_of_its_parents_dispute(spoiled, tmp_path):
+    fork = fork_of(spoiled, tmp_path).rename(tmp_path / "moved")
+    dispute(spoiled)
+    shutil.rmtree(spoiled)
+    assert not samebits.verify(fork).ok
 
 
 @pytest.mark.parametrize("wrong", ["parent", "replay"])

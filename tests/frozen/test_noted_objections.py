@@ -23,7 +23,7 @@ def test_it_has_the_origins_and_the_suspects_that_were_looked_for():
 
 def test_the_parent_finds_its_fork(tmp_path):
     copy = shutil.copytree(STORED, tmp_path / "runs", ignore=shutil.ignore_patterns("objections*"))
-    assert samebits.verify(copy / "fork").ok
+    assert not samebits.verify(copy / "fork").unproven
     parent = RunLog.open(copy / "parent")
     Notes(parent.store).update(parent.state)
     assert samebits.verify(copy / "fork").unproven

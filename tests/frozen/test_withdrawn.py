@@ -14,7 +14,7 @@ from tests.frozen.withdrawn import HELD_OUT, STORED
 def test_it_opens_whole():
     assert_holds_every_key(STORED)
     found = samebits.verify(STORED)
-    assert found.ok and "no run in" in found.notes[-1]  # Its parent.
+    assert not (found.problems or found.unproven) and "no run in" in found.unknown  # Its parent.
     assert STORED.with_suffix(".txt").read_text().startswith(steps_of(STORED))
     log = RunLog.open(STORED)
     assert [each.after for each in log.state.amendments] == [2, 4, 4, 7]

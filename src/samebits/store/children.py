@@ -136,6 +136,10 @@ def _write_note(store: Store, state: RunState, moved: Sequence[str]) -> None:
         noted = read_note(store)
     if not noted.origins:
         noted = replace(noted, origins=tuple(origins), authors=_authors_of(origins[0], store))
+    with suppress(SamebitsError):
+        if not noted.linked and is_in_the_same_store(origins[0].url, store.url):
+            parent = open_store(origins[0].url, _PATIENCE)
+            noted = replace(noted, linked=bool(parent.size(_name_of(store.url, origins[0]))))
     found: list[Objection] = []
     try:
         with suppress(Gone):

@@ -38,6 +38,10 @@ from samebits.store.void_notes import has_fault, lost_faults, noted_faults
 WEIGHTS_DIGEST = "weights_digest"  # in the sources: of the checkpoint that `weights=RUN` read
 OBJECTIONS = "objections.json"
 _NOTES_PATIENCE = 1.0
+_NOT_LINKED = (
+    "It had no way to tell this run of any. If you deleted it while it was proven, give its old "
+    "place to `verify --parent`."
+)
 
 
 class Gone(Refused):
@@ -88,6 +92,7 @@ class Noted(Struct, frozen=True):
     origins: tuple[Origin, ...] = ()
     suspects: tuple[str, ...] = ()
     authors: tuple[str, ...] = (ANY_MACHINE,)  # the hostnames that trained those runs
+    linked: bool = False  # once its parent has had its place, and so could tell it of evidence
 
     def may_have_trained(self, hostnames: Iterable[str], surely: bool = False) -> list[str]:
         """Those of them whose steps were never looked for."""
@@ -139,6 +144,8 @@ def unproven_origins(
         told.update(found)
         if isinstance(problem, Gone) and place and open_store(place).url != origin.url:
             problem = Refused(str(problem))  # The user has named a wrong place.
+        elif isinstance(problem, Gone) and not (place or noted.linked):
+            problem = Refused(f"{problem} {_NOT_LINKED}")
         if problem and (not unread or isinstance(unread, Gone)):
             unread = problem
         origin = next(iter(further), None)
