@@ -64,7 +64,8 @@ def test_samples_turns_and_choices_compute_what_they_share_once(kind, precision,
 def test_any_branching_keeps_the_bits_within_the_memory_allowed(kind, monkeypatch):
     load, random = loader(kind, "bf16"), np.random.default_rng(0)
     graph = load().trained.graph
-    monkeypatch.setattr(batching, "_PREFIX_BYTES", most := 3 * cache_bytes(graph, 100))
+    most = 3 * cache_bytes(graph, 100)
+    monkeypatch.setattr(batching, "prefix_bytes", lambda _: most)
     model, seen = load(), [tokens(90, 0)]
     for seed in range(60):
         starts = [
