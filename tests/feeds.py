@@ -79,6 +79,8 @@ def held_at_a_trap(function, trap):
     """The first call after the file `trap` appears writes its process id, and waits."""
 
     def held(model, step, count):
+        if trap.with_suffix(f".fail-{os.getpid()}").exists():
+            raise TimeoutError
         sprung = trap.with_suffix(".sprung")
         try:
             trap.rename(sprung)

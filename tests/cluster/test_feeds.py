@@ -192,6 +192,21 @@ def test_a_stop_in_the_function_saves_in_full_if_the_chain_has_lost_a_file(run):
     assert samebits.verify(run.url).checkpoints == (4,)
 
 
+def test_a_host_whose_function_once_failed_ends_with_75_when_it_is_left_alone(run):
+    failing = join(run, "sampled")
+    run.goes_on(1)
+    other = join(run, "sampled")
+    state = run.goes_on(2)
+    if agent_of(state.current.hosts[-1].name) in session(other.pid):
+        failing, other = other, failing
+    run.trap("feed").with_suffix(f".fail-{failing.pid}").touch()
+    run.goes_on(2, after=state.generation)
+    run.goes_on(2)  # past the step that failed
+    other.terminate()
+    other.ends_with(75)
+    assert "Run the script again" in failing.ends_with(75).splitlines()[-1]
+
+
 def test_a_call_counts_though_another_host_with_the_function_leaves(run):
     launchers = [join(run, "sampled", settings={"checkpoint.every": 1}) for _ in range(2)]
     run.goes_on(2)
