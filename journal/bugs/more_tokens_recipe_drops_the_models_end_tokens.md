@@ -8,6 +8,6 @@
 
 **Fix:** A run with another tokenizer records its base model's file, which counts if that tokenizer has none.
 
-**Review:** The fix's tester found that it matched end tokens by id, so another tokenizer's `<sep>` ended a text (`base_end_token_id_stops_another_tokenizer`). They are now recorded as text, and forks and later stages inherit the record. A run with its base's tokenizer has none, so a `--tokenizer` folder counts as it is.
+**Review:** The fix's tester found that it matched end tokens by id, so another tokenizer's `<sep>` ended a text (`base_end_token_id_stops_another_tokenizer`). They are now recorded as text, and forks and later stages inherit the record. Every run has it, since `--tokenizer` may name such a folder later.
 
 **Test:** `test_a_tokenizer_that_was_saved_alone_generates_as_its_model` in `tests/job/test_lineage.py`.

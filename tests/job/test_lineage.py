@@ -328,3 +328,11 @@ def test_an_earlier_runs_weights_need_no_hub(home, monkeypatch):
     arrays = samebits.state_dict(home / "run")
     with pytest.warns(match="context length is left out"):
         Job(Policy(), ROWS, Train(1, 4), weights=arrays)
+
+
+def test_a_tokenizer_that_only_the_export_names_gets_the_models_options(home):
+    (home / "base" / "generation_config.json").write_text('{"top_k": 3}')
+    model, weights = samebits.pretrained(home / "base")
+    samebits.train_reference(Job(model, ROWS, Train(1, 4), weights=weights), home / "run")
+    samebits.export(home / "run", home / "out", tokenizer=home / "tokenizer")
+    assert json.loads((home / "out" / "generation_config.json").read_text())["top_k"] == 3

@@ -117,5 +117,6 @@ def graph_for(train: Train, old: Spec, sources: Table) -> Graph:
     else:
         cause = f"Only from {least} to {most} rows is it known that the run's model doesn't use"
     raise Refused(
-        f"{cause} the number of rows, as a sum does. For another batch or ramp, fork the run."
+        f"{cause} the number of rows, as a sum does, or a penalty that an empty batch would lose. "
+        "For another batch or ramp, fork the run."
     )

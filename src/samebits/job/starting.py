@@ -81,7 +81,7 @@ def inherited(
     tables = (graph.nodes[x.inputs[1]].name for x in graph.nodes if x.op == "embedding")
     if "vocab" in origin and any(map(weights.lacks, tables)):
         keys.pop(lineage.TOKENIZER, None)  # It lacks the added tokens.
-    return keys | lineage.base_generation(sources | keys, origin)
+    return keys | lineage.base_generation(origin)
 
 
 def _published_origin(model: nn.Module, graph: Graph) -> Table | None:

@@ -91,10 +91,9 @@ def inherited(sources: Table, *handed_on: Table) -> Table:
     return keys
 
 
-def base_generation(sources: Table, origin: Table) -> Table:
-    """The key for a run whose tokenizer may lack how its published model generates."""
-    own, base = own_tokenizer(sources | {"model": origin}), tokenizer_of({"model": origin})
-    if not base or (own and own.source == base.source):
+def base_generation(origin: Table) -> Table:
+    """The key for how a published model generates, since another tokenizer may not say."""
+    if not (base := tokenizer_of({"model": origin})):
         return {}
     with suppress(SamebitsError):
         folder = hub.fetch(base.source, [_GENERATION_FILE], base.revision)
