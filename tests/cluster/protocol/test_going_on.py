@@ -223,7 +223,25 @@ def test_sigterm_in_a_step_that_hangs_saves_the_steps_before():
     assert world.hosts[0].result.saved == world.promises.step
 
 
-@pytest.mark.parametrize("is_new", [False, True])
+def test_sigterm_lets_a_first_step_finish_that_is_only_slow():
+    class Slow(Ranks):
+        def compute(self):
+            world.after(30, self._run, self.apply, (world.now,))
+
+    world = World(steps=ENDLESS)
+    world.ranks_class = Slow
+    for seconds in 10, 10, 100, 10:
+        step, (host,) = world.promises.step, world.launch(1)
+        world.run(seconds)
+        host.terminate()
+        assert world.run(100, lambda host=host: not host.alive)
+        assert host.result.saved > step
+
+
+UNTIMED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may only be slow.")
+
+
+@pytest.mark.parametrize("is_new", [False, pytest.param(True, marks=UNTIMED)])
 def test_sigterm_in_a_first_step_that_hangs_waits_for_no_watchdog(is_new):
     class Hanging(Ranks):
         def compute(self):

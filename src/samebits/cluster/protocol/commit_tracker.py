@@ -125,7 +125,7 @@ class CommitTracker:
     @property
     def has_saved_every_step(self) -> bool:
         """Whether the ranks are known to have finished no step after the last checkpoint."""
-        return self.ready and self.reached == self.whole_step and not self._stepped
+        return self.ready and 0 < self.reached == self.whole_step and not self._stepped
 
     @property
     def usual_wait(self) -> float | None:

@@ -44,11 +44,11 @@ class StopTiming:
         tracker, now = self._tracker, self._context.now
         if self._deadline is None or self._context.waits_for_log:
             return False
-        if not tracker.longest_step and self._restarts.unfinished_loads:
-            return (
-                False  # Leaves have cut loads short, and must not cut every first step short too.
-            )
-        is_long = HUNG_STEPS * tracker.longest_step < now - tracker.stepped_at
+        if tracker.longest_step:
+            is_long = HUNG_STEPS * tracker.longest_step < now - tracker.stepped_at
+        else:  # A generation's first step begins with a load, and may have fewer hosts.
+            mean_step = tracker.time_kept.times.kept / max(tracker.plan.step, 1)
+            is_long = 0 < HUNG_STEPS * mean_step < now - tracker.moved_at
         patience = HUNG_SECONDS_AFTER_CTRL_C if interrupted else HUNG_SECONDS
         return is_long and now > tracker.moved_at + patience
 
@@ -103,7 +103,7 @@ class ChainStopTiming(StopTiming):
 
     def should_halt(self, state: RunState) -> bool:
         context, tracker, deadline = self._context, self._tracker, self._deadline
-        if tracker.rescued or not tracker.chain:
+        if tracker.rescued:
             return super().should_halt(state)
         if deadline is None or not tracker.has_saved_every_step or tracker.stops_in_full:
             return False
