@@ -19,3 +19,5 @@ No host outgrew its machine. But the bold figures are over `plan`'s: by up to 4%
 Survivors keep their old state during a load as far as free memory allows, which probably explains the joins and the kill. The other two weren't traced.
 
 The smallest machine also showed [a job that waited though it fitted](bugs/stages_wait_for_hosts_though_the_job_fits.md).
+
+The excess was later [traced to the leader's agent, and mended](bugs/leader_takes_more_memory_than_plan_says.md).

@@ -11,3 +11,5 @@
 | Kills by a cgroup were never tried, since we had no machine on which to make one. Tests send SIGKILL themselves | [schedulers-and-clouds](../schedulers-and-clouds.md) |
 
 An overflow [test that failed once](tests_that_failed_now_and_then.md) has no known cause.
+
+K46, the links' time-outs, was tried once more. Four hosts of two ranks trained for 100 s on crowded cores, across two network namespaces with BBR and a queue that dropped 80,000 packets for 126,000 sent. No link timed out. That kernel had no `netem`, so delays weren't tried. K47 is the three stalls, which weren't tried again.

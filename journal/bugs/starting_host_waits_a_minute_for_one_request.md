@@ -7,7 +7,7 @@ That fits the host that showed nothing for 62 s in seed 356. Neither stall's req
 
 **Cause:** Only the agent gave its store the job's time-out. The launcher's earlier requests had a command's, of 60 s.
 
-**Fix:** They have the job's as soon as it is known. A host that must first read its settings or pinned sources from the run still has 60 s for that.
+**Fix:** They have the job's as soon as it is known. That includes reading pinned sources or a stored job. A host with no config and no given time-out, or whose config is a pipe, can't know it yet. The first has 60 s for those reads, which is an expected failure in the test, and the second 15 s.
 
 **Test:** `tests/cluster/test_lost_request.py`.
 
