@@ -9,8 +9,8 @@
 | wrong increments | Any code 3 that names one, even beside a damaged log entry | Each problem names such an increment. |
 | `asks_for_recover` | Any code 3 of a mixed copy's first start with "recover" in it, as in "unrecoverable" | The advice itself, with a cause that fits an entry which the copied log lacks |
 
-The check also took a `revived` checkpoint for a resume from a retired one (seed 10405). It now allows that if no rewind gave it up, and no kept checkpoint from its step on is sound.
+The check also took a `revived` checkpoint for a resume from a retired one (seed 10405). It now allows that if no rewind gave it up, and no kept checkpoint is sound. My first version overlooked older kept ones, as a second model showed. It doesn't demand the newest retired one, since a record doesn't say which still have files.
 
-**Tests:** `tests/promises/test_doubts.py`, `test_restores.py`, and a doctored record in `test_promises.py`.
+**Tests:** `tests/promises/test_doubts.py`, `test_restores.py`, `test_allowances.py`, and a doctored record in `test_promises.py`.
 
 **Cost:** None.

@@ -291,7 +291,7 @@ def resumes_use_the_last_sound_checkpoint(history):
                 loaded, began = identity(entry["checkpoint"]), entry["index"]
                 later = kept[kept.index(loaded) + 1 :] if loaded in kept else kept
                 if entry.get("revived") and loaded in spares:
-                    later, kept = [c for c in kept if c[1] >= loaded[1]], [*kept, loaded]
+                    kept = [*kept, loaded]
                 if (loaded and loaded not in kept) or set(later) - unsound:
                     yield f"{where} resumes from {loaded}, but {kept[-3:]} were kept"
             case "steps" if loaded in damaged:
