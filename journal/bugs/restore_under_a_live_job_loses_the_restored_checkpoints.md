@@ -17,6 +17,7 @@ A tester of that fix found that a lower layer of an overlay can't rename a folde
 
 It still failed in 1 of 86 crowded runs, and in 2 of 97 with each sweep traced. Both traces showed a shard of 0 bytes with its old time: `cp` was opening it, and ext4 empties a file before it stamps it. So a folder with an empty file now waits for the next sweep.
 We had guessed at a generation's first sweep, which made no such check. That was a gap too, but not this one, and now every sweep checks. Only `backup` skips it in its own copy, and says so itself: the earlier sign, a missing `cluster/`, doesn't hold in a bucket.
+Of 200 crowded runs since, 192 passed and none failed. In 8 the script's own copy or deletion met a changing folder, and gave no verdict.
 
 **No fix is possible for the rest.** A tool that skips equal files, as rsync does, touches nothing of a checkpoint that the job still keeps. Until it gets to the log, the store is just as without a restore, and then the job must delete what it retires. A bucket also can't look and delete in one request: a delete can depend only on the ETag, which equal bytes keep.
 Putting the manifest back after a second look would pass the expected failure, but only moves that window. A delay before every deletion would keep hundreds of checkpoints, and a restore can outlast any.

@@ -523,6 +523,23 @@ def test_nor_if_the_leader_is_killed_before_it_notices(store, hosts):
     assert Writer(store).save(2).log.state.saved == 2
 
 
+@pytest.mark.parametrize("takes_the_checkpoint", [True, False])
+def test_nor_if_it_had_logged_only_steps_meanwhile(local, takes_the_checkpoint):
+    writer = Writer(local, keep=9).save(1)
+    backup = writer.log.state
+    listed = writer.save(2).log.state
+    writer.train(3)
+    if takes_the_checkpoint:
+        local.delete(listed.latest.folder)
+    for index in range(backup.entries, listed.entries):
+        local.delete(entry_name(index))
+    require_consistent(local)
+    if takes_the_checkpoint:
+        assert Writer(local).log.state.latest == backup.latest
+    else:
+        assert not local.files("log-set-aside") and samebits.recover(local.url).step == 2
+
+
 def test_a_start_gives_up_no_checkpoint_for_entries_that_were_only_lost(local):
     with_a_hole(local, takes_the_checkpoint=False)
     require_consistent(local)

@@ -9,12 +9,14 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from samebits.errors import Damaged
 from samebits.store.checkpoints import MANIFEST, Manifest, amendments_hash
 from samebits.store.enclosures import restore_enclosed
 from samebits.store.entries import Checkpoint, RunState
 from samebits.store.files import Store
-from samebits.store.folders import saved_past_the_log
+from samebits.store.folders import all_past_the_log, saved_past_the_log
 from samebits.store.holes import close_hole_after_a_kill
 from samebits.store.incoming import finish_incoming
 from samebits.store.intents import Outcome, evidence_in, read_intents
@@ -28,6 +30,7 @@ from samebits.store.self_description import intact_description
 from samebits.store.settling import durable_log
 from samebits.store.soundness import Depth, FileCheck
 from samebits.store.splices import splice_in
+from samebits.store.survey import last_good_state, survey
 from samebits.store.unproven import why_unproven
 from samebits.store.void_notes import finish_intents, lost_faults, notes_after_entry
 
@@ -41,7 +44,7 @@ def require_consistent(store: Store) -> None:
     """Finishes what earlier writers left undone, and then calls `require_current`."""
     finish_incoming(store)
     with suppress(Damaged):  # The job's start reports that.
-        close_hole_after_a_kill(store, lambda: RunLog(store).state)
+        close_hole_after_a_kill(store, lambda: _state_despite_a_hole(store))
     finish_intents(store, *Outcome)
     try:
         log = durable_log(store)
@@ -51,6 +54,17 @@ def require_consistent(store: Store) -> None:
     if log.state.checks.faults:  # Their writers may have had no time or room for notes.
         notes_after_entry(store, log.state)
     require_current(store)
+
+
+def _state_despite_a_hole(store: Store) -> RunState:
+    """If only steps follow a hole, and none of its checkpoints is left, the state before it."""
+    try:
+        return RunLog(store).state
+    except Damaged:
+        state = last_good_state(found := survey(store))
+        if not state.start or all_past_the_log(store, state):
+            raise
+    return replace(state, entries=found[-1].index + 1, live=True)
 
 
 def require_current(store: Store, find: Doubts | None = None) -> None:
