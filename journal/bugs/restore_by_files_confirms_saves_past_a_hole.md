@@ -11,7 +11,7 @@
 If the leader is killed before it notices, the next start closes the hole. Hosts start together, so only the first to copy an entry aside deletes it. A first version let the others go on while it did, and one of them called the log damaged.
 A start leaves the hole if the job has saved since and all of those checkpoints are there: entries may then just be lost, and `recover` keeps the later state.
 
-That fix worked only if an entry past the hole carried a state. Its test had a save there, unlike the expected failure that it replaced, which a reviewer showed still to fail (`hole_of_a_killed_leader_stays_without_a_later_save`). A start now takes the state before the hole, unless one of the hole's checkpoints is left, and the old case is a test again.
+That fix worked only if an entry past the hole carried a state. Its test had a save there, unlike the expected failure that it replaced, which a reviewer showed still to fail (`hole_of_a_killed_leader_stays_without_a_later_save`). A start now takes the state before the hole, unless one of the hole's checkpoints is left, and the old case is a test again. The script still failed then, since a real start reads the log before that repair. If the job logged as many entries as the restore removed, the start still takes it for damage.
 
 That reviewer found that the hole also stays if the backup was just one entry behind (`restore_of_a_fresh_backup_still_leaves_a_hole`). We left that: the store is then exactly as after the loss of one entry, and setting the later ones aside would give up confirmed saves. `recover` goes on, and loses nothing.
 

@@ -15,6 +15,7 @@ from samebits.cluster.events import Saved
 from samebits.errors import Damaged, Refused
 from samebits.store import RunLog, open_store, write_shards
 from samebits.store.contents import CheckpointReader
+from samebits.store.records import entry_name
 from samebits.store.restores import require_not_voided
 from tests.jobs import small_job
 from tests.store.writer import Writer, flip, spied
@@ -443,3 +444,15 @@ def test_a_checkpoint_that_a_live_job_retired_during_a_restore_can_be_copied_aga
     steps = []
     prepare(run, on_step=steps.append)
     assert steps[0].step == 5 and is_finished(run, digests)
+
+
+def test_a_start_closes_a_restores_hole_that_only_steps_follow(run, prepare, train, digests):
+    prepare(run, 4)
+    entries = state_of(run).entries
+    listed = (writer := Writer(open_store(run))).train(7, batch=1).log.state.entries
+    writer.train(8)
+    for index in range(entries, listed):
+        writer.store.delete(entry_name(index))
+    with pytest.warns(UserWarning, match="cut back under its last job"):
+        train(run)
+    assert is_finished(run, digests)

@@ -45,7 +45,7 @@ from samebits.store.faults import Finding
 from samebits.store.findings import forget_finding, unlogged_findings
 from samebits.store.held_out import held_out_in
 from samebits.store.once import check_once
-from samebits.store.restores import require_consistent
+from samebits.store.restores import read_for_a_start, require_consistent
 from samebits.store.starting import keep_weights, stored_weights
 from samebits.system.processes import default_ranks
 from samebits.system.signals import fatal_by_default
@@ -190,7 +190,8 @@ def resolve_for(
     if given is not None:
         timeout = config.convert({"timeout": given}, Cluster, "cluster").timeout
     if job is None:
-        return from_the_run(run, overrides, joining, timeout)
+        read = partial(from_the_run, run, overrides, joining, timeout)
+        return read_for_a_start(open_store(run), read)
 
     def stored() -> tuple[Spec, Weights | None]:
         log = RunLog.open(run, timeout)
@@ -266,7 +267,7 @@ def job_for(
 
     The caller refuses any difference that is left. It is `alone` if it starts no ranks.
     """
-    log = RunLog(store)
+    log = read_for_a_start(store, partial(RunLog, store))
     job = with_a_feeder(with_the_runs_rows(job, [log]))
     _seal(job, log)
     log = RunLog(store)  # Hashing takes long, and another host may have begun the run.

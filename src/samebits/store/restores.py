@@ -15,7 +15,7 @@ from samebits.errors import Damaged
 from samebits.store.checkpoints import MANIFEST, Manifest, amendments_hash
 from samebits.store.enclosures import restore_enclosed
 from samebits.store.entries import Checkpoint, RunState
-from samebits.store.files import Store
+from samebits.store.files import Result, Store
 from samebits.store.folders import all_past_the_log, saved_past_the_log
 from samebits.store.holes import close_hole_after_a_kill
 from samebits.store.incoming import finish_incoming
@@ -43,8 +43,7 @@ _INTENT_LOOKS, _LOOK_SECONDS = 30, 0.1
 def require_consistent(store: Store) -> None:
     """Finishes what earlier writers left undone, and then calls `require_current`."""
     finish_incoming(store)
-    with suppress(Damaged):  # The job's start reports that.
-        close_hole_after_a_kill(store, lambda: _state_despite_a_hole(store))
+    _close_hole(store)
     finish_intents(store, *Outcome)
     try:
         log = durable_log(store)
@@ -54,6 +53,19 @@ def require_consistent(store: Store) -> None:
     if log.state.checks.faults:  # Their writers may have had no time or room for notes.
         notes_after_entry(store, log.state)
     require_current(store)
+
+
+def read_for_a_start(store: Store, read: Callable[[], Result]) -> Result:
+    """A start's first `read` of the log, which a restore's hole can make unreadable."""
+    with suppress(Damaged):
+        return read()
+    _close_hole(store)
+    return read()
+
+
+def _close_hole(store: Store) -> None:
+    with suppress(Damaged):  # The job's start reports that.
+        close_hole_after_a_kill(store, lambda: _state_despite_a_hole(store))
 
 
 def _state_despite_a_hole(store: Store) -> RunState:
