@@ -10,6 +10,6 @@
 
 **No bugs:** Six other seeds showed mistakes of the test's model. It took a damaged file that a killed backup was replacing for a second loss. And it expected an older log to keep a checkpoint that only the newer one had pinned. That folder stays whole, which the model now checks.
 
-**Test:** `tests/store/test_every_bad_read.py`.
+**Test:** `tests/store/test_every_bad_read.py`. The property test then passed with 400 further seeds. Of those, 120 also drew restores of the whole backup, and lost files.
 
 **Cost:** A second read of each spec, mark, and other file of under 64 KiB that bears no hash. Entries and manifests are still read once.

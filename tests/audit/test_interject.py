@@ -66,7 +66,10 @@ def test_nothing_is_written_under_a_live_job_of_another_release(tmp_path, monkey
     assert RunLog(store).state.step == 10
 
 
-@pytest.mark.parametrize("sign", ["none", "heartbeat", "step"])
+ALIKE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It looks dead.")
+
+
+@pytest.mark.parametrize("sign", ["none", "heartbeat", "step", pytest.param("paused", marks=ALIKE)])
 def test_nor_under_its_reference(tmp_path, monkeypatch, sign):
     def beat(at):
         store.replace("cluster/heartbeats/2", b'{"time": %d, "seconds": 0.1}' % at)

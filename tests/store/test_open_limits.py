@@ -1,13 +1,18 @@
 """Known issues of the store. Each test passes once its issue is fixed."""
 
 import shutil
+from contextlib import suppress
 
 import pytest
 
 import samebits
+from samebits.errors import Damaged
+from samebits.store.records import entry_name
+from samebits.store.restores import require_consistent
 from tests.frozen import format4
 from tests.store.test_recover import older_backup  # noqa: F401
 from tests.store.test_restores import job, prepare, run, spoil, state_of  # noqa: F401
+from tests.store.writer import Writer
 
 # ruff: noqa: F811
 
@@ -24,3 +29,15 @@ def test_an_increment_in_mid_chain_that_is_kept_for_good_gets_a_full_save(run):
     keys = {"checkpoint.keep_every": 34}
     samebits.train_reference(format4.job("increments"), run, until=53, overrides=keys)
     assert 34 in [each.step for each in state_of(run).full_checkpoints]
+
+
+@pytest.mark.xfail(strict=True, raises=Damaged, reason="It looks just like one lost entry.")
+def test_a_restore_by_files_of_a_backup_that_is_one_entry_behind_resumes(local):
+    writer = Writer(local).save(1)
+    backup = writer.log.state
+    writer.train(2).save(3)
+    local.delete(entry_name(backup.entries))
+    with suppress(Damaged):
+        writer.save(4)
+    require_consistent(local)
+    assert Writer(local).log.state.latest == backup.latest
