@@ -10,3 +10,6 @@ and the advice to go on with at least three hosts. The guide to silent faults sa
 **Fix:** A job of three hosts or more goes on if some were idle. It ends only if the same machines differ again while in doubt. If no layout has enough judges, `join` waits, and `train` ends with code 4.
 
 **Test:** `test_hosts_that_had_no_ranks_find_out_which_is_wrong` and the next, in `tests/cluster/protocol/test_juries.py`. An earlier try on real hosts showed it in only 17 of 20 runs, since the other three gave every host a rank.
+
+**The storms after the fix:** 10107 broke no promise. 10108 (`--store directory --wrong --no-sums --large late --round wrong`, as inferred from this journal) failed, and was not rerun.
+Its disk of 1 GB was full after 5,365 steps, so hosts ended with code 75 and the run didn't finish. No check of its results failed. What filled the disk is not known.

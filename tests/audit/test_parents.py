@@ -203,3 +203,13 @@ def test_but_not_on_a_machine_that_the_fork_suspects(tmp_path):
     with pytest.raises(samebits.Refused, match="Try on a third"):
         train(fork, "bad", spoils=[6])
     assert not is_refused(parent)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A readable parent overrules a note.")
+def test_a_parents_older_backup_does_not_prove_a_fork(spoiled, tmp_path):
+    fork = fork_of(spoiled, tmp_path)
+    samebits.backup(spoiled, tmp_path / "backup")
+    dispute(spoiled)
+    shutil.rmtree(spoiled)
+    samebits.backup(tmp_path / "backup", spoiled)
+    assert is_refused(fork)
