@@ -9,3 +9,5 @@
 **Fix:** None tried. An objection could record the parent's head, and count until a log with that head lifts it.
 
 **Test:** `test_a_parents_older_backup_does_not_prove_a_fork` in `tests/audit/test_parents.py`, an expected failure.
+
+The next test there shows its second find, `backup_of_a_fork_keeps_a_link_that_it_never_had`: a backup made after the parent has moved copies `linked`, though the parent never had its place.

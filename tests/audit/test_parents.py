@@ -213,3 +213,12 @@ def test_a_parents_older_backup_does_not_prove_a_fork(spoiled, tmp_path):
     shutil.rmtree(spoiled)
     samebits.backup(tmp_path / "backup", spoiled)
     assert is_refused(fork)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The copy's note says it is linked.")
+def test_a_forks_backup_that_its_parent_never_knew_does_not_pass(spoiled, tmp_path):
+    fork = fork_of(spoiled, tmp_path)
+    moved = spoiled.rename(tmp_path / "moved")
+    samebits.backup(fork, tmp_path / "copy")
+    dispute(moved)
+    assert not samebits.verify(tmp_path / "copy").ok
