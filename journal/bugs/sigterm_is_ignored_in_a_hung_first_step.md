@@ -6,12 +6,9 @@
 
 **Cause:** A hang was measured against the generation's own steps, and it had none.
 
-**Fix:** A first step hangs once no rank has moved for three of the run's mean steps.
+**Open: two fixes failed, and were undone.** The first took any 3 s without a move for a hang, and a tester showed that it dropped a step that was only slow.
+The second waited for three of the run's mean steps. It still dropped that step, whose rows had become slower. Another tester showed that it dropped a fork's sound first step too, since the mean counted the parent's steps.
 
-The first try took any 3 s without a move for a hang, and the core's reviewer showed that it dropped a step that was only slow. That script still sees its step dropped, since its rows have become far slower than the run's whole steps were. The same holds in mid-generation.
+Both broke the promise that a stop loses no step, and a job that is always stopped in its first step would never get on. The bug itself only costs time, up to the watchdog.
 
-**Tests:** `test_sigterm_in_a_first_step_that_hangs_waits_for_no_watchdog` and the one before it, in `tests/cluster/protocol/test_going_on.py`.
-
-**Cost:** A stop can give up a first step on a machine that is over three times slower.
-
-**Still open:** A new run has no step to compare with, so SIGTERM waits for its first one, up to the watchdog. That case of the test is an expected failure.
+**Tests:** `test_sigterm_in_a_first_step_that_hangs_waits_for_no_watchdog`, an expected failure, in `tests/cluster/protocol/test_going_on.py`. The test before it guards a slow step.

@@ -238,10 +238,8 @@ def test_sigterm_lets_a_first_step_finish_that_is_only_slow():
         assert host.result.saved > step
 
 
-UNTIMED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may only be slow.")
-
-
-@pytest.mark.parametrize("is_new", [False, pytest.param(True, marks=UNTIMED)])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may only be slow.")
+@pytest.mark.parametrize("is_new", [False, True])
 def test_sigterm_in_a_first_step_that_hangs_waits_for_no_watchdog(is_new):
     class Hanging(Ranks):
         def compute(self):

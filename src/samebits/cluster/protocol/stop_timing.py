@@ -44,11 +44,7 @@ class StopTiming:
         tracker, now = self._tracker, self._context.now
         if self._deadline is None or self._context.waits_for_log:
             return False
-        if tracker.longest_step:
-            is_long = HUNG_STEPS * tracker.longest_step < now - tracker.stepped_at
-        else:  # A generation's first step begins with a load, and may have fewer hosts.
-            mean_step = tracker.time_kept.times.kept / max(tracker.plan.step, 1)
-            is_long = 0 < HUNG_STEPS * mean_step < now - tracker.moved_at
+        is_long = 0 < HUNG_STEPS * tracker.longest_step < now - tracker.stepped_at
         patience = HUNG_SECONDS_AFTER_CTRL_C if interrupted else HUNG_SECONDS
         return is_long and now > tracker.moved_at + patience
 
