@@ -11,3 +11,5 @@
 **Test:** `test_the_only_host_with_a_feed_trains_even_in_quarantine` in `tests/cluster/protocol/test_going_on.py`.
 
 **Cost:** none.
+
+**Open again:** The script fails. A function that has raised is no longer called in the same process, so its only host has to leave. The leader then starts the others without it, and blames them. They should wait for a host with the function. `tests/cluster/test_open_limits.py` has an expected failure.

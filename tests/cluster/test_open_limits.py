@@ -2,6 +2,7 @@
 
 import pytest
 
+from samebits.cluster.protocol.messages import Peer
 from samebits.config import Checkpoints
 from samebits.errors import Damaged
 from samebits.store.records import entry_name
@@ -9,9 +10,9 @@ from tests.cluster.protocol.test_going_on import WATCHFUL
 from tests.cluster.protocol.test_spot_fleet import fleet, reach
 from tests.cluster.protocol.test_time_kept import last_times
 from tests.cluster.simulation.chains import with_sums
-from tests.cluster.simulation.scenes import ENDLESS, TIMEOUT, members, training
+from tests.cluster.simulation.scenes import ENDLESS, TIMEOUT, last_hosts, members, training
 from tests.cluster.simulation.schedules import ILLNESSES, kill_rank
-from tests.cluster.simulation.world import World
+from tests.cluster.simulation.world import Host, World
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -64,3 +65,32 @@ def test_sigterm_in_an_update_that_hangs_saves_the_steps_before():
         host.terminate()
     world.finish()
     assert world.hosts[0].result.saved == world.promises.step
+
+
+def test_hosts_without_a_feeds_function_wait_for_one_that_has_it():
+    world = World(steps=ENDLESS)
+    me = Peer("h000", "at-h000", (1,), hostname="at-h000", has_feed=True)
+    feeder = Host(world, joining=True, fed=True, me=me)
+    for _ in range(3):
+        Host(world, joining=True, fed=True)
+    world.run(TIMEOUT)
+    if len(last_hosts(world)) != 4:
+        pytest.fail("The job didn't start.")
+    feeder.kill()
+    world.run(2 * TIMEOUT)
+    assert feeder.name in last_hosts(world)  # Any later generation can only fail, and blame them.
+
+
+def test_losses_that_come_sooner_than_a_load_ends_dont_stop_all_progress():
+    world = fleet(1)
+
+    class SlowLoads(world.ranks_class):
+        def load(self):
+            world.after(30, self._run, super().load, ())
+
+    world.ranks_class = SlowLoads
+    for _ in range(30):
+        Host(world)
+        members(world)[0].kill()
+        world.run(10)
+    assert world.promises.step > 9
