@@ -151,6 +151,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [The promises after the second fixes of 0.5.0](promise-check-after-the-second-fixes.md)
 - [Second opinions on the known faults and on changed tests](second-opinions.md)
 - [Second opinions on the later fixes](more-second-opinions.md)
+- [The scripts on verdicts, and why they lost their scenes](scripts-on-verdicts.md)
 - [What the store's fixes cost](what-the-stores-fixes-cost.md)
 - [Tests that failed only sometimes](racy-tests.md)
 - [The 9B job with rows of 8,192 tokens](rows-of-8192-on-real-hosts.md)

@@ -78,3 +78,36 @@ Three more models that had not written the code judged these. Each row is model-
 | Penalties with integer sums or clamped float weights | It asks for less: a refusal, not PyTorch's weights. That is fair, since the promise is to agree or refuse, and it also demands that labelled data is accepted. | Ran. It fails with the refusal off, and with a much looser threshold. I found three forms that still lost the penalty, and they are now refused too. |
 | A very small edit is no stock model | Stricter: it also checks the message. | Ran. It fails with the comparison of numbers off. |
 | Exported experts | Stricter. | Ran. It fails if the experts stay fused. |
+
+## The last fixes
+
+A fourth model judged these.
+
+### No bug or no fix
+
+| Row | Opinion | Why |
+|---|---|---|
+| K46, links time out: not reproduced | Agree that it stays open (read) | One trial of 100 s without delays can't clear a fault seen on real machines. No test shows it. |
+| K47, a start's lost request is fixed where the time-out is known | Agree (ran) | In six real starts with no config and a time-out of 4 s, a different request got no answer. Each job finished in 9 s. |
+| K47, a host that knows no time-out waits 60 s | Open, and fixable (read) | It could use 15 s for those reads, as a host with a piped config does. It costs only time. |
+| K47, the three stalls | Agree that they stay open (read) | They weren't tried again, and the fix is not shown to be their cure. |
+| K51, commits beside a full save | Agree only that no fault was shown (read) | Commits took three times as long, which is the symptom, and one stop took 16 s. That was one run each on three hosts. It rightly stays a known issue. |
+| K58, the log grows | Agree (read) | Dropping an attempt that lost a confirmed save was right. Only one design was tried, and the leader's work and memory weren't soaked again. |
+| A host's memory is now within the plan | Agree for the jobs measured (ran) | The new test fails if either half of the fix is undone. It samples one steady job, so peaks in loads and outages rest on the fixer's three runs. |
+| A stop drops a first step only if it is far slower than the run's steps | **Disagree** (ran) | It also drops that of a fork whose own steps all take the same time. The mean divides the fork's seconds by a count that includes its parent's steps. 0.5.0 saves that step. |
+| A stop waits for a new run's hung first step | Agree (read) | Nothing tells it from a slow one, and no step is at risk. |
+| K54, the plan lacks a feed's sampler | Outdated (read) | The fixes to feeds say that it is now counted, with a test, and that the expected failure is gone. |
+| Frequent losses without a notice have no test | **Disagree** (read) | The round asks for an expected failure for each open bug. |
+| K2, a restore that removes one entry | Agree (ran the loss of one entry) | It looks the same as damage. The start ends with code 3 and sets nothing aside. |
+| `diff` names `carried_shares` for equal digests | Agree (read the journal only) | It reports specs too, and those differ. |
+| A rotten `run.json` can't be rebuilt without its log | Agree (read the journal only) | No copy is left, and the failure is loud. |
+
+### Changed tests
+
+| Test | As strict? | How judged |
+|---|---|---|
+| A slow host in a TP group | Stricter: the same body, and it must now pass. | Read |
+| A host's time-out from its first request | Yes, and it has a new case. | Ran. The old case catches one planted bug, and the new one both. |
+| SIGTERM in a first step that hangs | **Looser.** The case of a new run passed, and is now an expected failure. That follows a deliberate, documented change, but the list of changed tests omits it. | Read |
+| The limit on prefixes | Yes: the same limit. | Read |
+| A failed feed's host ends with 75 | It restores the check that had been lost. | Read |

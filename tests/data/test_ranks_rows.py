@@ -89,6 +89,15 @@ def test_a_restart_finds_one_changed_row(tmp_path, rows):
         samebits.train_reference(job(3), tmp_path)
 
 
+@pytest.mark.xfail(strict=True, raises=samebits.Refused, reason="The first hashes are believed.")
+def test_a_replay_names_the_step_that_a_runs_first_machine_misread(tmp_path):
+    def job(misread):
+        return samebits.Job(Line(), Stated(4, misread), samebits.Train(2, 2))
+
+    samebits.train_reference(job([3]), tmp_path)
+    assert not samebits.replay(tmp_path, job=job([])).ok
+
+
 def test_ranks_do_not_share_a_datasets_buffer(tmp_path):
     job = samebits.Job(Line(), Buffered(200), samebits.Train(4, 4, leaf_rows=1))
     samebits.train_reference(job, tmp_path / "one")
