@@ -149,6 +149,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [The promise check of 0.5.0](promise-check-of-0.5.0.md)
 - [The promises after the first fixes of 0.5.0](promise-check-after-the-first-fixes.md)
 - [The promises after the second fixes of 0.5.0](promise-check-after-the-second-fixes.md)
+- [The promises after the third fixes of 0.5.0](promise-check-after-the-third-fixes.md)
 - [Second opinions on the known faults and on changed tests](second-opinions.md)
 - [Second opinions on the later fixes](more-second-opinions.md)
 - [The scripts on verdicts, and why they lost their scenes](scripts-on-verdicts.md)
