@@ -14,6 +14,8 @@
 | `test_hosts_that_have_met_need_no_keys_in_the_store_and_others_can_still_join` | Its last check read a live job's steps, and then its last step, which could be a later one. | Both come from one reading of the log. | Seen once, at a load of about 110 on 32 cores. With 3 s between the two, the old check failed and the new one passed. |
 | `test_damaged_checkpoints_are_named_and_passed_over_until_none_is_left` | It expected two checkpoints, and a slow job also saves by the clock. | It sets an hour between timed saves, and names the two steps. A second model asked for that, since a version that took the count from the log was looser. | Seen once, at a load of about 110 on 32 cores. With a save due every millisecond, the old test failed in the same way. |
 | `test_memory_does_not_grow_with_the_ranks` | pathlib interns names, and Python now and then rebuilds its table of those, which counted as the trace's memory. | The test turns interning off, and keeps its limit. | Seen once, with 3.9 MB too much. Making paths alone allocated 3.8 MB, and under 1 kB with interning off. |
+| `test_a_rank_that_hangs_is_named_with_its_stack_and_the_job_goes_on_after_it` | It wants the trap as the innermost frame, but the trap polled `Path.exists`, and the stack could be taken in there. | The trap polls `os.access`, which has no Python frame. The test is unchanged. | Seen once in CI. It then passed 20 crowded runs. |
+| A storm with `--upgrade-from` 0.5.0 | Its reference was a new run, which has the mended arithmetic, so every digest differed. | The earlier release begins the reference. | Seen in the one such storm. |
 | The tests that send SIGHUP | Under `nohup` their children ignored it. | The tests restore it. | Seen in every such run. |
 | `test_an_overflow_ends_a_job_on_several_ranks_with_its_numbers` | **Unknown.** It failed once before release 0.3.0, and its output is gone. | None. | It passed 100 more runs on crowded cores. |
 

@@ -71,10 +71,11 @@ def reach(traps, place):
         trap.rename(sprung)
     except FileNotFoundError:
         return
+    held = str(sprung)
     (traps / f"{place}.pid").symlink_to(str(os.getpid()))
     if action != "hold":
         fail(action, place)
-    while sprung.exists():
+    while os.access(held, os.F_OK):  # No Python call, so that a held rank's stack ends here.
         time.sleep(0.01)
 
 

@@ -15,6 +15,9 @@ class Upgrading(Storm):
         return super()._prefix(machine)
 
     def _open(self):
+        # The earlier release begins the reference too, since a new run may have other arithmetic.
+        first = "reference", self.config, "--run", self._reference(), "--until", 1
+        self.call("follow", *first, prefix=["env", f"PYTHONPATH={self.release}"])
         super()._open()
         self.note("round", name="rough")
         self._rough()
