@@ -12,7 +12,7 @@ from samebits import job as jobs
 from samebits.cli import status
 from samebits.cluster.host import holding
 from samebits.cluster.protocol.colocation import host_shapes
-from samebits.cluster.protocol.messages import GenerationPlan, Peer
+from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.config import Checkpoints, Evaluation
 from samebits.layout.layout import Layout
 from samebits.planning.choose import choose_layout

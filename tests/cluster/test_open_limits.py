@@ -2,7 +2,7 @@
 
 import pytest
 
-from samebits.cluster.protocol.messages import Peer
+from samebits.cluster.protocol.plans import Peer
 from samebits.config import Checkpoints
 from samebits.errors import Damaged
 from samebits.store.records import entry_name

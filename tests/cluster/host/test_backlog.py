@@ -7,7 +7,8 @@ from types import SimpleNamespace
 import msgspec
 
 from samebits.cluster.host.launch import _Launcher
-from samebits.cluster.protocol.messages import Committed, GenerationPlan, Orders, Outcome
+from samebits.cluster.protocol.messages import Committed, Outcome
+from samebits.cluster.protocol.plans import GenerationPlan, Orders
 from samebits.results.record import StepRecord
 from samebits.system.loop import Loop
 from samebits.system.processes import Child

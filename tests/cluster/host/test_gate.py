@@ -4,6 +4,7 @@ import pytest
 
 from samebits.cluster.host import gate, writers
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.plans import Peer
 from samebits.store import open_store
 from samebits.transport.frames import BadFrame
 
@@ -26,7 +27,7 @@ class Link:
 class Host:
     def __init__(self):
         self.asked, self.delivered = [], []
-        me = m.Peer("me", "here", (), key=b"own")
+        me = Peer("me", "here", (), key=b"own")
         self.gate = gate.Gate(
             me, "url", 60, lambda *ask: self.asked.append(ask), self.delivered.append
         )

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 from samebits.cluster.host.activity import ActivityCounters
 from samebits.cluster.host.increments import FLUSH, HOLD, IncrementWriter
-from samebits.cluster.protocol.messages import GenerationPlan
+from samebits.cluster.protocol.plans import GenerationPlan
 from samebits.config import Checkpoints, Evaluation
 from samebits.errors import Unavailable
 from samebits.store.sums import SHARED_INCREMENT_BYTES

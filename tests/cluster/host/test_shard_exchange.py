@@ -6,7 +6,7 @@ import pytest
 
 from samebits.cluster.host.holding import Holding, new_slots
 from samebits.cluster.host.shard_exchange import ShardExchange
-from samebits.cluster.protocol.messages import GenerationPlan, Peer
+from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.config import Checkpoints
 from samebits.errors import Damaged
 from samebits.store import open_store, read_manifest

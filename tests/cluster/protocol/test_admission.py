@@ -9,6 +9,7 @@ from samebits.cluster.host.store_client import PROOFS
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.admission import PROOF_SECONDS
 from samebits.cluster.protocol.follower import Follower
+from samebits.cluster.protocol.plans import GenerationPlan
 from samebits.cluster.protocol.terms import PROTOCOL, with_given
 from samebits.config import Settings
 from samebits.errors import Damaged, Refused, Unavailable
@@ -65,7 +66,7 @@ def test_a_joiner_alone_is_told_that_it_is_admitted_before_its_generation_starts
     world.excuses.add(Refused)
     old, joiner, refused = [*world.hosts], Host(world), Host(world, terms=DIFFERENCES["layout.tp"])
     assert world.run(4 * TIMEOUT, lambda: greetings(joiner))
-    assert not any(isinstance(news, m.GenerationPlan) for news in joiner.shown)
+    assert not any(isinstance(news, GenerationPlan) for news in joiner.shown)
     refusal_of(world, refused)
     assert world.run(4 * TIMEOUT, lambda: len(last_hosts(world)) == 4)
     assert [len(greetings(host)) for host in (*old, refused, joiner)] == [0, 0, 0, 0, 1]

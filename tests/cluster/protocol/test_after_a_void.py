@@ -3,6 +3,7 @@
 import pytest
 
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.plans import Peer
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged
 from samebits.store import Amended, Rewound, RunLog
@@ -209,7 +210,7 @@ def test_planted_bug_only_a_hosts_own_sweep_lifts_its_doubt(doubted, swept, monk
 def restarted_in_doubt(doubted, swept):
     def host_on(hostname):
         name = f"h{len(world.hosts):03d}"
-        me = m.Peer(name, f"at-{name}", (1,), hostname=hostname)
+        me = Peer(name, f"at-{name}", (1,), hostname=hostname)
         return Host(world, joining=True, me=me)
 
     world = World(0, ENDLESS)

@@ -4,6 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.actions import MoreMemory, Terminate
+from samebits.cluster.protocol.plans import Peer
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Refused, SamebitsError, Unavailable
 from tests.cluster.simulation import schedules
@@ -32,7 +34,7 @@ HANGS = ILLNESSES["hangs in a step"]
 
 def start(world, **facts):
     name = f"h{len(world.hosts):03d}"
-    me = m.Peer(name, f"at-{name}", (1,), hostname=f"at-{name}")
+    me = Peer(name, f"at-{name}", (1,), hostname=f"at-{name}")
     return Host(world, joining=True, me=replace(me, **facts))
 
 
@@ -189,7 +191,7 @@ def test_a_host_trains_once_its_memory_is_free():
     first.kill()
     host = start(world, memory=10)
     assert not gets_on(world, 3 * TIMEOUT)
-    host.deliver(m.MoreMemory(100))
+    host.deliver(MoreMemory(100))
     assert gets_on(world, 3 * TIMEOUT)
 
 
@@ -208,7 +210,7 @@ def test_ctrl_c_in_a_short_outage_still_saves():
     world.fail_store("down", 14)
     (host,) = world.hosts
     host.told_to_leave = True
-    host.deliver(m.Terminate(interrupted=True))
+    host.deliver(Terminate(interrupted=True))
     world.finish()
     assert host.result.saved == world.promises.step
 

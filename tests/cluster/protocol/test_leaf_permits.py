@@ -5,7 +5,7 @@ from itertools import pairwise
 import pytest
 
 from samebits.cluster.protocol import kept_leaves
-from samebits.cluster.protocol.messages import LeafPermit
+from samebits.cluster.protocol.plans import LeafPermit
 from samebits.store import Amended, Generation, Retired, RunState, Saved, Steps
 from samebits.store.faults import Checks, Suspect
 from tests.cluster.simulation.chains import KINDS, run

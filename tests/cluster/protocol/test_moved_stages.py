@@ -2,8 +2,8 @@
 
 import pytest
 
-from samebits.cluster.protocol.messages import Peer
 from samebits.cluster.protocol.placement import Placement, next_generation, resize_of
+from samebits.cluster.protocol.plans import Peer
 from samebits.store import RunState
 from samebits.store.faults import Checks
 from tests.cluster.simulation.world import Host, World

@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from samebits.cluster.protocol import gatherer
-from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.placement import Placement
+from samebits.cluster.protocol.plans import Peer
 from samebits.cluster.protocol.quarantine import Quarantine
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged
@@ -95,7 +95,7 @@ def test_they_go_on_beside_another_machine_and_wait_if_it_leaves_before_a_sweep(
 
 def peer(world, hostname, later=0):
     name = f"h{len(world.hosts) + later:03d}"
-    return m.Peer(name, f"at-{name}", (1,), hostname=hostname)
+    return Peer(name, f"at-{name}", (1,), hostname=hostname)
 
 
 def killed_under_release_3(monkeypatch):

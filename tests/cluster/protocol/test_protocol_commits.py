@@ -5,6 +5,7 @@ import pytest
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.commit_tracker import RUN_AHEAD, CommitTracker, History
 from samebits.cluster.protocol.context import LONGEST_OUTAGE
+from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.config import Checkpoints, Cluster, Evaluation
 from samebits.errors import Damaged, Diverged, NonFinite, Refused, SamebitsError, Unavailable
 from samebits.results.record import StepRecord
@@ -54,8 +55,8 @@ def test_the_default_interval_follows_what_a_save_costs(write_seconds, least, mo
     ],
 )
 def test_the_default_interval_follows_the_runs_failures(write, stall, streaks, interval):
-    peers = (m.Peer("a", "", (1,)),)
-    plan = m.GenerationPlan(1, peers, (1,), {}, None, 9, Checkpoints(), Evaluation(), "")
+    peers = (Peer("a", "", (1,)),)
+    plan = GenerationPlan(1, peers, (1,), {}, None, 9, Checkpoints(), Evaluation(), "")
     tracker = CommitTracker(plan, History({}, [(write, stall)], streaks), 0.0)
     for step in (1, 2):
         tracker.add("a", m.Stepped(1, StepRecord(step, 1.0, 1.0, 1, 9.0, ""), bytes(64)), 0.0)
@@ -66,8 +67,8 @@ def test_the_default_interval_follows_the_runs_failures(write, stall, streaks, i
 @pytest.mark.parametrize("paused", ["first save", "second save", "step"])
 def test_no_single_pause_lengthens_the_interval(paused):
     def intervals(paused):
-        peers = (m.Peer("a", "", (1,)),)
-        plan = m.GenerationPlan(1, peers, (1,), {}, None, 9, Checkpoints(), Evaluation(), "")
+        peers = (Peer("a", "", (1,)),)
+        plan = GenerationPlan(1, peers, (1,), {}, None, 9, Checkpoints(), Evaluation(), "")
         tracker = CommitTracker(plan, History({}, [], (5000,)), 0.0)
         for step, save in enumerate(["first save", "second save"], 1):
             record = StepRecord(step, 1.0, 1.0, 1, 14.0 if (paused, step) == ("step", 1) else 1, "")
@@ -357,8 +358,8 @@ def test_a_shard_that_the_store_forgets_costs_one_generation_and_no_host(monkeyp
 
 def test_no_later_save_is_committed_in_place_of_one_that_was_lost():
     """The next generation would begin after the lost step, which may be one to keep."""
-    peers = (m.Peer("a", "", (1,)),)
-    plan = m.GenerationPlan(1, peers, (1,), {}, None, 9, Checkpoints(), Evaluation(), "")
+    peers = (Peer("a", "", (1,)),)
+    plan = GenerationPlan(1, peers, (1,), {}, None, 9, Checkpoints(), Evaluation(), "")
     tracker = CommitTracker(plan, History({}, []), 0.0)
     tracker.committed = 3
     tracker.add("a", m.Written(1, 1, ()), 0.0)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.plans import Peer
 from samebits.errors import Refused
 from tests.cluster.simulation.scenes import TIMEOUT, last_hosts, training
 from tests.cluster.simulation.schedules import ILLNESSES
@@ -34,7 +34,7 @@ def test_its_record_passes_to_the_next_host_on_its_machine(fault):
 
 
 def on_machine(world, address, hostname):
-    me = m.Peer(f"h{len(world.hosts):03d}", address, (1,), hostname=hostname)
+    me = Peer(f"h{len(world.hosts):03d}", address, (1,), hostname=hostname)
     return Host(world, address=address, joining=True, me=me)
 
 

@@ -3,6 +3,7 @@
 import pytest
 
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.plans import Peer
 from samebits.config import Checkpoints, Cluster
 from samebits.store import RunLog
 from tests.cluster.protocol.test_voiding import run_to
@@ -15,7 +16,7 @@ from tests.cluster.simulation.world import Host
 @pytest.mark.parametrize("cores", ["0-3", "4-7"])
 def test_only_a_sweep_on_the_same_cores_clears_a_hosts_last_steps(cores, min_hosts):
     def on(cores):
-        me = m.Peer(f"h{len(world.hosts):03d}", "n17", (1,), computer=cores, hostname="n17")
+        me = Peer(f"h{len(world.hosts):03d}", "n17", (1,), computer=cores, hostname="n17")
         return Host(world, address="n17", joining=True, me=me)
 
     world = checked(2, cluster=Cluster(min_hosts=min_hosts))
@@ -49,7 +50,7 @@ def test_each_preemption_leaves_one_gap_and_no_checkpoint(hostname):
     world = checked(2, checkpoint=Checkpoints(every=20, keep=2, keep_every=0))
     for turn in range(30):
         name = f"boot-{turn}"
-        me = m.Peer(name, name, (1,), computer=name, hostname=hostname.format(turn))
+        me = Peer(name, name, (1,), computer=name, hostname=hostname.format(turn))
         host = Host(world, address=name, joining=True, me=me)
         world.run(12)
         host.terminate()
@@ -60,7 +61,7 @@ def test_each_preemption_leaves_one_gap_and_no_checkpoint(hostname):
 
 
 def on_cores(world, machine, cores):
-    me = m.Peer(f"h{len(world.hosts):03d}", machine, (1,), computer=cores, hostname=machine)
+    me = Peer(f"h{len(world.hosts):03d}", machine, (1,), computer=cores, hostname=machine)
     return Host(world, address=machine, joining=True, me=me)
 
 

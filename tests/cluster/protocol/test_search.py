@@ -5,9 +5,9 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol import search as rules
 from samebits.cluster.protocol.colocation import machines_of
+from samebits.cluster.protocol.plans import Peer
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged, Refused
 from samebits.store import Amended, Generation, Retired, Rewound, RunLog, unproven
@@ -212,7 +212,7 @@ def test_the_advice_asks_for_what_a_verdict_lacked(names, needed):
 
 def on_machine(world, hostname):
     name = f"h{len(world.hosts):03d}"
-    return Host(world, joining=True, me=m.Peer(name, f"at-{name}", (1,), hostname=hostname))
+    return Host(world, joining=True, me=Peer(name, f"at-{name}", (1,), hostname=hostname))
 
 
 def stopped_by_a_bar():
@@ -323,7 +323,7 @@ def test_a_host_in_doubt_does_not_train_where_too_few_hosts_get_ranks():
 
 def test_a_slash_in_their_names_does_not_make_machines_one():
     names = "rack/a", "rack/b", "rack/b/0", "rack/b/1"
-    assert machines_of([m.Peer(name, name, (1,), hostname=name) for name in names]) == [0, 1, 1, 1]
+    assert machines_of([Peer(name, name, (1,), hostname=name) for name in names]) == [0, 1, 1, 1]
 
 
 def test_the_voids_of_a_finished_search_are_not_held_against_the_next_redo():

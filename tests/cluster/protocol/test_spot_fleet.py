@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from samebits.cluster.host.pass_timer import PassTimer
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.actions import Terminate
 from samebits.cluster.protocol.requests import CollectGarbage
 from samebits.config import Checkpoints, Cluster
 from samebits.layout.layout import NO_SEAT
@@ -245,7 +246,7 @@ def test_ctrl_c_works_through_no_notice():
     world = fleet(2, notice=120.0)
     leaver = members(world)[0]
     leaver.told_to_leave = True
-    leaver.deliver(m.Terminate(interrupted=True))
+    leaver.deliver(Terminate(interrupted=True))
     assert until_next_generation(world) < 5 and not redone(world)
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.plans import Peer
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged
 from samebits.store import RunLog
@@ -165,7 +165,7 @@ def test_a_readmitted_machine_answers_for_no_step_of_its_absence():
 @pytest.mark.parametrize("both_leave", [False, True])
 def test_a_host_does_not_clear_the_last_steps_of_its_neighbour(both_leave):
     def on_shared_machine(address):
-        me = m.Peer(f"h{len(world.hosts):03d}", address, (1,), hostname="shared")
+        me = Peer(f"h{len(world.hosts):03d}", address, (1,), hostname="shared")
         return Host(world, address=address, joining=True, me=me)
 
     world = checked(2)

@@ -16,7 +16,7 @@ import random
 import sys
 from collections import defaultdict
 
-from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.plans import Peer
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged
 from samebits.results.spot_checks import Difference, Kind, Result, Round
@@ -184,7 +184,7 @@ class Site:
                 host = f"h{len(self.world.hosts):03d}"
                 hostname = f"{name}/{part}" if has_parts else name
                 cores = f"{name} {self.boots[name]} {part}"
-                me = m.Peer(host, f"at-{host}", (1,), hostname=hostname, computer=cores)
+                me = Peer(host, f"at-{host}", (1,), hostname=hostname, computer=cores)
                 self.hosts[name, part] = Host(self.world, joining=True, me=me)
 
     def stop(self, name):

@@ -9,8 +9,17 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from samebits.cluster.host.store_client import StoreClient
-from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.actions import (
+    Exit,
+    Gone,
+    KillRanks,
+    Send,
+    Show,
+    StartRanks,
+    Terminate,
+)
 from samebits.cluster.protocol.agent import Agent, Setup
+from samebits.cluster.protocol.plans import Orders, Peer
 from samebits.cluster.protocol.requests import Request
 from samebits.config import Checkpoints, Cluster, Settings
 from samebits.errors import Unavailable
@@ -124,7 +133,7 @@ class Host:
         self.world, self.spec = world, spec
         self.name = f"h{len(world.hosts):03d}"
         self.address = address or f"at-{self.name}"
-        me = m.Peer(self.name, self.address, (1,), hostname=self.address)
+        me = Peer(self.name, self.address, (1,), hostname=self.address)
         hash = blake3(spec).hexdigest()
         setup = Setup(
             me,
@@ -167,7 +176,7 @@ class Host:
             self.ranks.die()
         for host in world.listening.values():
             if self.address in host.links and world.reaches(self, host):
-                world.after(world.rng.uniform(0, world.latency), host.deliver, m.Gone(self.address))
+                world.after(world.rng.uniform(0, world.latency), host.deliver, Gone(self.address))
 
     def destroy(self):
         """The machine vanishes without a word."""
@@ -183,7 +192,7 @@ class Host:
 
     def terminate(self):
         self.told_to_leave = True
-        self.deliver(m.Terminate())
+        self.deliver(Terminate())
 
     def deliver(self, event):
         self.events.append(event)
@@ -211,26 +220,26 @@ class Host:
     def _do(self, action):
         world = self.world
         match action:
-            case m.Send(address, envelope):
+            case Send(address, envelope):
                 link = self.links.setdefault(address, [])
                 link.append((world.now, envelope))
                 if len(link) == 1:
                     world.after(world.rng.random() * world.latency, self._carry, address)
-            case m.Orders():
+            case Orders():
                 self.ranks.obey(action)
-            case m.Show(news):
+            case Show(news):
                 world.promises.on_show(news)
                 self.shown.append(news)
             case Request():
                 world.after(world.rng.random() * world.store_latency, self._perform, action)
-            case m.StartRanks(plan, index, orders):
+            case StartRanks(plan, index, orders):
                 require(self.ranks is None, "ranks were started on top of others")
                 world.promises.on_start(self, plan)
                 self.ranks = world.ranks_class(self, plan, sum(plan.ranks[:index]), orders)
-            case m.KillRanks():
+            case KillRanks():
                 self.ranks.die()
                 self.ranks = None
-            case m.Exit(result):
+            case Exit(result):
                 require(self.ranks is None, "ranks outlived their agent")
                 world.promises.on_exit(self, result)
                 self.result = result
@@ -254,7 +263,7 @@ class Host:
                 return
         elif address not in world.listening or (self.address, address, "reject") in world.cuts:
             if (address, self.address, "drop") not in world.cuts:
-                self.deliver(m.Gone(address))
+                self.deliver(Gone(address))
         elif (self.address, address, "lose") not in world.cuts:
             for _, envelope in link:
                 world.listening[address].deliver(envelope)

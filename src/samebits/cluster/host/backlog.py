@@ -5,7 +5,7 @@ from collections.abc import Callable, Hashable
 from functools import partial
 from typing import Generic, TypeVar
 
-from samebits.cluster.protocol.messages import GenerationPlan
+from samebits.cluster.protocol.plans import GenerationPlan
 from samebits.system.loop import Callback
 
 Agent = TypeVar("Agent", bound=Hashable)

@@ -7,7 +7,8 @@ from collections.abc import Callable
 import msgspec
 
 from samebits.cluster.host.gate import Gate, send
-from samebits.cluster.protocol.messages import Envelope, Gone, Notice, Probe, Resign
+from samebits.cluster.protocol.actions import Gone
+from samebits.cluster.protocol.messages import Envelope, Notice, Probe, Resign
 from samebits.system.loop import Callback, Loop
 from samebits.transport.addresses import Address
 from samebits.transport.frames import BadFrame, Credentials, Header, derive_key

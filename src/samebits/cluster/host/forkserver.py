@@ -19,19 +19,18 @@ from samebits.cluster.host.activity import TICK, ActivityCounters
 from samebits.cluster.host.holding import Holding, new_slots
 from samebits.cluster.host.leaf_keeper import LeafKeeper
 from samebits.cluster.host.rank import Rank, RankContext, SharedOrders, Stopping
+from samebits.cluster.protocol.actions import KillRanks, StartRanks
 from samebits.cluster.protocol.messages import (
     Activity,
     Failure,
-    KillRanks,
-    Orders,
     Ready,
     Stacks,
-    StartRanks,
     Stepped,
     Trouble,
     WeightsArrived,
     Written,
 )
+from samebits.cluster.protocol.plans import Orders
 from samebits.config import Cluster
 from samebits.errors import Unavailable
 from samebits.job import Job

@@ -5,7 +5,8 @@ from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
 
-from samebits.cluster.protocol.messages import Envelope, Hello, OtherStore, Peer
+from samebits.cluster.protocol.messages import Envelope, Hello, OtherStore
+from samebits.cluster.protocol.plans import Peer
 from samebits.transport.frames import BadFrame, Tag
 from samebits.transport.link import MAX_STRANGERS, Link, views
 

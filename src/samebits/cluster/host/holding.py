@@ -7,7 +7,7 @@ from itertools import cycle
 from typing import NamedTuple
 
 from samebits.cluster.protocol.colocation import host_shapes
-from samebits.cluster.protocol.messages import GenerationPlan
+from samebits.cluster.protocol.plans import GenerationPlan
 from samebits.layout.layout import Layout
 from samebits.planning.costs import CostModel, checkpoint_part
 from samebits.planning.overhead import HEADROOM

@@ -9,7 +9,8 @@ from contextlib import AbstractContextManager
 from functools import partial
 
 from samebits.cluster.host.activity import INCREMENT, ActivityCounters
-from samebits.cluster.protocol.messages import GenerationPlan, Summed
+from samebits.cluster.protocol.messages import Summed
+from samebits.cluster.protocol.plans import GenerationPlan
 from samebits.store import Store
 from samebits.store.files import in_threads
 from samebits.store.retention import SHORTEST_INTERVAL

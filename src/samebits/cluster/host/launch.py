@@ -16,14 +16,8 @@ from samebits.cluster.events import Event, Saved, Started
 from samebits.cluster.host.backlog import Backlog
 from samebits.cluster.host.process import Broken, Launch, run_agent
 from samebits.cluster.host.secret import read_secret_file
-from samebits.cluster.protocol.messages import (
-    Committed,
-    Failure,
-    GenerationPlan,
-    Notice,
-    Outcome,
-    Voided,
-)
+from samebits.cluster.protocol.messages import Committed, Failure, Notice, Outcome, Voided
+from samebits.cluster.protocol.plans import GenerationPlan
 from samebits.cluster.protocol.terms import PROTOCOL
 from samebits.config import Settings
 from samebits.errors import Refused, SamebitsError, Unavailable

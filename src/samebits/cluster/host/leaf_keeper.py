@@ -4,7 +4,8 @@ import time
 from typing import NamedTuple
 
 from samebits.cluster.protocol.kept_leaves import spoils_sums, steps_kept
-from samebits.cluster.protocol.messages import GenerationPlan, Stepped, Trouble
+from samebits.cluster.protocol.messages import Stepped, Trouble
+from samebits.cluster.protocol.plans import GenerationPlan
 from samebits.layout.layout import Layout
 from samebits.spec import Spec
 from samebits.system import machine

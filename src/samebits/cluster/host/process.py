@@ -30,9 +30,19 @@ from samebits.cluster.host.rank import Stopping
 from samebits.cluster.host.secret import agree_on_secret
 from samebits.cluster.host.store_client import StoreClient
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.actions import (
+    Exit,
+    KillRanks,
+    MoreMemory,
+    Send,
+    Show,
+    StartRanks,
+    Terminate,
+)
 from samebits.cluster.protocol.agent import Agent, Setup
 from samebits.cluster.protocol.colocation import host_shapes
 from samebits.cluster.protocol.context import STORE_PATIENCE, Resize
+from samebits.cluster.protocol.plans import GenerationPlan, Orders, Peer
 from samebits.config import Settings
 from samebits.errors import Damaged, Refused, SamebitsError, Unavailable
 from samebits.graph.blocks import blocks_of
@@ -107,14 +117,14 @@ class Host:
         self._agent: Agent | None = None
         self._finding_file = FindingFile(launch.store.url, launch.job.spec.hash)
         self._result: m.Outcome | m.Failure | None = None
-        self._plan: m.GenerationPlan | None = None
+        self._plan: GenerationPlan | None = None
         self._starts: deque[float] = deque(maxlen=RECENT_CHANGES)  # when it heard of generations
         self._stepped = 0
         self._last_step = self._slowest_step = 0.0  # in seconds
         self._stepping = False
         self._activity, self._moved_at = m.Activity(), 0.0
         self._rescued_until = 0.0  # Moves up to then may be those of a hung step's save.
-        self._starting: m.StartRanks | None = None  # while the amended job is being opened
+        self._starting: StartRanks | None = None  # while the amended job is being opened
         self._changes: dict[bytes, Change] = {}  # the last one, by its amendments
 
         ip, first = launch.address
@@ -190,7 +200,7 @@ class Host:
         launch, job = self._launch, self._launch.job
         self._secret, self._pair = proofs
         alone = len(launch.ranks_per_host) == 1
-        me = m.Peer(
+        me = Peer(
             name=f"{socket.gethostname()}-{os.getpid()}-{os.urandom(2).hex()}",
             address=str(address_of(self._listener)),
             ports=tuple(address_of(port).port for port in self._ports),
@@ -249,10 +259,10 @@ class Host:
         """Something else may have held the machine's memory when this host started."""
         if (free := machine.available_memory()) > MORE_MEMORY * offered:
             offered = free
-            self._events.append(m.MoreMemory(free))
+            self._events.append(MoreMemory(free))
         self._loop.later(MEMORY_SECONDS, partial(self._watch_memory, offered))
 
-    def _open_channel(self, me: m.Peer, store: Store) -> None:
+    def _open_channel(self, me: Peer, store: Store) -> None:
         def look_up(keys: Sequence[bytes], then: Callable[[dict[bytes, bool]], None]) -> None:
             self._in_background(partial(writers.look_up, store, me.key, keys), then)
 
@@ -272,7 +282,7 @@ class Host:
         )
 
     def _place(
-        self, hosts: Sequence[m.Peer], resize: Resize | None
+        self, hosts: Sequence[Peer], resize: Resize | None
     ) -> tuple[dict[str, Any], tuple[int, ...]]:
         spec, wishes = self._launch.job.spec, (self._agent or self._launch).settings.layout
         if self._agent and (amendments := self._agent.amendments):
@@ -308,9 +318,9 @@ class Host:
 
     def _act(self, action: Any) -> None:
         match action:
-            case m.Send():
+            case Send():
                 self._channel.send(action.address, action.envelope)
-            case m.StartRanks():
+            case StartRanks():
                 self._plan, self._stepped, self._stepping = action.plan, action.plan.step, True
                 self._starting = action
                 self._starts.append(time.monotonic())
@@ -320,27 +330,27 @@ class Host:
                     self._in_background(opening, partial(self._start_ranks, action.plan))
                 else:
                     self._start_ranks(action.plan, Change(self._launch.job.spec))
-            case m.KillRanks():
+            case KillRanks():
                 self._stepping, self._starting = False, None
                 self._pipe.send(action)
-            case m.Orders() if self._starting:
+            case Orders() if self._starting:
                 self._starting = msgspec.structs.replace(self._starting, orders=action)
-            case m.Orders():
+            case Orders():
                 ended = min(self._rescued_until, time.monotonic() + MOVE_DELAY)
                 self._rescued_until = math.inf if action.rescue else ended
                 self._pipe.send(action)
-            case m.Show(news):
-                if isinstance(news, m.GenerationPlan):
+            case Show(news):
+                if isinstance(news, GenerationPlan):
                     self._note_keys(news)
                 self._tell(news)
-            case m.Exit(result):
+            case Exit(result):
                 self._result = result
             case request:
                 self._in_background(
                     partial(self._store_client.perform, request), self._events.append
                 )
 
-    def _note_keys(self, plan: m.GenerationPlan) -> None:
+    def _note_keys(self, plan: GenerationPlan) -> None:
         """Only the leader hears from every living host, and so knows whose keys are lost."""
         self._gate.trust(host.key for host in plan.hosts)
         self._gate.foreign.clear()  # This copy is now a run of its own.
@@ -375,7 +385,7 @@ class Host:
         self._changes = {key: change}
         return change
 
-    def _start_ranks(self, plan: m.GenerationPlan, change: Change | m.Failure) -> None:
+    def _start_ranks(self, plan: GenerationPlan, change: Change | m.Failure) -> None:
         start = self._starting
         if start is None or start.plan is not plan:  # The generation is over already.
             return
@@ -387,7 +397,7 @@ class Host:
         start = msgspec.structs.replace(start, plan=self._with_usable_isa(plan))
         self._pipe.send(forkserver.Start(start, change, cluster, self._secret, self._pair))
 
-    def _with_usable_isa(self, plan: m.GenerationPlan) -> m.GenerationPlan:
+    def _with_usable_isa(self, plan: GenerationPlan) -> GenerationPlan:
         """The plan, with this host's own kernels if it lacks those that an amendment names."""
         own = self._launch.settings.layout.isa
         if plan.layout.get("isa") in (own, None, ORACLE, *instruction_sets()):
@@ -441,7 +451,7 @@ class Host:
     def _terminate(self, interrupted: bool = False) -> None:
         self._server.signal(signal.SIGCONT)
         self._pipe.send(forkserver.Wake())
-        self._events.append(m.Terminate(interrupted))
+        self._events.append(Terminate(interrupted))
         if self._agent is None:
             self._give_up()
 

@@ -23,15 +23,8 @@ from samebits.cluster.host.shard_exchange import ShardExchange
 from samebits.cluster.host.state_exchange import StateExchange
 from samebits.cluster.host.tracing import Tracer
 from samebits.cluster.protocol.colocation import machines_of, ranks_beside
-from samebits.cluster.protocol.messages import (
-    Failure,
-    GenerationPlan,
-    Orders,
-    Ready,
-    Stepped,
-    Trouble,
-    Written,
-)
+from samebits.cluster.protocol.messages import Failure, Ready, Stepped, Trouble, Written
+from samebits.cluster.protocol.plans import GenerationPlan, Orders
 from samebits.config import Cluster
 from samebits.data import Dataset
 from samebits.errors import Damaged

@@ -7,7 +7,7 @@ from threading import Thread
 
 import msgspec
 
-from samebits.cluster.protocol.messages import GenerationPlan
+from samebits.cluster.protocol.plans import GenerationPlan
 from samebits.errors import Unavailable
 from samebits.layout.layout import Layout
 from samebits.store import Store

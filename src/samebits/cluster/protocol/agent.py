@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.actions import Exit, Gone, MoreMemory, Show, Terminate
 from samebits.cluster.protocol.context import LONGEST_OUTAGE, Action, Context, Event, Setup
 from samebits.cluster.protocol.election import Election
 from samebits.cluster.protocol.follower import Follower
@@ -55,7 +56,7 @@ class Agent:
                 break
         if context.result:
             self._exit()
-            context.actions.append(m.Exit(context.result))
+            context.actions.append(Exit(context.result))
         actions, context.actions = context.actions, []
         return actions
 
@@ -104,7 +105,7 @@ class Agent:
 
     def _exit(self) -> None:
         if finding := self._follower.unlogged:
-            self._context.actions.append(m.Show(last_words(finding)))
+            self._context.actions.append(Show(last_words(finding)))
         self._follower.halt()
         self._follower.tell(m.Bye())
 
@@ -114,15 +115,15 @@ class Agent:
                 self._on_envelope(event)
             case Reply():
                 self._context.on_reply(event)
-            case m.Gone(address):
+            case Gone(address):
                 if self._election.leader:
                     self._election.leader.membership.on_gone(address)
                 self._election.on_gone(address)
-            case m.MoreMemory(nbytes):
+            case MoreMemory(nbytes):
                 self._context.offer_memory(nbytes)
             case Script():
                 self._context.script = event
-            case m.Terminate(interrupted):
+            case Terminate(interrupted):
                 self._follower.leave(interrupted)
             case _:
                 self._follower.on_ranks(event)

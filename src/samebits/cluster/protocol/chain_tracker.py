@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.commit_tracker import RUN_AHEAD, CommitTracker, History
+from samebits.cluster.protocol.plans import GenerationPlan, Orders
 from samebits.results.record import StepRecord
 from samebits.results.spot_checks import Round
 from samebits.store.chains import LONG_CHAIN, MOST_STEPS_FOR_BYTES, STEPS_A_FULL_SAVE, WRITES_APART
@@ -16,9 +17,7 @@ class ChainTracker(CommitTracker):
     A full save has `full_bytes`.
     """
 
-    def __init__(
-        self, plan: m.GenerationPlan, history: History, now: float, full_bytes: int
-    ) -> None:
+    def __init__(self, plan: GenerationPlan, history: History, now: float, full_bytes: int) -> None:
         super().__init__(plan, history, now)
         self.chain = plan.chain
         self._full_bytes, self._full_at = full_bytes, now
@@ -42,7 +41,7 @@ class ChainTracker(CommitTracker):
         return super().urgent or any(map(self._is_whole, self._summed.values()))
 
     @property
-    def orders(self) -> m.Orders:
+    def orders(self) -> Orders:
         """A stop takes back the order for a full save, since no host could train beside it.
 
         The next generation orders it again, and trains meanwhile.

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Sequence
 
-from samebits.cluster.protocol.messages import Peer
+from samebits.cluster.protocol.plans import Peer
 from samebits.layout.layout import HostShape, Layout
 from samebits.store.faults import machine_of
 

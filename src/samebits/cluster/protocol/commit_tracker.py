@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.plans import GenerationPlan, Orders
 from samebits.cluster.protocol.stragglers import OUTLIER, Stragglers
 from samebits.cluster.protocol.time_kept import STEPS_TIMED, RecentTimes, TimeKept
 from samebits.errors import Diverged
@@ -52,7 +53,7 @@ class CommitTracker:
     A redone step that differs from the log ends the generation, and sets `difference`.
     """
 
-    def __init__(self, plan: m.GenerationPlan, history: History, now: float) -> None:
+    def __init__(self, plan: GenerationPlan, history: History, now: float) -> None:
         self.plan = plan
         self.workers = plan.workers
         self.last_step = plan.until
@@ -147,11 +148,11 @@ class CommitTracker:
         return True
 
     @property
-    def orders(self) -> m.Orders:
+    def orders(self) -> Orders:
         limit = self.committed + (0 if self.halting or self.plan.only_hands_over else RUN_AHEAD)
         if every := self.plan.saving.every:  # At most two checkpoints wait for their manifests.
             limit = min(limit, (self.saved // every + 3) * every - 1)
-        return m.Orders(
+        return Orders(
             limit,
             self._save,
             self.stopping,

@@ -8,6 +8,17 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.actions import (
+    Exit,
+    Gone,
+    KillRanks,
+    MoreMemory,
+    Send,
+    Show,
+    StartRanks,
+    Terminate,
+)
+from samebits.cluster.protocol.plans import Orders, Peer
 from samebits.cluster.protocol.requests import (
     Append,
     LookAhead,
@@ -26,9 +37,9 @@ from samebits.store.unproven import unproven_steps
 
 Event = (
     m.Envelope
-    | m.Gone
-    | m.Terminate
-    | m.MoreMemory
+    | Gone
+    | Terminate
+    | MoreMemory
     | Script
     | Reply
     | m.Progress
@@ -36,7 +47,7 @@ Event = (
     | m.Stacks
     | m.Activity
 )
-Action = m.Send | Request | m.StartRanks | m.Orders | m.KillRanks | m.Show | m.Exit
+Action = Send | Request | StartRanks | Orders | KillRanks | Show | Exit
 Then = Callable[[Any], None]
 
 NO_LAST_STEP = 2**31
@@ -71,14 +82,14 @@ class Setup(Struct, frozen=True):
     A store that is `remote` is waited for even when it is full.
     """
 
-    me: m.Peer
+    me: Peer
     spec: bytes
     spec_hash: str
     steps: int
     until: int | None
     settings: Settings
     expected: int
-    place: Callable[[Sequence[m.Peer], Resize | None], tuple[dict[str, Any], tuple[int, ...]]]
+    place: Callable[[Sequence[Peer], Resize | None], tuple[dict[str, Any], tuple[int, ...]]]
     differences: Callable[[bytes, bytes], list[str]]
     versions: dict[str, str] = {}
     joining: bool = False
@@ -174,7 +185,7 @@ class Context:
         if address == self.setup.me.address:
             self.inbox.append(envelope)
         else:
-            self.actions.append(m.Send(address, envelope))
+            self.actions.append(Send(address, envelope))
 
     def adopt(self, given: dict[str, Any], amended: dict[str, Any]) -> None:
         """Work with the settings that the job's hosts or its amendments gave, and no others.

@@ -10,6 +10,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.actions import Show
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.follower import Follower
 from samebits.cluster.protocol.leader import Leader
@@ -84,7 +85,7 @@ class Election:
             context.finish(m.Failure(f"{text} {advice}", Refused.exit_code))
         else:
             context.actions.append(
-                m.Show(m.Notice(f"{text} This one is trained as a run of its own."))
+                Show(m.Notice(f"{text} This one is trained as a run of its own."))
             )
             self.vacate(holder, m.Resign(f"the store is a copy of {url}"))
 
@@ -184,7 +185,7 @@ class Election:
         elif not self._barred:
             self._barred = True
             self._old_ending = None if context.generation else ending
-            context.actions.append(m.Show(m.Notice(text)))
+            context.actions.append(Show(m.Notice(text)))
             if not context.setup.joining:  # The hosts that were launched with it go on.
                 context.finish(m.Failure(text, Unavailable.exit_code))
         elif ending and ending.outcome == "failed" and ending != self._old_ending:
@@ -260,7 +261,7 @@ class Election:
                 f"An older release of samebits is training this run, led by host {lease.holder}."
                 f" Host {context.name} waits, and takes over once half of those hosts are replaced."
             )
-            context.actions.append(m.Show(m.Notice(text)))
+            context.actions.append(Show(m.Notice(text)))
         self._older_hosts = max(self._older_hosts, self._logged_hosts)
         if 0 < 2 * self._logged_hosts <= self._older_hosts:
             self._log_read_for = lease.number

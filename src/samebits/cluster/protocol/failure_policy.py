@@ -16,6 +16,7 @@ from samebits.cluster.protocol.bisection import Bisection
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.lineups import lineups
 from samebits.cluster.protocol.membership import Membership, some
+from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.cluster.protocol.quarantine import Quarantine
 from samebits.cluster.protocol.restarts import Restarts
 from samebits.cluster.protocol.wrong_hosts import doubt_among, in_doubt
@@ -126,7 +127,7 @@ class FailurePolicy:
         order = best_first(state, self.spares or Spares())
         return next((c for c in order if c not in self.damaged), None)
 
-    def lineups(self, hosts: list[m.Peer]) -> list[tuple[m.Peer, ...]]:
+    def lineups(self, hosts: list[Peer]) -> list[tuple[Peer, ...]]:
         """The hosts to plan with, and then those to try if they can't hold the job."""
         held = [entry.name for entry in self.quarantine.entries(host.name for host in hosts)]
         needed = self._context.setup.settings.cluster.min_hosts
@@ -149,7 +150,7 @@ class FailurePolicy:
         self._turn = 0
 
     def on_placed(
-        self, offered: Iterable[m.Peer], hosts: Collection[m.Peer], doubted: Collection[m.Peer]
+        self, offered: Iterable[Peer], hosts: Collection[Peer], doubted: Collection[Peer]
     ) -> None:
         """A host that was passed over, in doubt or for its memory, is left out like any other."""
         for host in offered:
@@ -212,7 +213,7 @@ class FailurePolicy:
         return self._context.timeout if needed else self._context.beat
 
     def judge(
-        self, plan: m.GenerationPlan, troubles: dict[str, m.Trouble], state: RunState
+        self, plan: GenerationPlan, troubles: dict[str, m.Trouble], state: RunState
     ) -> Verdict:
         """`troubles` are by host. The one under "" is the leader's, and points at no host."""
         host, trouble = min(troubles.items(), key=lambda item: (item[1].order, item[1].step))
@@ -250,7 +251,7 @@ class FailurePolicy:
             return self._on_confirmed(case, plan, trouble, cause, state)
         return self._contain(case, plan, {name: troubles[name] for name in alike}, cause)
 
-    def _case(self, trouble: m.Trouble, plan: m.GenerationPlan, state: RunState) -> _Case:
+    def _case(self, trouble: m.Trouble, plan: GenerationPlan, state: RunState) -> _Case:
         self._cases = {
             key: case
             for key, case in self._cases.items()
@@ -265,7 +266,7 @@ class FailurePolicy:
         case.tries += 1
         return case
 
-    def _confirms(self, case: _Case, plan: m.GenerationPlan, names: list[str], rule: Rule) -> bool:
+    def _confirms(self, case: _Case, plan: GenerationPlan, names: list[str], rule: Rule) -> bool:
         new = [name not in case.witnesses for name in names]
         if any(new) if rule.first_hand else all(new):
             case.groups += 1
@@ -299,7 +300,7 @@ class FailurePolicy:
         return len(case.witnesses) >= rule.groups and min(case.witnesses.values()) < tries
 
     def _on_confirmed(
-        self, case: _Case, plan: m.GenerationPlan, trouble: m.Trouble, cause: str, state: RunState
+        self, case: _Case, plan: GenerationPlan, trouble: m.Trouble, cause: str, state: RunState
     ) -> Verdict:
         if trouble.kind != "damaged" or plan.checkpoint is None:
             failure = _lasting(trouble, case.tries, state.step, cause)
@@ -311,7 +312,7 @@ class FailurePolicy:
         return Verdict(f"the checkpoint of step {part.step} is damaged: {text}")
 
     def _contain(
-        self, case: _Case, plan: m.GenerationPlan, troubles: dict[str, m.Trouble], cause: str
+        self, case: _Case, plan: GenerationPlan, troubles: dict[str, m.Trouble], cause: str
     ) -> Verdict:
         """For all that is known, the failure is these hosts' own."""
         first = next(iter(troubles.values()))
@@ -335,7 +336,7 @@ class FailurePolicy:
         return Verdict(cause + self.leave_out(sorted(out), text, self._cost(first)))
 
     def _judge_shared(
-        self, case: _Case, plan: m.GenerationPlan, trouble: m.Trouble, state: RunState
+        self, case: _Case, plan: GenerationPlan, trouble: m.Trouble, state: RunState
     ) -> Verdict:
         """A hang or a bad total shows on every host. Its source is found by leaving some out."""
         text, is_hang = summary(trouble.failure.text), trouble.kind == "stuck"
@@ -362,7 +363,7 @@ class FailurePolicy:
     def spare_hosts(self, hosts: int) -> int:
         return max(0, hosts - self._context.setup.settings.cluster.min_hosts)
 
-    def _on_link(self, ends: Collection[str], plan: m.GenerationPlan, text: str) -> str:
+    def _on_link(self, ends: Collection[str], plan: GenerationPlan, text: str) -> str:
         """Leave out the host named most often, of those that the last such failure named too.
 
         Once is not enough, as a rank's death can reach the leader as a lost link first.
@@ -374,7 +375,7 @@ class FailurePolicy:
             return ""
         return self.leave_out([max(reversed(again), key=lambda name: counts[name])], text)
 
-    def _newcomers(self, plan: m.GenerationPlan) -> list[str]:
+    def _newcomers(self, plan: GenerationPlan) -> list[str]:
         """The hosts that have joined those that made the last checkpoint."""
         new = [name for name in plan.workers if name not in self._proven]
         return new if self._proven & self._membership.members.keys() else []
@@ -382,7 +383,7 @@ class FailurePolicy:
     def _cost(self, trouble: m.Trouble) -> float:
         return self._context.setup.settings.cluster.watchdog if trouble.kind == "stuck" else 0.0
 
-    def _turned(self, hosts: list[m.Peer]) -> tuple[m.Peer, ...]:
+    def _turned(self, hosts: list[Peer]) -> tuple[Peer, ...]:
         turn = self._turn % len(hosts)
         return (*hosts[turn:], *hosts[:turn])
 
@@ -398,7 +399,7 @@ def _way(trouble: m.Trouble) -> tuple[str, int]:
     return ERRORS.get(code, "error") if trouble.kind == "error" else trouble.kind, code
 
 
-def _may_be_a_wrong_increment(case: _Case, plan: m.GenerationPlan, trouble: m.Trouble) -> bool:
+def _may_be_a_wrong_increment(case: _Case, plan: GenerationPlan, trouble: m.Trouble) -> bool:
     """Whether an increment missed its digest, for the first time or just as it did then.
 
     A bad core errs on other rows in another place. So if the hosts get the same digest again with

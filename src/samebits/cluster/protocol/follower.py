@@ -3,7 +3,9 @@
 from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.actions import KillRanks, Show, StartRanks
 from samebits.cluster.protocol.context import Context
+from samebits.cluster.protocol.plans import GenerationPlan, Orders
 from samebits.cluster.protocol.requests import ReadLease, TouchStore, WriteProof
 from samebits.cluster.protocol.wrong_hosts import finding_of
 
@@ -27,9 +29,9 @@ class Follower:
         self._running = 0
         self._reports = 0
         self._has_ranks = False
-        self._orders = m.Orders(0)
+        self._orders = Orders(0)
         self._trouble: m.Trouble | None = None
-        self._plan: m.GenerationPlan | None = None
+        self._plan: GenerationPlan | None = None
         self._finding: m.Finding | None = None
         self.unlogged: m.Finding | None = None  # the same, until this host has heard of a void
         self._greeted = False
@@ -75,7 +77,7 @@ class Follower:
     def halt(self) -> None:
         """End the ranks, so that nothing half-applied can be seen or built on."""
         if self._has_ranks:
-            self._context.actions.append(m.KillRanks())
+            self._context.actions.append(KillRanks())
         self._running, self._has_ranks = 0, False
 
     def tell(self, message: m.Message) -> None:
@@ -111,16 +113,16 @@ class Follower:
                 context.entries = max(context.entries, message.entries)
                 if message.generation == self._running:
                     self._obey(message.orders)
-                context.actions.append(m.Show(message))
+                context.actions.append(Show(message))
             case m.LeftOut(reason, seconds):
                 context.left_out_until = context.now + seconds
                 text = f"Host {context.name} is left out for {seconds:.0f} s: {reason}"
-                context.actions.append(m.Show(m.Notice(text)))
+                context.actions.append(Show(m.Notice(text)))
             case m.Notice():
                 if isinstance(message, m.Voided):
                     self.unlogged = None
                     self.step, self.saved = message.step, message.saved
-                context.actions.append(m.Show(message))
+                context.actions.append(Show(message))
             case m.Dismiss(result, failure) if (verdict := result or failure) is not None:
                 context.finish(verdict)
 
@@ -169,7 +171,7 @@ class Follower:
                 f" this host is at {context.setup.me.address}. Each must be able to connect to the"
                 " other: check the network, or give --address. Still trying."
             )
-            context.actions.append(m.Show(m.Notice(text)))
+            context.actions.append(Show(m.Notice(text)))
 
     def _has_waited_out_its_notice(self) -> bool:
         """Whether the leader has lacked the store for as long as a leaver can wait.
@@ -215,7 +217,7 @@ class Follower:
                 f"Host {context.name} is admitted. It joins once the job has saved its"
                 " finished steps. If hosts keep changing, it may wait for the next change."
             )
-            context.actions.append(m.Show(m.Notice(text)))
+            context.actions.append(Show(m.Notice(text)))
 
     def _prove(self, proof: str) -> None:
         def written(_: None) -> None:
@@ -225,21 +227,21 @@ class Follower:
         self._proving = proof
         self._context.ask(WriteProof(proof), written)
 
-    def _begin(self, plan: m.GenerationPlan) -> None:
+    def _begin(self, plan: GenerationPlan) -> None:
         self.halt()
         self._running = self._context.generation = plan.generation
         self._first_generation = self._first_generation or plan.generation
         self._plan, self._reports, self._trouble = plan, 0, None
-        self._orders = m.Orders(plan.step, outages=self._outages)
+        self._orders = Orders(plan.step, outages=self._outages)
         self._probe_later()
         self.step, self.saved = max(self.step, plan.step), plan.step
-        self._context.actions.append(m.Show(plan))
+        self._context.actions.append(Show(plan))
         host = [host.name for host in plan.hosts].index(self._context.name)
         if plan.ranks[host]:
             self._has_ranks = True
-            self._context.actions.append(m.StartRanks(plan, host, self._orders))
+            self._context.actions.append(StartRanks(plan, host, self._orders))
 
-    def _obey(self, orders: m.Orders) -> None:
+    def _obey(self, orders: Orders) -> None:
         orders = replace(orders, outages=self._outages)
         if self._has_ranks and orders != self._orders:
             self._orders = orders

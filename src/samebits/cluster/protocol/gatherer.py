@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from samebits.cluster.protocol import kept_leaves, requests, self_tests, wrong_hosts
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.actions import Show
 from samebits.cluster.protocol.admission import Admission
 from samebits.cluster.protocol.context import Context, Setup
 from samebits.cluster.protocol.ending import Ending
@@ -15,6 +16,7 @@ from samebits.cluster.protocol.handover import with_donors
 from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.placement import Placement, choose, choose_jury, next_generation
+from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.cluster.protocol.referee import Referee
 from samebits.cluster.protocol.search import Recheck
 from samebits.cluster.protocol.terms import amended_settings
@@ -174,7 +176,7 @@ class Gatherer:
 
         self._log.ask(requests.ChooseLayout(place), partial(self._start, pongs, resizing, recheck))
 
-    def _without_doubted(self, pongs: list[m.Pong]) -> list[m.Peer]:
+    def _without_doubted(self, pongs: list[m.Pong]) -> list[Peer]:
         """The other hosts, if some that have joined are in doubt and the job can spare them."""
         hosts = [pong.host for pong in pongs]
         doubted = wrong_hosts.in_doubt(hosts, self._log.state)
@@ -296,12 +298,12 @@ class Gatherer:
             self.waiting_for = reason
             notice = m.Notice(f"Waiting for more hosts: {reason}")
             # This host may stop following itself before a message to itself would arrive.
-            self._context.actions.append(m.Show(notice))
+            self._context.actions.append(Show(notice))
             for name in sorted(self._membership.members.keys() - {self._context.name}):
                 self._membership.tell(name, notice)
 
 
-def _caller(plan: m.GenerationPlan, pongs: list[m.Pong]) -> str:
+def _caller(plan: GenerationPlan, pongs: list[m.Pong]) -> str:
     """The last host whose script should answer soonest. A short callback makes no difference."""
     scripts = {pong.host.name: min(pong.script, Script.CALLBACK) for pong in pongs}
     able = [name for name in reversed(plan.with_whole_model) if scripts[name]]

@@ -15,6 +15,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.colocation import host_shapes
 from samebits.cluster.protocol.context import Setup
 from samebits.cluster.protocol.placement import Placement, resize_of
+from samebits.cluster.protocol.plans import Peer
 from samebits.errors import Refused
 from samebits.layout.layout import NO_SEAT
 from samebits.store.entries import RunState
@@ -26,7 +27,7 @@ def with_donors(
     setup: Setup,
     state: RunState,
     placed: Placement | m.Failure,
-    offered: Sequence[m.Peer],
+    offered: Sequence[Peer],
     donors: Collection[str],
 ) -> Placement | None:
     """Adds the `donors` to the hosts that are `placed`, if no other host then needs more memory."""
@@ -51,7 +52,7 @@ def with_donors(
 
 
 def _in_stages(
-    setup: Setup, state: RunState, placed: Placement, donors: Sequence[m.Peer]
+    setup: Setup, state: RunState, placed: Placement, donors: Sequence[Peer]
 ) -> Placement | None:
     """Each donor gets the same work as another host. A choice with them would move the cuts."""
     count, hosts = len(placed.hosts), (*placed.hosts, *donors)

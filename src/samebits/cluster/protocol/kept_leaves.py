@@ -7,6 +7,7 @@ names it for those steps anyway. Any doubt about the run or the last generation 
 from collections.abc import Iterable
 
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.plans import GenerationPlan, LeafPermit
 from samebits.store.entries import RunState
 from samebits.store.unproven import has_new_evidence
 
@@ -16,9 +17,7 @@ def spoils_sums(trouble: m.Trouble) -> bool:
     return trouble.kind not in ("link", "killed", "paused")
 
 
-def permit_for(
-    plan: m.GenerationPlan, state: RunState, pongs: Iterable[m.Pong]
-) -> m.LeafPermit | None:
+def permit_for(plan: GenerationPlan, state: RunState, pongs: Iterable[m.Pong]) -> LeafPermit | None:
     """`state` is the log's before the plan. A void, a rewind or a recovery leaves it not live."""
     if not (plan.saves_sums and plan.checkpoint and state.live):
         return None
@@ -32,10 +31,10 @@ def permit_for(
     troubles = (pong.trouble for pong in pongs if pong.trouble)
     if any(each.generation == state.generation and spoils_sums(each) for each in troubles):
         return None
-    return m.LeafPermit(state.generation, state.step, workers)
+    return LeafPermit(state.generation, state.step, workers)
 
 
-def steps_kept(last: m.GenerationPlan, new: m.GenerationPlan, delay: int) -> range:
+def steps_kept(last: GenerationPlan, new: GenerationPlan, delay: int) -> range:
     """The steps whose sums a host may offer, given the plans of its last ranks and its next."""
     permit, checkpoint = new.kept_leaves, new.checkpoint
     if not (permit and checkpoint and last.saves_sums) or permit.generation != last.generation:

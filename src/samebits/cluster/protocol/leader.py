@@ -21,6 +21,7 @@ from samebits.cluster.protocol.gatherer import Gatherer
 from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.monitor import GenerationMonitor
+from samebits.cluster.protocol.plans import HALT, Peer
 from samebits.cluster.protocol.referee import Referee
 from samebits.cluster.protocol.search import Recheck
 from samebits.cluster.protocol.time_kept import RecentTimes
@@ -185,7 +186,7 @@ class Leader:
         may_write = not (self._log.busy or self.result)
         if may_write and self._referee.log_news(monitor.tracker if monitor else None):
             return
-        membership.beat(*(monitor.heartbeat if monitor else m.HALT))
+        membership.beat(*(monitor.heartbeat if monitor else HALT))
         if committer:
             committer.advance()
         self._log.collect_if_due(self._on_collected)
@@ -321,13 +322,13 @@ class Leader:
             self._context.send(host.name, host.address, begin)
         self.membership.ping(*monitor.heartbeat)
 
-    def _is_barred(self, host: m.Peer | log.Host) -> bool:
+    def _is_barred(self, host: Peer | log.Host) -> bool:
         return self._referee.is_barred(host.name, host.hostname)
 
     def _halt(self) -> None:
         """Drop the generation, so that it commits no more."""
         self._committer = None
-        self.membership.ping(*m.HALT)
+        self.membership.ping(*HALT)
 
     def _voided(self) -> None:
         state = self._log.state

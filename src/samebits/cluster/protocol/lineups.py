@@ -2,7 +2,7 @@
 
 from collections.abc import Collection, Iterator, Sequence
 
-from samebits.cluster.protocol.messages import Peer
+from samebits.cluster.protocol.plans import Peer
 
 
 def lineups(

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Context
+from samebits.cluster.protocol.plans import HALT, Orders
 from samebits.cluster.protocol.silence_limit import SilenceLimit
 
 FAULTS_IN_A_ROW = 3  # of new hosts on a shared machine, before the next is taken for the last
@@ -45,7 +46,7 @@ class Membership:
         self.last_arrival = context.now
         context.pings += 1
         self._fresh = context.pings  # an answer to an earlier ping makes no member
-        self._ping = m.Ping(context.pings, context.setup.spec_hash, *m.HALT)
+        self._ping = m.Ping(context.pings, context.setup.spec_hash, *HALT)
         self._ping_at = 0.0
         self._roll_call = 0
 
@@ -158,7 +159,7 @@ class Membership:
         for name in self.members:
             self.tell(name, message)
 
-    def ping(self, generation: int, orders: m.Orders) -> None:
+    def ping(self, generation: int, orders: Orders) -> None:
         """Send a heartbeat now. One that names another generation is also a roll call."""
         context = self._context
         serial = context.pings = context.pings + 1
@@ -187,7 +188,7 @@ class Membership:
         patience = min(max(2 * (new[-1] - new[0]), 2 * context.beat), context.timeout / 3)
         return context.now < min(new[-1] + patience, new[missing - 1] + context.timeout)
 
-    def beat(self, generation: int, orders: m.Orders) -> None:
+    def beat(self, generation: int, orders: Orders) -> None:
         """Drop the silent, and send a heartbeat if one is due."""
         context = self._context
         # A pause can begin just before a ping, so it looks a beat and a tick longer than it is.

@@ -7,6 +7,7 @@ from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
 from samebits.cluster.protocol.membership import Membership, some
 from samebits.cluster.protocol.overdue import Overdue
+from samebits.cluster.protocol.plans import HALT, Orders
 from samebits.cluster.protocol.recheck_tracker import RecheckTracker
 from samebits.cluster.protocol.small_joiners import SmallJoiners
 from samebits.cluster.protocol.stalls import Stalls
@@ -62,8 +63,8 @@ class GenerationMonitor:
         self._small_joiners = SmallJoiners(context, tracker.plan)
 
     @property
-    def heartbeat(self) -> tuple[int, m.Orders]:
-        return (self.tracker.plan.generation, self.tracker.orders) if self.running else m.HALT
+    def heartbeat(self) -> tuple[int, Orders]:
+        return (self.tracker.plan.generation, self.tracker.orders) if self.running else HALT
 
     def on_report(self, host: str, report: m.Progress) -> None:
         was_ready = self.tracker.ready

@@ -11,6 +11,7 @@ import msgspec
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Resize, Setup
 from samebits.cluster.protocol.juries import Jury, Turns, machines_in
+from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.cluster.protocol.search import Recheck, require_a_judge
 from samebits.cluster.protocol.terms import not_default
 from samebits.cluster.protocol.wrong_hosts import JUDGES, doubt_among, has_worked_before, in_doubt
@@ -26,7 +27,7 @@ MOST_UNSEATED = 1 / 8  # of the working hosts. The others' links carry that much
 
 
 class Placement(NamedTuple):
-    hosts: tuple[m.Peer, ...]
+    hosts: tuple[Peer, ...]
     layout: dict[str, Any]
     ranks: tuple[int, ...]
     sitting_out: tuple[str, ...] = ()
@@ -35,7 +36,7 @@ class Placement(NamedTuple):
 def choose(
     setup: Setup,
     state: RunState,
-    lineups: Sequence[tuple[m.Peer, ...]],
+    lineups: Sequence[tuple[Peer, ...]],
     resizing: bool,
 ) -> Placement | m.Failure:
     """The first of `lineups` that can hold the job, or why the largest can't."""
@@ -62,7 +63,7 @@ def choose(
 def choose_jury(
     setup: Setup,
     state: RunState,
-    lineups: Sequence[tuple[m.Peer, ...]],
+    lineups: Sequence[tuple[Peer, ...]],
     resizing: bool,
     recheck: Recheck,
     turns: Turns,
@@ -89,7 +90,7 @@ def choose_jury(
 
 
 def _place_jury(
-    setup: Setup, state: RunState, hosts: Sequence[m.Peer], jury: Jury, resizing: bool
+    setup: Setup, state: RunState, hosts: Sequence[Peer], jury: Jury, resizing: bool
 ) -> Placement:
     """The other hosts stay in the generation with no ranks, so that none is taken for a joiner."""
     jurors = [host for host in hosts if machine_of(host.hostname) in jury]
@@ -102,7 +103,7 @@ def _place_jury(
     return Placement((*jurors, *others), layout, ranks + idle["ranks"], names)
 
 
-def resize_of(last: Generation | None, hosts: Sequence[m.Peer]) -> Resize:
+def resize_of(last: Generation | None, hosts: Sequence[Peer]) -> Resize:
     """Survivors go on with their own work, unless they must get each other's.
 
     The failure policy moves the hosts round to tell a bad host from bad work. So the work then
@@ -165,7 +166,7 @@ def _lacks_a_third_judge(placed: Placement, state: RunState) -> bool:
     return bool(has_doubted) and _judges(workers) < _judges(placed.hosts)
 
 
-def _judges(hosts: Iterable[m.Peer]) -> int:
+def _judges(hosts: Iterable[Peer]) -> int:
     """How many machines could have a say in a spot check, or 0 with too few hosts for one."""
     hostnames = [host.hostname for host in hosts]
     return min(len(machines_in(hostnames)), JUDGES) if len(hostnames) >= JUDGES else 0
@@ -203,7 +204,7 @@ def next_generation(
     skipped: int = 0,
     miscomputed: Collection[str] = (),
     damaged: Collection[Checkpoint] = (),
-) -> tuple[m.GenerationPlan, Generation]:
+) -> tuple[GenerationPlan, Generation]:
     """The plan for its hosts, and the entry that must be in the log before they hear of it.
 
     The `miscomputed` hostnames got a known answer wrong as the last generation started.
@@ -219,7 +220,7 @@ def next_generation(
     owed = state.rechecks.owed_by(workers)
     if owed and len(machines_in(workers)) > 1:  # A recheck of those steps then lifts the doubt.
         until = min(until, state.step + owed)
-    plan = m.GenerationPlan(
+    plan = GenerationPlan(
         number,
         hosts,
         ranks,
@@ -296,7 +297,7 @@ def _failed_to_start(state: RunState) -> bool:
     return state.position == (checkpoint.step if checkpoint else 0)
 
 
-def _cores(hosts: Sequence[m.Peer]) -> dict[str, tuple[str, ...]]:
+def _cores(hosts: Sequence[Peer]) -> dict[str, tuple[str, ...]]:
     """Each machine's cores in use. A scheduler may put its next host on other cores."""
     cores: dict[str, tuple[str, ...]] = {}
     for host in hosts:

@@ -4,8 +4,8 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.commit_tracker import RUN_AHEAD, CommitTracker, History
+from samebits.cluster.protocol.plans import GenerationPlan, Orders
 from samebits.cluster.protocol.search import Comparison, Recheck, Ruling
 from samebits.results.record import StepRecord
 from samebits.results.spot_checks import Round
@@ -27,7 +27,7 @@ class RecheckTracker(CommitTracker):
 
     def __init__(
         self,
-        plan: m.GenerationPlan,
+        plan: GenerationPlan,
         history: History,
         now: float,
         recheck: Recheck,
@@ -49,7 +49,7 @@ class RecheckTracker(CommitTracker):
         return self.ruling is None
 
     @property
-    def orders(self) -> m.Orders:
+    def orders(self) -> Orders:
         orders = super().orders
         if self.ruling:
             return replace(orders, limit=self.whole_step + RUN_AHEAD, trial=True)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from samebits.arithmetic.machine import ORACLE
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol import requests, search, self_tests, wrong_hosts
+from samebits.cluster.protocol.actions import Show
 from samebits.cluster.protocol.commit_tracker import CommitTracker, History
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.ending import Ending
@@ -15,6 +16,7 @@ from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
 from samebits.cluster.protocol.juries import Jury, Turns, machines_in
 from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
+from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.cluster.protocol.recheck_tracker import RecheckTracker
 from samebits.errors import Diverged, NonFinite, Refused
 from samebits.store.earlier_tries import NO_DIGEST
@@ -51,7 +53,7 @@ class Referee:
         self._put_off(())
 
     @property
-    def _hosts(self) -> list[m.Peer]:
+    def _hosts(self) -> list[Peer]:
         return [member.pong.host for member in self._membership.members.values()]
 
     @property
@@ -118,7 +120,7 @@ class Referee:
         self._policy.spares = Spares()  # They may be of voided steps.
         self._log.collect_later()
         notice = wrong_hosts.notice_of(state.checks.faults[-1], state)
-        self._context.actions.append(m.Show(notice))  # This host may be about to stand aside.
+        self._context.actions.append(Show(notice))  # This host may be about to stand aside.
         membership.tell_all(notice)
         self._voided()
         if ending := state.ending:
@@ -138,7 +140,7 @@ class Referee:
         put_off, mended = self._context.setup.put_off, self._mended or ()
         return search.next_recheck(self._log.state, self._policy.damaged, put_off, mended)
 
-    def plan_for(self, recheck: search.Recheck, plan: m.GenerationPlan) -> m.GenerationPlan:
+    def plan_for(self, recheck: search.Recheck, plan: GenerationPlan) -> GenerationPlan:
         """Spot checks may need steps past the recheck's last, as far as its spec goes."""
         setup, until = self._context.setup, recheck.last
         if self._can_name_a_host(plan):
@@ -156,17 +158,17 @@ class Referee:
         )
 
     def tracker_for(
-        self, recheck: search.Recheck, plan: m.GenerationPlan, history: History
+        self, recheck: search.Recheck, plan: GenerationPlan, history: History
     ) -> RecheckTracker:
         now, judge = self._context.now, partial(self._judge, plan)
         can_name = self._can_name_a_host(plan)
         return RecheckTracker(plan, history, now, recheck, self._log.state, judge, can_name)
 
-    def _has_spot_checks(self, plan: m.GenerationPlan) -> bool:
+    def _has_spot_checks(self, plan: GenerationPlan) -> bool:
         checks = self._context.setup.settings.cluster.spot_checks
         return bool(checks) and plan.spot_checks and plan.layout.get("isa") != ORACLE
 
-    def _can_name_a_host(self, plan: m.GenerationPlan) -> bool:
+    def _can_name_a_host(self, plan: GenerationPlan) -> bool:
         return self._has_spot_checks(plan) and len(plan.workers) >= wrong_hosts.JUDGES
 
     def on_obstacle(self, recheck: search.Recheck) -> None:
@@ -225,11 +227,11 @@ class Referee:
             return False
         return True
 
-    def _troubles_in(self, plan: m.GenerationPlan) -> list[m.Trouble]:
+    def _troubles_in(self, plan: GenerationPlan) -> list[m.Trouble]:
         troubles = (member.pong.trouble for member in self._membership.members.values())
         return [each for each in troubles if each and each.generation == plan.generation]
 
-    def _leaf_with_two_results(self, plan: m.GenerationPlan) -> Dispute | None:
+    def _leaf_with_two_results(self, plan: GenerationPlan) -> Dispute | None:
         """Neither result is committed, but the wrong one's host may have spoiled earlier steps."""
         for trouble in self._troubles_in(plan):
             if trouble.kind == "kept leaf" and plan.kept_leaves:
@@ -267,7 +269,7 @@ class Referee:
         return min((step for step in begun if self._was_finite(tracker, step)), default=0)
 
     def _judge(
-        self, plan: m.GenerationPlan, agreed: Agreement | None, step: int, difference: str | None
+        self, plan: GenerationPlan, agreed: Agreement | None, step: int, difference: str | None
     ) -> search.Ruling:
         jury = machines_in(x.hostname for x in plan.hosts if x.name not in plan.sitting_out)
         if difference or disputed_step(self._log.state):
@@ -288,6 +290,6 @@ class Referee:
             self.turns.heard.clear()
 
 
-def _redo_by(plan: m.GenerationPlan, step: int, difference: str | None) -> Dispute:
+def _redo_by(plan: GenerationPlan, step: int, difference: str | None) -> Dispute:
     places = tuple((host.name, host.hostname) for host in plan.working_hosts)
     return Dispute(step, difference or "", places)

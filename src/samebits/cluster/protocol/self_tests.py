@@ -12,13 +12,14 @@ from collections.abc import Collection, Iterable, Sequence
 from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.cluster.protocol.wrong_hosts import has_worked_before
 from samebits.store.entries import Retired, RunState
 from samebits.store.faults import STEPS_REMEMBERED, Suspect
 from samebits.store.self_tests import FailedTest
 
 
-def miscomputed(pongs: Iterable[m.Pong]) -> dict[m.Peer, m.Trouble]:
+def miscomputed(pongs: Iterable[m.Pong]) -> dict[Peer, m.Trouble]:
     return {pong.host: pong.trouble for pong in pongs if pong.trouble and pong.trouble.miscomputed}
 
 
@@ -43,7 +44,7 @@ def _was_barred(host: Suspect, generation: int, state: RunState) -> bool:
 
 
 def witnessed(
-    pongs: Sequence[m.Pong], plan: m.GenerationPlan, passed: Collection[str], state: RunState
+    pongs: Sequence[m.Pong], plan: GenerationPlan, passed: Collection[str], state: RunState
 ) -> m.Finding | None:
     """For a host that failed beside one that has now `passed`, unless it is trying again."""
     joined = [pong.first_generation for pong in pongs if pong.host.name in passed]

@@ -8,6 +8,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Context, Setup
 from samebits.cluster.protocol.lineups import lineups
 from samebits.cluster.protocol.placement import resize_of
+from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.cluster.protocol.requests import ChooseLayout
 from samebits.errors import Refused
 from samebits.planning.overhead import with_usual_memory
@@ -17,12 +18,12 @@ from samebits.store.entries import RunState
 class SmallJoiners:
     """Finds whether joiners would get any work. If not, they wait for another restart."""
 
-    def __init__(self, context: Context, plan: m.GenerationPlan) -> None:
+    def __init__(self, context: Context, plan: GenerationPlan) -> None:
         self._context, self._plan = context, plan
-        self._weighed: Sequence[m.Peer] = ()
+        self._weighed: Sequence[Peer] = ()
         self._would_work = False
 
-    def would_work(self, joiners: Sequence[m.Peer], state: RunState) -> bool:
+    def would_work(self, joiners: Sequence[Peer], state: RunState) -> bool:
         """False until the layout with them has been chosen, which can take seconds."""
         context = self._context
         if joiners != self._weighed and not context.asking("layout"):
@@ -42,7 +43,7 @@ class SmallJoiners:
 
 
 def _would_use_any(
-    setup: Setup, state: RunState, present: Sequence[m.Peer], joiners: Sequence[m.Peer]
+    setup: Setup, state: RunState, present: Sequence[Peer], joiners: Sequence[Peer]
 ) -> bool:
     """A joiner that gets no ranks for another reason than its memory is taken in as a spare."""
     names, fewest = [host.name for host in present], setup.settings.cluster.min_hosts

@@ -6,7 +6,8 @@ from collections.abc import Mapping, Sequence
 from itertools import accumulate
 from statistics import median_low
 
-from samebits.cluster.protocol.messages import GenerationPlan, Stepped
+from samebits.cluster.protocol.messages import Stepped
+from samebits.cluster.protocol.plans import GenerationPlan
 from samebits.results.record import StepRecord
 from samebits.results.times import against_median
 

@@ -9,6 +9,7 @@ from collections.abc import Iterable, Sequence
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.juries import machines_in, wrong_results_of
 from samebits.cluster.protocol.membership import some
+from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.results.spot_checks import Difference
 from samebits.store.authors import steps_of
 from samebits.store.entries import Retired, Rewound, RunState, Steps
@@ -21,7 +22,7 @@ from samebits.text import count, step_range
 JUDGES = 3  # hosts that it takes to tell which is wrong
 
 
-def finding_of(plan: m.GenerationPlan, difference: Difference) -> m.Finding:
+def finding_of(plan: GenerationPlan, difference: Difference) -> m.Finding:
     wrong = difference.wrong
     results = [wrong] if wrong else [difference.original, difference.checker, difference.third]
     peers = list(dict.fromkeys(plan.hosts[result.host] for result in results if result))
@@ -62,7 +63,7 @@ def confirmed_difference(state: RunState) -> m.Finding | None:
     return m.Finding(state.generation, dispute.step, (), dispute.difference)
 
 
-def singled_out(hosts: Sequence[m.Peer], needed: int, state: RunState) -> Rewound | None:
+def singled_out(hosts: Sequence[Peer], needed: int, state: RunState) -> Rewound | None:
     """The entry that bars a machine which was in two wrong results, and alone in one of them.
 
     It voids the steps that await the machine's sweeps, from its first that no recheck has proved.
@@ -88,7 +89,7 @@ def singled_out(hosts: Sequence[m.Peer], needed: int, state: RunState) -> Rewoun
     return None
 
 
-def suspect_of(peer: m.Peer, others: Iterable[m.Peer], *, confirmed: bool) -> Suspect:
+def suspect_of(peer: Peer, others: Iterable[Peer], *, confirmed: bool) -> Suspect:
     beside = tuple(other.name for other in others if other.hostname == peer.hostname)
     return Suspect(peer.name, peer.hostname, confirmed, beside)
 
@@ -179,7 +180,7 @@ def last_words(finding: m.Finding) -> m.Notice:
     )
 
 
-def doubt_among(hosts: Sequence[m.Peer], state: RunState) -> Fault | None:
+def doubt_among(hosts: Sequence[Peer], state: RunState) -> Fault | None:
     """The unsettled difference that keeps these hosts from training, if there is one.
 
     A machine that differed from another may be wrong on every core, and pass its own checks.
@@ -194,7 +195,7 @@ def doubt_among(hosts: Sequence[m.Peer], state: RunState) -> Fault | None:
     return next(filter(None, faults), None) if len(hosts) < JUDGES else None
 
 
-def in_doubt(hosts: Iterable[m.Peer], state: RunState) -> list[m.Peer]:
+def in_doubt(hosts: Iterable[Peer], state: RunState) -> list[Peer]:
     return [h for h in hosts if state.checks.against(h.name, h.hostname, confirmed=False)]
 
 
