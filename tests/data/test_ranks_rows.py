@@ -2,6 +2,7 @@
 
 import mmap
 import tempfile
+from functools import partial
 from multiprocessing.sharedctypes import RawArray
 
 import numpy as np
@@ -61,7 +62,17 @@ def in_a_fork(work):
     return said
 
 
-@pytest.mark.parametrize(("rows", "changed"), [(100, [3]), (10**6, range(10**6))])
+UNSAMPLED = partial(pytest.mark.xfail, strict=True, reason="only 16 rows are compared")
+
+
+@pytest.mark.parametrize(
+    ("rows", "changed"),
+    [
+        (16, [3]),
+        (10**6, range(10**6)),
+        pytest.param(100, [3], marks=UNSAMPLED(raises=AssertionError)),
+    ],
+)
 def test_a_fork_that_has_lost_a_setting_is_refused(rows, changed):
     dataset = as_dataset(Forgetful(rows, changed))
     dataset.seal()
@@ -76,10 +87,9 @@ def test_rows_of_a_large_class_are_compared_now_and_then():
         dataset.read(np.arange(1, 17))
 
 
-LARGE = pytest.mark.xfail(strict=True, reason="only 4,096 rows of a stated class are compared")
-
-
-@pytest.mark.parametrize("rows", [1000, pytest.param(10**6, marks=LARGE)])
+@pytest.mark.parametrize(
+    "rows", [16, pytest.param(1000, marks=UNSAMPLED(raises=pytest.fail.Exception))]
+)
 def test_a_restart_finds_one_changed_row(tmp_path, rows):
     def job(*changed):
         return samebits.Job(Line(), Stated(rows, changed), samebits.Train(2, 2))
@@ -89,13 +99,37 @@ def test_a_restart_finds_one_changed_row(tmp_path, rows):
         samebits.train_reference(job(3), tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=samebits.Refused, reason="The first hashes are believed.")
 def test_a_replay_names_the_step_that_a_runs_first_machine_misread(tmp_path):
     def job(misread):
         return samebits.Job(Line(), Stated(4, misread), samebits.Train(2, 2))
 
     samebits.train_reference(job([3]), tmp_path)
-    assert not samebits.replay(tmp_path, job=job([])).ok
+    step = 1 if 3 in [row.number for row in samebits.rows(tmp_path, 1, job=job([3]))] else 2
+    for brought in {"job": job([])}, {"data": job([]).data, "plain": True}:
+        found = samebits.replay(tmp_path, **brought).difference
+        assert (found.kind, found.step) == ("data", step)
+        assert "the one that began the run" in found.detail
+
+
+def test_a_replay_is_refused_for_a_sampled_row_that_none_of_its_steps_read(tmp_path):
+    def job(misread):
+        return samebits.Job(Line(), Stated(10**6, misread), samebits.Train(2, 2))
+
+    samebits.train_reference(job([0]), tmp_path)
+    with pytest.raises(samebits.Refused, match=r"No replayed step.*other rows"):
+        samebits.replay(tmp_path, job=job([]), plain=True)
+
+
+def test_a_start_reads_only_the_sample_and_the_rows_of_its_steps(tmp_path):
+    read = set()
+
+    class Watched(Stated):
+        def __getitem__(self, index):
+            read.add(index)
+            return super().__getitem__(index)
+
+    samebits.train_reference(samebits.Job(Line(), Watched(1000), samebits.Train(2, 2)), tmp_path)
+    assert len(read) <= 16 + 2 * 2
 
 
 def test_ranks_do_not_share_a_datasets_buffer(tmp_path):

@@ -22,6 +22,7 @@ from samebits.job.amended import has_spec
 from samebits.job.callers_rows import as_the_runs_read, with_the_runs_rows
 from samebits.job.data_finder import Era, eras_of
 from samebits.job.resuming import resuming
+from samebits.job.row_samples import OnFewRows, refuse
 from samebits.models import Weights
 from samebits.spec import Spec, differences
 from samebits.store import RunLog
@@ -50,13 +51,14 @@ def brought_inputs(
     on_event: Callable[[Notice], None] = ignore_notice,
     memo: datasets.Memo | None = None,
     parents: Sequence[Run] = (),
+    on_few_rows: OnFewRows = refuse,
 ) -> Inputs:
     """What the caller brought, which must be of some of these `eras`.
 
     Raises `Mismatch` if it is not the run's at all, nor that of a run that it was forked from.
     """
     try:
-        return _inputs_for(log, eras, job, data, overrides, on_event, memo)
+        return _inputs_for(log, eras, job, data, overrides, on_event, memo, on_few_rows)
     except Mismatch as mismatch:
         line: list[Era] = []
         for ancestor, then in ancestors_of(log, parents):
@@ -81,10 +83,13 @@ def _inputs_for(
     overrides: config.Overrides,
     on_event: Callable[[Notice], None],
     memo: datasets.Memo | None,
+    on_few_rows: OnFewRows = refuse,
 ) -> Inputs:
     logs = [era.log for era in eras]
     if job is None:
-        rows = None if data is None else as_the_runs_read(datasets.as_dataset(data), logs)
+        rows = (
+            None if data is None else as_the_runs_read(datasets.as_dataset(data), logs, on_few_rows)
+        )
         inputs = Inputs(rows, None, overrides, memo)
         inputs.require_used(eras)
         if "model" in config.override({}, overrides) and all(each.state.origin for each in logs):
@@ -97,7 +102,7 @@ def _inputs_for(
     given, inputs = _job_and_files(eras, resolve, keys, memo)
     if "data.tokenizer" in keys and not tokenizes(given.sources.get("data", {})):
         raise Refused("Your config's data needs no tokenizer, so leave out data.tokenizer.")
-    given = with_the_runs_rows(given, logs)
+    given = with_the_runs_rows(given, logs, on_few_rows)
     others = [era for era in eras if not has_spec(given, era)]
     if len(others) == len(eras):
         _refuse_job(given, log, eras)

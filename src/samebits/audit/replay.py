@@ -12,7 +12,7 @@ from samebits import job as jobs
 from samebits.audit.activity import condition_of
 from samebits.audit.brought import brought_inputs, ignore_notice
 from samebits.audit.computers import Computers
-from samebits.audit.inputs import Inputs, Mismatch
+from samebits.audit.inputs import Difference, Inputs, Mismatch
 from samebits.audit.old_skips import was_followed
 from samebits.audit.receipts import Replay, spans
 from samebits.audit.recomputing import Recomputer, eras_on_the_way
@@ -118,6 +118,7 @@ def replay(
 
     tell = on_event or ignore_notice
     difference = None
+    other_rows: list[Refused] = []  # Only computing the steps shows whether they read those.
     bring = partial(
         brought_inputs,
         log,
@@ -126,12 +127,17 @@ def replay(
         overrides=computers.overrides,
         on_event=tell,
         parents=parents,
+        on_few_rows=other_rows.append,
     )
     try:
         inputs = _inputs(bring, eras, in_range, stretches)
         Recomputer(inputs, computers.compute, matched, tell).recompute_all(stretches)
     except Mismatch as found:
         difference = found.difference
+    if other_rows and not difference:
+        raise Refused(f"No replayed step comes out otherwise. {other_rows[0]}")
+    if other_rows and difference and difference.step:
+        difference = Difference("data", difference.step, f"{difference.detail} {other_rows[0]}")
     for step in computers.undecided:
         equal.pop(step, None)
     return Replay(

@@ -29,7 +29,6 @@ from samebits.userfiles import expanded
 Source = Dataset | Mapping[str, ArrayLike] | Indexable
 ONLY_SAMPLED = " Only some rows are compared, so the last steps may have read changed ones."
 _SAMPLED = 16  # rows that each process compares before its first read
-_MOST_HASHED_ROWS, _MOST_HASHED_BYTES = 4096, 16 << 20  # of a class that states its fingerprint
 _BETWEEN_PROBES = 16  # rows with no hash, after which one with a hash is read again
 _VALUES_AT_ONCE = 1 << 22
 _MOST_FORMS = 1024  # choices of which arrays were mapped
@@ -207,8 +206,8 @@ class _Mapped:
 class _MapStyle(Dataset):
     """A user's class. Every row is read once to be hashed, and checked when it is read again.
 
-    A large class with a `fingerprint` string answers for its own content, and only some of its
-    rows have hashes. A class may be another in any other process, so each first compares a few.
+    A class with a `fingerprint` string answers for its own content, and only a sample of its
+    rows has hashes. A class may be another in any other process, so each first compares a few.
     """
 
     def __init__(self, items: OwnItems, name: str, is_callers: bool = False) -> None:
@@ -256,8 +255,9 @@ class _MapStyle(Dataset):
     def sample_of_stated(self) -> str | None:
         if not isinstance(self._items.fingerprint(), str):
             return None
-        self.seal()
-        return f"{self._sample()} {fingerprint_of(*self._some_hashes.values())}"
+        hashes = self._sampled_hashes()
+        tags = (f"{each % 65536:04x}" for each in hashes.values())
+        return " ".join([self._sample(hashes), *tags])
 
     def seal(self, memo: Memo | None = None) -> str:
         stated = self._items.fingerprint()
@@ -268,10 +268,8 @@ class _MapStyle(Dataset):
                     self._hashes = np.fromiter(hashes, np.uint64, self._rows)
             stated = blake3(self._hashes.view(np.uint8).data).hexdigest()
         elif stated != self._stated:
-            size = sum(np.empty(x.shape, x.dtype).nbytes for x in self.fields.values())
-            count = max(min(_MOST_HASHED_ROWS, _MOST_HASHED_BYTES // max(size, 1)), _SAMPLED)
-            self._some_hashes = self._spread_hashes(count)
-            self._in_the_script = self._sample()
+            self._some_hashes = self._sampled_hashes()
+            self._in_the_script = self._sample(self._some_hashes)
             self._stated = stated
         return fingerprint_of("items", self._rows, describe_fields(self.fields), stated)
 
@@ -287,14 +285,14 @@ class _MapStyle(Dataset):
     def _threads(self) -> AbstractContextManager[object]:
         return callers_threads() if self.is_callers else one_thread()
 
-    def _sample(self) -> str:
+    def _sample(self, hashes: Mapping[int, int] | None = None) -> str:
         """A fingerprint of the stated one, and of rows from the first to the last."""
         stated = self._items.fingerprint()
-        hashes = self._spread_hashes(_SAMPLED).values()
-        return fingerprint_of(stated if isinstance(stated, str) else "", *hashes)
+        hashes = hashes or self._sampled_hashes()
+        return fingerprint_of(stated if isinstance(stated, str) else "", *hashes.values())
 
-    def _spread_hashes(self, count: int) -> dict[int, int]:
-        spread = {(self._rows - 1) * place // (count - 1) for place in range(count)}
+    def _sampled_hashes(self) -> dict[int, int]:
+        spread = {(self._rows - 1) * place // (_SAMPLED - 1) for place in range(_SAMPLED)}
         with self._threads():
             return {index: _hash_row(self._row(index)) for index in sorted(spread)}
 

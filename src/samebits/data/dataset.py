@@ -76,7 +76,7 @@ class Dataset(ABC):
         return self
 
     def sample_of_stated(self) -> str | None:
-        """A hash of some rows, if its fingerprint is one that a user's class only states."""
+        """A hash of some rows, then a short one of each, if a class only states its fingerprint."""
         return None
 
     def origin(self, row: int) -> tuple[str | None, int]:

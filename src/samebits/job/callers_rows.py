@@ -19,7 +19,7 @@ from samebits.data.recorded import sources_of
 from samebits.errors import Refused
 from samebits.job.data_finder import eras_of, memo_of
 from samebits.job.definition import Job
-from samebits.job.row_samples import ROW_SAMPLES, checked_row_samples
+from samebits.job.row_samples import ROW_SAMPLES, OnFewRows, checked_row_samples, refuse
 from samebits.store import Generation, RunLog, Steps
 from samebits.system import processes
 
@@ -32,7 +32,7 @@ def callers_rows(job: Job) -> Table:
     return {CALLERS_ROWS: [each.seal() for each in every if each is not None and each.is_callers]}
 
 
-def with_the_runs_rows(job: Job, logs: Sequence[RunLog]) -> Job:
+def with_the_runs_rows(job: Job, logs: Sequence[RunLog], on_few_rows: OnFewRows = refuse) -> Job:
     """`job`, with its data as these runs have read it, and with its row samples."""
     if job.sources.get("data", {}).get(document_starts.KEY):  # Its table says how it is read.
         return job
@@ -57,7 +57,7 @@ def with_the_runs_rows(job: Job, logs: Sequence[RunLog]) -> Job:
     if (data, held_out, sets) != (job.data, job.held_out, job.held_out_sets):
         job = copy.copy(job)
         job.data, job.held_out, job.held_out_sets, job._sealed = data, held_out, sets, False
-    if samples := checked_row_samples(data, logs):
+    if samples := checked_row_samples(data, logs, on_few_rows):
         job = copy.copy(job)
         job.sources = job.sources | {ROW_SAMPLES: samples}
         # A class may have stated another fingerprint since the job's spec was first read.
@@ -65,10 +65,12 @@ def with_the_runs_rows(job: Job, logs: Sequence[RunLog]) -> Job:
     return job
 
 
-def as_the_runs_read(data: Dataset, logs: Sequence[RunLog]) -> Dataset:
+def as_the_runs_read(
+    data: Dataset, logs: Sequence[RunLog], on_few_rows: OnFewRows = refuse
+) -> Dataset:
     """`data`, with each source that is one of these runs' read as that run has read it."""
     data = _as_they_read(data, logs)
-    checked_row_samples(data, logs)
+    checked_row_samples(data, logs, on_few_rows)
     return data
 
 
