@@ -92,7 +92,7 @@ def test_a_large_class_that_states_its_fingerprint_is_not_read_through():
     first, second = ManySquares(), ManySquares()
     first.fingerprint, second.fingerprint = "v1", "v2"
     assert as_dataset(first).seal() != as_dataset(second).seal()
-    assert first.reads == 1 + 16 + 4096
+    assert first.reads == 1 + 16
 
 
 def test_a_pytorch_dataset_of_pairs_works_as_it_is():
