@@ -2,10 +2,11 @@
 
 import shutil
 
+import pytest
 from msgspec.structs import replace
 
 import samebits
-from samebits.store import RunLog
+from samebits.store import Ended, Generation, Host, RunLog
 from samebits.store.authors import authors_of
 from samebits.store.spans import between
 from samebits.store.unproven import disputed_step, unproven_gaps
@@ -42,3 +43,27 @@ def test_an_older_ending_names_the_step_only_in_its_text_and_no_author():
     state = replace(state, ended=ended, position=4)
     assert disputed_step(state) == 9 and authors_of(state, 9) == {""} and state.checks.machines
     assert {*state.checks.machines} < {gap.machine for gap in between(unproven_gaps(state), 9, 9)}
+
+
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+def test_a_suspect_of_0_2_0_cannot_prove_its_steps_under_a_node_name(
+    tmp_path, monkeypatch, release
+):
+    log = RunLog.open(run := shutil.copytree(STORED / "run", tmp_path / "run"))
+    hosts, versions = (Host("a-0", 1, hostname="a"),), {"samebits": release}
+    log.append(Generation(4, "a-0", hosts, log.state.latest, versions=versions))
+    log.append(Ended(4, "failed", "Step 9 was redone with digest 1, but not 2.", 4))
+
+    def train_on(hostname, node):
+        monkeypatch.setattr("socket.gethostname", lambda: hostname)
+        monkeypatch.setenv("NODE_NAME", node)
+        samebits.train_reference(STORED / "job.toml", run)
+
+    if release == "0.2.0":  # Later ones read NODE_NAME, and pods take each other's hostnames.
+        with pytest.raises(samebits.Refused, match="NODE_NAME=a,"):
+            train_on("a", "node")
+        with pytest.raises(samebits.Diverged, match="another machine"):
+            train_on("a", "a")
+    train_on("b" if release == "0.2.0" else "a", "other")
+    train_on("a", "node")
+    assert samebits.verify(run).ok

@@ -44,6 +44,7 @@ from samebits.store import RunLog, Store, open_store
 from samebits.store.faults import Finding
 from samebits.store.findings import forget_finding, unlogged_findings
 from samebits.store.held_out import held_out_in
+from samebits.store.old_names import require_the_suspected_name
 from samebits.store.once import check_once
 from samebits.store.restores import read_for_a_start, require_consistent
 from samebits.store.starting import keep_weights, stored_weights
@@ -288,6 +289,7 @@ def job_for(
         if (path, finding) in unlogged_findings(store, log.state):  # Each host kept its own copy.
             _log_finding(log, finding)
         forget_finding(path, store)
+    require_the_suspected_name(log)
     require_proven_origin(log, job, listener(None, on_event), may_replay=not joining, plain=alone)
     eras = eras_of(log)
     jobs_era = next((era for era in (eras[0], *eras[:0:-1]) if has_spec(job, era)), None)

@@ -25,6 +25,7 @@ from samebits.store import Retired, RunLog, open_store
 from samebits.store.departed import Departed
 from samebits.store.evidence import all_stored
 from samebits.store.faults import hostname_of
+from samebits.store.old_names import require_the_suspected_name
 from samebits.store.origins import Objection, unproven_origins
 from samebits.store.reading import verdict_on, warn_if_unknown
 from samebits.store.rechecks import Agreement, Dispute
@@ -81,6 +82,7 @@ def _replay(
     if not any(here.was_without(gap.machine) for gap in named):
         return None
     parent = RunLog.open(objection.run)
+    require_the_suspected_name(parent)
     if not (history := history_with(parent, objection.step, objection.digest)):
         raise Refused(f"{objection.run} has no record of that state.")
     for span in merged(gap for gap in objection.steps if here.was_without(gap.machine)):
