@@ -152,6 +152,8 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [The promises after the third fixes of 0.5.0](promise-check-after-the-third-fixes.md)
 - [Second opinions on the known faults and on changed tests](second-opinions.md)
 - [Second opinions on the later fixes](more-second-opinions.md)
+- [Second opinions on the last changed tests](last-second-opinions.md)
+- [What became of each known fault of 0.5.0](known-rows.md)
 - [The scripts on verdicts, and why they lost their scenes](scripts-on-verdicts.md)
 - [What the store's fixes cost](what-the-stores-fixes-cost.md)
 - [Tests that failed only sometimes](racy-tests.md)

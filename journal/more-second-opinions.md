@@ -13,7 +13,7 @@ Three more models that had not written the code judged these. Each row is model-
 | Of K56, only a long step of 0.3.0 or earlier is left. | **Disagree in part** (ran) | A running `reference` of 0.5.0 is protected. One that is paused past the time-out is taken for dead, and ends unsaved when it wakes. The store can't tell the two apart, but the entry should name this case. |
 | A slow callback delays a feed's rows. | Agree (ran) | It costs only time. Another script took over, a stop saved, and all digests were the reference's. I didn't repeat the trial with a thread. |
 | A plan can't count what a feed's function allocates. | Agree (read) | That is any code of the user's, and may differ at each step. |
-| H8's sentence on blocked stop signals is outdated. | Agree (read) | Its aim, that no signal spoils a reward, is met by counting no call after a stop. |
+| The feeds' promise on blocked stop signals is outdated. | Agree (read) | Its aim, that no signal spoils a reward, is met by counting no call after a stop. |
 
 ### Changed tests
 
@@ -26,7 +26,7 @@ Three more models that had not written the code judged these. Each row is model-
 | Former expected failure: a failed first save's frozen weights | Yes | Ran. The old test passes, and the new one catches a planted bug. |
 | Sweeps: stamped manifests, the earlier turn, no secret | Yes | Ran. Three planted bugs were caught, one by the changed turn. |
 | Random operations: names, more kills, a trial's pin | Yes, in effect | Read. No further file may be unsound, and the pin's files must stay whole. Only a known bad file may now change from damaged to missing. |
-| A function that hangs | Yes | Read. It expects H8's three tries, and counts them. |
+| A function that hangs | Yes | Read. It expects the promised three tries, and counts them. |
 | A callback that hangs, or outlasts the watchdog | Yes | Ran the second, which caught a planted bug. Read the first, which now wants the cause named. |
 | A host whose function failed | **A little weaker** | Read. It checks the error, but no longer that the host leaves with 75. Real hosts did so when I ran them. |
 | The deleted test of a function's own memory | Rightly deleted | Read. It asked for what no plan can know. The new test bounds the sampler. |
@@ -97,7 +97,7 @@ A fourth model judged these.
 | A stop drops a first step only if it is far slower than the run's steps | **Disagree** (ran) | It also drops that of a fork whose own steps all take the same time. The mean divides the fork's seconds by a count that includes its parent's steps. 0.5.0 saves that step. |
 | A stop waits for a new run's hung first step | Agree (read) | Nothing tells it from a slow one, and no step is at risk. |
 | K54, the plan lacks a feed's sampler | Outdated (read) | The fixes to feeds say that it is now counted, with a test, and that the expected failure is gone. |
-| Frequent losses without a notice have no test | **Disagree** (read) | The round asks for an expected failure for each open bug. |
+| Frequent losses without a notice have no test | **Disagree** (read) | Each open bug should have an expected failure. |
 | K2, a restore that removes one entry | Agree (ran the loss of one entry) | It looks the same as damage. The start ends with code 3 and sets nothing aside. |
 | `diff` names `carried_shares` for equal digests | Agree (read the journal only) | It reports specs too, and those differ. |
 | A rotten `run.json` can't be rebuilt without its log | Agree (read the journal only) | No copy is left, and the failure is loud. |

@@ -28,7 +28,7 @@ Three models that had not written the code judged these. Each row is model-label
 | `test_a_finished_run_is_cleared_of_what_came_too_late`, and the next | As strict. The old one demanded a loss. They catch three planted bugs: retired folders stay, late shards stay, restored folders go. |
 | `test_after_a_void.py`, a sweep lifts a doubt | Stricter. It catches a lift by any machine's sweep, and a lift only under the very same name. |
 | The simulator's chains | Only read. It adds a wait, and loosens no check. |
-| The five former expected failures of `test_open_limits.py` | Not checked. |
+| The five former expected failures of `test_open_limits.py` | Checked [later](more-second-opinions.md#changed-tests). |
 | `test_search.py`, two machines that err alike | Stricter, by reading. It passes with the rule for five machines turned off, but `test_juries.py` catches that. |
 | The two former expected failures of `test_juries.py` | Their replacements catch a start that ignores a kept finding, and the naming of the wrong host. They cover less than the old ones asked for: a next job of only new machines, and a fault that passes the self-test. Those limits are open, and their expected failures are gone from that file. |
 | `test_judges.py`, `bad_core.py` | Stricter, by reading. Bad hosts now really err alike. |
