@@ -8,6 +8,6 @@
 
 **Fix:** A parent that is there, but can't be read whole, makes the child unproven for every reader. One that is gone has [left its evidence with the child](sound_run_never_passes_verify_without_its_parent.md).
 
-**Limit:** For a parent in another store, `verify` and `report` give 2 until `--parent` names it, and other readers only warn. A run may come from anyone, so it may not make a reader or a job call another store.
+**Limit:** For a parent in another store, readers have only the note, and [say that they can't tell](../a-fork-without-its-parent.md), until `--parent` names it. A run may come from anyone, so it may not make a reader or a job call another store.
 
 **Test:** `test_a_parent_that_cannot_be_read_is_never_taken_for_a_sound_one` and the next, in `tests/audit/test_lasting_verdicts.py`.

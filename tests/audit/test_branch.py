@@ -35,7 +35,7 @@ def test_a_fork_with_the_same_spec_equals_its_parent_and_needs_it_no_more(run, c
     before, files = digests(run), contents(run)
     parent, changes = samebits.fork(run, config, tmp_path / "fork", step=4)
     assert (parent.step, parent.head, changes) == (4, samebits.verify(run).head, [])
-    shutil.rmtree(run / "children")
+    shutil.rmtree(run / "sources/children")
     assert contents(run) == files
     shutil.rmtree(run)
     samebits.train(config, tmp_path / "fork", ranks=2, until=12, overrides={"checkpoint.every": 1})

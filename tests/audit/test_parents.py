@@ -1,4 +1,4 @@
-"""Evidence reaches every run that it bears on, so moving or deleting one changes no verdict."""
+"""A run needs no parent, and moving, deleting or restoring that takes no evidence from it."""
 
 import shutil
 from contextlib import suppress
@@ -7,6 +7,8 @@ import pytest
 
 import samebits
 from samebits.store import RunLog
+from samebits.store.origins import OBJECTIONS
+from samebits.store.witnesses import LASTING
 from tests.audit.runs import command
 from tests.audit.test_lasting_verdicts import (
     children,
@@ -21,6 +23,14 @@ from tests.audit.test_lasting_verdicts import (
 from tests.frozen.open_evidence import flip
 
 pytestmark = pytest.mark.filterwarnings("ignore:Can't tell whether")
+
+
+def cannot_tell(run):
+    """Every reader says so in the same words, and goes on."""
+    found = samebits.verify(run)
+    with pytest.warns(UserWarning, match="Can't tell whether") as warned:
+        samebits.state_dict(run)
+    return found.ok and found.unknown == samebits.status(run).unknown == str(warned[0].message)
 
 
 @pytest.fixture
@@ -64,7 +74,7 @@ def test_an_unproven_one_stays_so_and_so_does_its_backup(spoiled, tmp_path, chil
     assert is_refused(child) and is_refused(tmp_path / "backup")
     with pytest.raises(samebits.Refused, match="unproven"):
         samebits.train_reference(samebits.stored_job(child, job().data), child)
-    flip(child / "objections.json")
+    flip(child / OBJECTIONS)
     assert is_refused(child)
 
 
@@ -161,14 +171,41 @@ def test_a_later_run_in_a_forks_place_is_left_alone(spoiled, tmp_path):
 
 
 def test_a_parent_that_cannot_be_written_to_is_forked(sound, tmp_path):
-    (sound / "children").touch()
+    (sound / "sources/children").touch()
     assert samebits.verify(fork := fork_of(sound, tmp_path)).ok
     shutil.rmtree(sound)
-    assert "give its old place" in samebits.verify(fork).unknown
-    assert samebits.verify(fork, parents=[sound]).ok
+    assert cannot_tell(fork)
+    assert samebits.verify(fork, parents=[sound]).unproven
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The parent has its old place.")
+@pytest.mark.parametrize("is_disputed", [False, True])
+def test_a_backup_in_another_store_has_the_verdict_of_its_note(
+    spoiled, tmp_path, monkeypatch, is_disputed
+):
+    fork = fork_of(spoiled, tmp_path)
+    if is_disputed:
+        dispute(spoiled)
+    samebits.backup(fork, copy := tmp_path / "copy")
+    monkeypatch.setattr("samebits.store.origins._bucket_of", lambda url: url == str(copy))
+    assert is_refused(copy) if is_disputed else cannot_tell(copy)
+    assert samebits.verify(copy, parents=[spoiled]).ok != is_disputed
+
+
+def test_only_what_the_format_lists_is_needed(spoiled, tmp_path):
+    def tidy(run):
+        for each in run.iterdir():
+            if each.name not in LASTING:
+                shutil.rmtree(each) if each.is_dir() else each.unlink()
+
+    fork = fork_of(spoiled, tmp_path)
+    tidy(spoiled)
+    dispute(spoiled)
+    tidy(fork)
+    shutil.rmtree(spoiled)
+    assert is_refused(fork)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It has the bytes of a sound fork.")
 def test_a_fork_that_has_moved_hears_of_its_parents_dispute(spoiled, tmp_path):
     fork = fork_of(spoiled, tmp_path).rename(tmp_path / "moved")
     dispute(spoiled)
@@ -205,20 +242,50 @@ def test_but_not_on_a_machine_that_the_fork_suspects(tmp_path):
     assert not is_refused(parent)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A readable parent overrules a note.")
+def restore_from_before_a_dispute(parent, backup, **redo):
+    samebits.backup(parent, backup)
+    dispute(parent, **redo)
+    shutil.rmtree(parent)
+    samebits.backup(backup, parent)
+
+
 def test_a_parents_older_backup_does_not_prove_a_fork(spoiled, tmp_path):
-    fork = fork_of(spoiled, tmp_path)
-    samebits.backup(spoiled, tmp_path / "backup")
-    dispute(spoiled)
-    shutil.rmtree(spoiled)
-    samebits.backup(tmp_path / "backup", spoiled)
+    second = fork_of(fork := fork_of(spoiled, tmp_path), tmp_path / "second")
+    restore_from_before_a_dispute(spoiled, tmp_path / "backup")
+    assert is_refused(fork) and is_refused(second)
+    with pytest.raises(samebits.Refused, match="Step 6 has another result"):
+        train(fork, "third")
+    assert is_refused(fork) and is_refused(spoiled)
+
+
+def test_a_replay_proves_the_sound_fork_of_a_restored_parent(sound, tmp_path):
+    fork = fork_of(sound, tmp_path)
+    restore_from_before_a_dispute(sound, tmp_path / "backup", machine="bad", spoils=[9])
+    train(fork, "good", 9)
     assert is_refused(fork)
+    train(fork, "third")
+    assert not is_refused(fork)
+    shutil.rmtree(sound)
+    assert cannot_tell(fork)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The copy's note says it is linked.")
-def test_a_forks_backup_that_its_parent_never_knew_does_not_pass(spoiled, tmp_path):
+def test_nor_does_a_backup_from_before_the_fork(tmp_path):
+    train(parent := tmp_path / "run", "bad", 4)
+    samebits.backup(parent, tmp_path / "backup")
+    preempted_at(9, parent, "bad", spoils=(6, 9))
+    fork = fork_of(parent, tmp_path)
+    dispute(parent)
+    shutil.rmtree(parent)
+    samebits.backup(tmp_path / "backup", parent)
+    for _ in range(2):
+        assert is_refused(fork)
+        train(parent, "third", 8)
+
+
+def test_readers_cannot_tell_of_a_backup_that_the_parent_never_knew(spoiled, tmp_path):
     fork = fork_of(spoiled, tmp_path)
     moved = spoiled.rename(tmp_path / "moved")
     samebits.backup(fork, tmp_path / "copy")
     dispute(moved)
-    assert not samebits.verify(tmp_path / "copy").ok
+    assert cannot_tell(tmp_path / "copy")
+    assert samebits.verify(tmp_path / "copy", parents=[moved]).unproven

@@ -6,6 +6,7 @@ import samebits
 from samebits.store import RunLog
 from samebits.store.children import Notes
 from samebits.store.origins import read_note
+from samebits.store.records import has_entry
 from tests.frozen import noted_origins
 from tests.frozen.noted_objections import STORED
 
@@ -13,6 +14,11 @@ from tests.frozen.noted_objections import STORED
 def test_the_note_answers_for_a_parent_that_is_gone():
     found = samebits.verify(STORED / "fork")
     assert not found.problems and "had two results" in found.unproven[0]
+
+
+def test_an_objection_names_the_parents_entry_and_suspects():
+    (found,) = read_note(RunLog.open(STORED / "fork").store).objections
+    assert has_entry(RunLog.open(STORED / "parent").store, *found.entry) and "d" in found.suspects
 
 
 def test_it_has_the_origins_and_the_suspects_that_were_looked_for():

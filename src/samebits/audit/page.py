@@ -77,6 +77,8 @@ def _verdict(facts: Report) -> _Html:
         title = f"Damaged: {text.count(len(found.problems), 'problem')}"
     elif found.unproven:
         title = "Intact, but unproven"
+    elif found.unknown:
+        title = "Intact, but its parent was not checked"
     doubts = tuple(f"The run is unproven: {reason}" for reason in found.unproven)
     command = shlex.join(["samebits", "verify", facts.url, "--head", found.head])
     keep = _tag("p", "Keep the log's head hash. With it, any later edit or cut can be detected:")

@@ -62,7 +62,7 @@ def require_proven_origin(
                 f"{log.store.url} is unproven: {objection.describe()} Train that parent, which "
                 f"rechecks or redoes the step, or begin from it again. {advice}"
             )
-    warn_if_unknown(log.store, verdict_on(log.store, log.state, log.state.first_step))
+    warn_if_unknown(verdict_on(log.store, log.state, log.state.first_step))
 
 
 def _objections(log: RunLog) -> list[Objection]:

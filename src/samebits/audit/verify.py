@@ -48,8 +48,7 @@ class Verification(Struct, frozen=True):
 
     `unproven` has the evidence of a wrong result that nothing has settled, and `not_cleared` the
     steps that no spot check has cleared. `notes` tell of amendments, and of past faults.
-    `unknown` says why a run that this one began from could not be asked for its evidence. One that
-    is gone gets only a note, since it has left its evidence here.
+    `unknown` says why a run that this one began from could not be asked for its evidence.
     """
 
     problems: tuple[str, ...]
@@ -64,7 +63,7 @@ class Verification(Struct, frozen=True):
 
     @property
     def ok(self) -> bool:
-        return not (self.problems or self.unproven or self.unknown)
+        return not (self.problems or self.unproven)
 
 
 def verify(
@@ -144,7 +143,7 @@ def check_run(
         step=state.step,
         checkpoints=tuple(intact),
         unproven=verdict.unproven,
-        unknown=None if verdict.is_gone else verdict.unknown,
+        unknown=verdict.unknown,
         not_cleared=state.checks.unchecked(state.first_step, state.step),
     )
 

@@ -49,13 +49,6 @@ def command(run: str, head: str | None, parents: tuple[str, ...], export: str | 
 
 
 def unproven(run: str, result: Verification) -> Refused:
-    if not result.unproven:
-        return Refused(
-            printable(
-                f"{run} is intact, but can't be called proven. {result.unknown} Give that run's "
-                "place with --parent."
-            )
-        )
     reasons = " Also, ".join(result.unproven)
     return Refused(
         printable(

@@ -1,6 +1,6 @@
 """Takes a run's evidence to its children: its forks, and the runs that took its weights.
 
-Readers ask a child's parent. But that may be moved or deleted, which must change no verdict.
+Readers ask a child's parent. But that may be moved, deleted or restored, which must prove nothing.
 So a child leaves its place with each of its ancestors, and the jobs of all of them keep a note in
 the child of what they have against it.
 """
@@ -13,7 +13,7 @@ import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
-from samebits.errors import Damaged, SamebitsError
+from samebits.errors import Damaged, Refused, SamebitsError
 from samebits.store.authors import steps_of
 from samebits.store.entries import RunState
 from samebits.store.files import Store, open_store
@@ -21,7 +21,6 @@ from samebits.store.hashed import encode_hashed
 from samebits.store.log import RunLog
 from samebits.store.origins import (
     OBJECTIONS,
-    Gone,
     Noted,
     Objection,
     Origin,
@@ -34,6 +33,7 @@ from samebits.store.origins import (
 from samebits.store.rechecks import ANY_MACHINE
 from samebits.store.spans import between
 
+_CHILDREN = "sources/children"
 _PATIENCE = 1.0  # Another run may be another user's, and no job ends or waits for it.
 
 
@@ -77,7 +77,7 @@ def copy_notes(source: Store, target: Store) -> None:
 
 
 def _child_files(store: Store) -> list[str]:
-    return [f"children/{name}" for name in store.files("children")]
+    return [f"{_CHILDREN}/{name}" for name in store.files(_CHILDREN)]
 
 
 def tell_ancestors(child: Store, state: RunState) -> None:
@@ -113,7 +113,7 @@ def _origins_of(store: Store, state: RunState) -> list[Origin]:
 def _name_of(place: str, origin: Origin) -> str:
     """It tells a child from a later run in its place."""
     key = place, (origin.url, origin.step, origin.digest)
-    return f"children/{blake3(msgspec.json.encode(key)).hexdigest(16)}"
+    return f"{_CHILDREN}/{blake3(msgspec.json.encode(key)).hexdigest(16)}"
 
 
 def _tell_child(parent: Store, name: str) -> None:
@@ -136,18 +136,17 @@ def _write_note(store: Store, state: RunState, moved: Sequence[str]) -> None:
         noted = read_note(store)
     if not noted.origins:
         noted = replace(noted, origins=tuple(origins), authors=_authors_of(origins[0], store))
-    with suppress(SamebitsError):
-        if not noted.linked and is_in_the_same_store(origins[0].url, store.url):
-            parent = open_store(origins[0].url, _PATIENCE)
-            noted = replace(noted, linked=bool(parent.size(_name_of(store.url, origins[0]))))
     found: list[Objection] = []
+    suspects = noted.suspects
     try:
-        with suppress(Gone):
-            found.extend(unproven_origins(store, state, accepted=True, moved=moved))
-        noted = replace(noted, suspects=suspects_in([state.rechecks]))
+        found.extend(unproven_origins(store, state, accepted=True, moved=moved))
+        suspects = suspects_in([state.rechecks])
+    except Refused:  # For a run that is gone, the accused were looked for among its authors.
+        suspects = tuple(sorted({*suspects, *state.rechecks.accused}))
     except SamebitsError:
-        found += read_note(store).objections
-    data, _ = encode_hashed(replace(noted, objections=tuple(dict.fromkeys(found))))
+        texts = {each.text for each in found}
+        found += [each for each in read_note(store).objections if each.text not in texts]
+    data, _ = encode_hashed(replace(noted, objections=tuple(found), suspects=suspects))
     if not store.holds(OBJECTIONS, data):
         store.replace(OBJECTIONS, data)
         store.settled(OBJECTIONS)
@@ -161,5 +160,5 @@ def _authors_of(origin: Origin, child: Store) -> tuple[str, ...]:
             if any(each.digest == origin.digest for each in state.checkpoints):
                 own = between(steps_of(state, [ANY_MACHINE]), 1, origin.step)
                 earlier = read_note(parent).authors if origin_of(parent, state) else ()
-                return tuple(sorted({*earlier, *(gap.machine for gap in own)}))
-    return (ANY_MACHINE,)
+                return tuple(sorted({*earlier, *(gap.machine for gap in own)} - {ANY_MACHINE}))
+    return ()

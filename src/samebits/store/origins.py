@@ -3,10 +3,11 @@
 A fork begins from its parent's checkpoint, and a run with `weights=RUN` from that run's weights.
 A parent rechecks the steps that it has and doubts. Only the child's replay can prove those that the
 parent has left behind, and those of a machine that only the child suspects.
-For a parent that is gone, the child's own note answers, which `store.children` keeps.
+The child's own note, which `store.children` keeps, has the evidence of a parent that is gone or was
+restored. A note may be incomplete, so it can only count against the child.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from functools import cached_property
 
@@ -28,7 +29,7 @@ from samebits.store.log import RunLog
 from samebits.store.lost_evidence import unlogged_evidence
 from samebits.store.marks import is_marked_wrong
 from samebits.store.rechecks import ANY_MACHINE, Rechecks
-from samebits.store.records import Flaw, Record, last_index, read_record
+from samebits.store.records import Flaw, Record, has_entry, last_index, read_record
 from samebits.store.self_description import intact_description
 from samebits.store.survey import last_good_state, survey
 from samebits.store.suspicions import not_rechecked, suspicion_of
@@ -36,16 +37,8 @@ from samebits.store.unproven import why_unproven
 from samebits.store.void_notes import has_fault, lost_faults, noted_faults
 
 WEIGHTS_DIGEST = "weights_digest"  # in the sources: of the checkpoint that `weights=RUN` read
-OBJECTIONS = "objections.json"
+OBJECTIONS = "sources/notes/objections.json"
 _NOTES_PATIENCE = 1.0
-_NOT_LINKED = (
-    "It had no way to tell this run of any. If you deleted it while it was proven, give its old "
-    "place to `verify --parent`."
-)
-
-
-class Gone(Refused):
-    """A parent is no longer in the place that its child recorded."""
 
 
 class Origin(Struct, frozen=True):
@@ -67,6 +60,7 @@ class Objection(Struct, frozen=True):
 
     A replay of these `steps` on other machines lifts it. With no steps, only that run can.
     Unless it is the `parents` own, the child may train on. A user may have `accepted` it.
+    That run had these `suspects` at this `entry` of its log, which is an index and a hash.
     """
 
     text: str
@@ -76,6 +70,8 @@ class Objection(Struct, frozen=True):
     steps: tuple[Gap, ...]
     parents: bool = True
     accepted: bool = False
+    suspects: tuple[str, ...] = ()
+    entry: tuple[int, str] | None = None
 
     def describe(self) -> str:
         advice = " On another machine, `samebits train` of this run replays those steps."
@@ -91,16 +87,7 @@ class Noted(Struct, frozen=True):
     objections: tuple[Objection, ...] = ()
     origins: tuple[Origin, ...] = ()
     suspects: tuple[str, ...] = ()
-    authors: tuple[str, ...] = (ANY_MACHINE,)  # the hostnames that trained those runs
-    linked: bool = False  # once its parent has had its place, and so could tell it of evidence
-
-    def may_have_trained(self, hostnames: Iterable[str], surely: bool = False) -> list[str]:
-        """Those of them whose steps were never looked for."""
-        is_open = ANY_MACHINE in self.authors and not surely
-        new = (name for name in hostnames if name not in self.suspects)
-        return [
-            x for x in new if is_open or not x or any(share_cores(x, each) for each in self.authors)
-        ]
+    authors: tuple[str, ...] = ()  # the hostnames that are known to have trained those runs
 
 
 def unproven_origins(
@@ -110,23 +97,28 @@ def unproven_origins(
 
     Unless the `accepted` are wanted too, it ends at a fork that was made from a named folder.
     The `moved` places, nearest first, replace the recorded ones.
-    It raises at its end if one of those runs can't be read whole, or is `Gone`.
+    It raises at its end if one of those runs can't be read whole. That is `Refused` if the run is
+    gone from its recorded place, or is in another store.
     """
     seen: set[Origin] = set()
     children: list[Rechecks] = []
     unread: SamebitsError | None = None
     places = iter(moved)
-    told: set[Objection] = set()
+    told: set[str] = set()
+    remembered: list[Objection] = []
     origin = origin_of(store, state)
     while origin and (accepted or not origin.accepted):
         if origin in seen:  # Another run has taken the parent's place.
             break
         seen.add(origin)
-        if not ((place := next(places, "")) or is_in_the_same_store(origin.url, store.url)):
-            raise Refused(f"{origin.url} is in another store.")
+        place = next(places, "")
         children.append(state.rechecks)
+        with suppress(Damaged):  # It matters only if the parent can't be read, as below.
+            remembered += read_note(store).objections
         try:
-            parent = _Parent(replace(origin, url=place or origin.url), store, children)
+            if not (place or is_in_the_same_store(origin.url, store.url)):
+                raise Refused(f"{origin.url} is in another store.")
+            parent = _Parent(replace(origin, url=place or origin.url), store, children, remembered)
             found, problem = list(parent.objections()), parent.unread
         except Refused as error:
             parent, found, problem = None, [], error
@@ -135,21 +127,21 @@ def unproven_origins(
         for each in noted.objections:
             if not (each.parents and any(each.digest == x.digest for x in further)):
                 found.append(replace(each, steps=()))  # No replay can lift it now.
-        if isinstance(problem, Gone) and noted.may_have_trained(suspects_in(children)):
-            problem = Refused(f"{problem} A machine that is suspected since may have trained it.")
+        is_gone = isinstance(problem, Refused)
+        if is_gone:
             found += _by_accused_authors(origin, noted, children)
         if any(each.accepted for each in seen):
             found = [replace(each, accepted=True) for each in found]
-        yield from (each for each in found if each not in told and (accepted or not each.accepted))
-        told.update(found)
-        if isinstance(problem, Gone) and place and open_store(place).url != origin.url:
-            problem = Refused(str(problem))  # The user has named a wrong place.
-        elif isinstance(problem, Gone) and not (place or noted.linked):
-            problem = Refused(f"{problem} {_NOT_LINKED}")
-        if problem and (not unread or isinstance(unread, Gone)):
+        for each in found:
+            if each.text not in told and (accepted or not each.accepted):
+                told.add(each.text)
+                yield each
+        if is_gone and place:  # The user has named a wrong place.
+            problem = SamebitsError(str(problem))
+        if problem and (not unread or isinstance(unread, Refused)):
             unread = problem
         origin = next(iter(further), None)
-        if parent and not (origin and isinstance(problem, Gone)):
+        if parent and not (origin and is_gone):
             store, state = parent.store, parent.state
             origin = origin_of(store, state)
     if unread:
@@ -160,9 +152,10 @@ def _by_accused_authors(
     origin: Origin, noted: Noted, children: Sequence[Rechecks]
 ) -> Iterator[Objection]:
     accused = {name for each in children for name in each.accused if name}
-    for name in noted.may_have_trained(sorted(accused), surely=True):
-        text = f"{name} trained {origin.url}, which is gone, and has been suspected since."
-        yield Objection(text, origin.url, origin.step, origin.digest or "", (), parents=False)
+    for name in sorted(accused.difference(noted.suspects)):
+        if any(share_cores(name, each) for each in noted.authors):
+            text = f"{name} trained {origin.url}, which can't be read, and was suspected later."
+            yield Objection(text, origin.url, origin.step, origin.digest or "", (), parents=False)
 
 
 def suspects_in(runs: Sequence[Rechecks]) -> tuple[str, ...]:
@@ -203,14 +196,19 @@ def _open_parent(url: str) -> RunLog:
     except Refused:
         if last_index(open_store(url)) >= 0:
             raise
-    raise Gone(f"There is no run in {url}.")
+    raise Refused(f"There is no run in {url}.")
 
 
 class _Parent:
     """The run that has an origin. `unread` says what kept some of it from being read."""
 
-    def __init__(self, origin: Origin, child: Store, children: Sequence[Rechecks]) -> None:
-        """`children` has the rechecks of the `child`, and of the runs that began from it."""
+    def __init__(
+        self, origin: Origin, child: Store, children: Sequence[Rechecks], noted: Sequence[Objection]
+    ) -> None:
+        """`children` has the rechecks of the `child`, and of the runs that began from it.
+
+        `noted` has what is in their notes.
+        """
         self._origin, self._child = origin, child
         self.unread: SamebitsError | None = None
         self._log: RunLog | None = None
@@ -219,9 +217,15 @@ class _Parent:
         self.store = self._log.store if self._log else open_store(origin.url)
         self.state = self._log.state if self._log else last_good_state(self._history)
         if origin.spec and self.state.start and self.state.start.spec != origin.spec:
-            raise Gone(f"{origin.url} holds another run now.")
+            raise Refused(f"{origin.url} holds another run now.")
         self._digest = origin.digest or self._digest_at(read_record(child, 0).time)
-        self._suspects = suspects_in(children)
+        self._forgotten = [
+            each
+            for each in noted
+            if each.digest == self._digest and each.entry and not has_entry(self.store, *each.entry)
+        ]
+        self._lost_suspects = {name for each in self._forgotten for name in each.suspects}
+        self._suspects = sorted({*suspects_in(children), *self._lost_suspects})
         replays = tuple(x for each in children for x in each.replayed.get(self._digest, ()))
         self._replays = RunState(rechecks=Rechecks(replays))
 
@@ -231,15 +235,27 @@ class _Parent:
             yield self._objection(reason, self._left_behind)
         elif reason := self._logged_doubt() or self._noted_doubt():
             yield self._objection(reason)
+        elif shared is None and self._forgotten:  # It must first get to that state again.
+            yield from (replace(each, steps=()) for each in self._forgotten)
         elif steps := self._of_the_childs_suspects(shared):
             first = min(steps)
             name = first.machine or "a machine"
             reason = f"{name} computed step {first.first}, and has been suspected since."
-            yield replace(self._objection(reason, steps), parents=False)
+            yield self._objection(reason, steps, parents=False)
 
-    def _objection(self, reason: str, steps: tuple[Gap, ...] = ()) -> Objection:
-        text = f"it goes on from step {self._origin.step} of {self._origin.url}, where {reason}"
-        return Objection(text, self._origin.url, self._origin.step, self._digest, steps)
+    def _objection(
+        self, reason: str, steps: tuple[Gap, ...] = (), parents: bool = True
+    ) -> Objection:
+        origin = self._origin
+        text = f"it goes on from step {origin.step} of {origin.url}, where {reason}"
+        found = Objection(text, origin.url, origin.step, self._digest, steps, parents)
+        suspects = set(self._lost_suspects)
+        if parents:
+            suspects.update(suspects_in([self.state.rechecks]) or [ANY_MACHINE])
+        entries = [each.entry for each in self._forgotten]
+        if parents and self._log:
+            entries.append((self.state.entries - 1, self._log.head))
+        return replace(found, suspects=tuple(sorted(suspects)), entry=next(iter(entries), None))
 
     @cached_property
     def _left_behind(self) -> tuple[Gap, ...]:
@@ -275,7 +291,7 @@ class _Parent:
         for record in earlier:
             for digest in digests_in(record, self._origin.step):
                 return digest
-        raise Gone(f"{self.store.url} has no record of its step {self._origin.step} of then.")
+        raise Refused(f"{self.store.url} has no record of its step {self._origin.step} of then.")
 
     @cached_property
     def _departed(self) -> tuple[int | None, str | None, tuple[Gap, ...]]:
@@ -312,7 +328,7 @@ class _Parent:
         if state.rechecks.accused:
             return f"{lost} a wrong result."
         if not self.unread and (not self._origin.spec or self._is_another_run()):
-            self.unread = Gone(f"{self.store.url} has no record of that state.")
+            self.unread = Refused(f"{self.store.url} has no record of that state.")
         return why_unproven(state, self._origin.step)
 
     def _noted_doubt(self) -> str | None:
@@ -327,7 +343,7 @@ class _Parent:
             if self._was_rewound_in_lost_entries(store):
                 return "that step was rewound after a wrong result, in entries that its log lacks."
         except SamebitsError as error:  # The disk of its checkpoints may be gone.
-            self.unread = self.unread or (Refused if store.backend.remote else Gone)(str(error))
+            self.unread = self.unread or Refused(str(error))
         return None
 
     def _was_rewound_in_lost_entries(self, store: Store) -> bool:

@@ -16,7 +16,7 @@ from samebits.store.files import Store, open_store
 from samebits.store.findings import doubt_from_a_finding
 from samebits.store.folders import checkpoint_in
 from samebits.store.log import RunLog
-from samebits.store.origins import Gone, unproven_origins
+from samebits.store.origins import unproven_origins
 from samebits.store.restores import pending_rewind, require_not_voided
 from samebits.store.settling import open_settled, settled_log
 from samebits.store.unproven import why_unproven
@@ -90,13 +90,12 @@ def was_retired(store: Store, checkpoint: Checkpoint) -> bool:
 class Verdict(NamedTuple):
     """Why a state is `unproven`, and why a run that it began from is `unknown` today.
 
-    If that run `is_gone`, what it left in the child's note counts in its place. If its log is
-    there, but can't be read, the state counts as unproven.
+    A run needs no parent that is gone or in another store, so readers then say that they can't
+    tell, and go on. If the parent is there but can't be read, the state counts as unproven.
     """
 
     unproven: tuple[str, ...]
     unknown: str | None
-    is_gone: bool = False
 
     @property
     def doubt(self) -> str | None:
@@ -117,10 +116,13 @@ def verdict_on(
         objections = unproven_origins(store, state, accepted=accepted, moved=moved)
         unproven.extend(each.describe() for each in objections)
     except SamebitsError as error:  # A run is whole without the one that it began from.
-        unknown = f"Its parent was not checked for wrong results: {error}"
+        unknown = (
+            f"Can't tell whether {store.url} is proven. Its parent was not checked for wrong "
+            f"results: {error} If that run still exists, give its place to `verify --parent`."
+        )
         if not (unproven or isinstance(error, Refused)):
             unproven.append(f"its parent may hold evidence that can't be read. {error}")
-        return Verdict(tuple(unproven), unknown, isinstance(error, Gone))
+        return Verdict(tuple(unproven), unknown)
     return Verdict(tuple(unproven), None)
 
 
@@ -147,9 +149,9 @@ def require_still_proven(store: Store, checkpoint: Checkpoint) -> None:
     require_proven(log, checkpoint)
 
 
-def warn_if_unknown(store: Store, verdict: Verdict) -> None:
+def warn_if_unknown(verdict: Verdict) -> None:
     if verdict.unknown:
-        warnings.warn(f"Can't tell whether {store.url} is proven. {verdict.unknown}", stacklevel=4)
+        warnings.warn(verdict.unknown, stacklevel=4)
 
 
 def _is_voided(log: RunLog, checkpoint: Checkpoint) -> bool:
@@ -183,7 +185,7 @@ def read_whole(
         else:
             log = settled_log(log.store)
             if not _is_voided(log, checkpoint):
-                warn_if_unknown(log.store, require_proven(log, checkpoint))
+                warn_if_unknown(require_proven(log, checkpoint))
                 return result
     raise Unavailable(
         f"The run in {log.store.url} replaced its checkpoints {ATTEMPTS} times faster than one "
