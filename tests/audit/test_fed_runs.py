@@ -9,7 +9,7 @@ from blake3 import blake3
 
 import samebits
 from samebits import Damaged, Refused
-from samebits.store import RunLog, Steps
+from samebits.store import Retired, RunLog, Steps, collect_garbage
 from samebits.store.records import entry_name
 from tests import feeds, jobs
 from tests.feeds import history, unrepeatable
@@ -213,3 +213,12 @@ def test_an_export_samples_as_the_run_does(run, tmp_path):
         for source in (run, tmp_path / "export")
     )
     assert np.array_equal(own, exported)
+
+
+def test_a_retired_checkpoint_goes_though_a_rewind_marks_it_before_its_sweep(tmp_path):
+    log = RunLog.open(run := train(tmp_path, until=6, steps=9))
+    first, retired = log.state.checkpoints[:2]
+    log.append(Retired((retired,)))
+    samebits.rewind(run, first.step)
+    collect_garbage(log.store, log.state, [retired.folder])
+    assert not (train(run, until=7, steps=9) / retired.folder).exists()

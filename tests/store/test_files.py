@@ -7,7 +7,9 @@ import pickle
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from itertools import chain, count
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -307,6 +309,18 @@ def test_a_request_that_fails_only_after_all_its_patience_is_still_tried_again(
         return "done"
 
     assert open_store(tmp_path, patience=15).retry("write", "a shard", slow_upload) == "done"
+
+
+@pytest.mark.parametrize("stall", range(1, 8))
+def test_no_stall_turns_a_refusal_into_an_outage(tmp_path, monkeypatch, stall):
+    def denied():
+        raise PermissionError(errno.EACCES, "Denied")
+
+    clock = chain([0.0] * stall, count(1.0))
+    fake = SimpleNamespace(monotonic=lambda: next(clock), sleep=lambda _: None)
+    monkeypatch.setattr("samebits.store.files.time", fake)
+    with pytest.raises(Refused):
+        open_store(tmp_path, patience=0.05).retry("write", "a", denied)
 
 
 @pytest.mark.parametrize("change", ["a deleted mark", "a rebuilt shard"])

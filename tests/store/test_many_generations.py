@@ -6,7 +6,7 @@ import pytest
 
 from samebits.store import Generation, RunLog, collect_garbage, entries, rules
 from samebits.store.faults import Gap
-from samebits.store.folders import Folder, was_retired_here
+from samebits.store.folders import Folder, LoggedSaves
 from samebits.store.records import PACKS, election_slots, entry_name
 from samebits.store.survey import survey
 from tests.cluster.simulation.world import World
@@ -77,5 +77,5 @@ def test_a_leader_reads_no_whole_pack_to_check_a_few_entries(monkeypatch):
     collect_garbage(store, state)
     names, read = [], store.backend.read
     store.backend.read = lambda name, most: names.append(name) or read(name, most)
-    assert was_retired_here(store, state, Folder(11, 1))
+    assert LoggedSaves(store, state).has(Folder(11, 1))
     assert store.files(PACKS) and not any(name.startswith(PACKS) for name in names)

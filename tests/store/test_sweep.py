@@ -22,7 +22,7 @@ from samebits.store import (
     open_store,
     write_shards,
 )
-from samebits.store.checkpoints import manifest_name
+from samebits.store.checkpoints import VOIDED, manifest_name
 from samebits.store.description import write_by_hash
 from samebits.store.directory import Directory
 from samebits.store.files import in_threads
@@ -31,7 +31,7 @@ from samebits.store.records import Flaw, entry_name
 from samebits.store.restores import require_consistent
 from samebits.store.starting import keep_weights
 from samebits.store.survey import survey
-from samebits.store.sweep import SWEPT
+from samebits.store.sweep import SWEPT, delete_unneeded
 from tests.jobs import small_job
 from tests.store.writer import Writer, flip, load, record_of, spied, wait_for_the_clock
 
@@ -406,7 +406,7 @@ def test_nor_one_whose_file_was_emptied_and_still_has_its_old_time(local, monkey
             found[shard] = 0, found[shard][1]
         return found
 
-    def delete_as_if_unchanged(directory, folder, _):
+    def delete_as_if_unchanged(directory, folder, *_):
         directory.delete(folder)
         return True
 
@@ -546,3 +546,47 @@ def test_a_start_gives_up_no_checkpoint_for_entries_that_were_only_lost(local):
     with pytest.raises(Damaged, match="is missing"):
         Writer(local)
     assert RunLog(local).state.saved == 3
+
+
+def retire_without_a_sweep(writer, step):
+    writer.train(step).append(Saved(writer.manifest(step, writer.shards(step))))
+    writer.append(Retired(writer.log.state.checkpoints[:1]))
+
+
+def test_a_sweep_that_has_fallen_behind_reads_the_log_only_once(local):
+    """With a pass for each folder it never caught up with a job that saves often."""
+
+    def around(method, name, call):
+        reads.append(name.startswith("log/"))
+        return call()
+
+    writer, reads = Writer(local).save(1, 2), []
+    for step in range(3, 63):
+        retire_without_a_sweep(writer, step)
+    collect_garbage(spied(local, around), writer.log.state)
+    assert steps_in(local) == [61, 62] and sum(reads) < 2 * writer.log.state.entries
+
+
+@pytest.mark.parametrize("mark", [b"", b"a void's note"])
+@pytest.mark.parametrize("when", ["before the sweep", "once it is judged", "once it is gone"])
+def test_a_voids_mark_is_no_restore(store, monkeypatch, when, mark):
+    def write_mark():
+        wait_for_the_clock(store)
+        store.create(f"{first.folder}/{VOIDED}", [mark])
+
+    def mark_and_delete(*arguments):
+        write_mark()
+        return delete_unneeded(*arguments)
+
+    writer = Writer(store).save(1, 2)
+    first = writer.log.state.checkpoints[0]
+    retire_without_a_sweep(writer, 3)
+    if when == "before the sweep":
+        write_mark()
+    with monkeypatch.context() as patch:
+        if when == "once it is judged":
+            patch.setattr("samebits.store.sweep.delete_unneeded", mark_and_delete)
+        collect_garbage(store, writer.log.state, [first.folder])
+    if when == "once it is gone":
+        write_mark()
+    assert steps_in(Writer(store).store) == [2, 3]

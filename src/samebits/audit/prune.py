@@ -17,7 +17,7 @@ from samebits.store import (
 )
 from samebits.store.chains import chain_of
 from samebits.store.commit import retired_between
-from samebits.store.folders import list_folders, was_retired_here
+from samebits.store.folders import LoggedSaves, list_folders
 from samebits.store.incoming import finish_incoming
 from samebits.store.links import claim_checkpoints
 from samebits.store.reading import was_retired
@@ -103,7 +103,8 @@ def _left_by_a_prune(run_log: RunLog, steps: set[int]) -> set[str]:
     if any(checkpoint.step in steps for checkpoint in state.checkpoints):
         return set()
     unkept = (f for f in list_folders(store) if f.step in steps and is_garbage(state, *f))
-    return {f.name for f in unkept if store.files(f.name) and was_retired_here(store, state, f)}
+    saves = LoggedSaves(store, state)
+    return {f.name for f in unkept if store.files(f.name) and saves.has(f)}
 
 
 def _is_on_one_disk(store: Store) -> bool:

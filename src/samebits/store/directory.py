@@ -6,7 +6,7 @@ import mmap
 import os
 import shutil
 import stat
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from fnmatch import fnmatch
 from pathlib import Path
@@ -109,8 +109,10 @@ class Directory:
                 found[name] = (status.st_size, status.st_ctime)
         return found
 
-    def delete_unchanged(self, folder: str, seen: Mapping[str, tuple[int, float]]) -> bool | None:
-        """Deletes a folder, unless it has a file that differs from the `details` that were `seen`.
+    def delete_unchanged(
+        self, folder: str, seen: Mapping[str, tuple[int, float]], ignored: Collection[str] = ()
+    ) -> bool | None:
+        """Deletes a folder, unless a file that isn't `ignored` differs from the `details` `seen`.
 
         The files are first moved out of reach, so whatever is copied to their names later stays.
         None means that they can't be, as in a lower layer of an overlay.
@@ -129,7 +131,8 @@ class Directory:
                 path.mkdir(exist_ok=True)
                 old = old.rename(path / hidden)
             found = Directory(old).details(".")
-            for name in () if found.items() <= seen.items() else found:
+            changed = {name for name, _ in found.items() - seen.items()}.difference(ignored)
+            for name in found if changed else ():
                 with suppress(FileExistsError):
                     os.link(old / name, path / name)
             self.delete(f"{folder if old.parent == path else os.path.dirname(folder)}/{hidden}")

@@ -273,23 +273,24 @@ class Store:
             try:
                 result = interruptible(attempt) if self.url.startswith(_BUCKETS) else attempt()
             except OSError as error:
+                now = time.monotonic()  # once, or a stall could decide which error this ends with
                 if outages != (outages := self.outages()):
-                    began, silences, asked = math.inf, 0, time.monotonic()
-                began = min(began, time.monotonic())
+                    began, silences, asked = math.inf, 0, now
+                began = min(began, now)
                 deadline = began + self.patience
                 if error.errno == errno.EUCLEAN:  # The file system has found damage, which lasts.
                     deadline = min(deadline, began + _FIRST_PATIENCE)
                 problem = f"Can't {kind} {name} in the store {self.url}: {error.strerror or error}."
                 first_deadline = min(deadline, began + _FIRST_PATIENCE)
                 if error.errno in _WRONG_PATH or (
-                    self._never_worked(kind, error) and time.monotonic() >= first_deadline
+                    self._never_worked(kind, error) and now >= first_deadline
                 ):
                     advice = " It must be a directory that you can use." if error.errno else ""
                     raise Refused(problem + advice) from None
                 if isinstance(error, TimeoutError):  # An upload's comes after two time-outs.
-                    silences += max(1, int((time.monotonic() - asked) / self.timeout))
+                    silences += max(1, int((now - asked) / self.timeout))
                 last_try = deadline - self.timeout if silences > 1 else deadline
-                if time.monotonic() >= last_try:
+                if now >= last_try:
                     raise self._verdict(kind, name, attempt, error, problem) from None
             else:
                 self._accepted.add(kind)

@@ -4,6 +4,7 @@ The two are not always of one moment: a backup of a live run takes one before th
 restore may bring back an older log.
 """
 
+import threading
 from bisect import bisect_left
 from collections.abc import Iterable
 from contextlib import suppress
@@ -42,6 +43,11 @@ class Folder(NamedTuple):
     @property
     def name(self) -> str:
         return checkpoint_folder(*self)
+
+
+class _Save(NamedTuple):
+    slot: int
+    checkpoint: Checkpoint
 
 
 def list_folders(store: Store) -> list[Folder]:
@@ -110,22 +116,54 @@ def saved_past_the_log(store: Store, state: RunState) -> list[Stored]:
     return [each for each in all_past_the_log(store, state) if not is_voided(store, state, each[0])]
 
 
-def was_retired_here(store: Store, state: RunState, folder: Folder) -> bool:
-    """Whether the history that ends in `state`, which doesn't keep it, committed what it holds.
+class LoggedSaves:
+    """What the history that ends in `state` has committed, for one who is about to delete.
 
-    Two copies of a run that were both trained use the same names for entries and for folders.
+    One pass over the log serves all later folders too. With a pass for each, a sweep that had
+    fallen behind would take longer for a folder than the job takes to save the next.
     """
-    saved = entry_that_saved(store, state, folder)
-    if saved is None:
-        return False
-    with suppress(Damaged):  # A deletion begins with the manifest.
-        if Saved(checkpoint_in(store, folder.name)[0]) != saved.entry:
+
+    def __init__(self, store: Store, state: RunState) -> None:
+        self._store, self._state = store, state
+        self._unbroken: dict[str, _Save] = {}  # those from which intact entries lead to `state`
+        self._lock = threading.Lock()
+
+    def has_name(self, folder: Folder) -> bool:
+        return self._save_of(folder) is not None
+
+    def has(self, folder: Folder) -> bool:
+        """Whether it committed what the folder holds.
+
+        Two copies of a run that were both trained use the same names for entries and for folders.
+        """
+        if (save := self._save_of(folder)) is None:
             return False
-    is_old = state.entries - saved.index > FOLDER_ENTRIES  # A whole pack takes much memory.
-    since = scan(store, state.entries, first=saved.index, packed=is_old)
-    with suppress(SamebitsError):  # An old entry that can't be read costs only this space.
-        return next(since) == saved and all(isinstance(record, Record) for record in since)
-    return False
+        with suppress(Damaged):  # A deletion begins with the manifest.
+            if checkpoint_in(self._store, folder.name)[0] != save.checkpoint:
+                return False
+        # An old entry that can't be read costs only this space.
+        with self._lock, suppress(SamebitsError):
+            if folder.name not in self._unbroken:
+                self._unbroken |= self._saves_since(save.slot)
+        return self._unbroken.get(folder.name) == save
+
+    def _save_of(self, folder: Folder) -> _Save | None:
+        if folder.name in self._unbroken:
+            return self._unbroken[folder.name]
+        match entry_that_saved(self._store, self._state, folder):
+            case Record(index=slot, entry=Saved(checkpoint=checkpoint)):
+                return _Save(slot, checkpoint)
+        return None
+
+    def _saves_since(self, first: int) -> dict[str, _Save]:
+        entries, saves = self._state.entries, {}
+        is_old = entries - first > FOLDER_ENTRIES  # A whole pack takes much memory.
+        for found in scan(self._store, entries, first=first, packed=is_old):
+            if not isinstance(found, Record):
+                return {}
+            if isinstance(entry := found.entry, Saved):
+                saves[entry.checkpoint.folder] = _Save(found.index, entry.checkpoint)
+        return saves
 
 
 def entry_that_saved(store: Store, state: RunState, folder: Folder) -> Record | None:

@@ -15,13 +15,7 @@ from samebits.store.checkpoints import COPIED, MANIFEST, PENDING, VOIDED
 from samebits.store.directory import Directory
 from samebits.store.entries import Checkpoint, RunState
 from samebits.store.files import Details, Store
-from samebits.store.folders import (
-    Folder,
-    checkpoint_in,
-    entry_that_saved,
-    list_folders,
-    was_retired_here,
-)
+from samebits.store.folders import Folder, LoggedSaves, checkpoint_in, list_folders
 from samebits.store.hashed import decode_hashed, encode_hashed
 from samebits.store.holes import LONGEST_RESTORE
 from samebits.store.intents import Outcome
@@ -134,16 +128,21 @@ def _delete(store: Store, folder: Folder) -> bool:
     return True
 
 
+def _saved_files(store: Store, folder: str) -> dict[str, Details]:
+    """Its files but for the mark of a void or rewind, which may come at any time."""
+    return {name: each for name, each in store.details(folder).items() if name != VOIDED}
+
+
 def _delete_unchanged(store: Store, folder: str, seen: dict[str, Details]) -> bool:
-    """`_delete`, unless a file differs from what was `seen`."""
+    """`_delete`, unless one of its `_saved_files` differs from what was `seen`."""
     if isinstance(backend := store.backend, Directory) and os.access(store.path(folder), os.W_OK):
-        is_gone = store.retry("delete", folder, lambda: backend.delete_unchanged(folder, seen))
-        if is_gone is not None:
+        delete = partial(backend.delete_unchanged, folder, seen, [VOIDED])
+        if (is_gone := store.retry("delete", folder, delete)) is not None:
             return is_gone
-    if not store.details(folder).items() <= seen.items():
+    if not _saved_files(store, folder).items() <= seen.items():
         return False
     store.delete(f"{folder}/{MANIFEST}")
-    if is_unchanged := store.details(folder).items() <= seen.items():
+    if is_unchanged := _saved_files(store, folder).items() <= seen.items():
         store.delete(folder)
     return is_unchanged
 
@@ -175,6 +174,7 @@ class _Judge:
     ) -> None:
         self._store, self._state, self._retired = store, state, retired
         self._is_backup = is_backup
+        self._saves = LoggedSaves(store, state)
         self.copied_over: list[str] = []
         self._seen: dict[Folder, dict[str, Details]] = {}
         self._times: dict[Checkpoint, float] = {}
@@ -214,18 +214,18 @@ class _Judge:
         files = store.files(folder.name)
         if not files and store.backend.remote:  # MinIO goes on listing some that have gone.
             return True
+        if files == [VOIDED]:  # It was marked just as it was deleted.
+            return True
         in_part = MANIFEST not in files and store.size(f"{folder.name}/{MANIFEST}") is None
         failed = in_part or (PENDING in files and is_pending(store, folder.name))
-        if self._retired is not None:
-            return failed and not entry_that_saved(store, state, folder)
-        if self._has_come_back(folder):
-            return failed and not entry_that_saved(store, state, folder)
-        if in_part or not entry_that_saved(store, state, folder):
+        if self._retired is not None or self._has_come_back(folder):
+            return failed and not self._saves.has_name(folder)
+        if in_part or not self._saves.has_name(folder):
             return failed
         is_replaced = folder.step <= state.saved and self._has_newest
         if not is_replaced or stands_in_for_its_twin(store, state, folder):
             return False
-        return was_retired_here(store, state, folder)
+        return self._saves.has(folder)
 
     def _is_being_copied_over(self, folder: Folder) -> bool:
         """Whether a file of it was written lately, and after the job had made a later save.
@@ -238,7 +238,7 @@ class _Judge:
         is_known = self._was_copied_over(folder)
         if self._is_backup or not (is_known or later):
             return False
-        files = self._seen[folder] = self._store.details(folder.name)
+        files = self._seen[folder] = _saved_files(self._store, folder.name)
         if PENDING in files or not (files and state.latest):
             return False
         # A file that is being overwritten is empty a moment before its time changes.
@@ -247,7 +247,7 @@ class _Judge:
         if not (is_known or is_emptied or changed_at > self._saved_at(later[0])):
             return False
         is_recent = is_emptied or self._saved_at(state.latest) < changed_at + LONGEST_RESTORE
-        return is_recent and (is_known or bool(entry_that_saved(self._store, state, folder)))
+        return is_recent and (is_known or self._saves.has_name(folder))
 
     def _was_copied_over(self, folder: Folder) -> bool:
         return self._last_sweep is not None and folder.name in self._last_sweep[1].copied_over
