@@ -337,3 +337,11 @@ def test_a_directory_syncs(tmp_path, monkeypatch, change):
         draft.write_frozen(store)
         assert synced[-2] == shard.stat().st_ino and len(synced) == 4
     assert synced[-1:] == [shard.parent.stat().st_ino]
+
+
+@pytest.mark.parametrize("name", ["objections.json", "children/a", "specs/a", "log-intents/a"])
+def test_a_replaced_file_has_its_bytes_on_disk_before_it_has_its_name(tmp_path, monkeypatch, name):
+    path, synced = tmp_path / name, []
+    monkeypatch.setattr(os, "fsync", lambda x: path.exists() or synced.append(os.fstat(x).st_ino))
+    open_store(tmp_path).replace(name, b"new")
+    assert path.stat().st_ino in synced

@@ -17,6 +17,7 @@ from samebits.userfiles import sync_folder
 
 MOST_BUFFERS = 1024  # IOV_MAX
 MOST_CACHED_BYTES = 1 << 20
+_DISPOSABLE = ("cluster/", "traces/")  # Their files are replaced often, and nothing needs them.
 MOUNTED = "cluster/mounted"  # the mount point of `checkpoints/` in the last generation
 _LONGEST_PATH = 4096
 
@@ -70,7 +71,7 @@ class Directory:
         with self._hidden(path, 0o666) as (hidden, file):
             _transfer(os.pwritev, file, 0, [memoryview(data)])
             os.close(os.dup(file))  # Makes NFS send the bytes before the new name can be seen.
-            if name.startswith("checkpoints/"):
+            if not name.startswith(_DISPOSABLE):  # A power cut could leave the name with no bytes.
                 os.fsync(file)
             os.replace(hidden, path)
 

@@ -175,7 +175,7 @@ class Store:
         return self.retry("write", name, lambda: self._settled(name, successor))
 
     def replace(self, name: str, data: bytes) -> None:
-        """Overwrites the file atomically. It may not survive a loss of power."""
+        """Overwrites the file atomically. A loss of power may undo that, until it is `settled`."""
         self.retry("write", name, lambda: self.backend.replace(name, data))
 
     def read(self, name: str, limit: int = MAX_DOCUMENT_BYTES) -> bytes | None:
