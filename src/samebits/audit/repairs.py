@@ -77,7 +77,8 @@ def rebuild_descriptions(log: RunLog) -> Iterator[str]:
             store.settled(name)
             yield f"Rebuilt {name} from the log."
         else:
-            yield f"The log can't rebuild {name}, which no load needs. Copy it from a backup."
+            advice = "Copy it from a backup, or `prune` that step once there is a later one."
+            yield f"The log can't rebuild {name}, which no load needs. {advice}"
 
 
 def _description_from_the_log(log: RunLog, manifest: Manifest) -> bytes | None:

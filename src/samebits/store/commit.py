@@ -7,6 +7,7 @@ either the old checkpoint or the new one, and at worst garbage, which is collect
 from collections.abc import Callable, Generator
 from typing import Any
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from samebits.errors import Damaged, Refused
@@ -18,6 +19,7 @@ from samebits.store.checkpoints import (
 )
 from samebits.store.entries import (
     Checkpoint,
+    Place,
     Retired,
     RunState,
     Saved,
@@ -37,14 +39,17 @@ class Incomplete(Refused):
     """No manifest can be made of the shards. That is no fault of the host that finds it."""
 
 
-def commit_protocol(state: RunState, manifest: Manifest, final: bool = False) -> Commit:
+def commit_protocol(
+    state: RunState, manifest: Manifest, final: bool = False, broken_base: Place | None = None
+) -> Commit:
     """Yields each write in turn, and is sent its result. It does no I/O, since the leader must keep
     up its heartbeats meanwhile. A writer that finds a fence in its slot of the log stops there.
     One that finds a prune in the slot for `Retired` sends the state after that, and is told afresh.
 
     After the run's `final` checkpoint, no spot check can send it back to an earlier one."""
     checkpoint = yield manifest  # Check the shards and write the manifest.
-    state = yield Saved(checkpoint)  # Append to the log. This is the commit point, and the fence.
+    # Append to the log. This is the commit point, and the fence.
+    state = yield Saved(checkpoint, broken_base or UNSET)
     while old := to_retire(state, final):
         state = yield Retired(old)  # Retire, so that nothing is deleted while the log names it.
     yield state  # Delete what was retired, and what failed saves have left.

@@ -200,9 +200,10 @@ class Steps(Struct, frozen=True, tag="steps", omit_defaults=True):
 
 
 class Saved(Struct, frozen=True, tag="saved"):
-    """Commits a manifest."""
+    """Commits a manifest. If it makes up for a chain's lost file, it has the `broken_base`."""
 
     checkpoint: Checkpoint
+    broken_base: Place | UnsetType = UNSET
 
 
 class Retired(Struct, frozen=True, tag="retired"):
@@ -212,6 +213,7 @@ class Retired(Struct, frozen=True, tag="retired"):
     records a `failed` self-test. Of a redo, it records the steps that `agreed` with the log, the
     one that is `disputed`, and the `rechecked` checkpoint from which a recheck can go on.
     Sweeps have passed on the `swept` hostnames, whose spot checks had differed.
+    `recover` names all the steps of a fed run that have `lost_rows`.
 
     An entry that bears on unproven steps has the state's new `rechecks`. See `store.evidence`.
     """
@@ -226,6 +228,7 @@ class Retired(Struct, frozen=True, tag="retired"):
     disputed: Dispute | None = None
     swept: tuple[str, ...] = ()
     rechecks: Rechecks | UnsetType = UNSET
+    lost_rows: tuple[Gap, ...] | UnsetType = UNSET
 
 
 class Ended(Struct, frozen=True, tag="ended"):
@@ -330,6 +333,7 @@ class RunState(Struct, frozen=True):
     needed: tuple[Checkpoint, ...] = ()  # retired, but later increments are built on their files
     # A step of a fed run, and its rows' hash. The files lead back from there to all committed rows.
     fed: tuple[Number, Hash] | UnsetType = UNSET
+    broken_bases: tuple[Place, ...] | UnsetType = UNSET  # They may be damaged.
 
     def __post_init__(self) -> None:
         # Releases up to 0.4.0 stored them all.

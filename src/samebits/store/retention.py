@@ -147,13 +147,16 @@ def to_retire(state: RunState, finished: bool = False) -> tuple[Checkpoint, ...]
     """The checkpoints that are not kept for good, to go back to, or as one of the last `keep`.
 
     Increments and interim saves don't count among those. They stay until the next full save.
+    The base of a broken chain may be damaged, so an older checkpoint stays beside it.
     """
     lasting, full = kept_for_good(state), state.full_checkpoints
     first_unproven = min(unproven_steps(state), default=0)
     if first_unproven or not finished:
         lasting |= fallbacks(state)
     lasting.update([each for each in full if each.step < first_unproven][-1:])  # for the recheck
-    lasting.update([each for each in full if not each.interim][-retention_of(state).keep :])
+    counted, keep = [each for each in full if not each.interim], retention_of(state).keep
+    trusted = [each for each in counted if each.place not in (state.broken_bases or ())]
+    lasting.update(counted[-keep:], trusted[-keep:])
     older = state.checkpoints[: state.checkpoints.index(full[-1])] if full else ()
     return tuple(each for each in older if each not in lasting)
 

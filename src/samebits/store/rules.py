@@ -52,6 +52,10 @@ def _fold(state: RunState, entry: Entry) -> RunState:
         case Steps():
             return _advance(state, entry)
         case Saved():
+            if entry.broken_base:
+                bases = (*(state.broken_bases or ()), entry.broken_base)
+                kept = tuple(c.place for c in state.full_checkpoints if c.place in bases)
+                state = replace(state, broken_bases=kept)
             return _save(state, entry.checkpoint)
         case Retired():
             damaged = state.damaged + (entry.checkpoints if entry.damage else ())

@@ -174,6 +174,30 @@ def test_a_job_whose_chain_loses_a_file_as_it_stops_saves_every_step_in_full(sav
     assert FileCheck(world.store, Depth.BLOCKS).is_whole(state.latest)
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_base_that_is_found_damaged_does_not_count_towards_keep(is_restarted):
+    def state():
+        return RunLog(world.store).state
+
+    def sound():
+        files = FileCheck(world.store, Depth.BLOCKS)
+        return [each.step for each in state().full_checkpoints if files.is_whole(each)]
+
+    world = calm(200, keep=2, keep_every=0, every=10)
+    assert world.run(500, lambda: state().saved >= 33)
+    assert sound() == [20, 30]
+    world.damage(state().full_checkpoints[-1])
+    assert world.run(100, lambda: state().full_checkpoints[-1].step > 30)
+    made_up = state().full_checkpoints[-1].step
+    for host in world.hosts if is_restarted else ():
+        host.kill()
+    world.launch(3 * is_restarted)
+    assert world.run(200, lambda: state().saved >= 39)
+    assert sound() == [20, made_up]
+    assert world.run(200, lambda: state().saved >= 43)
+    assert [each.step for each in state().full_checkpoints] == [made_up, 40]
+
+
 @pytest.mark.parametrize("seed", range(10))
 def test_no_later_save_is_built_on_whichever_part_is_damaged(seed):
     world, choose = calm(200), random.Random(seed)

@@ -8,7 +8,7 @@ from samebits.cluster.protocol.plans import GenerationPlan, Orders
 from samebits.results.record import StepRecord
 from samebits.results.spot_checks import Round
 from samebits.store.chains import LONG_CHAIN, MOST_STEPS_FOR_BYTES, STEPS_A_FULL_SAVE, WRITES_APART
-from samebits.store.entries import Checkpoint, RunState
+from samebits.store.entries import Checkpoint, Place, RunState
 
 
 class ChainTracker(CommitTracker):
@@ -24,6 +24,7 @@ class ChainTracker(CommitTracker):
         self._summed: dict[int, dict[str, m.Written]] = {}
         self._asked_for_interim = self._is_amended = False
         self._is_broken = False  # if the store has lost a file of the chain
+        self.broken_base: Place | None = None  # of that chain, until a full save has made up for it
         self._full_step = plan.step  # of the last full save that the ranks may have begun
         self.saves_overlap = False  # whether that one began before the last was committed
         self.increment_seconds = 0.0  # that the last one took to write
@@ -69,6 +70,7 @@ class ChainTracker(CommitTracker):
     def begin_new_chain(self) -> None:
         """Holds all increments back for a full save, which even stopped ranks can make."""
         self._is_broken = True
+        self.broken_base = self.chain[0].place
 
     def may_drop_the_step(self) -> bool:
         """No commit follows such a stop, so this asks for the chain's check, and waits for it."""
@@ -135,6 +137,7 @@ class ChainTracker(CommitTracker):
         stopped = self.stopped  # The last increment may have overtaken this save.
         super().on_saved(parts, now)
         self.stopped |= stopped
+        self.broken_base = None
         if self._is_broken:
             self._summed = {step: each for step, each in self._summed.items() if step > self.saved}
             self._is_broken = self.saved <= self.rescued

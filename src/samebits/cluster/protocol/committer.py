@@ -104,7 +104,8 @@ class Committer:
             progress, saved = tracker.comparison.progress, partial(self._on_saved, parts, None)
             self._log.keep_recheck(manifest, progress, saved, lost)
         else:
-            self._log.commit(manifest, partial(self._on_saved, parts, step), lost)
+            broken_base = tracker.broken_base if isinstance(tracker, ChainTracker) else None
+            self._log.commit(manifest, partial(self._on_saved, parts, step), lost, broken_base)
 
     def _on_saved(self, parts: list[m.Written], announced: int | None) -> None:
         tracker = self.tracker

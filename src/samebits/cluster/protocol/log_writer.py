@@ -7,7 +7,7 @@ from samebits.cluster.protocol import requests
 from samebits.cluster.protocol.context import Context, Then
 from samebits.store.checkpoints import Manifest
 from samebits.store.commit import commit_protocol, retired_between
-from samebits.store.entries import Checkpoint, Ended, Entry, Retired, RunState, Saved, Steps
+from samebits.store.entries import Checkpoint, Ended, Entry, Place, Retired, RunState, Saved, Steps
 from samebits.store.spans import without
 from samebits.store.unproven import unproven_gaps
 
@@ -49,10 +49,12 @@ class LogWriter:
     def start_run(self, then: Callable[[], None]) -> None:
         self._write(requests.StartRun(), then, self._fenced)
 
-    def commit(self, manifest: Manifest, saved: Callable[[], None], lost: Then) -> None:
+    def commit(
+        self, manifest: Manifest, saved: Callable[[], None], lost: Then, broken_base: Place | None
+    ) -> None:
         """Run the commit protocol. `saved` is called at its commit point, or else `lost`."""
         final = manifest.step == self._context.setup.steps_in(self.state)
-        protocol = commit_protocol(self.state, manifest, final)
+        protocol = commit_protocol(self.state, manifest, final, broken_base)
 
         def committed() -> None:
             saved()
