@@ -50,7 +50,7 @@ def test_a_sound_run_passes_after_its_parent_is_deleted(sound, tmp_path, child_o
     child = child_of(sound, tmp_path)
     shutil.rmtree(sound)
     done = command("verify", child)
-    assert done.returncode == 0 and "parent was not checked" in done.stdout
+    assert done.returncode == 0 and "Can't tell whether" in done.stderr.splitlines()[-1]
     assert not is_refused(child) and not sound.exists()
 
 
@@ -189,6 +189,19 @@ def test_a_backup_in_another_store_has_the_verdict_of_its_note(
     monkeypatch.setattr("samebits.store.origins._bucket_of", lambda url: url == str(copy))
     assert is_refused(copy) if is_disputed else cannot_tell(copy)
     assert samebits.verify(copy, parents=[spoiled]).ok != is_disputed
+
+
+def test_a_damaged_place_or_note_is_named_and_then_mended(spoiled, tmp_path):
+    fork = fork_of(spoiled, tmp_path)
+    for path in fork / OBJECTIONS, *spoiled.glob("sources/children/*"):
+        path.write_bytes(b"")
+    for run in fork, spoiled:
+        assert "is damaged" in samebits.verify(run).notes[0]
+    train(fork, "other", 9)
+    assert not (samebits.verify(fork).notes or samebits.verify(spoiled).notes)
+    dispute(spoiled)
+    shutil.rmtree(spoiled)
+    assert is_refused(fork)
 
 
 def test_only_what_the_format_lists_is_needed(spoiled, tmp_path):

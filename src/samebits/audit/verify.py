@@ -25,6 +25,7 @@ from samebits.store import (
     open_store,
 )
 from samebits.store.checkpoints import read_manifest
+from samebits.store.children import damaged_notes
 from samebits.store.contents import CheckpointReader
 from samebits.store.description import read_sources, read_spec
 from samebits.store.faults import Span
@@ -127,7 +128,7 @@ def check_run(
         with _noted(problems):
             require_current(store)
     last = found[-1].hash if isinstance(found[-1], Record) else ""
-    notes = _notes(records, state)
+    notes = (*_notes(records, state), *damaged_notes(store))
     if weights and problems and state.start and any(doubts(store, state)):
         notes += ("The log is from an older backup, or mixed with one. Run `samebits recover`.",)
     verdict = verdict_on(

@@ -8,7 +8,7 @@ import click
 from samebits.audit.receipts import in_words
 from samebits.audit.report import report
 from samebits.cli import options
-from samebits.cli.verify import unproven
+from samebits.cli.verify import require_proven
 from samebits.errors import Damaged, Diverged, Refused
 from samebits.text import printable
 
@@ -45,5 +45,4 @@ def command(run: str, out: Path, **rest: Any) -> None:
     for each in facts.audits.receipts:
         if each.foreign:
             raise Refused(f"{each.name} doesn't belong to this run's history. {each.foreign}")
-    if not facts.verification.ok:
-        raise unproven(run, facts.verification)
+    require_proven(run, facts.verification)

@@ -29,7 +29,8 @@ def command(run: str, head: str | None, parents: tuple[str, ...], export: str | 
         on_checkpoint=lambda s: click.echo(f"checkpoint of step {s}: intact"),
     )
     for note in result.notes:
-        click.echo(f"note: {printable(note)}")
+        if note != result.unknown:
+            click.echo(f"note: {printable(note)}")
     if result.problems:
         found = count(len(result.problems), "problem")
         raise Damaged(printable("\n  ".join((f"Found {found} in {run}:", *result.problems))))
@@ -44,13 +45,17 @@ def command(run: str, head: str | None, parents: tuple[str, ...], export: str | 
     click.echo(f"head {result.head}")
     if export is not None:
         _tie(export, run)
-    if not result.ok:
-        raise unproven(run, result)
+    require_proven(run, result)
 
 
-def unproven(run: str, result: Verification) -> Refused:
+def require_proven(run: str, result: Verification) -> None:
+    """Ends a command's output with whatever keeps an intact run from being called proven."""
+    if result.unknown:
+        click.echo(printable(result.unknown), err=True)
+    if result.ok:
+        return
     reasons = " Also, ".join(result.unproven)
-    return Refused(
+    raise Refused(
         printable(
             f"{run} is intact, but unproven: {reasons} Training the run with that evidence "
             "on other machines rechecks its steps, and `samebits replay` checks any."

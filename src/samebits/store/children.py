@@ -6,7 +6,7 @@ the child of what they have against it.
 """
 
 import os
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 
 import msgspec
@@ -17,7 +17,7 @@ from samebits.errors import Damaged, Refused, SamebitsError
 from samebits.store.authors import steps_of
 from samebits.store.entries import RunState
 from samebits.store.files import Store, open_store
-from samebits.store.hashed import encode_hashed
+from samebits.store.hashed import decode_hashed, encode_hashed
 from samebits.store.log import RunLog
 from samebits.store.origins import (
     OBJECTIONS,
@@ -35,6 +35,10 @@ from samebits.store.spans import between
 
 _CHILDREN = "sources/children"
 _PATIENCE = 1.0  # Another run may be another user's, and no job ends or waits for it.
+
+
+class _Child(msgspec.Struct, frozen=True):
+    place: str  # a URL, or a path, which may be relative to the ancestor
 
 
 class Notes:
@@ -65,15 +69,45 @@ class Notes:
 
 
 def copy_notes(source: Store, target: Store) -> None:
-    """Gives a backup the places of a run's children, and its note, unless that is damaged."""
-    names = _child_files(source)
+    """Gives a backup the places of a run's children, and its note, but for the damaged ones."""
+    for name in _sound_files(source):
+        if data := source.read(name):
+            _put(target, name, data)
+
+
+def damaged_notes(store: Store) -> Iterator[str]:
+    """Names each of those files that is damaged, with what mends it."""
+    sound = _sound_files(store)
+    for name in _child_files(store):
+        if name not in sound:
+            yield (
+                f"{store.path(name)} is damaged, so a run that began from this one may not hear of "
+                "wrong results. Training that run mends it."
+            )
+    if OBJECTIONS not in sound:
+        yield f"{store.path(OBJECTIONS)} is damaged. Training mends it, if the parent is in place."
+
+
+def _sound_files(store: Store) -> list[str]:
+    names = []
+    for name in _child_files(store):
+        with suppress(Damaged):
+            _place_in(store, name)
+            names.append(name)
     with suppress(Damaged):
-        read_note(source)
+        read_note(store)
         names.append(OBJECTIONS)
-    for name in names:
-        if (data := source.read(name)) and not target.holds(name, data):
-            target.replace(name, data)
-            target.settled(name)
+    return names
+
+
+def _put(store: Store, name: str, data: bytes) -> None:
+    if not store.holds(name, data):
+        store.replace(name, data)
+        store.settled(name)
+
+
+def _place_in(parent: Store, name: str) -> str:
+    return decode_hashed(parent.read(name), _Child, parent.path(name))[0].place
 
 
 def _child_files(store: Store) -> list[str]:
@@ -90,9 +124,8 @@ def tell_ancestors(child: Store, state: RunState) -> None:
             if not child.backend.remote:
                 places.append(os.path.relpath(child.url, parent.url))
             with suppress(SamebitsError):
-                for place in places:
-                    if parent.size(name := _name_of(place, origin)) is None and parent.list("log"):
-                        parent.claim(name, place.encode())
+                for place in places if parent.list("log") else ():
+                    _put(parent, _name_of(place, origin), encode_hashed(_Child(place))[0])
 
 
 def _origins_of(store: Store, state: RunState) -> list[Origin]:
@@ -117,7 +150,7 @@ def _name_of(place: str, origin: Origin) -> str:
 
 
 def _tell_child(parent: Store, name: str) -> None:
-    place = (parent.read(name) or b"").decode(errors="replace")
+    place = _place_in(parent, name)
     url = place if "://" in place else os.path.normpath(os.path.join(parent.url, place))
     if is_in_the_same_store(url, parent.url):
         child = RunLog(open_store(url, _PATIENCE))
@@ -147,9 +180,7 @@ def _write_note(store: Store, state: RunState, moved: Sequence[str]) -> None:
         texts = {each.text for each in found}
         found += [each for each in read_note(store).objections if each.text not in texts]
     data, _ = encode_hashed(replace(noted, objections=tuple(found), suspects=suspects))
-    if not store.holds(OBJECTIONS, data):
-        store.replace(OBJECTIONS, data)
-        store.settled(OBJECTIONS)
+    _put(store, OBJECTIONS, data)
 
 
 def _authors_of(origin: Origin, child: Store) -> tuple[str, ...]:
