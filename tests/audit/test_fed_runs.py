@@ -184,7 +184,8 @@ def test_a_run_without_its_log_is_recovered(tmp_path, keeps_rows):
     for folder in ["log"] if keeps_rows else ["log", "rows"]:
         shutil.rmtree(run / folder)
     assert samebits.recover(run).step == 4
-    assert samebits.verify(train(run)).ok == keeps_rows
+    found = samebits.verify(train(run))
+    assert found.ok and ("rows of steps 1 to 4 were lost" in str(found.notes)) != keeps_rows
     assert samebits.replay(run, 1 if keeps_rows else 5, plain=True).equal == 2
 
 
@@ -222,3 +223,49 @@ def test_a_retired_checkpoint_goes_though_a_rewind_marks_it_before_its_sweep(tmp
     samebits.rewind(run, first.step)
     collect_garbage(log.store, log.state, [retired.folder])
     assert not (train(run, until=7, steps=9) / retired.folder).exists()
+
+
+def test_a_run_can_be_backed_up_after_a_recovery_without_its_later_rows(tmp_path):
+    run, older, newer = train(tmp_path / "run", until=2), tmp_path / "older", tmp_path / "newer"
+    samebits.backup(run, older)
+    train(run, until=4)
+    for folder in "log", "rows":
+        shutil.rmtree(run / folder)
+        shutil.copytree(older / folder, run / folder)
+    assert "rows of steps 3 to 4 were lost" in str(samebits.recover(run).changes)
+    assert not samebits.recover(run).changes
+    assert samebits.backup(train(run), newer).ok
+    found = samebits.verify(newer)
+    assert found.ok and "rows of steps 3 to 4 were lost" in str(found.notes)
+    with pytest.raises(Damaged):
+        samebits.replay(newer, 3, 4, plain=True)
+
+
+def test_only_the_rows_that_were_given_up_may_be_missing(run):
+    head, path = samebits.verify(run).head, file_of(run, 3)
+    intact = path.read_bytes()
+    path.write_bytes(intact[:-1])
+    assert not samebits.verify(run).ok
+    samebits.recover(run)
+    assert samebits.verify(run, samebits.verify(run).head).ok
+    assert "after the head hash was taken" in samebits.verify(run, head).problems[0]
+    file_of(run, 5).unlink()
+    (problem,) = samebits.verify(run).problems
+    assert "rows of step 5" in problem
+    path.write_bytes(intact)
+    samebits.recover(run)
+    path.unlink()
+    (problem,) = samebits.verify(run).problems
+    assert "rows of step 3" in problem
+
+
+def test_rows_that_training_needs_or_makes_anew_are_not_given_up(run):
+    file_of(run, 3).unlink()
+    samebits.recover(run)
+    samebits.rewind(run, 3)
+    assert not samebits.verify(run).ok
+    samebits.recover(run, 2)
+    assert not samebits.verify(run).ok
+    samebits.rewind(run, 2)
+    file_of(train(run), 3).unlink()
+    assert not samebits.verify(run).ok

@@ -34,7 +34,8 @@ from samebits.store import (
 )
 from samebits.store.chains import kept_folders, with_needed
 from samebits.store.checkpoints import VOIDED, read_manifest
-from samebits.store.faults import Fault
+from samebits.store.faults import Fault, Gap, joined
+from samebits.store.fed_rows import LoggedRows, given_up_rows, lost_rows_in_words
 from samebits.store.folders import (
     committed_checkpoints,
     last_generation,
@@ -164,6 +165,7 @@ def _choose_and_go_on(store: Store, step: int | None, bring: Bring | None) -> Re
         changes += _keep_the_log(log, goal)
     changes += _unmark(log)
     changes += _repeat_evidence(log)
+    changes += _give_up_lost_rows(log)
     changes += _left_behind(log, goal)
     for intent, then in amendment_intents(store, log.state, Outcome.LOST):
         if then.all_amendments != log.state.all_amendments:  # They were left behind.
@@ -195,6 +197,17 @@ def _repeat_evidence(log: RunLog) -> Iterator[str]:
         _append(log, repetition_of(entry, log.state))
         delete_intent(log.store, intent)
         yield f"Logged that {in_words(entry)}."
+
+
+def _give_up_lost_rows(log: RunLog) -> Iterator[str]:
+    """Logs which saved steps have lost a feed's rows, so that `verify` and `backup` pass again."""
+    if not (state := log.state).fed:
+        return
+    problems = LoggedRows.of(log.steps(), state).problems(log.store)
+    lost = joined(Gap(step, step) for step, _ in problems if step and step <= state.saved)
+    if lost != given_up_rows(log.history(), state):
+        _append(log, Retired((), lost_rows=lost))
+        yield lost_rows_in_words(lost) if lost else "Took back the rows that had been lost."
 
 
 def _left_behind(log: RunLog, goal: _Goal) -> Iterator[str]:

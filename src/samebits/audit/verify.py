@@ -29,7 +29,7 @@ from samebits.store.children import damaged_notes
 from samebits.store.contents import CheckpointReader
 from samebits.store.description import read_sources, read_spec
 from samebits.store.faults import Span
-from samebits.store.fed_rows import LoggedRows
+from samebits.store.fed_rows import LoggedRows, given_up_rows, lost_rows_in_words
 from samebits.store.held_out import held_out_in
 from samebits.store.log import NoCheckpoint
 from samebits.store.reading import ATTEMPTS, read_whole, verdict_on, was_retired
@@ -38,6 +38,7 @@ from samebits.store.restores import doubts, require_current, require_not_voided
 from samebits.store.self_description import read_description
 from samebits.store.settling import settled_log, settled_survey, went_back
 from samebits.store.soundness import Depth, FileCheck
+from samebits.store.spans import steps_in, without
 from samebits.store.starting import StoredWeights
 from samebits.store.steps import committed, drop_voided, with_lost_rewinds
 from samebits.store.survey import last_good_state
@@ -170,7 +171,9 @@ def _check_beside_checkpoints(
         with _noted(problems):
             held_out_in(store, generation)
     if weights and spec and spec.fed:
-        problems += dict.fromkeys(LoggedRows.of(committed(records), state).problems(store))
+        given_up = steps_in(given_up_rows(records, state))
+        rows = LoggedRows.of(committed(records), state).problems(store)
+        problems += dict.fromkeys(text for step, text in rows if step not in given_up)
     return spec
 
 
@@ -274,12 +277,15 @@ def _broken_pins(records: Sequence[Record], state: RunState, head: str | None) -
     pinned = next((record for record in records if record.hash == head), None)
     if pinned is None:
         return [*problems, f"No log entry has the hash {head}: the log was edited or shortened."]
-    known = last_good_state(r for r in records if r.index <= pinned.index).lost
+    earlier = [record for record in records if record.index <= pinned.index]
+    then = last_good_state(earlier)
+    if rows := without(given_up_rows(records, then), given_up_rows(earlier, then)):
+        problems.append(f"{lost_rows_in_words(rows)} That was after the head hash was taken.")
     return problems + [
         f"Log entry {gap.index} was lost after the head hash was taken, so that hash no longer "
         "vouches for the entries before it."
         for gap in state.lost
-        if gap.index < pinned.index and gap not in known
+        if gap.index < pinned.index and gap not in then.lost
     ]
 
 
@@ -298,5 +304,7 @@ def _notes(records: Sequence[Record], state: RunState) -> tuple[str, ...]:
     ]
     entries = (record.entry for record in records)
     lost += [entry.reason for entry in entries if isinstance(entry, Rewound) and entry.found]
+    if rows := given_up_rows(records, state):
+        lost.append(lost_rows_in_words(rows))
     amended = (amendment.describe() for amendment in state.amendments)
     return (*amended, *lost, *dropped, *(fault.text for fault in state.checks.faults))

@@ -21,9 +21,12 @@ from samebits.data.dataset import Batch, Dataset, Indices
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.results.record import StepRecord
 from samebits.spec import Spec
-from samebits.store.entries import RunState
+from samebits.store.entries import Retired, Rewound, RunState
+from samebits.store.faults import Gap, spans_in_words
 from samebits.store.files import Store, read_twice
 from samebits.store.log import RunLog
+from samebits.store.records import Record
+from samebits.store.spans import between
 
 FOLDER = "rows"
 _STEPS_A_FOLDER = 1000
@@ -117,16 +120,37 @@ class LoggedRows(NamedTuple):
             raise Damaged(f"The log of {store.url} no longer says which rows step {step} had.")
         return self.hashes[step]
 
-    def problems(self, store: Store) -> Iterator[str]:
-        """Reads the file of every committed step, and says what is wrong with each."""
+    def problems(self, store: Store) -> Iterator[tuple[int | None, str]]:
+        """Reads the file of every committed step, and says what is wrong with each.
+
+        A problem comes with its step if that step's rows are lost.
+        """
         for step in range(self.last, self.first - 1, -1):
             try:
                 previous = read_file(store, step, self.hash_of(store, step) or "").previous
             except Damaged as error:
-                yield str(error)
+                yield step, str(error)
                 continue
             if previous and self.hashes.setdefault(step - 1, previous) != previous:
-                yield f"The rows of step {step} follow other rows than the log has for {step - 1}."
+                text = f"The rows of step {step} follow other rows than the log has for {step - 1}."
+                yield None, text
+
+
+def given_up_rows(records: Iterable[Record], state: RunState) -> tuple[Gap, ...]:
+    """The steps whose lost rows `recover` has given up, unless training needs to redo them."""
+    steps: tuple[Gap, ...] = ()
+    for record in records:
+        match record.entry:
+            case Retired(lost_rows=tuple() as lost):
+                steps = lost
+            case Rewound(step=last):
+                steps = between(steps, 0, last)
+    return between(steps, 0, state.saved)
+
+
+def lost_rows_in_words(steps: Iterable[Gap]) -> str:
+    spans = spans_in_words([(each.first, each.last) for each in steps])
+    return f"The rows of {spans} were lost, and were given up. No replay can redo them."
 
 
 def last_common_step(log: RunLog, other: RunState, most: int) -> int:
