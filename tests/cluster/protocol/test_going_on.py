@@ -32,10 +32,10 @@ WATCHFUL = Cluster(watchdog=WATCHDOG)
 HANGS = ILLNESSES["hangs in a step"]
 
 
-def start(world, **facts):
+def start(world, fed=False, **facts):
     name = f"h{len(world.hosts):03d}"
     me = Peer(name, f"at-{name}", (1,), hostname=f"at-{name}")
-    return Host(world, joining=True, me=replace(me, **facts))
+    return Host(world, joining=True, fed=fed, me=replace(me, **facts))
 
 
 def gets_on(world, seconds):
@@ -225,12 +225,13 @@ def test_sigterm_in_a_step_that_hangs_saves_the_steps_before():
     assert world.hosts[0].result.saved == world.promises.step
 
 
-def test_sigterm_lets_a_first_step_finish_that_is_only_slow():
+@pytest.mark.parametrize("notice", [None, 32.0])
+def test_sigterm_lets_a_first_step_finish_that_is_only_slow(notice):
     class Slow(Ranks):
         def compute(self):
             world.after(30, self._run, self.apply, (world.now,))
 
-    world = World(steps=ENDLESS)
+    world = World(steps=ENDLESS, cluster=Cluster(notice=notice))
     world.ranks_class = Slow
     for seconds in 10, 10, 100, 10:
         step, (host,) = world.promises.step, world.launch(1)
@@ -240,14 +241,17 @@ def test_sigterm_lets_a_first_step_finish_that_is_only_slow():
         assert host.result.saved > step
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may only be slow.")
+UNSTATED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may only be slow.")
+
+
+@pytest.mark.parametrize("notice", [10.0, pytest.param(None, marks=UNSTATED)])
 @pytest.mark.parametrize("is_new", [False, True])
-def test_sigterm_in_a_first_step_that_hangs_waits_for_no_watchdog(is_new):
+def test_sigterm_in_a_first_step_that_hangs_waits_for_no_watchdog(is_new, notice):
     class Hanging(Ranks):
         def compute(self):
             pass
 
-    world = World(steps=ENDLESS)
+    world = World(steps=ENDLESS, cluster=Cluster(notice=notice))
     if not is_new:
         (host,) = world.launch(1)
         world.run(5)

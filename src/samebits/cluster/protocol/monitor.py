@@ -108,7 +108,7 @@ class GenerationMonitor:
             self._cause, self.running = f"{some(leavers)} left", False  # No step is lost.
         elif not tracker.stopping and (change := self._change(state, leavers)):
             self._cause, tracker.stopping = change, True
-        elif tracker.stopping and self._timing.should_halt(state):
+        elif tracker.stopping and self._should_halt(state, leavers):
             tracker.halting = True
             self.running = self._timing.stays_on()
         elif not (tracker.ask_for_save(self._context.now) or self._save_early(leavers)):
@@ -199,6 +199,11 @@ class GenerationMonitor:
             tracker.stopped |= tracker.drops_steps
         if tracker.stopping and is_away:
             tracker.rescue()
+
+    def _should_halt(self, state: RunState, leavers: list[str]) -> bool:
+        """Ctrl-C comes with no notice."""
+        has_notice = any(not self._membership.members[name].pong.interrupted for name in leavers)
+        return self._timing.should_halt(state) or (has_notice and self._timing.first_step_hangs())
 
     def _gives_up_the_load(self, leavers: list[str]) -> bool:
         """A leaver ends a load at once. But if others did too, none might ever be finished."""

@@ -48,6 +48,16 @@ class StopTiming:
         patience = HUNG_SECONDS_AFTER_CTRL_C if interrupted else HUNG_SECONDS
         return is_long and now > tracker.moved_at + patience
 
+    def first_step_hangs(self) -> bool:
+        """It has no step to be compared with, but a leaver's stated notice bounds it."""
+        setup, tracker = self._context.setup, self._tracker
+        notice = setup.settings.cluster.notice
+        if notice is None or self._deadline is None or self._context.waits_for_log:
+            return False
+        still_since = max(tracker.moved_at, self._deadline - setup.usable_notice)
+        is_first = tracker.ready and tracker.whole_step == tracker.plan.step
+        return is_first and self._context.now > still_since + notice
+
     def should_halt(self, state: RunState) -> bool:
         """Whether a generation that has been told to stop had better end in mid-step.
 
