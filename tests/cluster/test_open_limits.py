@@ -2,7 +2,6 @@
 
 import pytest
 
-from samebits.cluster.protocol.plans import Peer
 from samebits.config import Checkpoints
 from samebits.errors import Damaged
 from samebits.store.records import entry_name
@@ -10,7 +9,7 @@ from tests.cluster.protocol.test_going_on import WATCHFUL
 from tests.cluster.protocol.test_spot_fleet import fleet, reach
 from tests.cluster.protocol.test_time_kept import last_times
 from tests.cluster.simulation.chains import with_sums
-from tests.cluster.simulation.scenes import ENDLESS, TIMEOUT, last_hosts, members, training
+from tests.cluster.simulation.scenes import ENDLESS, TIMEOUT, members, training
 from tests.cluster.simulation.schedules import ILLNESSES, kill_rank
 from tests.cluster.simulation.world import Host, World
 
@@ -65,20 +64,6 @@ def test_sigterm_in_an_update_that_hangs_saves_the_steps_before():
         host.terminate()
     world.finish()
     assert world.hosts[0].result.saved == world.promises.step
-
-
-def test_hosts_without_a_feeds_function_wait_for_one_that_has_it():
-    world = World(steps=ENDLESS)
-    me = Peer("h000", "at-h000", (1,), hostname="at-h000", has_feed=True)
-    feeder = Host(world, joining=True, fed=True, me=me)
-    for _ in range(3):
-        Host(world, joining=True, fed=True)
-    world.run(TIMEOUT)
-    if len(last_hosts(world)) != 4:
-        pytest.fail("The job didn't start.")
-    feeder.kill()
-    world.run(2 * TIMEOUT)
-    assert feeder.name in last_hosts(world)  # Any later generation can only fail, and blame them.
 
 
 def test_losses_that_come_sooner_than_a_load_ends_dont_stop_all_progress():

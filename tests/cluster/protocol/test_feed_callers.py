@@ -2,12 +2,13 @@
 
 import pytest
 
+from samebits.cluster.protocol.messages import Failure
 from samebits.config import Checkpoints, Cluster
-from samebits.errors import SamebitsError
+from samebits.errors import SamebitsError, Unavailable
 from samebits.results.scripts import Script
 from tests.cluster.protocol.test_going_on import gets_on, start
 from tests.cluster.simulation.chains import with_sums
-from tests.cluster.simulation.scenes import ENDLESS
+from tests.cluster.simulation.scenes import ENDLESS, last_hosts
 from tests.cluster.simulation.schedules import ILLNESSES, kill_rank
 from tests.cluster.simulation.world import World
 
@@ -78,3 +79,35 @@ def test_the_callers_leave_is_the_logged_cause_and_waits_for_no_notice():
     caller.terminate()
     assert world.run(10, lambda: caller_of(world) is not caller)
     assert world.promises.generations[-1].cause == f"host {caller.name} left"
+
+
+def job_that_lost_its_only_script():
+    """As real ranks do, these redo the committed steps, and then fail for lack of rows."""
+
+    def lacks_rows(ranks, step):
+        if lacks := not ranks.plan.caller and step > world.promises.step:
+            ranks.trouble("error", "no function", Unavailable.exit_code)
+        return lacks
+
+    world = World(steps=ENDLESS)
+    world.sabotage = lacks_rows
+    world.excuses.add(Unavailable)
+    script = start(world, fed=True, has_feed=True)
+    others = [start(world, fed=True) for _ in range(3)]
+    world.run(10)
+    script.kill()
+    return world, others
+
+
+def test_hosts_without_the_function_all_end_with_75_and_none_is_blamed():
+    world, others = job_that_lost_its_only_script()
+    world.finish(30)
+    assert {host.result for host in others} == {Failure("no function", 75)}
+    assert not any(each.quarantined for each in world.promises.generations)
+
+
+def test_they_all_train_on_if_a_script_comes_first():
+    world, others = job_that_lost_its_only_script()
+    assert world.run(30, lambda: world.promises.generations[-1].cause.endswith("no function"))
+    script = start(world, fed=True, has_feed=True)
+    assert gets_on(world, 30) and set(last_hosts(world)) == {x.name for x in (*others, script)}

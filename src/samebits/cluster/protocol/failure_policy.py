@@ -243,13 +243,19 @@ class FailurePolicy:
             return Verdict(text)
         if trouble.shared or way[0] == "not finite" or (trouble.kind == "stuck" and not alike):
             return self._judge_shared(case, plan, trouble, state)
-        if not alike:
+        if not alike or self._lacked_rows(plan, trouble, state):
             return Verdict(failure.text, failure if case.tries >= RULES[way[0]].tries else None)
         self.move_round()
         if self._confirms(case, plan, alike, RULES[way[0]]) or self._has_spread(case, alike, way):
             self.quarantine.acquit(case.witnesses.keys() | case.on_trial)
             return self._on_confirmed(case, plan, trouble, cause, state)
         return self._contain(case, plan, {name: troubles[name] for name in alike}, cause)
+
+    def _lacked_rows(self, plan: GenerationPlan, trouble: m.Trouble, state: RunState) -> bool:
+        """Whether the ranks came to a new step with no feed's function. No host is to blame."""
+        is_new = state.step <= trouble.step < plan.until
+        has_no_caller = self._context.setup.fed and not plan.caller
+        return has_no_caller and is_new and _way(trouble)[0] == "unavailable"
 
     def _case(self, trouble: m.Trouble, plan: GenerationPlan, state: RunState) -> _Case:
         self._cases = {
