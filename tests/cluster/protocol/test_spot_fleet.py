@@ -242,6 +242,33 @@ def test_a_hang_that_passes_during_a_notice_costs_only_a_few_full_saves():
     assert 0 < full_saves() - before <= 3 and len(world.promises.generations) == 1
 
 
+def test_a_rescue_that_only_one_host_makes_holds_up_no_step():
+    class OneRescues(SteadySummingRanks):
+        def obey(self, orders):
+            super().obey(replace(orders, rescue=0) if self.index else orders)
+
+        def compute(self):
+            """A step hangs after its ranks have read their orders."""
+            seconds = 10 if self.step == hung else 0.05
+            world.after(seconds, self._run, self.apply, (world.now,))
+
+        def vote(self):
+            """As in the real `Rank`, only an order to save ends the wait for a broken chain."""
+            is_held = self.orders.chain_is_broken and self.orders.reached < self.after
+            if is_held and self.snapped < self.step and not self.flags() & SAVE:
+                self.waiting = (self.vote,)
+            else:
+                super().vote()
+
+    world = fleet(1, notice=120.0, checkpoint=Checkpoints(seconds=10**6))
+    for ranks in world.generations[1].values():
+        ranks.__class__ = OneRescues
+    world.shortest_increment = 8
+    members(world)[0].terminate()
+    hung = world.promises.step + 3
+    assert world.run(60, lambda: world.promises.kept[-1].step > hung + 20)
+
+
 def test_ctrl_c_works_through_no_notice():
     world = fleet(2, notice=120.0)
     leaver = members(world)[0]

@@ -275,11 +275,15 @@ class CommitTracker:
         return self.reached == self.whole_step
 
     def rescue(self) -> bool:
-        """Orders a save of the last whole step, unless one may be on its way or isn't needed."""
+        """Orders a save of the last whole step, unless one may be on its way or isn't needed.
+
+        Ranks that have just got on take no part in it, so the next step is to be saved too.
+        """
         is_uploading = any(each.upload_wait for each in self.activities.values())
         if self.rescued or self.reached == self.whole_step or self._oldest_save() or is_uploading:
             return False
         self.rescued = self.whole_step
+        self._save = self.rescued + 1
         return True
 
     def give_up_save(self, step: int) -> None:
@@ -304,7 +308,7 @@ class CommitTracker:
             self.interval = self.plan.saving.seconds or min(intervals)
 
     def _order_save(self, now: float) -> None:
-        self._save, self.saving_since = self.saved + 1, now
+        self._save, self.saving_since = max(self.saved, self.rescued) + 1, now
 
     def _on_written(self, host: str, report: m.Written, now: float) -> None:
         self._written.setdefault(report.step, {})[host] = report
