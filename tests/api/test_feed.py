@@ -1,5 +1,6 @@
 """A run that takes its rows from a function: what the function sees, and what is refused."""
 
+import asyncio
 import os
 
 import numpy as np
@@ -131,6 +132,8 @@ def spoiled(rows, flaw):
             raise samebits.Diverged("planted")
         case "exits":
             raise SystemExit(7)
+        case "is cancelled":
+            raise asyncio.CancelledError
         case "nothing":
             return None
         case "too few":
@@ -151,6 +154,7 @@ def spoiled(rows, flaw):
         ("raises", 1, "(?s)failed in step 3.*in spoiled.*ZeroDivisionError"),
         ("blames the host", 1, "(?s)failed in step 3.*planted"),
         ("exits", 1, "(?s)failed in step 3.*SystemExit: 7"),
+        ("is cancelled", 1, "(?s)failed in step 3.*CancelledError"),
         ("nothing", 2, "step 3 must be a dict of arrays by name, not None"),
         ("too few", 2, "step 3 number 5, but that step takes 8"),
         ("a field less", 2, r"but its example has .*reward float32\[1\]"),

@@ -20,6 +20,10 @@ class Signalled(Exception):
     """A stop signal came before the rows were made. It may have killed a reward's checker."""
 
 
+class FeedInterrupted(BaseException):
+    """Raised inside a call of the function, once nobody wants its rows."""
+
+
 class Feed(Dataset):
     """A job's data, if `function(model, step, count)` returns each step's `count` rows.
 

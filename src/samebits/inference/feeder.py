@@ -10,7 +10,7 @@ from samebits.arithmetic.float_mode import OwnMode
 from samebits.arithmetic.floats import Array
 from samebits.data import Feed
 from samebits.data.dataset import Batch
-from samebits.data.feed import FeedFunction
+from samebits.data.feed import FeedFunction, FeedInterrupted
 from samebits.errors import SamebitsError
 from samebits.inference.loaded import LoadedModel
 from samebits.job import Job
@@ -38,7 +38,9 @@ class FeedCaller:
         model, count = self._model_for(step), self._spec.rows(step).size
         try:
             returned = self._mode.call(self._function, model, step, count)
-        except (Exception, SystemExit) as error:
+        except (KeyboardInterrupt, FeedInterrupted):
+            raise
+        except BaseException as error:
             # Always this kind, or an error of the user's could be taken for a fault of the host.
             text = "".join(traceback.format_exception(error)).rstrip()
             raise SamebitsError(f"The feed's function failed in step {step}.\n{text}") from None

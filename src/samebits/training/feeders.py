@@ -27,7 +27,7 @@ from samebits.arithmetic import machine
 from samebits.config import Table
 from samebits.data import Feed
 from samebits.data.dataset import Batch
-from samebits.data.feed import Signalled
+from samebits.data.feed import FeedInterrupted, Signalled
 from samebits.errors import SamebitsError, Unavailable
 from samebits.job import Job
 from samebits.job.definition import MakeRows
@@ -65,10 +65,6 @@ class _Greeting(NamedTuple):
 class _Request(NamedTuple):
     step: int
     turn: int  # the working copy that the step reads
-
-
-class FeedInterrupted(BaseException):
-    """Raised inside a call of the function, once nobody wants its rows."""
 
 
 @dataclass(frozen=True)
