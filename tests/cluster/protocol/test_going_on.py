@@ -226,12 +226,18 @@ def test_sigterm_in_a_step_that_hangs_saves_the_steps_before():
 
 
 @pytest.mark.parametrize("notice", [None, 32.0])
-def test_sigterm_lets_a_first_step_finish_that_is_only_slow(notice):
+@pytest.mark.parametrize("was_quick", [False, True])
+def test_sigterm_lets_a_first_step_finish_that_is_only_slow(was_quick, notice):
     class Slow(Ranks):
         def compute(self):
             world.after(30, self._run, self.apply, (world.now,))
 
     world = World(steps=ENDLESS, cluster=Cluster(notice=notice))
+    if was_quick:
+        (host,) = world.launch(1)
+        world.run(5)
+        host.terminate()
+        assert world.run(20, lambda: not host.alive)
     world.ranks_class = Slow
     for seconds in 10, 10, 100, 10:
         step, (host,) = world.promises.step, world.launch(1)
