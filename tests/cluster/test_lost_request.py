@@ -30,10 +30,8 @@ def test_a_host_uses_its_time_out_from_its_first_request(tmp_path, monkeypatch):
     assert timeouts_of(monkeypatch, CONFIG, tmp_path / "run", {"cluster.timeout": 7}) == {7}
 
 
-UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the run has it.")
-
-
-@pytest.mark.parametrize("given", [{"cluster.timeout": 7}, pytest.param({}, marks=UNKNOWN)])
-def test_so_does_one_that_reads_its_job_from_the_run(tmp_path, monkeypatch, given):
+@pytest.mark.parametrize(("given", "first"), [({"cluster.timeout": 7}, 7), ({}, 15)])
+def test_so_does_one_that_reads_its_job_from_the_run(tmp_path, monkeypatch, given, first):
+    """Until it has read the run's time-out, it can only use the default."""
     samebits.train_reference(CONFIG, tmp_path, until=1, overrides={"cluster.timeout": 7})
-    assert timeouts_of(monkeypatch, None, tmp_path, given) == {7}
+    assert timeouts_of(monkeypatch, None, tmp_path, given) == {first, 7}

@@ -187,7 +187,7 @@ def resolve_for(
 ) -> tuple[Job, Settings]:
     """A job and its settings, with whatever the run has fixed since it began."""
     given = config.dotted(_given_tables(job, overrides)).get("cluster.timeout")
-    timeout = Store.timeout if job is None else Cluster().timeout
+    timeout = Cluster().timeout
     if given is not None:
         timeout = config.convert({"timeout": given}, Cluster, "cluster").timeout
     if job is None:
