@@ -3,12 +3,13 @@
 import pytest
 
 from samebits.cluster.protocol.search import with_parties
+from samebits.cluster.protocol.wrong_hosts import void_for_finding
 from samebits.config import Checkpoints, Cluster
 from samebits.data.arrays import ONLY_SAMPLED
 from samebits.errors import Diverged, NonFinite, Refused, Unavailable
 from samebits.store import Retired, Rewound, RunLog
 from samebits.store.doubts import Doubt
-from samebits.store.faults import machine_of
+from samebits.store.faults import Finding, Suspect, machine_of
 from samebits.store.rechecks import Agreement, Dispute, Rechecks
 from tests.cluster.protocol.test_after_a_void import kill_all
 from tests.cluster.protocol.test_doubts import passes, state_of, wrong_steps_that_pass
@@ -225,6 +226,25 @@ def test_if_they_cannot_get_any_the_job_ends():
     world.finish(8 * TIMEOUT)
     assert all("at least three hosts" in host.result.text for host in world.hosts)
     assert not world.promises.wrong_steps
+
+
+def test_hosts_that_wait_to_join_find_out_which_is_wrong():
+    world = checked(2)
+    world.excuses.add(Diverged)
+    bad = members(world)[0]
+    world.write_seconds = 1.0  # The joiners wait for a save.
+    world.launch(2, joining=True)
+    assert world.run(TIMEOUT, lambda: all("admitted" in notices(x) for x in world.hosts[2:]))
+    world.wrong[bad.address] = (bad.ranks.step + 1) % SWEEP
+    assert world.run(8 * TIMEOUT, lambda: world.promises.barred)
+    assert len(world.promises.faults[0].hosts) == 2 and world.promises.barred == {bad.address}
+
+
+def test_so_do_hosts_that_got_ranks_before_the_difference_was_logged():
+    state = state_of(checked(3))
+    pair = tuple(Suspect(host.name, host.hostname, False) for host in state.current.hosts[:2])
+    finding = Finding(state.generation - 1, state.step, pair, "They differed.")
+    assert not void_for_finding(finding, state).fault.stops
 
 
 def stopped_with_a_finding_in_an_outage():

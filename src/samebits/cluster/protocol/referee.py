@@ -109,7 +109,7 @@ class Referee:
     def _void(self, finding: m.Finding) -> None:
         """One entry voids the steps and bars the host, so a crash can't come between the two."""
         self._halt()
-        entry = wrong_hosts.void_for_finding(finding, self._log.state)
+        entry = wrong_hosts.void_for_finding(finding, self._log.state, self._hosts)
         self._log.propose(entry, self._on_void, afresh=partial(self._void, finding))
 
     def _on_void(self) -> None:

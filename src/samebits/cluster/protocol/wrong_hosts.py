@@ -123,23 +123,25 @@ def _marks(finding: m.Finding, state: RunState) -> list[int]:
     ]
 
 
-def void_for_finding(finding: m.Finding, state: RunState) -> Rewound:
+def void_for_finding(finding: m.Finding, state: RunState, present: Iterable[Peer] = ()) -> Rewound:
     sound = finding.step - 1
     loaded = state.current.checkpoint if state.current else None
     if loaded and finding.hosts and finding.generation == state.generation and not finding.at_start:
         sound = max(sound, loaded.step)  # A recheck's steps are older, and were not committed.
     stops = bool(finding.hosts) and not finding.hosts[0].confirmed
-    if stops and _has_idle_judges(finding, state):
+    if stops and _has_idle_judges(finding, state, present):
         stops = False
     return _void(finding, min([sound, *_marks(finding, state)]), stops, state)
 
 
-def _has_idle_judges(finding: m.Finding, state: RunState) -> bool:
-    """Whether hosts with no ranks may yet tell which is wrong. They get one try at that."""
-    hosts = state.current.hosts if state.current else ()
+def _has_idle_judges(finding: m.Finding, state: RunState, present: Iterable[Peer]) -> bool:
+    """Whether hosts that had no ranks may yet tell which is wrong. They get one try at that."""
+    placed = state.current.hosts if state.current else ()
+    names = {host.name for host in placed} | {host.name for host in present}
+    were_idle = len(finding.hosts) < JUDGES or names - {x.name for x in placed if x.hostname}
     doubts = (state.checks.against(x.name, x.hostname, confirmed=False) for x in finding.hosts)
     have_tried = any(fault and fault.generation < finding.generation for fault in doubts)
-    return len(hosts) >= JUDGES and not all(host.hostname for host in hosts) and not have_tried
+    return len(names) >= JUDGES and bool(were_idle) and not have_tried
 
 
 def late_void(finding: m.Finding, state: RunState) -> Rewound:
