@@ -165,7 +165,8 @@ class Miscomputing(Fleet):
         if any(host.confirmed for host in status.spot_checks.suspects):
             return True
         if status.condition == "failed" and "samebits replay" in status.cause:
-            self._ended(self.running("host", "bad"))
+            if not self._has_ended_in(status.generations[-1].number):
+                return False
             self._undo_errors()
         if bad and not self.running("bad"):
             self._bad_host()
@@ -174,6 +175,15 @@ class Miscomputing(Fleet):
         last = status.generations[-1]
         sound = all(host.hostname != HOSTNAME for host in last.hosts)
         return not bad and sound and (status.saved or 0) > last.step + last.redone
+
+    def _has_ended_in(self, generation):
+        """Waits for the hosts to end. Those that were cut off from it may begin another instead."""
+
+        def went_on():
+            return (status := self._status()) and status.generations[-1].number > generation
+
+        self._until(lambda: not self.running("host", "bad") or went_on(), "the hosts to end")
+        return not went_on()
 
     def _undo_errors(self):
         """A user who has had a replay's verdict rewinds the run."""
