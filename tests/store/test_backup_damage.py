@@ -1,6 +1,7 @@
 """A backup never spreads damage, mends its copy, and is of use wherever it was cut off."""
 
 import errno
+import shutil
 
 import pytest
 
@@ -14,7 +15,7 @@ from tests import jobs
 from tests.store.test_backup import backup_with, cut_off_at
 from tests.store.test_restores import job, kept, prepare, run, spoil, state_of  # noqa: F401
 from tests.store.test_sweep import steps_in
-from tests.store.writer import Writer, flip, load, record_of
+from tests.store.writer import Writer, flip, load, record_of, spied
 
 # ruff: noqa: F811
 
@@ -172,3 +173,39 @@ def test_it_waits_until_a_live_jobs_amendment_has_its_step(prepare, run, tmp_pat
     monkeypatch.setattr(module.time, "sleep", halt_a_step_later)
     samebits.backup(run, tmp_path / "copy")
     assert [each.after for each in state_of(tmp_path / "copy").all_amendments] == [3]
+
+
+def amend_a_silent_job(run):
+    log = RunLog.open(run)
+    log.append(Generation(2, "a", (Host("a", 1),), log.state.latest))
+    samebits.amend(run, {"optimizer.lr": 0.5})
+    samebits.amend(run, {"train.batch": 4})
+
+
+def test_a_silent_job_that_comes_back_begins_an_amendment_where_its_backup_does(
+    prepare, run, tmp_path
+):
+    prepare(run, 2)
+    amend_a_silent_job(run)
+    copy, dead = tmp_path / "copy", shutil.copytree(run, tmp_path / "dead")
+    for _ in range(2):
+        assert samebits.backup(run, copy).ok
+    assert not state_of(run).may_commit(3) and len(state_of(run).amendments) == 3
+    for each in run, copy, dead:
+        prepare(each, 5)
+    assert samebits.diff(run, copy).equal and samebits.diff(run, dead).equal
+
+
+@pytest.mark.parametrize("error", [errno.ENOSPC, errno.EROFS])
+def test_one_that_cannot_be_written_is_still_backed_up(prepare, run, tmp_path, monkeypatch, error):
+    def around(method, name, call):
+        if method in ("create", "replace"):
+            raise OSError(error, "No")
+        return call()
+
+    prepare(run, 2)
+    amend_a_silent_job(run)
+    stores = {run: spied(open_store(run), around, patience=0)}
+    monkeypatch.setattr(module, "open_store", lambda url: stores.get(url) or open_store(url))
+    with pytest.warns(UserWarning, match="is silent"):
+        assert samebits.backup(run, tmp_path / "copy").ok

@@ -10,12 +10,14 @@ from functools import partial
 from pathlib import Path
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from samebits.audit.status import Run
 from samebits.audit.verify import problems_beside_checkpoints
 from samebits.config import Cluster
 from samebits.errors import Damaged, Full, Refused, Unavailable
 from samebits.store import (
+    Amended,
     Checkpoint,
     RunLog,
     RunState,
@@ -32,7 +34,7 @@ from samebits.store.copying import CheckpointCopier, check_named_by_hash, copy_f
 from samebits.store.enclosures import restore_enclosed
 from samebits.store.files import in_threads
 from samebits.store.folders import Folder, checkpoint_in, committed_checkpoints, list_folders
-from samebits.store.hashed import encode_hashed
+from samebits.store.hashed import FORMAT, encode_hashed, format_of
 from samebits.store.heartbeat import last_beat
 from samebits.store.incoming import copy_entries, finish_incoming, is_prefix_of, mend_entries
 from samebits.store.intents import Outcome, read_intents
@@ -294,14 +296,34 @@ def _log_to_copy(source: Store) -> RunLog:
 
 
 def _awaits_an_amendments_step(log: RunLog) -> bool:
-    """If the job has died, the run's next start gives an amendment the step that a copy's would."""
+    """A silent job may only be paused or cut off, so this then gives the amendment its step."""
     store, state = log.store, log.state
-    if all(each.after is not None for each in state.amendments):
+    is_open = any(each.after is None for each in state.amendments)
+    if not (is_open and state.may_commit(state.step + 1)):
         return False
     beat = last_beat(store, state.generation)
     if beat and time.time() < beat.time + beat.seconds:
         return True
-    return bool(renewed_lease(store, Cluster().timeout)) or open_settled(store).head != log.head
+    if renewed_lease(store, Cluster().timeout) or open_settled(store).head != log.head:
+        return True
+    # The job of an earlier release couldn't read the entry.
+    if format_of(store.read(entry_name(state.entries - 1)) or b"") == FORMAT:
+        with suppress(Refused, Unavailable):  # The run may be read-only, or its disk full.
+            log.append(_beginning_now(state))
+            return True
+    warnings.warn(
+        f"The job in {store.url} is silent, and has not begun its last amendment. If it is only "
+        "paused or cut off, it may begin that later than this copy would. Then back up again.",
+        stacklevel=2,
+    )
+    return False
+
+
+def _beginning_now(state: RunState) -> Amended:
+    """Repeats the last amendment with the next step, by which all before it must then begin."""
+    changes = ("the same, by this step, since `backup` found the job silent",)
+    last = replace(state.amendments[-1], changes=changes, reason="", by=None)
+    return replace(last, after=state.step, kept=len(state.amendments))
 
 
 def _copy_files_named_by_hash(source: Store, target: Store, copied: set[str]) -> None:
