@@ -165,7 +165,7 @@ class Miscomputing(Fleet):
         if any(host.confirmed for host in status.spot_checks.suspects):
             return True
         if status.condition == "failed" and "samebits replay" in status.cause:
-            if not self._has_ended_in(status.generations[-1].number):
+            if not self._has_ended_in(status.generations[-1].generation):
                 return False
             self._undo_errors()
         if bad and not self.running("bad"):
@@ -180,7 +180,7 @@ class Miscomputing(Fleet):
         """Waits for the hosts to end. Those that were cut off from it may begin another instead."""
 
         def went_on():
-            return (status := self._status()) and status.generations[-1].number > generation
+            return (status := self._status()) and status.generations[-1].generation > generation
 
         self._until(lambda: not self.running("host", "bad") or went_on(), "the hosts to end")
         return not went_on()
