@@ -12,5 +12,5 @@ and the advice to go on with at least three hosts. The guide to silent faults sa
 **Test:** `test_hosts_that_had_no_ranks_find_out_which_is_wrong` and the next, in `tests/cluster/protocol/test_juries.py`. An earlier try on real hosts showed it in only 17 of 20 runs, since the other three gave every host a rank.
 
 **The storms after the fix:** 10107 broke no promise. 10108 (`--store directory --wrong --no-sums --large late --round wrong`, as inferred from this journal) failed, and was not rerun.
-Its disk of 1 GB was full after 5,365 steps, so hosts ended with code 75 and the run didn't finish. No check of its results failed. What filled the disk is not known.
+Its disk of 1 GB was full after 5,365 steps, so hosts ended with code 75 and the run didn't finish. No check of its results failed. [The likely cause](sweep_that_falls_behind_never_catches_up.md) is fixed.
 That job also ended twice with code 4, which the check accepts: once for a step with several results, and once when only two of its four hosts judged a spot check.

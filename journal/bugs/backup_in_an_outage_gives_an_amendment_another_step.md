@@ -1,0 +1,15 @@
+# A backup in an outage gave an amendment another step
+
+**Found by:** the operator's tools' tester, with `backup_in_an_outage_gives_an_amendment_another_step`.
+
+**How it showed:** `amend` and `backup` ran while the job was paused or cut off. The job came back and began the amendment later than the copy did, so the copy resumed to other bits. Release 0.5.0 does the same.
+
+**Cause:** [An earlier fix](backup_just_after_an_amendment_resumes_to_other_bits.md) took a silent job for a dead one, and nothing made that true.
+
+**Fix:** `backup` then repeats the amendment in the run with the next step, as `amend --step` would. No generation can pass that step with the old spec. Ending the generation would have done it too, but would end a paused `reference` without a save.
+
+If the run can't be written, or an earlier release wrote its last entry, `backup` only warns. A refusal would keep a dead job's run from being saved.
+
+**Test:** `test_a_silent_job_that_comes_back_begins_an_amendment_where_its_backup_does` in `tests/store/test_backup_damage.py`.
+
+**Cost:** A job that comes back redoes its unsaved steps.

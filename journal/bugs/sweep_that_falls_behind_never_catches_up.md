@@ -1,0 +1,16 @@
+# A sweep that had fallen behind never caught up
+
+**Found by:** storm 10108, whose job saves several times a second. It filled its disk of 1 GB after 1,365 saves, of which 71 were kept.
+
+**How it showed:** That record was lost, so we ran the storm again and counted folders every 5 s. Garbage stayed under 5 folders for four minutes, and then grew to 67 in two more. It didn't fill the disk, so what follows is the likely cause of that failure.
+
+**Cause:** A generation's first sweep proves of each retired folder that this log saved it. It read the log from that entry to the end for each folder, which took 0.35 s for one that was 200 saves old. So its time grew with the square of the backlog, while the job added to that.
+It deletes nothing until it has judged all, so a lost leader also lost that work. [Voids' marks](void_mark_looks_like_a_restore.md) held 19 of those 67 folders back.
+
+We first suspected chains that are held for a dispute, but that job saves no sums.
+
+**Fix:** One pass over the log serves all folders.
+
+**Test:** `test_a_sweep_that_has_fallen_behind_reads_the_log_only_once` in `tests/store/test_sweep.py`.
+
+**Cost:** None.
