@@ -224,6 +224,19 @@ def test_a_call_counts_though_another_host_with_the_function_leaves(run):
     stop(run)
 
 
+def test_a_stop_signal_to_only_the_calling_rank_waits_for_no_watchdog(run, tmp_path):
+    """Each step is saved, so the rank has no last save that would end its generation."""
+    join(run, "sampled", settings={"checkpoint.every": 1, "cluster.timeout": 5})
+    state = run.goes_on(1)
+    run.arm("feed")
+    run.caught("feed")
+    kill(*ranks_of(agent_of(run.state.current.leader)), number=signal.SIGTERM)
+    run.release("feed")
+    run.goes_on(1, after=state.generation)
+    stop(run)
+    require_the_references_history(run, tmp_path / "alone")
+
+
 def test_a_host_without_the_function_trains_while_another_has_it(run, tmp_path):
     script = join(run, "sampled")
     run.goes_on(1)

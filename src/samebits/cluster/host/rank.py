@@ -27,7 +27,7 @@ from samebits.cluster.protocol.messages import Failure, Ready, Stepped, Trouble,
 from samebits.cluster.protocol.plans import GenerationPlan, Orders
 from samebits.config import Cluster
 from samebits.data import Dataset
-from samebits.errors import Damaged
+from samebits.errors import Damaged, Unavailable
 from samebits.job import Job
 from samebits.layout.layout import Layout
 from samebits.results import held_out
@@ -259,6 +259,18 @@ class Rank:
             tracer.finish()
             if self._last_saved < self._step:
                 self._save(worker, self._step, last=True)
+            elif self._make_rows:
+                self._end_unless_ordered_to_stop()
+
+    def _end_unless_ordered_to_stop(self) -> None:
+        """A signal to only the rank that asks for a feed's rows is news to the leader."""
+        context = self._context
+        if self._writer:
+            self._writer.join()
+        time.sleep(context.cluster.timeout)
+        if not context.orders.flags(self._last_saved) & STOP:
+            failure = Failure.of(Unavailable(f"rank {self._rank} got a stop signal"))
+            self._report(Trouble(context.plan.generation, "killed", failure, self._step))
 
     def _take_steps(self, worker: Worker, tracer: Tracer, computing: float) -> None:
         """`computing` is zero unless the first step's passes ran during the load."""
