@@ -1,5 +1,7 @@
 """The order that weights leave in, a flipped bit in one, and a NaN on one rank."""
 
+import time
+
 import numpy as np
 import pytest
 
@@ -17,6 +19,7 @@ from tests.training.harness import (
     sharded,
     take_steps,
 )
+from tests.training.spot_checks.test_checks import LATE
 
 
 def test_ten_hosts_send_in_bulk_what_is_needed_first_each_to_its_next_host_first():
@@ -129,6 +132,41 @@ def test_a_flip_in_a_frozen_weight_is_found(tmp_path, where):
 
     with pytest.raises(Diverged, match=r"embed\.weight"):
         on_workers(job_of(model, data, precision="bf16"), layout_of([1]), work)
+
+
+@pytest.mark.parametrize("step", [2, 3])
+@pytest.mark.parametrize("host", [0, 1], ids=["its own row", "a received row"])
+def test_with_the_delay_every_step_checks_the_frozen_weights(host, step):
+    model, data = llama(tied=False)
+    dict(model.named_parameters())["embed.weight"].requires_grad = False
+
+    def fault(worker, now):
+        if (worker.rank, now) == (host, step):
+            flip(worker, "embed.weight", 0)
+
+    job = job_of(model, data, **LATE)
+    with pytest.raises(Diverged, match=f"Host {host}'s copy of embed.weight changed"):
+        sharded(job, layout_of([1, 1]), range(1, step + 1), fault)
+
+
+def test_an_owner_checks_its_frozen_rows_only_once_the_hosts_other_ranks_have_read_them():
+    model, data = llama(tied=False)
+    dict(model.named_parameters())["embed.weight"].requires_grad = False
+
+    def work(worker):
+        finish = worker._replica.finish
+
+        def flip_and_finish(*arguments):
+            time.sleep(1)  # A sound owner waits however long this takes.
+            worker._memory.copies[0].weights["embed.weight"][0, 0] += 1
+            return finish(*arguments)
+
+        if worker.rank:
+            worker._replica.finish = flip_and_finish
+        worker.step(1)
+
+    with pytest.raises(Diverged, match=r"embed\.weight"):
+        on_workers(job_of(model, data), layout_of([2]), work)
 
 
 class Regression(nn.Module):

@@ -366,7 +366,7 @@ class Worker:
         """Checks the weights that this step read, and that no update here will check."""
         for each in self._all_gathers:  # The next weights come as differences from the latest.
             each.wait_for_all()
-        self._all_gather_for(step).check_received()
+        self._all_gather_for(step).check_received(self._all_gathers[0])
         self.optimizer.check_frozen()
 
     def _decide(self, step: int, total: Totals) -> optimizer.Decision:

@@ -335,12 +335,19 @@ class WeightAllGather:
         self._copy.arrived.wait(bucket, self._rounds, self._spin)
         self._awaited.discard(bucket)
 
-    def check_received(self) -> None:
-        """After each step that read the copy, check the rows that came from other hosts."""
+    def check_received(self, first: "WeightAllGather") -> None:
+        """After each step that read the copy, check the rows that came from other hosts.
+
+        The `first` has brought the frozen ones for all copies. This returns only once no rank of
+        the host reads frozen rows for that step, so that their owner can check them next.
+        """
         self._uses += 1
-        if self._received:
+        shared = [] if first is self else first._received
+        frozen = [each for each in shared if not each.stretch.info.trainable]
+        if self._received or frozen or self.own[-1].checksums:
             self._copy.used.wait(0, self._uses, self._spin)
-        self.check_now()
+        for checksum in (*self._received, *frozen):
+            checksum.check()
 
     def check_now(self) -> None:
         """The same rows, once all have arrived and the caller knows that no rank reads them."""
