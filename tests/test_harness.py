@@ -186,6 +186,29 @@ def test_a_models_temperature_makes_no_greedy_task_sample(folder, tmp_path):
     assert plain == found
 
 
+def test_a_models_min_p_is_refused_only_for_a_task_that_samples(folder, tmp_path):
+    copy = shutil.copytree(folder / "export", tmp_path / "copy")
+    (copy / "generation_config.json").write_text('{"eos_token_id": 0, "min_p": 0.5}')
+    model, sampling = SamebitsLM(copy), {"do_sample": True, "temperature": 1.0}
+
+    def answer(options):
+        return model.generate_until(
+            requests("generate_until", ("A", {"max_gen_toks": 2} | options))
+        )
+
+    assert answer({}) and answer(sampling | {"min_p": 0})
+    with pytest.raises(samebits.Refused, match="min_p=0"):
+        answer(sampling)
+
+
+def test_rendered_chats_are_cached_by_their_template(folder, tmp_path):
+    copy, names = shutil.copytree(folder / "export", tmp_path / "copy"), set()
+    for opening in "ab":
+        (copy / "chat_template.jinja").write_text(opening + TEMPLATE)
+        names.add(SamebitsLM(copy).tokenizer_name)
+    assert len(names) == 2
+
+
 def test_a_question_is_as_long_as_the_export_says(folder, tmp_path):
     yarn = ["model.yarn={factor=4.0, original_positions=128}", "train.steps=1"]
     samebits.train_reference(folder / "tune.toml", tmp_path, overrides=yarn)

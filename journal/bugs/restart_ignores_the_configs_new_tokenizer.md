@@ -11,3 +11,5 @@
 **Test:** `test_a_restart_with_another_tokenizer_needs_an_amendment`.
 
 **Cost:** Both tokenizers are loaded if their names differ.
+
+**Review:** A base without `tokenizer.json` counted as one that had moved, so the key was still ignored. Such a base now counts as having none (`test_a_restart_cannot_add_a_tokenizer_that_its_base_lacked`).

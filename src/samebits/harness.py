@@ -7,6 +7,7 @@ import json
 import warnings
 from collections import defaultdict
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any
 
 import lm_eval.models  # noqa: F401  The harness lists its own classes only while it knows no other.
@@ -42,6 +43,8 @@ _LACKING = {
     **dict.fromkeys(("bad_words_ids", "suppress_tokens", "begin_suppress_tokens", "sequence_bias")),
     **dict.fromkeys(("forced_bos_token_id", "forced_eos_token_id")),
 }
+# The same for those that change only a sample.
+_LACKING_TO_SAMPLE = {"min_p": 0, "typical_p": 1, "epsilon_cutoff": 0, "eta_cutoff": 0, "top_h": 0}
 
 
 @register_model("samebits")
@@ -113,7 +116,10 @@ class SamebitsLM(TemplateLM):  # type: ignore[misc]
     def _tokenizer_fingerprint(self) -> str:
         if not isinstance(own := self._tokenizer, PublishedTokenizer):
             return "bytes"
-        return _hash_of((own.backend.to_str(), own.settings, sorted(own.stops), self._variables))
+        chats = None
+        with suppress(Refused):
+            chats = own.chat_template().templates, self._variables
+        return _hash_of((own.backend.to_str(), own.settings, sorted(own.stops), chats))
 
     @property
     def eot_token_id(self) -> int:
@@ -249,14 +255,16 @@ class SamebitsLM(TemplateLM):  # type: ignore[misc]
     def _options(self, given: dict[str, Any]) -> dict[str, Any]:
         """The task's, over those of the model's `generation_config.json`, as in transformers."""
         options: dict[str, Any] = normalize_gen_kwargs(given, _NEW_TOKENS)
+        lacking = _LACKING | _LACKING_TO_SAMPLE
         if isinstance(self._tokenizer, PublishedTokenizer):
             own = self._tokenizer.settings.get("generation_config.json", {})
             own = own or lacking_generation(self.loaded.trained.sources, self._tokenizer)
-            options = {k: own[k] for k in (*_SAMPLING, *_LACKING) if own.get(k)} | options
+            options = {k: own[k] for k in (*_SAMPLING, *lacking) if own.get(k)} | options
         if not options["do_sample"]:
             options["temperature"] = 0.0
-        for name, neutral in _LACKING.items():
-            if (value := options.pop(name, None)) and value != neutral:
+        for name, neutral in lacking.items():
+            value = options.pop(name, None)
+            if value and value != neutral and (options["do_sample"] or name in _LACKING):
                 raise Refused(
                     f"The {'task' if name in given else 'model'} generates with {name}, which "
                     f"samebits doesn't have. To do without, pass --gen_kwargs {name}={neutral}."

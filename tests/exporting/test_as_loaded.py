@@ -324,3 +324,20 @@ def test_a_second_adapter_names_its_base_only_with_the_same_settings(tmp_path):
     assert not base_of("key", pretrained(base, rope_theta=1e6)[0], first)
     scaled = pretrained(base, rope_parameters={"rope_type": "linear", "factor": 2.0})[0]
     assert not base_of("module", from_torch(scaled.module)[0], first)
+
+
+@pytest.mark.parametrize(
+    ("kind", "keys", "wanted"),
+    [
+        ("qwen3_moe", {"num_experts": 4, "num_experts_per_tok": 2}, {"num_experts": 4}),
+        ("olmo3", {"rope_theta": 321.0}, {"rope_theta": None}),  # Its sliding layers keep theirs.
+    ],
+)
+def test_transformers_4_takes_no_default_for_a_setting(tmp_path, kind, keys, wanted):
+    module = small(kind, **keys)
+    run = trained(tmp_path / "run", *from_torch(module))
+    out = uncompared(run, type(module).__name__)
+    assert wanted.items() <= config_in(out).items()
+    assert_same_logits(run, load(out))
+    again = trained(tmp_path / "again", *pretrained(out))
+    assert_same_logits(again, load(out), step=0)

@@ -27,6 +27,14 @@ def test_overwrite_spares_the_folder_of_model_weights(tmp_path, named):
     assert contents(base) == before
 
 
+@pytest.mark.parametrize("earlier", ["llama", "gpt2"])
+def test_overwrite_removes_only_another_models_processor(tmp_path, earlier):
+    export(trained(tmp_path, earlier), out := tmp_path / "out")
+    (processor := out / "preprocessor_config.json").write_text("{}")
+    export(trained(tmp_path, "llama"), out, overwrite=True)
+    assert processor.exists() == (earlier == "llama")
+
+
 def test_overwrite_takes_a_folder_whose_weights_file_it_leaves_alone(tmp_path):
     export(trained(tmp_path, "llama"), base := tmp_path / "base")
     start = (base / "model.safetensors").rename(base / "start.safetensors").read_bytes()

@@ -263,6 +263,28 @@ def test_a_forks_config_that_names_no_tokenizer_gets_its_parents(home, monkeypat
     assert RunLog.open(home / "fork").sources()["data"]["tokenizer"] == str(chat)
 
 
+def test_so_does_the_fork_of_a_run_whose_data_has_no_tokenizer(home, monkeypatch):
+    monkeypatch.setitem(MODELS, "first", MODELS["tuned"])
+    first = trained(home, "first", chat := with_a_template(home, "chat"))
+    keys = {"model.weights": str(first), "data": {"kind": "zipf", "seq": 8}}
+    samebits.train_reference(home / "tuned.toml", home / "second", overrides=keys)
+    longer = {"overrides": ["train.steps=9"], "reshuffle": True}
+    samebits.fork(home / "second", home / "tuned.toml", home / "fork", **longer)
+    assert RunLog.open(home / "fork").sources()["data"]["tokenizer"] == str(chat)
+
+
+def test_a_restart_cannot_add_a_tokenizer_that_its_base_lacked(home):
+    (home / "base/tokenizer.json").unlink()
+    np.save(home / "ids.npy", np.arange(400))
+    keys, run = {"data": {"files": str(home / "ids.npy"), "seq": 8}}, home / "second"
+    samebits.train_reference(home / "tuned.toml", run, until=1, overrides=keys)
+    keys["data"]["tokenizer"] = str(home / "tokenizer")
+    with pytest.raises(Refused, match="samebits amend"):
+        samebits.train_reference(home / "tuned.toml", run, overrides=keys)
+    samebits.amend(run, {"data.tokenizer": keys["data"]["tokenizer"]})
+    samebits.train_reference(home / "tuned.toml", run, overrides=keys)
+
+
 def test_a_tokenizer_that_was_saved_alone_generates_as_its_model(home, monkeypatch):
     own = shutil.copytree(home / "tokenizer", home / "own")
     backend = load_tokenizer(own).backend

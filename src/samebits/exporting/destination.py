@@ -37,6 +37,14 @@ def require_free(out: Path, checkpoints: Sequence[Trained], overwrite: bool) -> 
         _require_no_moved_weights(out, each)
 
 
+def earlier_files(out: Path, trained: Trained) -> list[Path]:
+    """Those that an export replaces. A user may have put a processor beside this run's own."""
+    files = folder.model_files(out)
+    if files and not _is_trained_export(out, trained):
+        files += [out / name for name in folder.PROCESSOR_FILES if (out / name).is_file()]
+    return files
+
+
 def _require_no_moved_weights(out: Path, trained: Trained) -> None:
     """Weights that are gone from their recorded place are known by its name or by their values."""
     if not any(path.suffix == ".safetensors" for path in folder.model_files(out)):

@@ -18,7 +18,7 @@ from samebits.errors import Refused
 from samebits.exporting.base import base_keys
 from samebits.exporting.class_names import NamedClass, named_class
 from samebits.exporting.contents import EDITION, ExportContents, contents_of
-from samebits.exporting.destination import require_free, require_no_last_tokenizer
+from samebits.exporting.destination import earlier_files, require_free, require_no_last_tokenizer
 from samebits.exporting.provenance import Provenance, Step
 from samebits.exporting.stock_class import StockCheck
 from samebits.models import LanguageModel
@@ -130,8 +130,8 @@ def export(
         for name, content in extras.items():
             output.open(out / name).write(content)
         files = tuple(out / name for name in (weights, *extras))
-        outdated = [path for path in folder.model_files(out) if path not in files]
-        output.remove_all(lambda: folder.model_files(out))
+        outdated = [path for path in earlier_files(out, trained) if path not in files]
+        output.remove_all(lambda: earlier_files(out, trained))
     if outdated:
         names = ", ".join(path.relative_to(out).as_posix() for path in outdated)
         notes.append(f"Removed the earlier model's {names}.")

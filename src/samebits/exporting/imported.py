@@ -12,7 +12,7 @@ from samebits.graph.graph import LINEAR
 from samebits.models.hf.common import NEEDS_CLASS
 from samebits.models.hf.settings import (
     TIED,
-    earlier_rope_keys,
+    earlier_keys,
     text_settings,
     with_positions,
     without_lost_layers,
@@ -65,7 +65,7 @@ def _for_readers(config: Table, trained: Trained, prefix: str) -> Table:
     """A module's config, so that every reader of the folder finds the trained model in it."""
     length = max(longest_row(trained.graph), trained.sources.get(CONTEXT, 0))
     text = with_positions(without_lost_layers(text_settings(config)), length)
-    text |= earlier_rope_keys(text)
+    text |= earlier_keys(text)
     is_nested = text_settings(config) is not config
     config = config | {"text_config": text} if is_nested else text
     aliases = _aliases(trained)

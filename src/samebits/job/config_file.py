@@ -95,9 +95,9 @@ def _require_known_tokens(handed_on: config.Table, may_have_more: bool) -> None:
 
 def _recorded_tokenizer(earlier: config.Table, table: config.Table) -> config.Table:
     """The same for a fork, or a run that has begun, whose starting weights may be gone."""
-    if lineage.TOKENIZER in earlier and "data" not in earlier:  # A script began it.
-        return _tokenizer_of_the_weights([lineage.of_sources(earlier)], table)
     data = earlier.get("data", {})
+    if lineage.TOKENIZER in earlier and "tokenizer" not in data:  # It came with the weights.
+        return _tokenizer_of_the_weights([lineage.of_sources(earlier)], table)
     if data.get("tokenizer") == earlier.get("model", {}).get("pretrained"):
         return {}
     return {key: data[key] for key in _TOKENIZER_KEYS if key in data}

@@ -140,6 +140,7 @@ def require_the_runs_tokenizer(sources: Table, recorded: Sequence[Table]) -> Non
     if named is None or any(named.source == each.source for each in known):
         return
     try:
+        known = [x for x in known if _was_there(x, recorded)]
         if _behaviour(named) in (_behaviour(x._replace(rules=named.rules)) for x in known):
             return
     except SamebitsError:  # It may have moved.
@@ -148,6 +149,15 @@ def require_the_runs_tokenizer(sources: Table, recorded: Sequence[Table]) -> Non
         f"The run has never had the tokenizer of {named.source}. To change to it, first run "
         f"`samebits amend RUN --set data.tokenizer={named.source}`."
     )
+
+
+def _was_there(named: TokenizerName, recorded: Sequence[Table]) -> bool:
+    """False for a published model that came without a tokenizer."""
+    if named.source != recorded[0].get("model", {}).get("pretrained"):
+        return True
+    was_hashed = any(named.source in each.get(_HASHES, {}) for each in recorded)
+    path = find_tokenizer(named.source, named.revision)
+    return was_hashed or path.exists() or not path.with_name(CONFIG).exists()
 
 
 def with_the_tokenizer(handed_on: Sequence[Table]) -> Table | None:

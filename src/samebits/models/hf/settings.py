@@ -58,6 +58,20 @@ def _with_factor(rope: Table, positions: int) -> Table:
     return rope | {"factor": positions / rope[f"original_{POSITIONS}"]}
 
 
+def earlier_keys(config: Table) -> Table:
+    """The keys with which transformers 4 reads a config rightly, or else fails to load it."""
+    keys, family = earlier_rope_keys(config), str(config.get("model_type"))
+    if not keys and config.get(ROPE):  # It would take its default bases in silence.
+        keys = dict.fromkeys(_two_bases(family))
+    if family.startswith("qwen3_") and "num_local_experts" in config:
+        keys["num_experts"] = config["num_local_experts"]
+    return keys
+
+
+def _two_bases(family: str) -> tuple[str, ...]:
+    return next((x for start, x in _TWO_BASES.items() if family.startswith(start)), ())
+
+
 def earlier_rope_keys(config: Table) -> Table:
     """`rope_parameters` under the keys that transformers 4, and servers after it, read instead."""
     rope, family = config.get(ROPE) or {}, str(config.get("model_type"))
@@ -65,7 +79,7 @@ def earlier_rope_keys(config: Table) -> Table:
         keys = _as_separate_keys(rope)
         return {_NEOX.get(k, k): x for k, x in keys.items()} if "gpt_neox" in family else keys
     # Other families with settings for each type of layer came after transformers 4.
-    names = next((x for start, x in _TWO_BASES.items() if family.startswith(start)), None)
+    names = _two_bases(family)
     full, sliding = (_as_separate_keys(rope.get(kind) or {}) for kind in _LAYER_TYPES)
     if not names or _THETA not in full or sliding.keys() != {_THETA}:
         return {}

@@ -1,0 +1,11 @@
+# `--overwrite` left another model's processor
+
+**Found by:** the clients' tester, a model, by reading.
+
+**How it showed:** An export without a processor kept the earlier model's `preprocessor_config.json`, by which transformers would prepare its images.
+
+**Cause:** Processors weren't among the files of a model.
+
+**Fix:** They go too, and the note names them. One beside an export of the same run stays, since `export` tells users to put it there.
+
+**Test:** `test_overwrite_removes_only_another_models_processor` in `tests/exporting/test_overwriting.py`.
