@@ -13,3 +13,5 @@ The rest of K31 is no bug. A parameter that no tensor could be meant for is a ne
 **Test:** `test_a_misnamed_tensor_is_refused` in `tests/job/test_lineage.py`.
 
 **Cost:** To replace a layer under a new name, leave the old one out of the weights.
+
+**Review:** The clients' tester found that this advice didn't say how, for `weights=RUN` (`new_head_on_a_runs_weights_is_refused`). A renamed head and a replaced one look the same, so the refusal stays. It now names the dict from `state_dict`, which keeps the run's tokenizer when a tensor is deleted from it. Such a run doesn't hear of later evidence against the first.

@@ -1,6 +1,7 @@
 """Our tokens against those of transformers' AutoTokenizer."""
 
 import json
+import subprocess
 import sys
 
 import numpy as np
@@ -203,3 +204,15 @@ def test_a_run_keeps_no_copy_of_a_unigram_vocabulary(tmp_path):
     ours, text = load_tokenizer(tmp_path), "w12w7 w1995"
     assert tokens(ours, text) == auto(tmp_path)(text, add_special_tokens=False).input_ids
     assert len(ours.built) < 2000
+
+
+def test_loading_one_starts_no_thread(tmp_path):
+    """A script with threads must pickle its job."""
+    byte_level(tmp_path)
+    script = (
+        "import os, tokenizers; from samebits.data.tokenizer import load_tokenizer;"
+        "threads = lambda: set(os.listdir('/proc/self/task')); before = threads();"
+        f"load_tokenizer({str(tmp_path)!r}); assert threads() <= before"
+    )
+    load_tokenizer(tmp_path)  # What transformers makes of it is now in the cache.
+    subprocess.run([sys.executable, "-c", script], check=True)

@@ -107,6 +107,9 @@ def test_a_misnamed_tensor_is_refused(home):
     job = Job(Policy().lm, ROWS, Train(2, 4), weights=weights)
     assert_only_resumes(job, home / "run", r"lack norm\.weight, and have an unused final_norm")
     samebits.fork(home / "run", job, home / "fork", step=1)
+    del weights["final_norm.weight"]  # as the refusal advises
+    samebits.train_reference(Job(Policy().lm, ROWS, Train(2, 4), weights=weights), home / "anew")
+    assert RunLog.open(home / "anew").sources()["tokenizer"]
 
 
 def test_a_forward_that_opens_a_file_only_resumes_its_run(tmp_path):

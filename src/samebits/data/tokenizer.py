@@ -188,8 +188,9 @@ class PublishedTokenizer:
         added = self.backend.get_added_tokens_decoder()
         self._end_texts = tuple(added[token].content for token in ends if token in added)
         # SentencePiece tokenizers put a space before every text, so a continued one loses its own.
-        whole, left, right = self.encode(["a b", "a", " b"], [False] * 3)
-        self._adds_space = rules < 4 and whole.tolist() != [*left, *right]
+        if rules < 4:  # A batch starts the library's threads, after which no job can be forked.
+            whole, left, right = self.encode(["a b", "a", " b"], [False] * 3)
+            self._adds_space = whole.tolist() != [*left, *right]
         self.needs_context = rules > 3
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -258,7 +259,8 @@ class PublishedTokenizer:
     def _some_text(self) -> str:
         """A text that has tokens. A tokenizer with no unknown token drops what it doesn't know."""
         words = (self.backend.decode([token]) for token in range(self.vocab))
-        known = (text for text in chain("a", words) if self.encode([text], [False])[0].size)
+        texts = chain("a", words)
+        known = (text for text in texts if self.backend.encode(text, add_special_tokens=False).ids)
         return str(next(known, "a"))
 
     def _named_ends(self, settings: Mapping[str, Table]) -> list[int]:

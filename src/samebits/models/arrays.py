@@ -284,7 +284,8 @@ class FromArrays:
             if info.name not in self and (name := unused.get(tuple(sorted(info.real_shape)))):
                 return (
                     f"The weights lack {info.name}, and have an unused {name} of its size. If that "
-                    "is meant for it, give it that name. To start it afresh, leave that out."
+                    "is meant for it, give it that name. To start it afresh, leave that out: for a "
+                    "run, delete it from the dict that samebits.state_dict gives, and pass that."
                 )
         return None
 

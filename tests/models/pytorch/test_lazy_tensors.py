@@ -7,7 +7,7 @@ import pytest
 
 import samebits
 from samebits.models import lazy_arrays
-from tests.models.pytorch.modules import VOCAB, small
+from tests.models.pytorch.modules import VOCAB, small, torch
 from tests.models.pytorch.published import job_of, logits_of, saved, transformers, with_experts
 
 
@@ -21,6 +21,45 @@ def test_a_write_through_the_state_dict_counts(large):
     module = large(small("olmo2"))
     module.state_dict()["lm_head.weight"].fill_(3)
     assert (np.asarray(samebits.from_torch(module)[1].arrays()["lm_head.weight"]) == 3).all()
+
+
+def added_to(x):
+    return x.add_(1)
+
+
+OPERATIONS = {
+    "contiguous": lambda w: w.T.contiguous().sum(1),
+    "reshape": lambda w: added_to(w.T.reshape(-1)),
+    "flatten": lambda w: added_to(w.flatten()),
+    "double": lambda w: added_to(w.double()),
+    "float": lambda w: added_to(w.float()),
+    "chunk": lambda w: added_to(w.chunk(2)[1]),
+    "unsqueeze_": lambda w: w.detach().unsqueeze_(0).sum(1),
+    "t_": lambda w: added_to(w.detach().t_()[0]),
+    "linear": lambda w: torch.nn.functional.linear(torch.ones(w.shape[1]), w),
+}
+
+
+@pytest.mark.parametrize("mode", ["no_grad", "inference_mode"])
+def test_views_and_copies_are_those_of_a_plain_tensor(large, mode):
+    lazy = large(plain := small("olmo2"))
+    for name, operation in OPERATIONS.items():
+        with getattr(torch, mode)():
+            ours, theirs = (operation(x.lm_head.weight).tolist() for x in (lazy, plain))
+        assert ours == theirs, name
+        assert lazy.lm_head.weight.tolist() == plain.lm_head.weight.tolist(), name
+
+
+def test_a_forward_pass_works_in_inference_mode_with_autocast(large):
+    lazy = large(plain := small("olmo2").eval())
+    with torch.inference_mode(), torch.autocast("cpu"):
+        assert torch.equal(*(x(torch.arange(5)[None]).logits for x in (lazy, plain)))
+
+
+def test_set_is_refused_and_not_lost(large):
+    weight = large(small("olmo2")).lm_head.weight
+    with torch.no_grad(), pytest.raises(samebits.Refused, match="data"):
+        weight.set_(torch.ones(weight.shape))
 
 
 def test_a_write_through_numpy_raises(large):

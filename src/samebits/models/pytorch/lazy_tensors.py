@@ -15,10 +15,12 @@ import torch
 from torch.utils._python_dispatch import return_and_correct_aliasing
 from torch.utils._pytree import tree_leaves, tree_map_only
 
+from samebits.errors import Refused
 from samebits.models.lazy_arrays import LazyArray
 
 # Operations that copy without computing. Their results are lazy too.
 _COPIES = ("cat", "stack", "clone", "_to_copy", "_unsafe_view")
+_NEW_STORAGE = ("set_", "resize_", "resize_as_")
 
 Read = Callable[[], Any]  # gives a new plain tensor
 
@@ -120,9 +122,18 @@ class LazyTensor(torch.Tensor):  # type: ignore[misc]
         cls, function: Any, types: Any, args: Any = (), kwargs: Any = None
     ) -> Any:
         kwargs = kwargs or {}
+        # Inference mode passes on operations such as `contiguous`, which may or may not be views.
+        if function.is_view and (made := function.decompose(*args, **kwargs)) is not NotImplemented:
+            return made
         run = partial(_run, function, args, kwargs)
+        if torch.Tag.inplace_view in function.tags:
+            if function.overloadpacket.__name__ in _NEW_STORAGE:
+                raise Refused(f"A large model's tensors have no {function}. Assign to their .data.")
+            return return_and_correct_aliasing(function, args, kwargs, args[0])
         if function.is_view and function is not torch.ops.aten.view.dtype:
-            views = tree_map_only(torch.Tensor, partial(cls, args[0].lazy_storage), run(_on_meta))
+            with torch.inference_mode(args[0].is_inference()):  # as for a view of any tensor
+                like = run(_on_meta)
+                views = tree_map_only(torch.Tensor, partial(cls, args[0].lazy_storage), like)
             return return_and_correct_aliasing(function, args, kwargs, views)
         tensors = list(filter(torch.is_tensor, tree_leaves((args, kwargs))))
         stays_here = str(kwargs.get("device") or "cpu") == "cpu"
