@@ -1,6 +1,6 @@
 # A base that was known to be damaged counted towards `keep`
 
-**Found by:** the tester of the core, as a lead from one storm. We reproduced it in the simulator.
+**Found by:** the tester of the core, as a lead from one storm. We reproduced it in the simulator and with a real job.
 
 **How it showed:** A commit found a file of its chain's base damaged, and a full save made up for it. That save retired the sound checkpoint before the base, so with `keep = 2` the run had only one.
 

@@ -7,7 +7,8 @@ import pytest
 
 import samebits
 from samebits.store import RunLog
-from samebits.store.origins import OBJECTIONS
+from samebits.store.children import Notes
+from samebits.store.origins import OBJECTIONS, read_note
 from samebits.store.witnesses import LASTING
 from tests.audit.runs import command
 from tests.audit.test_lasting_verdicts import (
@@ -302,3 +303,17 @@ def test_readers_cannot_tell_of_a_backup_that_the_parent_never_knew(spoiled, tmp
     dispute(moved)
     assert cannot_tell(tmp_path / "copy")
     assert samebits.verify(tmp_path / "copy", parents=[moved]).unproven
+
+
+def test_a_job_reads_its_log_once_to_tell_all_its_forks(spoiled, tmp_path, monkeypatch):
+    """Its sweeps wait for that, and fell behind its saves when each fork took a reading."""
+    forks = [fork_of(spoiled, tmp_path / name) for name in "abc"]
+    dispute(spoiled)
+    samebits.rewind(spoiled, 3)
+    for fork in forks:
+        (fork / OBJECTIONS).unlink()
+    log, history, readings = RunLog.open(spoiled), RunLog.history, []
+    monkeypatch.setattr(RunLog, "history", lambda self: readings.append(1) or history(self))
+    Notes(log.store).update(log.state)
+    assert len(readings) == 1
+    assert all(read_note(RunLog.open(fork).store).objections for fork in forks)

@@ -6,6 +6,7 @@ import msgspec
 import pytest
 from blake3 import blake3
 
+import samebits
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.store import Ended, Generation, Illegal, Rewound, RunLog, Steps, records
 from samebits.store.hashed import encode_hashed
@@ -194,3 +195,19 @@ def test_a_changed_spec_file_is_named(local):
     next(Path(local.path("specs")).iterdir()).write_bytes(b"[]")
     with pytest.raises(Damaged, match=r"specs/.* is damaged"):
         log.spec()
+
+
+@pytest.mark.parametrize("change", ["nothing", "growth", "a cut", "another history", "a skip"])
+def test_an_extended_history_is_that_of_a_new_reading(local, change):
+    writer, known = Writer(local).save(1).train(5, batch=1), []
+    writer.log.extend_history(known)
+    if change in ("a cut", "another history"):
+        for record in known[-3:]:
+            local.delete(entry_name(record.index))
+    if change == "a skip":
+        local.replace(entry_name(known[-3].index), b"")
+        samebits.skip_damaged(local.url)
+    if change in ("growth", "another history"):
+        Writer(local).save(6, 7)
+    (log := RunLog(local)).extend_history(known)
+    assert known == list(log.history())

@@ -21,6 +21,7 @@ from samebits.store.hashed import decode_hashed, encode_hashed
 from samebits.store.log import RunLog
 from samebits.store.origins import (
     OBJECTIONS,
+    Histories,
     Noted,
     Objection,
     Origin,
@@ -57,15 +58,16 @@ class Notes:
         if self._evidence is None:
             tell_ancestors(self._store, state)
         self._evidence = evidence
+        histories: Histories = {}
         with suppress(SamebitsError):
-            _write_note(self._store, state, ())
+            _write_note(self._store, state, (), histories)
         with suppress(SamebitsError):
             has_had_evidence = (
                 state.rechecks.accused or state.rechecks.agreements or state.rechecks.suspicions
             )
             for name in _child_files(self._store) if has_had_evidence else ():
                 with suppress(SamebitsError):
-                    _tell_child(self._store, name)
+                    _tell_child(self._store, name, histories)
 
 
 def copy_notes(source: Store, target: Store) -> None:
@@ -149,7 +151,7 @@ def _name_of(place: str, origin: Origin) -> str:
     return f"{_CHILDREN}/{blake3(msgspec.json.encode(key)).hexdigest(16)}"
 
 
-def _tell_child(parent: Store, name: str) -> None:
+def _tell_child(parent: Store, name: str, histories: Histories) -> None:
     place = _place_in(parent, name)
     url = place if "://" in place else os.path.normpath(os.path.join(parent.url, place))
     if is_in_the_same_store(url, parent.url):
@@ -157,10 +159,10 @@ def _tell_child(parent: Store, name: str) -> None:
         origins = _origins_of(child.store, child.state)
         moved = [parent.url if _name_of(place, each) == name else "" for each in origins]
         if any(moved):
-            _write_note(child.store, child.state, moved)
+            _write_note(child.store, child.state, moved, histories)
 
 
-def _write_note(store: Store, state: RunState, moved: Sequence[str]) -> None:
+def _write_note(store: Store, state: RunState, moved: Sequence[str], histories: Histories) -> None:
     """No failure to read a parent takes an objection away."""
     if not (origins := _origins_of(store, state)):
         return
@@ -172,7 +174,9 @@ def _write_note(store: Store, state: RunState, moved: Sequence[str]) -> None:
     found: list[Objection] = []
     suspects = noted.suspects
     try:
-        found.extend(unproven_origins(store, state, accepted=True, moved=moved))
+        found.extend(
+            unproven_origins(store, state, accepted=True, moved=moved, histories=histories)
+        )
         suspects = suspects_in([state.rechecks])
     except Refused:  # For a run that is gone, the accused were looked for among its authors.
         suspects = tuple(sorted({*suspects, *state.rechecks.accused}))

@@ -292,6 +292,18 @@ class RunLog:
                     raise Damaged(found.problem)
                 yield found
 
+    def extend_history(self, known: list[Record]) -> None:
+        """Makes an earlier reading of `history` current. If it can, it reads only what is new."""
+        state = self.state
+        if known and known[-1].index < state.entries:
+            last, *rest = scan(self.store, state.entries, state.lost, known[-1].index)
+            new = [each for each in rest if isinstance(each, Record)]
+            has_skipped = any(state.is_lost(each.index) for each in known)
+            if last == known[-1] and new == rest and not has_skipped:
+                known += new
+                return
+        known[:] = list(self.history())
+
     def slot_before(self, step: int, floor: int = 0) -> int:
         """`floor`, or a later slot whose entry carries a state with no step after `step`."""
 

@@ -38,6 +38,7 @@ from samebits.store.void_notes import has_fault, lost_faults, noted_faults
 
 WEIGHTS_DIGEST = "weights_digest"  # in the sources: of the checkpoint that `weights=RUN` read
 OBJECTIONS = "sources/notes/objections.json"
+Histories = dict[str, list[Record]]  # of runs, by their places
 _NOTES_PATIENCE = 1.0
 
 
@@ -91,15 +92,22 @@ class Noted(Struct, frozen=True):
 
 
 def unproven_origins(
-    store: Store, state: RunState, *, accepted: bool = False, moved: Sequence[str] = ()
+    store: Store,
+    state: RunState,
+    *,
+    accepted: bool = False,
+    moved: Sequence[str] = (),
+    histories: Histories | None = None,
 ) -> Iterator[Objection]:
     """What a run's origin, and that one's in turn, have against it.
 
     Unless the `accepted` are wanted too, it ends at a fork that was made from a named folder.
-    The `moved` places, nearest first, replace the recorded ones.
+    The `moved` places, nearest first, replace the recorded ones. A caller that asks about many
+    children of a run passes the same `histories` each time, so that its log is read only once.
     It raises at its end if one of those runs can't be read whole. That is `Refused` if the run is
     gone from its recorded place, or is in another store.
     """
+    histories = {} if histories is None else histories
     seen: set[Origin] = set()
     children: list[Rechecks] = []
     unread: SamebitsError | None = None
@@ -118,7 +126,8 @@ def unproven_origins(
         try:
             if not (place or is_in_the_same_store(origin.url, store.url)):
                 raise Refused(f"{origin.url} is in another store.")
-            parent = _Parent(replace(origin, url=place or origin.url), store, children, remembered)
+            there = replace(origin, url=place or origin.url)
+            parent = _Parent(there, store, children, remembered, histories)
             found, problem = list(parent.objections()), parent.unread
         except Refused as error:
             parent, found, problem = None, [], error
@@ -203,13 +212,19 @@ class _Parent:
     """The run that has an origin. `unread` says what kept some of it from being read."""
 
     def __init__(
-        self, origin: Origin, child: Store, children: Sequence[Rechecks], noted: Sequence[Objection]
+        self,
+        origin: Origin,
+        child: Store,
+        children: Sequence[Rechecks],
+        noted: Sequence[Objection],
+        histories: Histories,
     ) -> None:
         """`children` has the rechecks of the `child`, and of the runs that began from it.
 
         `noted` has what is in their notes.
         """
         self._origin, self._child = origin, child
+        self._read_before = histories.setdefault(origin.url, [])
         self.unread: SamebitsError | None = None
         self._log: RunLog | None = None
         with suppress(Damaged):  # `_history` then reads what is left of it.
@@ -281,7 +296,8 @@ class _Parent:
     def _history(self) -> list[Record]:
         if self._log:
             with suppress(Damaged):
-                return list(self._log.history())
+                self._log.extend_history(self._read_before)
+                return list(self._read_before)
         found = survey(self.store)
         self.unread = next((Damaged(x.problem) for x in found if isinstance(x, Flaw)), None)
         return [record for record in found if isinstance(record, Record)]
