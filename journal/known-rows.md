@@ -15,7 +15,7 @@ To find a fixed one, search `bugs/` for its number.
 | Tests that a second model checked, and that were mended where it objected | K78, K80, K82, K85; K83, K84 | [The second check](promise-check-after-the-second-fixes.md); [later opinions](more-second-opinions.md) |
 | Stated limits, which need other machines or services, or new features or speed | K68, K71, K88, K89, K91, K92, K97 to K99 | [The README's limits](../README.md#limits) |
 | **Not settled:** clean leaves are fixed, but no fix was tried for frequent losses without a notice | K36 | [Its entry](bugs/frequent_clean_leaves_stop_all_progress.md) |
-| **Not settled:** two of three stalls were never tried again, and a host with no config can still wait 60 s | K47 | [The stalls](bugs/seen_without_a_test.md), [the wait](bugs/starting_host_waits_a_minute_for_one_request.md) |
+| **Not settled:** the wait of a host with no config is fixed, but two of three stalls were never tried again | K47 | [The stalls](bugs/seen_without_a_test.md), [the wait](bugs/starting_host_waits_a_minute_for_one_request.md) |
 | **Not settled:** fixed for slow steps. A fault can still cost about 10 s of fast ones, which the guide states but no second model has judged | K59 | [Its entry](bugs/short_grace_period_costs_several_steps.md) |
 | **Not settled:** checked, and still a little looser than they were | K79, K81 | [The second check](promise-check-after-the-second-fixes.md) |
 | **Not settled:** the scripts for 0.3.0's bugs have no recorded run since 0.5.0 | K86 | [The last one](checking-0.5.0.md) |
