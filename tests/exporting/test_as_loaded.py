@@ -267,6 +267,28 @@ def test_a_wrapper_may_make_a_mask_and_positions_from_its_padding(tmp_path, kind
     assert_same_logits(run, load(tmp_path / "out"))
 
 
+@pytest.mark.parametrize("way", ["equal", "range", "table"])
+def test_a_separator_that_sets_positions_is_not_hidden_by_made_up_rows(tmp_path, way):
+    def positions(ids):
+        is_separator = {
+            "equal": lambda: ids == 4000,
+            "range": lambda: (ids > 3999) & (ids < 4001),
+            "table": lambda: module.table[ids],
+        }[way]()
+        return {"position_ids": is_separator.long().cumsum(1) + torch.arange(ids.shape[1])}
+
+    module = WithArguments(small("gpt2", vocab_size=5000), positions)
+    module.register_buffer("table", (torch.arange(5000) == 4000).long())
+    ids = np.where(np.arange(IDS.shape[1]) == 3, 4000, IDS + 4100)
+    job = job_of(*from_torch(module), data := {"inputs": ids, "targets": ids})
+    samebits.train_reference(job, run := tmp_path / "run")
+    with pytest.raises(samebits.Refused, match="differ" if way == "equal" else "Pass its data"):
+        export(run, tmp_path / "out")
+    if way == "table":
+        with pytest.raises(samebits.Refused, match="differ"):
+            export(run, tmp_path / "out", data=data)
+
+
 def test_but_it_may_not_change_a_token(tmp_path):
     module = WithArguments(small("olmo2"), lambda ids: {"input_ids": ids.masked_fill(ids == 2, 5)})
     with pytest.raises(samebits.Refused, match="decides by the data"):

@@ -118,7 +118,10 @@ def _fed_rows(trained: Trained) -> Dataset | None:
 
 def _own_data(trained: Trained) -> Dataset:
     """The training data of a run that keeps no rows, from the files that its config named."""
-    problem = "The run keeps no rows of its data, since they are large or it began before 0.5.0."
+    problem = (
+        "The run keeps no rows of its data, since they are large, its code decides by their "
+        "values, or it began before 0.5.0."
+    )
     if "data" in trained.sources:
         finder = DataFinder(None, {}, trained.memo)
         for era in eras_of(RunLog.open(trained.name)):

@@ -1,6 +1,7 @@
 """The rows that a run of a transformers model keeps, to check its exports.
 
 They have the padding of real rows, and made-up values, since a run is shared without its data.
+A user's code may treat some tokens specially. Its conditions must hold just where they really do.
 """
 
 import msgspec
@@ -9,33 +10,44 @@ from numpy.typing import NDArray
 
 from samebits.arithmetic import random
 from samebits.arithmetic.floats import Array
+from samebits.calls.group import Alone
 from samebits.config import Table
 from samebits.data.dataset import Batch, Dataset
 from samebits.data.tokenizer import as_list
 from samebits.errors import Refused
-from samebits.graph.graph import Graph
+from samebits.graph.expressions import before_layout
+from samebits.graph.graph import LINEAR, Graph, needed_nodes
 from samebits.graph.nodes import Constant
+from samebits.graph.origins import data_nodes
 from samebits.job.comparison import ROWS_SEARCHED, most_rows
 from samebits.models.hf.settings import text_settings
 from samebits.models.pytorch.transformers_models import MODELS, TransformersModel
+from samebits.runtime.program import Forward
 
 KEPT_ROWS = "kept_rows"  # in the sources: each field's values
 _MOST, _LEAST = 8, 2  # rows
 _MOST_BYTES = 2 << 20
+_MOST_COMPARED = 16  # values in a constant that are kept as special tokens
 _LAYOUT = ("position_ids", "token_type_ids", "documents")
 
 
 def rows_to_keep(graph: Graph, data: Dataset, sources: Table) -> Table:
-    """The key for a run's sources. There is none for large rows, or if no export needs them."""
+    """The key for a run's sources. There is none for large rows, if no export needs them, or if
+    made-up ones would take other branches.
+    """
     models = msgspec.convert(sources.get(MODELS, ()), list[TransformersModel])
     if KEPT_ROWS in sources or data.is_fed or not any(model.stock_class for model in models):
         return {}
     row_bytes = sum(np.empty(x.shape, x.dtype).nbytes for x in graph.fields.values())
     if _LEAST * row_bytes > _MOST_BYTES:
         return {}
-    rows = chosen_rows(graph, data, models[0].config, min(_MOST, _MOST_BYTES // row_bytes))
-    special = _special_tokens(models[0].config)
-    rows = {name: _made_up(name, values, special) for name, values in rows.items()}
+    real = chosen_rows(graph, data, models[0].config, min(_MOST, _MOST_BYTES // row_bytes))
+    is_stock = "transformers" in sources and not sources.get("own_code")
+    conditions = [] if is_stock else _conditions(graph)
+    special = [*_special_tokens(models[0].config), *_compared_values(graph, conditions)]
+    rows = {name: _made_up(name, values, special) for name, values in real.items()}
+    if conditions and not _meet_the_same(graph, conditions, real, rows):
+        return {}
     kept = {k: Constant(x.shape, graph.fields[k].dtype, x.tobytes()) for k, x in rows.items()}
     return {KEPT_ROWS: msgspec.to_builtins(kept)}
 
@@ -44,6 +56,48 @@ def _special_tokens(config: Table) -> list[int]:
     keys = config | text_settings(config)
     ids = (as_list(keys[key]) for key in keys if key.endswith(("_token_id", "_token_index")))
     return [id for each in ids for id in each if isinstance(id, int)]
+
+
+def _conditions(graph: Graph) -> list[int]:
+    """The first comparisons and look-ups of the data's own values that reach a linear layer."""
+    nodes, data = graph.nodes, data_nodes(graph.nodes)
+    layers = [node.inputs[0] for node in nodes if node.op in LINEAR]
+    raw: set[int] = set()
+    found = []
+    for at in needed_nodes(nodes, layers) if layers else ():
+        node = nodes[at]
+        if node.op == "input":
+            if "mask" not in node.name and node.name not in _LAYOUT:
+                raw.add(at)
+        elif at in data and node.op != "positions" and not raw.isdisjoint(node.inputs):
+            table = {"take": 0, "embedding": 1}.get(node.op)
+            looks_up = table is not None and node.inputs[table] not in raw
+            if node.op in ("equal", "less") or looks_up:
+                found.append(at)
+            else:
+                raw.add(at)
+    return found
+
+
+def _compared_values(graph: Graph, conditions: list[int]) -> list[int]:
+    nodes, values = graph.nodes, []
+    sides = (side for at in conditions if nodes[at].op == "equal" for side in nodes[at].inputs)
+    for node in (nodes[before_layout(nodes, side)] for side in sides):
+        if node.op == "constant":
+            array = graph.constants[node.ints[0]].array()
+            if array.dtype.kind == "i" and array.size <= _MOST_COMPARED:
+                values += array.ravel().tolist()
+    return values
+
+
+def _meet_the_same(graph: Graph, conditions: list[int], real: Batch, made_up: Batch) -> bool:
+    forward = Forward(graph, conditions, 1, Alone(), {})
+    for at in range(len(next(iter(real.values())))):
+        wanted = [x.copy() for x in forward.run({k: x[at : at + 1] for k, x in real.items()})]
+        found = forward.run({k: x[at : at + 1] for k, x in made_up.items()})
+        if not all(map(np.array_equal, wanted, found)):
+            return False
+    return True
 
 
 def _made_up(name: str, values: Array, special: list[int]) -> Array:

@@ -1,0 +1,13 @@
+# Made-up rows passed a prefix LM as a causal one
+
+**Found by:** the clients' tester, a model (`made_up_rows_pass_a_prefix_lm_as_causal`). It was a regression, in no release.
+
+**How it showed:** A wrapper made its mask, positions or token types from a separator token. `export` said that the stock class gives its outputs, though every real row differed by 65% or more.
+
+**Cause:** Two fixes left a gap together. The [kept rows](imported_run_keeps_training_rows.md) had lost the separator, and code that only makes such arguments doesn't count as a branch.
+
+**Fix:** If a module has the user's code, the kept rows keep the tokens that it compares with. They are kept only if each comparison and look-up of the data then gives what it gives on the real rows. Otherwise `export` reads the real data.
+
+**Test:** `test_a_separator_that_sets_positions_is_not_hidden_by_made_up_rows` in `tests/exporting/test_as_loaded.py`.
+
+**Cost:** A script whose code compares tokens with a range, or looks them up, must pass its data to `export`.
