@@ -289,6 +289,23 @@ def test_a_separator_that_sets_positions_is_not_hidden_by_made_up_rows(tmp_path,
             export(run, tmp_path / "out", data=data)
 
 
+def test_a_wrapper_may_shift_its_labels_for_a_decoder(tmp_path):
+    class Shifting(WithLoss):
+        def forward(self, input_ids, labels):
+            shifted = torch.nn.functional.pad(labels[:, :-1], (1, 0))
+            shifted = shifted.masked_fill(shifted == -100, 0)
+            logits = self.policy(input_ids=input_ids, decoder_input_ids=shifted).logits
+            return torch.nn.functional.cross_entropy(logits.flatten(0, 1), labels.flatten())
+
+    keys = {"d_model": 16, "d_kv": 8, "d_ff": 16, "num_layers": 1, "num_heads": 2}
+    config = transformers.T5Config(vocab_size=VOCAB, decoder_start_token_id=0, **keys)
+    config.use_cache = False
+    module = Shifting(transformers.T5ForConditionalGeneration(config))
+    data = {"input_ids": IDS, "labels": np.where(np.tri(4, 9, 5), IDS, -100)}
+    samebits.train_reference(job_of(*from_torch(module), data), tmp_path / "run")
+    assert "gives the run's outputs" in export(tmp_path / "run", tmp_path / "out").notes[-1]
+
+
 def test_but_it_may_not_change_a_token(tmp_path):
     module = WithArguments(small("olmo2"), lambda ids: {"input_ids": ids.masked_fill(ids == 2, 5)})
     with pytest.raises(samebits.Refused, match="decides by the data"):

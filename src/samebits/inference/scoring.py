@@ -272,7 +272,7 @@ def _require_short(trained: Trained, rows: Sequence[Row], limit: int) -> None:
         if len(row.tokens) > limit + 1:
             raise Refused(
                 f"Item {number} has {len(row.tokens):,} tokens, and {trained.name} can score "
-                f"{limit + 1:,} at most. Shorten it."
+                f"{limit + 1:,} at most. Shorten it, or in the harness set max_length={limit}."
             )
 
 

@@ -12,6 +12,7 @@ from samebits.models.pytorch.origins import is_known
 OWN_BRANCH = "own_branch"  # in the sources: the first such line
 _DECIDING = "eq ne gt ge lt le isin clamp clamp_min clamp_max maximum minimum hardtanh threshold"
 _LOOKING_UP = ("index", "index_select", "gather", "embedding")
+_IGNORED = -100  # a label
 _READING_OUTPUTS = ("dense", "cross_entropy_loss", "log_softmax")
 
 
@@ -26,6 +27,8 @@ def own_branch(calls: Sequence[Call], prefixes: tuple[str, ...]) -> str | None:
         decides = call.op in _DECIDING.split() or (
             call.op in _LOOKING_UP and is_op(call[0], "constant")
         )
+        if call.op in ("eq", "ne") and call.args.get("other") == _IGNORED:
+            continue  # No token is that, so the code only shifts labels for a decoder.
         if decides and call in before_the_loss and call.line and not is_known(call.line):
             fields = [each["name"] for each in in_order(call) if each.op == "input"]
             if any("mask" not in name and "position" not in name for name in fields):
