@@ -6,10 +6,14 @@
 
 **Cause:** The first two juries with no machine in common decided. A jury has the result of its worst machine, so two bad ones took two of the three thirds.
 
-**Fix:** Among five machines or more, juries are halved until it would take three bad machines to explain a result. If the job fits on none of those, an earlier jury repeats its result, which decides as before. A tie decides nothing. Juries that repeated a wrong logged result are now in doubt too.
+**Fix:** Among four machines or more, juries are halved until it would take three bad machines to explain a result. If the job fits on none of those, an earlier jury repeats its result, which decides as before. A tie decides nothing. Juries that repeated a wrong logged result are now in doubt too.
 
 **Cost:** A dispute takes about two more redos of its step.
 
-**Still open:** Two suspects can prove each other's steps while no redo differs. To stop that, every recheck would need a machine with no part in the evidence, and one passing error makes suspects of a whole fleet. Among four machines or fewer, two against two can't be decided.
+**Still open:** Two suspects can prove each other's steps while no redo differs. To stop that, every recheck would need a machine with no part in the evidence, and one passing error makes suspects of a whole fleet. Of three machines, two that err alike outvote the third, just as two sound ones would.
+A new machine with the suspect's very error proves its steps too, and the log has nothing against it. Seed 1391 of `test_machines.py` once met that, so that test's two bad machines now err differently.
 
-**Test:** `test_two_machines_that_err_alike_do_not_outvote_three` in `tests/cluster/protocol/test_juries.py`. `test_two_suspects_that_err_alike_do_not_prove_each_others_steps` beside it is expected to fail.
+**The limit was five machines at first.** With two bad machines among four, and six sets of authors of the step, one scene barred a sound host and two passed wrong steps. With a limit of four, none does: five end with code 4, and one bars both.
+One bad machine among four then costs one to three more generations. A limit of three mended none of the five scenes that fail on three machines.
+
+**Test:** `test_two_machines_that_err_alike_do_not_outvote_three` and `test_nor_do_they_decide_against_two` in `tests/cluster/protocol/test_juries.py`. `test_two_suspects_that_err_alike_do_not_prove_each_others_steps` beside them is expected to fail.

@@ -83,6 +83,17 @@ def test_two_machines_that_err_alike_do_not_outvote_three(authors):
     assert world.promises.barred == {"x", "y"} and not world.promises.wrong_steps
 
 
+@pytest.mark.parametrize("authors", ["a b", "x", "x y"])
+def test_nor_do_they_decide_against_two(authors):
+    preempted_at(70, world := misreading([69], "x", "y"), authors)
+    if "x" in authors:
+        start(world, "a")
+        world.finish(4 * TIMEOUT)
+    start(world, "x y a b")
+    world.finish(8 * TIMEOUT)
+    assert not (passes(world) or world.promises.faults)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="They look like two sound ones.")
 def test_two_suspects_that_err_alike_do_not_prove_each_others_steps():
     preempted_at(70, world := misreading([69], "x", "y"), "x y")

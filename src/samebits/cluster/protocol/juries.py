@@ -18,7 +18,7 @@ Jury = frozenset[str]  # of machines
 
 # Two passes, each on half of the machines, take as long as one pass on a quarter of them.
 SMALLEST_QUICK_SHARE = 1 / 4
-TO_OUTVOTE_TWO = 5  # machines, of which two may err alike
+TO_OPPOSE_TWO = 4  # machines, of which two may err alike
 
 
 def machines_in(hostnames: Iterable[str]) -> Jury:
@@ -97,7 +97,7 @@ def further_juries(state: RunState, step: int, result: str, present: Jury) -> li
     A jury has the result of its worst machine, so they are the parts of those that have been heard.
     """
     tries = tries_of(state, step)
-    if len(present) < TO_OUTVOTE_TWO or bad_machines_needed(tries[result]) != 2:
+    if len(present) < TO_OPPOSE_TWO or bad_machines_needed(tries[result]) != 2:
         return []
     heard = [jury & present for key in (result, *tries) for jury in tries[key] if jury & present]
     smallest = [jury for jury in heard if not any(other < jury for other in heard)]
