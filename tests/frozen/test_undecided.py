@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 import samebits
-from samebits.store import Ended, Generation, Host, RunLog
+from samebits.store import Ended, Generation, Host, RunLog, Steps
 from samebits.store.authors import authors_of
 from samebits.store.spans import between
 from samebits.store.unproven import disputed_step, unproven_gaps
@@ -66,4 +66,21 @@ def test_a_suspect_of_0_2_0_cannot_prove_its_steps_under_a_node_name(
             train_on("a", "a")
     train_on("b" if release == "0.2.0" else "a", "other")
     train_on("a", "node")
+    assert samebits.verify(run).ok
+
+
+def test_a_failed_self_test_that_only_an_old_ending_names_is_evidence(tmp_path, monkeypatch):
+    config = STORED / "job.toml"
+    samebits.train_reference(config, run := tmp_path / "run", until=4)
+    log, hosts = RunLog.open(run), (Host("a-0", 1, hostname="a"),)
+    log.append(Generation(2, "a-0", hosts, log.state.latest, versions={"samebits": "0.3.0"}))
+    log.append(Steps(2, tuple(samebits.committed_steps(STORED / "run")[4:6])))
+    log.append(Ended(2, "failed", "Rank 0: The self-test got wrong bits in rows.", 4))
+    monkeypatch.setenv("NODE_NAME", "a")
+    for _ in range(2):  # The first start drops the ending.
+        assert samebits.verify(run).unproven
+        with pytest.raises(samebits.Diverged, match="another machine"):
+            samebits.train_reference(config, run)
+    monkeypatch.setenv("NODE_NAME", "b")
+    samebits.train_reference(config, run)
     assert samebits.verify(run).ok

@@ -188,8 +188,8 @@ class ReferenceGeneration:
         host = store.Host(socket.gethostname(), 1, machine=kernels.instruction_set())
         damage = " ".join(self._damaged.values())
         cause = f"reference, past a damaged checkpoint: {damage}" if damage else "reference"
-        if dispute := search.unlogged_dispute(self._log.state):
-            self._append(dispute)
+        if evidence := search.evidence_in_the_ending(self._log.state):
+            self._append(evidence)
         state = self._log.state
         _require_trusted(state)
         retention = store.retention_for(state, self._unamended.checkpoint, last)

@@ -48,6 +48,10 @@ def _open_evidence(state: RunState) -> Iterator[Suspicion]:
         suspicion = suspicion_of(state, [test.host.hostname], test.cause)
         saved = last_step_of(steps_of(state, suspicion.suspects), test.step)
         yield replace(suspicion, steps=suspicion.steps + saved)
+    if hostnames := ended_by_a_self_test(state):
+        suspicion = suspicion_of(state, hostnames, "a host failed a self-test")
+        saved = last_step_of(steps_of(state, hostnames), state.saved)
+        yield replace(suspicion, steps=suspicion.steps + saved)
     dispute = state.rechecks.dispute
     if not (step := dispute.step if dispute else _step_that_ended_the_job(state)):
         return
@@ -66,6 +70,15 @@ def _open_evidence(state: RunState) -> Iterator[Suspicion]:
     if dispute and (dispute.repeated or step > state.step):
         yield suspicion_of(state, [ANY_MACHINE], redo.cause)
     yield redo
+
+
+def ended_by_a_self_test(state: RunState) -> set[str]:
+    """The hostnames of a job that ended so. Before release 0.4.0 only the text told of that."""
+    ended, last = state.ended, state.current
+    if not (ended and last and "The self-test got wrong bits" in ended.cause):
+        return set()
+    is_old = last.versions.get("samebits") in ("0.1.0", "0.2.0", "0.3.0")
+    return {*last.hostnames} or {ANY_MACHINE} if is_old else set()
 
 
 def _step_that_ended_the_job(state: RunState) -> int:

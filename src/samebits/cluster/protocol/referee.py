@@ -80,7 +80,7 @@ class Referee:
             self._halt()
             self._log.propose(bar, self._on_void, afresh=lambda: None)
         elif (
-            entry := search.unlogged_dispute(state)
+            entry := search.evidence_in_the_ending(state)
             or self._not_finite_try(tracker)
             or self._changed_rows(tracker)
         ):

@@ -9,7 +9,7 @@ its rules:
 2. A step is proven only once a recheck without each of its suspects has given the log's result.
 3. A step is voided for a difference only once redos with no machine in common have given the same
    other result. With no suspect at all, the data or code may have changed, so only the latest steps
-   can go. Among five machines or more, no two may decide a dispute that the others could.
+   can go. Among four machines or more, no two may decide a dispute against the others.
 4. If nothing can decide, the job ends and voids nothing. After a void, no step then stays cleared.
 5. A wrong result that names no machine leaves all that had a part in it in doubt (`store.doubts`).
    None of them trains alone, and their new steps are unproven until a recheck has agreed.
@@ -43,6 +43,7 @@ from samebits.store.authors import authors_of
 from samebits.store.entries import Amended, Checkpoint, Retired, RunState
 from samebits.store.evidence import accused_authors, all_stored, state_after
 from samebits.store.faults import Gap, machine_of
+from samebits.store.old_rechecks import ended_by_a_self_test
 from samebits.store.rechecks import ANY_MACHINE, LOGGED, Agreement, Dispute, EarlierTry, Suspicion
 from samebits.store.spans import between, steps_in, without
 from samebits.store.suspicions import not_rechecked, with_suspicions
@@ -159,9 +160,10 @@ def _advice_to_readmit(machine: str, state: RunState) -> str:
     return f" If {machine} is repaired, run `samebits readmit RUN {names}`." if names else ""
 
 
-def unlogged_dispute(state: RunState) -> Retired | None:
-    """The entry for a dispute that an old release put only in an ending, which a start drops."""
-    if state.rechecks.suspicions is None and state.ended and disputed_step(state):
+def evidence_in_the_ending(state: RunState) -> Retired | None:
+    """The entry for evidence that an old release put only in an ending, which a start drops."""
+    is_in_the_ending = state.ended and (disputed_step(state) or ended_by_a_self_test(state))
+    if state.rechecks.suspicions is None and is_in_the_ending:
         return Retired((), rechecks=all_stored(state).rechecks)
     return None
 
