@@ -22,3 +22,8 @@ Why the unchanged scripts have no scene:
 
 The unchanged 4.17 passes without its scene: there the bad machine comes second, and is rightly refused before it trains.
 So `found/run 4` itself does not pass. The restored copy is a fair replacement, provided that the new bug is fixed or listed as open.
+
+## After the row hashes were undone
+
+[With 16 sampled rows again](bugs/stated_fingerprint_hides_changed_rows.md), the unchanged scripts passed 24, 24 and 24 at f1a5aefc, five at a time on seven cores. The fixer ran these. The 31 on data and feeds passed too.
+A run before those, on two cores, passed 23: 4.11 needs four.

@@ -14,3 +14,7 @@ and the advice to go on with at least three hosts. The guide to silent faults sa
 **The storms after the fix:** 10107 broke no promise. 10108 (`--store directory --wrong --no-sums --large late --round wrong`, as inferred from this journal) failed, and was not rerun.
 Its disk of 1 GB was full after 5,365 steps, so hosts ended with code 75 and the run didn't finish. No check of its results failed. [The likely cause](sweep_that_falls_behind_never_catches_up.md) is fixed.
 That job also ended twice with code 4, which the check accepts: once for a step with several results, and once when only two of its four hosts judged a spot check.
+
+**Two more cases.** That record is gone, so these come from reading the rule, and either fits it. It counted only the hosts of the log's last generation.
+So the job still ended if its other hosts were waiting to join, or had got their ranks before the difference was logged. Now it goes on if fewer than three hosts judged, and it has three.
+The tests are `test_hosts_that_wait_to_join_find_out_which_is_wrong` and the next. The ending for several results is right: in a later record of that storm, a cut had left only two machines, and one was the bad one.

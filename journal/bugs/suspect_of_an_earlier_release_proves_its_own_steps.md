@@ -8,6 +8,7 @@
 
 **Fix:** The text is read, and a step with no author counts as that of every machine that the log knows.
 
-**Limit:** Release 0.2.0 didn't read `NODE_NAME`, so a machine that has one now looks like a new one. With that release the script's run is unproven, but its bad machine can still prove it.
+Release 0.2.0 didn't read `NODE_NAME`, so a machine that has one looked like a new one, and could still prove its steps. If a run of that release suspects its hostname, it is now refused under any other name.
+It isn't renamed in silence, since a pod's hostname may have moved to another machine.
 
-**Test:** the last of `tests/frozen/test_undecided.py`.
+**Test:** `test_an_older_ending_names_the_step_only_in_its_text_and_no_author` and the next, in `tests/frozen/test_undecided.py`.
