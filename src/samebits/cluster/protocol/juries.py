@@ -95,6 +95,7 @@ def further_juries(state: RunState, step: int, result: str, present: Jury) -> li
     """For a result that two bad machines could explain, but not one, the juries that would show it.
 
     A jury has the result of its worst machine, so they are the parts of those that have been heard.
+    One with no part in the result could show it at once, so it comes first.
     """
     tries = tries_of(state, step)
     if len(present) < TO_OPPOSE_TWO or bad_machines_needed(tries[result]) != 2:
@@ -103,7 +104,9 @@ def further_juries(state: RunState, step: int, result: str, present: Jury) -> li
     smallest = [jury for jury in heard if not any(other < jury for other in heard)]
     halves = [Jury(sorted(jury)[first::2]) for jury in smallest for first in range(2)]
     juries = dict.fromkeys([present.difference(*smallest), *halves])
-    return [jury for jury in juries if jury and jury not in heard]
+    behind = Jury().union(*tries[result])
+    unheard = (jury for jury in juries if jury and jury not in heard)
+    return sorted(unheard, key=lambda jury: (bool(jury & behind), len(jury)))
 
 
 def bad_machines_needed(tries: Sequence[Jury]) -> int:
