@@ -14,7 +14,7 @@
 A new machine with the suspect's very error proves its steps too, and the log has nothing against it. Seed 1391 of `test_machines.py` once met that, so that test's two bad machines now err differently.
 
 **The limit was five machines at first.** With two bad machines among four, and six sets of authors of the step, one scene barred a sound host and two passed wrong steps. With a limit of four, none does: five end with code 4, and one bars both.
-One bad machine among four then costs one to three more generations. A limit of three mended none of the five scenes that fail on three machines.
+One bad machine among four then costs up to three more generations. A limit of three mended none of the five scenes that fail on three machines.
 The test of five machines then needed one more redo after its first bar, and ran out of time. So juries with no part in the result are now heard first, which cut ten such scenes from 1,175 to 904 simulated seconds.
 
 **Test:** `test_two_machines_that_err_alike_do_not_outvote_three` and `test_nor_do_they_decide_against_two` in `tests/cluster/protocol/test_juries.py`. `test_two_suspects_that_err_alike_do_not_prove_each_others_steps` beside them is expected to fail.
