@@ -12,3 +12,5 @@ damaged. A bucket's server errors for a checkpoint's file count likewise, but no
 **Test:** `tests/store/test_passing_faults.py`: `test_a_shard_that_stays_unreadable_is_damaged_if_others_read`.
 
 **Cost:** None.
+
+**The script once had no scene,** since the shard could still be read. It edits an image that it has unmounted. We got the same message by making a mount namespace meanwhile, whose copy of the mount keeps the file system and its cache alive. Other scripts make such namespaces, though we don't know which did so then. Alone, the script passes.

@@ -7,8 +7,8 @@ That fits the host that showed nothing for 62 s in seed 356. Neither stall's req
 
 **Cause:** Only the agent gave its store the job's time-out. The launcher's earlier requests had a command's, of 60 s.
 
-**Fix:** They have the job's as soon as it is known. That includes reading pinned sources or a stored job. A host with no config and no given time-out, or whose config is a pipe, can't know it yet. The first has 60 s for those reads, which is an expected failure in the test, and the second 15 s.
+**Fix:** They have the job's as soon as it is known. That includes reading pinned sources or a stored job. A host with no config and no given time-out, or whose config is a pipe, can't know it yet. It has the default of 15 s for those reads.
 
 **Test:** `tests/cluster/test_lost_request.py`.
 
-**Cost:** none.
+**Cost:** A host with no config needs `cluster.timeout` if its store takes over 15 s to answer.

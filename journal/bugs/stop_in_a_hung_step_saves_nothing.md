@@ -13,3 +13,5 @@ A tester of the fix showed that held-out data hangs after the update, when the s
 **Test:** `test_sigterm_in_a_step_that_hangs_saves_the_steps_before` and the next two in `tests/cluster/test_hangs.py`, and one of that name in `tests/cluster/protocol/test_going_on.py`.
 
 **Cost:** A thread in each rank. A stop in a step that is only slow may make one more full save. Nothing can be saved if a hang begins in the update or within a short held-out pass, or while a native call holds Python's lock.
+
+**What stays open, and why:** An update writes over the state in place, so in its middle neither step's state exists. Only a second copy could be saved. A call that holds Python's lock stops the rescuing thread too. Another process could save for it, but would need the rank's checks and its part of the writer, and we didn't try that. `tests/cluster/test_open_limits.py` has an expected failure for each.

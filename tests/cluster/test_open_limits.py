@@ -3,7 +3,8 @@
 import pytest
 
 from samebits.config import Checkpoints
-from samebits.errors import Damaged
+from samebits.errors import Damaged, Refused
+from samebits.layout.layout import NO_SEAT
 from samebits.store.records import entry_name
 from tests.cluster.protocol.test_going_on import WATCHFUL
 from tests.cluster.protocol.test_spot_fleet import fleet, reach
@@ -11,7 +12,7 @@ from tests.cluster.protocol.test_time_kept import last_times
 from tests.cluster.simulation.chains import with_sums
 from tests.cluster.simulation.scenes import ENDLESS, TIMEOUT, members, training
 from tests.cluster.simulation.schedules import ILLNESSES, kill_rank
-from tests.cluster.simulation.world import Host, World
+from tests.cluster.simulation.world import Host, World, place
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -51,14 +52,18 @@ def test_the_logs_entries_dont_grow_with_the_kept_checkpoints():
     assert 1.5 * largest_entry_by(30) > largest_entry_by(120)
 
 
-def test_sigterm_in_an_update_that_hangs_saves_the_steps_before():
+@pytest.mark.parametrize("hang", ["in an update", "with Python's lock"])
+def test_sigterm_saves_the_steps_before_a_hang(hang):
     world = training(2, checkpoint=Checkpoints(every=1000), cluster=WATCHFUL)
     ranks = world.generations[1][0]
 
     def begin_the_update(since):
         ranks.step += 1  # The state of the step before is gone.
 
-    ranks.apply = begin_the_update
+    def take_the_lock(since):
+        ranks.obey = lambda orders: None  # No thread of theirs runs.
+
+    ranks.apply = begin_the_update if hang == "in an update" else take_the_lock
     world.run(2)
     for host in world.hosts:
         host.terminate()
@@ -79,3 +84,19 @@ def test_losses_that_come_sooner_than_a_load_ends_dont_stop_all_progress():
         members(world)[0].kill()
         world.run(10)
     assert world.promises.step > 9
+
+
+def test_a_leaver_that_the_others_have_no_room_for_hands_over_to_its_replacement():
+    def needs_three(hosts, resizing):
+        if len(hosts) < 3:
+            raise Refused("The job doesn't fit in memory.")
+        return place(hosts, resizing)
+
+    world = with_sums(World(steps=ENDLESS, place=needs_three))
+    world.launch(3, remote=True)
+    reach(world, 10)
+    members(world)[0].terminate()
+    world.run(5)
+    Host(world, remote=True)
+    reach(world, world.promises.step + 3)
+    assert any(NO_SEAT in each.layout["seats"] for each in world.promises.generations)
