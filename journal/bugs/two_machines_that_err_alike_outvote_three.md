@@ -11,7 +11,7 @@
 **Cost:** A dispute takes about two more redos of its step.
 
 **Still open:** Two suspects can prove each other's steps while no redo differs. To stop that, every recheck would need a machine with no part in the evidence, and one passing error makes suspects of a whole fleet. Of three machines, two that err alike outvote the third, just as two sound ones would.
-A new machine with the suspect's very error proves its steps too, and the log has nothing against it. Seed 1391 of `test_machines.py` once met that, so that test's two bad machines now err differently.
+A new machine with the suspect's very error proves its steps too, and the log has nothing against it. Seed 1391 of `test_machines.py` once met that, and a change of the simulator's schedules can bring it back.
 
 **The limit was five machines at first.** With two bad machines among four, and six sets of authors of the step, one scene barred a sound host and two passed wrong steps. With a limit of four, none does: five end with code 4, and one bars both.
 One bad machine among four then costs up to three more generations. A limit of three mended none of the five scenes that fail on three machines.

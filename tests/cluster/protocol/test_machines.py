@@ -77,9 +77,7 @@ def test_a_planted_bug_is_found(plant, finding, monkeypatch):
 @pytest.mark.parametrize("seed", [1320, 1368, 1391])
 def test_a_machine_that_another_has_contradicted_cannot_clear_itself(seed):
     """It goes on alone after a redo differed, after a bar, or with a host that no void named."""
-    world = machines.make_world(seed)
-    world.promises.err_alike = False  # A new machine with the very same error can prove any step.
-    machines.run(world)
+    machines.run(world := machines.make_world(seed))
     assert not (world.promises.state.is_finished(world.steps) and world.promises.wrong_steps)
 
 

@@ -81,7 +81,6 @@ class Witnessed(Promises):
         self.clock = itertools.count(1)
         self.bad, self.kind = None, None  # the machine, and the kind of piece that shows it, if any
         self.repaired = set()
-        self.err_alike = True  # as the repaired machines did
         self.passes = defaultdict(lambda: defaultdict(int))  # cores: {kind: when it last passed}
         self.unverified = {}  # a step that was never cleared: the generations that committed it
         self.doubted = set()  # machines that have differed from another in a spot check
@@ -92,8 +91,7 @@ class Witnessed(Promises):
     def sabotage(self, ranks, step):
         ranks.worked[step] = next(self.clock)
         if machine(ranks.me) == self.bad:
-            bit = 8 if self.err_alike else 8 << len(self.repaired)
-            ranks.blocks = {id: value ^ bit for id, value in ranks.blocks.items()}
+            ranks.blocks = {id: value ^ 8 for id, value in ranks.blocks.items()}
             ranks.erred[step] = self.kind
         return False
 
