@@ -10,6 +10,6 @@
 
 **Limit:** If the old release went on after that ending, it is no evidence.
 
-**Test:** the last of `tests/frozen/test_undecided.py`.
+**Test:** `test_a_failed_self_test_that_only_an_old_ending_names_is_evidence` in `tests/frozen/test_undecided.py`.
 
 **Cost:** A sound run in that state needs a recheck on another machine.

@@ -12,7 +12,7 @@ from samebits.api.training import job_for
 from samebits.cluster.host.facts import terms_of
 from samebits.config import Settings
 from samebits.job import callers_rows
-from samebits.store import RunLog, open_store
+from samebits.store import Ended, Generation, Host, RunLog, open_store
 from tests.frozen.callers_rows import Line, digests
 
 
@@ -182,3 +182,15 @@ def test_a_step_that_does_not_fit_this_machine_is_not_computed(earlier_run, monk
     monkeypatch.setattr("samebits.audit.computers.choose_layout", Mock(side_effect=refusal))
     with pytest.warns(UserWarning, match="stay unchecked"):
         samebits.fork(earlier_run, job(1), tmp_path / "fork")
+
+
+def test_a_disputed_run_of_an_earlier_release_is_rechecked_and_not_refused(
+    earlier_run, monkeypatch
+):
+    log = RunLog.open(earlier_run)
+    log.append(Generation(2, "a-0", (Host("a-0", 1),), log.state.latest))
+    log.append(Ended(2, "failed", "Step 1 was redone with digest 1, but not 2.", 4))
+    monkeypatch.setenv("NODE_NAME", "sound")
+    with pytest.raises(samebits.Diverged, match="Step 1 was redone"):
+        samebits.train_reference(job(2), earlier_run)
+    assert RunLog.open(earlier_run).state.rechecks.dispute

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 import samebits
-from samebits.store import Ended, Generation, Host, RunLog, Steps
+from samebits.store import Ended, Generation, Host, Rewound, RunLog, Steps
 from samebits.store.authors import authors_of
 from samebits.store.spans import between
 from samebits.store.unproven import disputed_step, unproven_gaps
@@ -84,3 +84,12 @@ def test_a_failed_self_test_that_only_an_old_ending_names_is_evidence(tmp_path, 
     monkeypatch.setenv("NODE_NAME", "b")
     samebits.train_reference(config, run)
     assert samebits.verify(run).ok
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="That rewind dropped the ending.")
+def test_an_earlier_releases_own_rewind_keeps_its_dispute(tmp_path, monkeypatch):
+    run = shutil.copytree(STORED / "run", tmp_path / "run")
+    with monkeypatch.context() as patch:
+        patch.setattr("samebits.store.appending.with_rechecks", lambda entry, state: entry)
+        RunLog.open(run).append(Rewound(4))
+    assert samebits.verify(run).unproven
