@@ -8,8 +8,10 @@
 
 **Fix:** `recover` reads the rows, and logs which saved steps have lost theirs. As for a skipped entry, `verify` then passes with a note, unless its `--head` is from before. Rows that a resume needs are never given up, and a rewind takes the entry back.
 
+A reviewer found that a head still passed if its step was committed but not yet saved. It now covers every committed step.
+
 We didn't excuse every step that has no record, since `verify` would then miss rows that are lost later. Nor did we let `backup` alone pass, since a copy that it calls whole must verify.
 
-**Test:** the last three of `tests/audit/test_fed_runs.py`, and `tests/frozen/lost_files`.
+**Test:** the last four of `tests/audit/test_fed_runs.py`, and `tests/frozen/lost_files`.
 
 **Cost:** The key `lost_rows`, and one read of all rows in each `recover`.

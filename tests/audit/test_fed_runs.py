@@ -259,6 +259,13 @@ def test_only_the_rows_that_were_given_up_may_be_missing(run):
     assert "rows of step 3" in problem
 
 
+def test_a_head_vouches_for_the_rows_of_steps_that_were_not_yet_saved(run):
+    head = next(x.hash for x in RunLog.open(run).history() if isinstance(x.entry, Steps))
+    file_of(run, 1).unlink()
+    samebits.recover(run)
+    assert samebits.verify(run).ok and not samebits.verify(run, head).ok
+
+
 def test_rows_that_training_needs_or_makes_anew_are_not_given_up(run):
     file_of(run, 3).unlink()
     samebits.recover(run)

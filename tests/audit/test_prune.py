@@ -9,10 +9,10 @@ import pytest
 
 import samebits
 from samebits.audit.activity import condition_of
-from samebits.audit.interject import _borrow_lease
+from samebits.audit.interject import _borrow_lease, interject
 from samebits.cluster.protocol.terms import PROTOCOL
 from samebits.errors import Full, Refused
-from samebits.store import Retired, RunLog, open_store
+from samebits.store import Retired, Rewound, RunLog, open_store
 from samebits.store.directory import Directory
 from samebits.store.lease import Lease, read_lease, write_lease
 from tests.store.test_sweep import steps_in
@@ -112,3 +112,21 @@ def test_it_frees_a_full_linked_disk_after_the_run_was_renamed(tmp_path, monkeyp
     monkeypatch.setattr(Directory, "replace", replace_but_not_there)
     monkeypatch.setattr("samebits.audit.prune.open_store", lambda _: store)
     assert samebits.prune(store.url, [1]) == 1 and steps_in(store) == [2]
+
+
+def test_on_a_full_disk_it_spares_what_a_rewind_that_was_cut_short_needs(tmp_path, monkeypatch):
+    def create_if_there_is_room(directory, name, *rest):
+        if name.startswith("log/") and len(steps_in(store)) == 3:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return create(directory, name, *rest)
+
+    store, create = open_store(tmp_path, patience=0), Directory.create
+    Writer(store, keep=9).save(1, 2, 3)
+    monkeypatch.setattr(Directory, "create", create_if_there_is_room)
+    monkeypatch.setattr("samebits.audit.prune.open_store", lambda _: store)
+    with pytest.raises(Full, match="may take effect"):
+        interject(store, lambda _: Rewound(2))
+    with pytest.raises(Refused, match="rewind that was cut short"):
+        samebits.prune(tmp_path, [2])
+    assert samebits.prune(tmp_path, [1]) == 1
+    assert steps_in(store) == [2, 3] and RunLog(store).state.saved == 2

@@ -40,7 +40,7 @@ def interject(store: Store, entry_for: Callable[[RunLog], Written]) -> tuple[Run
         for attempt in range(_ATTEMPTS):
             log = RunLog(store)
             evidence = log.state.rechecks
-            if is_logged := log.append(entry := entry_for(log)):
+            if is_logged := _append(log, entry := entry_for(log)):
                 fenced = isinstance(entry, Rewound)
                 break
             if attempt + 1 >= _RACES:
@@ -57,6 +57,16 @@ def interject(store: Store, entry_for: Callable[[RunLog], Written]) -> tuple[Run
         f"Something wrote to {store.url} first, {_ATTEMPTS} times, so nothing was changed. "
         "Stop it, and try again."
     )
+
+
+def _append(log: RunLog, entry: Entry) -> bool:
+    try:
+        return log.append(entry)
+    except Unavailable as error:  # The entry may be stored, or an intent that leads to it.
+        raise type(error)(
+            f"{error} This change may take effect even if you don't, and a second try may then "
+            "find nothing to change."
+        ) from None
 
 
 def take_jobs_timeout(store: Store) -> None:

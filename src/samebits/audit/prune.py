@@ -19,6 +19,7 @@ from samebits.store.chains import chain_of
 from samebits.store.commit import retired_between
 from samebits.store.folders import LoggedSaves, list_folders
 from samebits.store.incoming import finish_incoming
+from samebits.store.intents import Outcome, read_intents
 from samebits.store.links import claim_checkpoints
 from samebits.store.reading import was_retired
 from samebits.store.retention import is_garbage
@@ -76,6 +77,7 @@ def _prune(store: Store, pinned: Store, wanted: set[int]) -> int:
             raise
         now = RunLog(store)
         pruned = fold(now.state, entry(now))
+        _require_no_pending_rewind_to(store, wanted)
         delete(pruned, retired_between(now.state, pruned))
         after, retired = interject(store, entry)
     # The files of one that later increments are built on stay until those are retired.
@@ -95,6 +97,16 @@ def _require_a_later_one(run_log: RunLog, step: int) -> None:
             f"Can't prune step {step}: no later checkpoint is whole, so the run may "
             "resume from that one. Train until it has saved another."
         )
+
+
+def _require_no_pending_rewind_to(store: Store, steps: set[int]) -> None:
+    """A rewind that found the disk full is logged as soon as there is room, before the prune."""
+    for intent in read_intents(store, Outcome.PENDING):
+        then = intent.record.state
+        if then and then.saved in steps:
+            raise Refused(
+                f"Can't prune step {then.saved}: a rewind that was cut short resumes from it."
+            )
 
 
 def _left_by_a_prune(run_log: RunLog, steps: set[int]) -> set[str]:

@@ -205,7 +205,7 @@ def _give_up_lost_rows(log: RunLog) -> Iterator[str]:
         return
     problems = LoggedRows.of(log.steps(), state).problems(log.store)
     lost = joined(Gap(step, step) for step, _ in problems if step and step <= state.saved)
-    if lost != given_up_rows(log.history(), state):
+    if lost != given_up_rows(log.history(), state.saved):
         _append(log, Retired((), lost_rows=lost))
         yield lost_rows_in_words(lost) if lost else "Took back the rows that had been lost."
 

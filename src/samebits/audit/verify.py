@@ -171,7 +171,7 @@ def _check_beside_checkpoints(
         with _noted(problems):
             held_out_in(store, generation)
     if weights and spec and spec.fed:
-        given_up = steps_in(given_up_rows(records, state))
+        given_up = steps_in(given_up_rows(records, state.saved))  # Training needs the later ones.
         rows = LoggedRows.of(committed(records), state).problems(store)
         problems += dict.fromkeys(text for step, text in rows if step not in given_up)
     return spec
@@ -279,7 +279,7 @@ def _broken_pins(records: Sequence[Record], state: RunState, head: str | None) -
         return [*problems, f"No log entry has the hash {head}: the log was edited or shortened."]
     earlier = [record for record in records if record.index <= pinned.index]
     then = last_good_state(earlier)
-    if rows := without(given_up_rows(records, then), given_up_rows(earlier, then)):
+    if rows := without(given_up_rows(records, then.step), given_up_rows(earlier, then.step)):
         problems.append(f"{lost_rows_in_words(rows)} That was after the head hash was taken.")
     return problems + [
         f"Log entry {gap.index} was lost after the head hash was taken, so that hash no longer "
@@ -304,7 +304,7 @@ def _notes(records: Sequence[Record], state: RunState) -> tuple[str, ...]:
     ]
     entries = (record.entry for record in records)
     lost += [entry.reason for entry in entries if isinstance(entry, Rewound) and entry.found]
-    if rows := given_up_rows(records, state):
+    if rows := given_up_rows(records, state.saved):
         lost.append(lost_rows_in_words(rows))
     amended = (amendment.describe() for amendment in state.amendments)
     return (*amended, *lost, *dropped, *(fault.text for fault in state.checks.faults))

@@ -136,8 +136,8 @@ class LoggedRows(NamedTuple):
                 yield None, text
 
 
-def given_up_rows(records: Iterable[Record], state: RunState) -> tuple[Gap, ...]:
-    """The steps whose lost rows `recover` has given up, unless training needs to redo them."""
+def given_up_rows(records: Iterable[Record], through: int) -> tuple[Gap, ...]:
+    """The steps up to one whose lost rows `recover` has given up."""
     steps: tuple[Gap, ...] = ()
     for record in records:
         match record.entry:
@@ -145,7 +145,7 @@ def given_up_rows(records: Iterable[Record], state: RunState) -> tuple[Gap, ...]
                 steps = lost
             case Rewound(step=last):
                 steps = between(steps, 0, last)
-    return between(steps, 0, state.saved)
+    return between(steps, 0, through)
 
 
 def lost_rows_in_words(steps: Iterable[Gap]) -> str:
