@@ -205,6 +205,26 @@ def test_a_damaged_place_or_note_is_named_and_then_mended(spoiled, tmp_path):
     assert is_refused(fork)
 
 
+def test_a_backup_keeps_the_evidence_that_its_moved_fork_missed(spoiled, tmp_path):
+    samebits.backup(fork := fork_of(spoiled, tmp_path), copy := tmp_path / "copy")
+    moved = fork.rename(tmp_path / "moved")
+    dispute(spoiled)
+    samebits.backup(moved, later := tmp_path / "later")
+    shutil.rmtree(spoiled)
+    assert samebits.backup(moved, copy).ok and is_refused(copy) and is_refused(later)
+
+
+def test_a_backup_fails_if_the_note_that_it_needs_is_damaged(spoiled, tmp_path):
+    flip((fork := fork_of(spoiled, tmp_path)) / OBJECTIONS)
+    assert samebits.backup(fork, tmp_path / "copy").ok
+    shutil.rmtree(spoiled)
+    with pytest.warns(UserWarning, match="objections.json is damaged"):
+        assert not any(samebits.backup(fork, tmp_path / name).ok for name in ("copy", "new"))
+    assert is_refused(tmp_path / "new")
+    shutil.copy(tmp_path / "copy" / OBJECTIONS, fork / OBJECTIONS)
+    assert samebits.backup(fork, tmp_path / "copy").ok and cannot_tell(fork)
+
+
 def test_only_what_the_format_lists_is_needed(spoiled, tmp_path):
     def tidy(run):
         for each in run.iterdir():

@@ -279,7 +279,8 @@ def test_a_separator_that_sets_positions_is_not_hidden_by_made_up_rows(tmp_path,
 
     module = WithArguments(small("gpt2", vocab_size=5000), positions)
     module.register_buffer("table", (torch.arange(5000) == 4000).long())
-    ids = np.where(np.arange(IDS.shape[1]) == 3, 4000, IDS + 4100)
+    ids = np.tile(IDS + 4100, (8, 1))
+    ids[2, 3] = 4000  # The rows that are chosen by their padding lack it.
     job = job_of(*from_torch(module), data := {"inputs": ids, "targets": ids})
     samebits.train_reference(job, run := tmp_path / "run")
     with pytest.raises(samebits.Refused, match="differ" if way == "equal" else "Pass its data"):
@@ -287,6 +288,17 @@ def test_a_separator_that_sets_positions_is_not_hidden_by_made_up_rows(tmp_path,
     if way == "table":
         with pytest.raises(samebits.Refused, match="differ"):
             export(run, tmp_path / "out", data=data)
+
+
+def test_a_look_up_that_made_up_rows_would_miss_does_not_keep_a_job_from_training(tmp_path):
+    def positions(ids):
+        return {"position_ids": module.table[ids[:, :1] - 4000] + torch.arange(ids.shape[1])}
+
+    module = WithArguments(small("gpt2", vocab_size=5000), positions)
+    module.register_buffer("table", torch.arange(VOCAB) % 2)
+    job = job_of(*from_torch(module), {"inputs": IDS + 4000, "targets": IDS})
+    samebits.train_reference(job, tmp_path / "run")
+    assert kept_rows(job.sources) is None
 
 
 def test_a_wrapper_may_shift_its_labels_for_a_decoder(tmp_path):

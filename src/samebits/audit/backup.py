@@ -107,7 +107,7 @@ def _back_up(source: Store, target: Store) -> Backup:
     mend_entries(source, target)
     _delete_leftovers(source, target)
     log, intents, lacking, problems = _copy_checkpoints(source, target)
-    copy_notes(source, target)
+    problems += copy_notes(source, log.state, target)
     copy_entries(source, target, log.state, sound_notes(source, but=target) | intents)
     if not has_entry(target, log.state.entries - 1, log.head):
         raise Unavailable(f"Something else is writing to {target.url}. Stop it, and try again.")

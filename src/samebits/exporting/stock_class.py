@@ -92,11 +92,13 @@ def _rows(trained: Trained, config: Table, data: Dataset | None) -> list[Batch]:
     """Batches of one row each, from `data` or else from the run's own."""
     if data is not None:
         data.seal()
-        rows = chosen_rows(trained.graph, data, config)
+        rows = chosen_rows(trained.graph, data, config, trained.sources)
     elif fed := _fed_rows(trained):
-        rows = chosen_rows(trained.graph, fed, config)
+        rows = chosen_rows(trained.graph, fed, config, trained.sources)
+    elif kept := kept_rows(trained.sources):
+        rows = kept
     else:
-        rows = kept_rows(trained.sources) or chosen_rows(trained.graph, _own_data(trained), config)
+        rows = chosen_rows(trained.graph, _own_data(trained), config, trained.sources)
     if {"inputs", "targets", "documents"} <= rows.keys():
         # transformers takes a row as one document. A 0 or a 1 here would be taken for a mask.
         rows = {**rows, "documents": np.full_like(rows["documents"], -1)}

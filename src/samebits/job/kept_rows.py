@@ -4,6 +4,9 @@ They have the padding of real rows, and made-up values, since a run is shared wi
 A user's code may treat some tokens specially. Its conditions must hold just where they really do.
 """
 
+from collections.abc import Iterator
+from contextlib import suppress
+
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
@@ -14,7 +17,7 @@ from samebits.calls.group import Alone
 from samebits.config import Table
 from samebits.data.dataset import Batch, Dataset
 from samebits.data.tokenizer import as_list
-from samebits.errors import Refused
+from samebits.errors import Refused, SamebitsError
 from samebits.graph.expressions import before_layout
 from samebits.graph.graph import LINEAR, Graph, needed_nodes
 from samebits.graph.nodes import Constant
@@ -41,9 +44,10 @@ def rows_to_keep(graph: Graph, data: Dataset, sources: Table) -> Table:
     row_bytes = sum(np.empty(x.shape, x.dtype).nbytes for x in graph.fields.values())
     if _LEAST * row_bytes > _MOST_BYTES:
         return {}
-    real = chosen_rows(graph, data, models[0].config, min(_MOST, _MOST_BYTES // row_bytes))
-    is_stock = "transformers" in sources and not sources.get("own_code")
-    conditions = [] if is_stock else _conditions(graph)
+    real = chosen_rows(graph, data, models[0].config, sources, _MOST_BYTES // row_bytes)
+    if sum(x.nbytes for x in real.values()) > _MOST_BYTES:
+        return {}
+    conditions = _conditions(graph, sources)
     special = [*_special_tokens(models[0].config), *_compared_values(graph, conditions)]
     rows = {name: _made_up(name, values, special) for name, values in real.items()}
     if conditions and not _meet_the_same(graph, conditions, real, rows):
@@ -58,8 +62,10 @@ def _special_tokens(config: Table) -> list[int]:
     return [id for each in ids for id in each if isinstance(id, int)]
 
 
-def _conditions(graph: Graph) -> list[int]:
+def _conditions(graph: Graph, sources: Table) -> list[int]:
     """The first comparisons and look-ups of the data's own values that reach a linear layer."""
+    if "transformers" in sources and not sources.get("own_code"):  # They are all the stock class's.
+        return []
     nodes, data = graph.nodes, data_nodes(graph.nodes)
     layers = [node.inputs[0] for node in nodes if node.op in LINEAR]
     raw: set[int] = set()
@@ -90,14 +96,31 @@ def _compared_values(graph: Graph, conditions: list[int]) -> list[int]:
     return values
 
 
-def _meet_the_same(graph: Graph, conditions: list[int], real: Batch, made_up: Batch) -> bool:
+def _outcomes(graph: Graph, conditions: list[int], rows: Batch) -> Iterator[list[Array]]:
+    """Each row's values of the conditions, which the next row's overwrite."""
     forward = Forward(graph, conditions, 1, Alone(), {})
-    for at in range(len(next(iter(real.values())))):
-        wanted = [x.copy() for x in forward.run({k: x[at : at + 1] for k, x in real.items()})]
-        found = forward.run({k: x[at : at + 1] for k, x in made_up.items()})
-        if not all(map(np.array_equal, wanted, found)):
-            return False
-    return True
+    for at in range(len(next(iter(rows.values())))):
+        yield forward.run({name: x[at : at + 1] for name, x in rows.items()})
+
+
+def _meet_the_same(graph: Graph, conditions: list[int], real: Batch, made_up: Batch) -> bool:
+    pairs = zip(*(_outcomes(graph, conditions, rows) for rows in (real, made_up)), strict=True)
+    try:
+        return all(all(map(np.array_equal, *pair)) for pair in pairs)
+    except SamebitsError:  # A made-up value may be outside a table.
+        return False
+
+
+def _rows_that_branch(graph: Graph, conditions: list[int], rows: Batch) -> list[int]:
+    """Rows in which each condition takes its least value and its greatest, unless all do."""
+    if not conditions:
+        return []
+    ranges = []
+    with suppress(SamebitsError):  # Training refuses such a row.
+        for values in _outcomes(graph, conditions, rows):
+            ranges.append([(-float(x.min()), float(x.max())) for x in values])
+    found = np.argmax(ranges, 0)[np.ptp(ranges, 0) > 0].tolist() if ranges else []
+    return list(dict.fromkeys(found))
 
 
 def _made_up(name: str, values: Array, special: list[int]) -> Array:
@@ -128,8 +151,10 @@ def kept_rows(sources: Table) -> Batch | None:
     return {name: values.array() for name, values in fields.items()}
 
 
-def chosen_rows(graph: Graph, data: Dataset, config: Table, most: int = _MOST) -> Batch:
-    """A few rows of a sample of `data`, from the least padded to the most padded."""
+def chosen_rows(
+    graph: Graph, data: Dataset, config: Table, sources: Table, most: int = _MOST
+) -> Batch:
+    """A few rows of a sample of `data`: the least to the most padded, and some that branch."""
     if any(data.fields.get(name) != field for name, field in graph.fields.items()):
         raise Refused(f"The model reads {graph.fields}, but the data has {dict(data.fields)}.")
     sample = data.read(indices := _spread(len(data), ROWS_SEARCHED))
@@ -140,9 +165,12 @@ def chosen_rows(graph: Graph, data: Dataset, config: Table, most: int = _MOST) -
             padding += (values == 0).sum(1)
         elif field.dtype == "int32" and field.shape:
             padding += (values == config.get("pad_token_id")).sum(1)
-    count = max(most_rows(graph, most), _LEAST)
-    chosen = np.argsort(padding, kind="stable")[_spread(len(indices), count)]
-    return {name: sample[name][chosen].astype(x.dtype) for name, x in graph.fields.items()}
+    sample = {name: sample[name].astype(x.dtype) for name, x in graph.fields.items()}
+    count = max(most_rows(graph, min(most, _MOST)), _LEAST)
+    needed = _rows_that_branch(graph, _conditions(graph, sources), sample)[: _MOST - _LEAST]
+    others = _spread(len(indices), max(count - len(needed), _LEAST))
+    chosen = list(dict.fromkeys([*np.argsort(padding, kind="stable")[others], *needed]))
+    return {name: values[chosen] for name, values in sample.items()}
 
 
 def _spread(size: int, most: int) -> NDArray[np.int64]:

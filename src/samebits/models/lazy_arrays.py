@@ -48,6 +48,13 @@ def lazy_values(value: Any) -> LazyArray | None:
 
 def unread_state(module: Any) -> Any:
     """A PyTorch module's `state_dict`, in which lazy parameters stay lazy."""
+    for name, x in (*module.named_parameters(), *module.named_buffers()):
+        is_plain = type(x).__name__ in ("Parameter", "Tensor") and str(x.layout) == "torch.strided"
+        if is_plain and x.is_cpu and x.numel() and x.data_ptr() <= x.storage_offset() * x.itemsize:
+            raise Refused(
+                f"{name} has no memory, as when its .data is set to a tensor of a large model, "
+                "whose values are in a file. Copy them instead, as in x.data.copy_(y)."
+            )
     has_lazy_ones = any(map(lazy_values, module.parameters()))
     return module.state_dict(keep_vars=True) if has_lazy_ones else module.state_dict()
 

@@ -70,11 +70,24 @@ class Notes:
                     _tell_child(self._store, name, histories)
 
 
-def copy_notes(source: Store, target: Store) -> None:
-    """Gives a backup the places of a run's children, and its note, but for the damaged ones."""
+def copy_notes(source: Store, state: RunState, target: Store) -> list[str]:
+    """Gives a backup the places of a run's children, and its note. Returns any problem.
+
+    The backup may have heard more than the run. So it keeps that, unless all ancestors can be read.
+    """
     for name in _sound_files(source):
-        if data := source.read(name):
+        if name != OBJECTIONS and (data := source.read(name)):
             _put(target, name, data)
+    heard = Noted()
+    with suppress(Damaged):
+        heard = read_note(target)
+    try:
+        _write_note(source, state, (), {}, target, heard.objections)
+    except Damaged as error:
+        if (data := source.read(OBJECTIONS)) and target.size(OBJECTIONS) is None:
+            _put(target, OBJECTIONS, data)  # A copy with no note would pass.
+        return [f"{error} If a backup has it, copy it from there."]
+    return []
 
 
 def damaged_notes(store: Store) -> Iterator[str]:
@@ -162,8 +175,15 @@ def _tell_child(parent: Store, name: str, histories: Histories) -> None:
             _write_note(child.store, child.state, moved, histories)
 
 
-def _write_note(store: Store, state: RunState, moved: Sequence[str], histories: Histories) -> None:
-    """No failure to read a parent takes an objection away."""
+def _write_note(
+    store: Store,
+    state: RunState,
+    moved: Sequence[str],
+    histories: Histories,
+    target: Store | None = None,
+    heard: Sequence[Objection] = (),
+) -> None:
+    """No failure to read a parent takes an objection away, nor one that a `target` has `heard`."""
     if not (origins := _origins_of(store, state)):
         return
     noted = Noted()
@@ -178,13 +198,15 @@ def _write_note(store: Store, state: RunState, moved: Sequence[str], histories: 
             unproven_origins(store, state, accepted=True, moved=moved, histories=histories)
         )
         suspects = suspects_in([state.rechecks])
-    except Refused:  # For a run that is gone, the accused were looked for among its authors.
-        suspects = tuple(sorted({*suspects, *state.rechecks.accused}))
-    except SamebitsError:
+    except SamebitsError as error:
+        if isinstance(error, Refused):  # It is gone. The accused were looked for among its authors.
+            suspects = tuple(sorted({*suspects, *state.rechecks.accused}))
+        else:
+            heard = (*read_note(store).objections, *heard)
         texts = {each.text for each in found}
-        found += [each for each in read_note(store).objections if each.text not in texts]
+        found += {each.text: each for each in heard if each.text not in texts}.values()
     data, _ = encode_hashed(replace(noted, objections=tuple(found), suspects=suspects))
-    _put(store, OBJECTIONS, data)
+    _put(target or store, OBJECTIONS, data)
 
 
 def _authors_of(origin: Origin, child: Store) -> tuple[str, ...]:

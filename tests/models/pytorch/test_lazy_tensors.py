@@ -34,6 +34,8 @@ OPERATIONS = {
     "double": lambda w: added_to(w.double()),
     "float": lambda w: added_to(w.float()),
     "chunk": lambda w: added_to(w.chunk(2)[1]),
+    "view": lambda w: added_to(w.detach().view(torch.int32)),
+    "einsum": lambda w: added_to(torch.einsum("ij->ji", w)),
     "unsqueeze_": lambda w: w.detach().unsqueeze_(0).sum(1),
     "t_": lambda w: added_to(w.detach().t_()[0]),
     "linear": lambda w: torch.nn.functional.linear(torch.ones(w.shape[1]), w),
@@ -54,6 +56,17 @@ def test_a_forward_pass_works_in_inference_mode_with_autocast(large):
     lazy = large(plain := small("olmo2").eval())
     with torch.inference_mode(), torch.autocast("cpu"):
         assert torch.equal(*(x(torch.arange(5)[None]).logits for x in (lazy, plain)))
+
+
+def test_a_plain_layer_that_was_given_lazy_data_is_refused(large):
+    weight = large(small("olmo2")).lm_head.weight
+    head = torch.nn.Linear(*weight.shape[::-1])
+    head.weight.data = weight.data.clone()
+    with pytest.raises(samebits.Refused, match="copy_"):
+        samebits.from_torch(head)
+    head = torch.nn.Linear(*weight.shape[::-1])
+    head.weight.data.copy_(weight)
+    assert np.asarray(samebits.from_torch(head)[1].arrays()["weight"]).tolist() == weight.tolist()
 
 
 def test_set_is_refused_and_not_lost(large):

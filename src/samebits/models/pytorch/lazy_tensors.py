@@ -123,14 +123,17 @@ class LazyTensor(torch.Tensor):  # type: ignore[misc]
     ) -> Any:
         kwargs = kwargs or {}
         # Inference mode passes on operations such as `contiguous`, which may or may not be views.
-        if function.is_view and (made := function.decompose(*args, **kwargs)) is not NotImplemented:
+        is_whole = function.is_view or torch.is_inference_mode_enabled()
+        if is_whole and (made := function.decompose(*args, **kwargs)) is not NotImplemented:
             return made
         run = partial(_run, function, args, kwargs)
         if torch.Tag.inplace_view in function.tags:
             if function.overloadpacket.__name__ in _NEW_STORAGE:
                 raise Refused(f"A large model's tensors have no {function}. Assign to their .data.")
             return return_and_correct_aliasing(function, args, kwargs, args[0])
-        if function.is_view and function is not torch.ops.aten.view.dtype:
+        if function is torch.ops.aten.view.dtype:  # It gives a plain view, which may be written to.
+            args[0].lazy_storage.hold()
+        elif function.is_view:
             with torch.inference_mode(args[0].is_inference()):  # as for a view of any tensor
                 like = run(_on_meta)
                 views = tree_map_only(torch.Tensor, partial(cls, args[0].lazy_storage), like)

@@ -1,0 +1,13 @@
+# A backup erased a fork's conviction
+
+**Found by:** a model reviewer of the store's fixes (`backup_erases_a_forks_conviction`).
+
+**How it showed:** A wrong fork's backup passed. The backup's note had the parent's dispute, and was overwritten by that of the fork, which had moved and not heard of it. A damaged note was left out without a word.
+
+**Cause:** `backup` copied the note's bytes if they were sound, and otherwise nothing.
+
+**Fix:** It asks the ancestors, and writes the note afresh. If one can't be read, the backup keeps what it had heard, and a damaged note is a problem, with code 3.
+
+**Test:** `test_a_backup_keeps_the_evidence_that_its_moved_fork_missed` and the next, in `tests/audit/test_parents.py`.
+
+**Cost:** A backup reads the parent's log. One that was made during a dispute stays unproven if the parent is rechecked and deleted before it hears of that. Back up to a new place then.
