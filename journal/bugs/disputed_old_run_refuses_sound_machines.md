@@ -1,4 +1,4 @@
-# A disputed run of 0.3.0 refused the machines that could recheck it
+# A disputed run of 0.3.0 refuses the machines that could recheck it (open)
 
 **Found by:** the operator's tools' tester, a model, as a lead.
 
@@ -6,6 +6,7 @@
 
 **Cause:** Such a run has no sample of rows, so a start computes one step again. That was the wrong step.
 
-**Fix:** A difference at an unproven step refuses nobody. The job's recheck meets it, and treats it as evidence.
+**Undone:** I let a difference at an unproven step refuse nobody, and three sound machines then mended such a run. But changed rows cause the same dispute.
+The reviewer of the fixes showed that, with `changed_rows_void_a_whole_sound_run_of_0_3_0`: all steps of a sound run were voided, and its checkpoints deleted. The refusal loses nothing, and names the rewind that mends a wrong run.
 
-**Test:** the last of `tests/data/test_stated_rows.py`.
+**Test:** the last two of `tests/data/test_stated_rows.py`. One is an expected failure, and the other takes the way round.

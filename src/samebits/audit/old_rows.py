@@ -21,7 +21,6 @@ from samebits.job.data_finder import eras_of, memo_of
 from samebits.job.row_samples import OTHER_ROWS_ADVICE, ROW_SAMPLES
 from samebits.store import RunLog
 from samebits.store.once import check_once
-from samebits.store.unproven import why_unproven
 from samebits.system.processes import Unpicklable
 
 Tell = Callable[[Notice], None]
@@ -63,8 +62,6 @@ def _refusing_other_rows(log: RunLog, tell: Tell) -> Iterator[None]:
     except Mismatch as found:
         if found.difference.step is None:  # The run's other inputs aren't at hand.
             tell(Notice(f"{_UNCHECKED} {found}"))
-            return
-        if why_unproven(log.state, found.difference.step):  # The job's recheck judges it.
             return
         raise Refused(
             f"The dataset states the fingerprint that {log.store.url} has, but step "
