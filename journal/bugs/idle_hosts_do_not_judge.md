@@ -18,3 +18,6 @@ That job also ended twice with code 4, which the check accepts: once for a step 
 **Two more cases.** That record is gone, so these come from reading the rule, and either fits it. It counted only the hosts of the log's last generation.
 So the job still ended if its other hosts were waiting to join, or had got their ranks before the difference was logged. Now it goes on if fewer than three hosts judged, and it has three.
 The tests are `test_hosts_that_wait_to_join_find_out_which_is_wrong` and the next. The ending for several results is right: in a later record of that storm, a cut had left only two machines, and one was the bad one.
+
+**The storms at 8a22f568,** run once each by the fixer, side by side on five cores: neither broke a promise. The longest calms took 67 s in 10107 and 11 s in 10108, whose job ended once with code 4, for several results.
+10108 had [a mended wait](storm_waits_for_hosts_that_went_on.md), after a run that failed on the old one.
