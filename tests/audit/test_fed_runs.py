@@ -253,6 +253,7 @@ def test_only_the_rows_that_were_given_up_may_be_missing(run):
     (problem,) = samebits.verify(run).problems
     assert "rows of step 5" in problem
     path.write_bytes(intact)
+    assert samebits.verify(run, head).problems == (problem,) and not samebits.verify(run).notes
     samebits.recover(run)
     path.unlink()
     (problem,) = samebits.verify(run).problems

@@ -28,7 +28,7 @@ from samebits.store.checkpoints import read_manifest
 from samebits.store.children import damaged_notes
 from samebits.store.contents import CheckpointReader
 from samebits.store.description import read_sources, read_spec
-from samebits.store.faults import Span
+from samebits.store.faults import Gap, Span, joined
 from samebits.store.fed_rows import LoggedRows, given_up_rows, lost_rows_in_words
 from samebits.store.held_out import held_out_in
 from samebits.store.log import NoCheckpoint
@@ -38,7 +38,7 @@ from samebits.store.restores import doubts, require_current, require_not_voided
 from samebits.store.self_description import read_description
 from samebits.store.settling import settled_log, settled_survey, went_back
 from samebits.store.soundness import Depth, FileCheck
-from samebits.store.spans import steps_in, without
+from samebits.store.spans import between, steps_in, without
 from samebits.store.starting import StoredWeights
 from samebits.store.steps import committed, drop_voided, with_lost_rewinds
 from samebits.store.survey import last_good_state
@@ -119,7 +119,8 @@ def check_run(
     records = [record for record in found if isinstance(record, Record)]
     state = last_good_state(found)
     problems = _broken_pins(records, state, head)
-    spec = _check_beside_checkpoints(store, found, weights, problems)
+    spec, lost_rows = _check_beside_checkpoints(store, found, weights, problems)
+    problems += _rows_lost_since(records, head, lost_rows)
     intact = []
     for step in _intact_steps(store, spec, state, problems) if spec and weights else ():
         intact.append(step)
@@ -130,6 +131,8 @@ def check_run(
             require_current(store)
     last = found[-1].hash if isinstance(found[-1], Record) else ""
     notes = (*_notes(records, state), *damaged_notes(store))
+    if lost_rows:
+        notes += (lost_rows_in_words(lost_rows),)
     if weights and problems and state.start and any(doubts(store, state)):
         notes += ("The log is from an older backup, or mixed with one. Run `samebits recover`.",)
     verdict = verdict_on(
@@ -159,8 +162,9 @@ def problems_beside_checkpoints(store: Store, found: Sequence[Record | Flaw]) ->
 
 def _check_beside_checkpoints(
     store: Store, found: Sequence[Record | Flaw], weights: bool, problems: list[str]
-) -> Spec | None:
-    """Adds to the `problems`, and returns the run's first spec, if that can be read."""
+) -> tuple[Spec | None, tuple[Gap, ...]]:
+    """Adds to the `problems`. Returns the run's first spec, if that can be read, and the steps
+    whose rows are lost but were given up."""
     records = [record for record in found if isinstance(record, Record)]
     state = last_good_state(found)
     flaws = [flaw.problem for flaw in found if isinstance(flaw, Flaw)]
@@ -170,11 +174,23 @@ def _check_beside_checkpoints(
     for generation in {each.held_out: each for each in generations}.values():
         with _noted(problems):
             held_out_in(store, generation)
-    if weights and spec and spec.fed:
-        given_up = steps_in(given_up_rows(records, state.saved))  # Training needs the later ones.
-        rows = LoggedRows.of(committed(records), state).problems(store)
-        problems += dict.fromkeys(text for step, text in rows if step not in given_up)
-    return spec
+    if not (weights and spec and spec.fed):
+        return spec, ()
+    given_up = steps_in(given_up_rows(records, state.saved))  # Training needs the later ones.
+    rows = list(LoggedRows.of(committed(records), state).problems(store))
+    problems += dict.fromkeys(text for step, text in rows if step not in given_up)
+    return spec, joined(Gap(step, step) for step, _ in rows if step and step in given_up)
+
+
+def _rows_lost_since(
+    records: Sequence[Record], head: str | None, lost: Sequence[Gap]
+) -> Iterator[str]:
+    """A head vouches for the rows of its committed steps, unless they were given up by then."""
+    for at, record in enumerate(records if lost else ()):
+        if record.hash == head:
+            step = last_good_state(earlier := records[: at + 1]).step
+            if rows := without(between(lost, 0, step), given_up_rows(earlier, step)):
+                yield f"{lost_rows_in_words(rows)} That was after the head hash was taken."
 
 
 def _checked_spec(store: Store, state: RunState, weights: bool, problems: list[str]) -> Spec | None:
@@ -277,15 +293,12 @@ def _broken_pins(records: Sequence[Record], state: RunState, head: str | None) -
     pinned = next((record for record in records if record.hash == head), None)
     if pinned is None:
         return [*problems, f"No log entry has the hash {head}: the log was edited or shortened."]
-    earlier = [record for record in records if record.index <= pinned.index]
-    then = last_good_state(earlier)
-    if rows := without(given_up_rows(records, then.step), given_up_rows(earlier, then.step)):
-        problems.append(f"{lost_rows_in_words(rows)} That was after the head hash was taken.")
+    known = last_good_state(r for r in records if r.index <= pinned.index).lost
     return problems + [
         f"Log entry {gap.index} was lost after the head hash was taken, so that hash no longer "
         "vouches for the entries before it."
         for gap in state.lost
-        if gap.index < pinned.index and gap not in then.lost
+        if gap.index < pinned.index and gap not in known
     ]
 
 
@@ -304,7 +317,5 @@ def _notes(records: Sequence[Record], state: RunState) -> tuple[str, ...]:
     ]
     entries = (record.entry for record in records)
     lost += [entry.reason for entry in entries if isinstance(entry, Rewound) and entry.found]
-    if rows := given_up_rows(records, state.saved):
-        lost.append(lost_rows_in_words(rows))
     amended = (amendment.describe() for amendment in state.amendments)
     return (*amended, *lost, *dropped, *(fault.text for fault in state.checks.faults))
