@@ -8,7 +8,9 @@
 
 **Fix:** `backup` then repeats the amendment in the run with the next step, as `amend --step` would. No generation can pass that step with the old spec. Ending the generation would have done it too, but would end a paused `reference` without a save.
 
-If the run can't be written, or an earlier release wrote its last entry, `backup` only warns. A refusal would keep a dead job's run from being saved.
+A reviewer found two regressions in that. With a further amendment for a later step, the entry was illegal, so there it does end the generation. And it wrote into a mirror of a live run, which then parted from that run.
+
+If the run is a copy or can't be written, or an earlier release wrote its last entry, `backup` only warns. A refusal would keep a dead job's run from being saved.
 
 **Test:** `test_a_silent_job_that_comes_back_begins_an_amendment_where_its_backup_does` in `tests/store/test_backup_damage.py`.
 

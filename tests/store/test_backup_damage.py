@@ -7,15 +7,17 @@ import pytest
 
 import samebits
 from samebits.audit import backup as module
+from samebits.cluster.host import secret
+from samebits.cluster.host.writers import drop_foreign_keys
 from samebits.errors import Damaged, Unavailable
-from samebits.store import Ended, Generation, Host, RunLog, Steps, open_store
+from samebits.store import Ended, Generation, Host, Illegal, RunLog, Steps, open_store
 from samebits.store.heartbeat import Heartbeat
 from samebits.store.records import entry_name, has_log
 from tests import jobs
 from tests.store.test_backup import backup_with, cut_off_at
 from tests.store.test_restores import job, kept, prepare, run, spoil, state_of  # noqa: F401
 from tests.store.test_sweep import steps_in
-from tests.store.writer import Writer, flip, load, record_of, spied
+from tests.store.writer import Writer, flip, load, record_of, spied, wait_for_the_clock
 
 # ruff: noqa: F811
 
@@ -175,25 +177,40 @@ def test_it_waits_until_a_live_jobs_amendment_has_its_step(prepare, run, tmp_pat
     assert [each.after for each in state_of(tmp_path / "copy").all_amendments] == [3]
 
 
-def amend_a_silent_job(run):
+def amend_a_silent_job(run, second=None):
     log = RunLog.open(run)
     log.append(Generation(2, "a", (Host("a", 1),), log.state.latest))
+    log.store.create(secret.NAME, [bytes(32)])
+    drop_foreign_keys(log.store)
     samebits.amend(run, {"optimizer.lr": 0.5})
-    samebits.amend(run, {"train.batch": 4})
+    samebits.amend(run, {"train.batch": 4}, step=second)
 
 
+@pytest.mark.parametrize("second", [None, 5])
 def test_a_silent_job_that_comes_back_begins_an_amendment_where_its_backup_does(
-    prepare, run, tmp_path
+    prepare, run, tmp_path, second
 ):
     prepare(run, 2)
-    amend_a_silent_job(run)
+    amend_a_silent_job(run, second)
     copy, dead = tmp_path / "copy", shutil.copytree(run, tmp_path / "dead")
     for _ in range(2):
         assert samebits.backup(run, copy).ok
-    assert not state_of(run).may_commit(3) and len(state_of(run).amendments) == 3
+    assert state_of(run).entries == state_of(dead).entries + 1
+    with pytest.raises(Illegal):
+        RunLog.open(run).append(Steps(2, (record_of(3),)))
     for each in run, copy, dead:
         prepare(each, 5)
     assert samebits.diff(run, copy).equal and samebits.diff(run, dead).equal
+
+
+@pytest.mark.parametrize("left_out", [[], ["cluster"]])
+def test_a_mirror_of_it_is_left_as_it_is(prepare, run, tmp_path, left_out):
+    prepare(run, 2)
+    amend_a_silent_job(run)
+    wait_for_the_clock(open_store(run))
+    mirror = shutil.copytree(run, tmp_path / "mirror", ignore=shutil.ignore_patterns(*left_out))
+    with pytest.warns(UserWarning, match="is silent"):
+        assert samebits.backup(mirror, tmp_path / "copy").head == RunLog.open(run).head
 
 
 @pytest.mark.parametrize("error", [errno.ENOSPC, errno.EROFS])

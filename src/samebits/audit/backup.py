@@ -14,11 +14,13 @@ from msgspec.structs import replace
 
 from samebits.audit.status import Run
 from samebits.audit.verify import problems_beside_checkpoints
+from samebits.cluster.host.writers import has_had_hosts
 from samebits.config import Cluster
 from samebits.errors import Damaged, Full, Refused, Unavailable
 from samebits.store import (
     Amended,
     Checkpoint,
+    Ended,
     RunLog,
     RunState,
     Store,
@@ -299,28 +301,34 @@ def _awaits_an_amendments_step(log: RunLog) -> bool:
     """A silent job may only be paused or cut off, so this then gives the amendment its step."""
     store, state = log.store, log.state
     is_open = any(each.after is None for each in state.amendments)
-    if not (is_open and state.may_commit(state.step + 1)):
+    if not (is_open and state.live and state.may_commit(state.step + 1)):
         return False
     beat = last_beat(store, state.generation)
     if beat and time.time() < beat.time + beat.seconds:
         return True
     if renewed_lease(store, Cluster().timeout) or open_settled(store).head != log.head:
         return True
-    # The job of an earlier release couldn't read the entry.
-    if format_of(store.read(entry_name(state.entries - 1)) or b"") == FORMAT:
+    # An earlier release's job couldn't read the entry, and a mirror would part from its run.
+    is_ours = format_of(store.read(entry_name(state.entries - 1)) or b"") == FORMAT
+    if is_ours and (beat or has_had_hosts(store)):
         with suppress(Refused, Unavailable):  # The run may be read-only, or its disk full.
-            log.append(_beginning_now(state))
+            log.append(_entry_against_more_steps(state))
             return True
     warnings.warn(
-        f"The job in {store.url} is silent, and has not begun its last amendment. If it is only "
-        "paused or cut off, it may begin that later than this copy would. Then back up again.",
+        f"The job of {store.url} is silent, and has not begun its last amendment. If it goes on, "
+        "it may begin that later than this copy would. Then back up again.",
         stacklevel=2,
     )
     return False
 
 
-def _beginning_now(state: RunState) -> Amended:
-    """Repeats the last amendment with the next step, by which all before it must then begin."""
+def _entry_against_more_steps(state: RunState) -> Amended | Ended:
+    """Repeats the last amendment with the next step, by which all before it must then begin.
+
+    That would drop one that begins later, so then it ends the generation, and any `reference`.
+    """
+    if len(state.amendments_through(state.step)) < len(state.amendments):
+        return Ended(state.generation, "stopped", "`backup` found the job silent.")
     changes = ("the same, by this step, since `backup` found the job silent",)
     last = replace(state.amendments[-1], changes=changes, reason="", by=None)
     return replace(last, after=state.step, kept=len(state.amendments))
