@@ -201,6 +201,20 @@ def test_a_models_min_p_is_refused_only_for_a_task_that_samples(folder, tmp_path
         answer(sampling)
 
 
+def test_a_task_samples_from_the_50_likeliest_unless_told_otherwise(folder, tmp_path):
+    def answers(model, **more):
+        options = {"do_sample": True, "temperature": 9.0, "max_gen_toks": 8} | more
+        return model.generate_until(requests("generate_until", ("A", options)))
+
+    model = SamebitsLM(copy := shutil.copytree(folder / "export", tmp_path / "copy"))
+    assert answers(model) == answers(model, top_k=50) != (free := answers(model, top_k=0))
+    (copy / "generation_config.json").write_text('{"eos_token_id": 0, "top_k": 0}')
+    assert answers(SamebitsLM(copy)) == free
+    (copy / "generation_config.json").write_text('{"exponential_decay_length_penalty": [1, 2]}')
+    with pytest.raises(samebits.Refused, match="exponential_decay"):
+        answers(SamebitsLM(copy))
+
+
 def test_rendered_chats_are_cached_by_their_template(folder, tmp_path):
     copy, names = shutil.copytree(folder / "export", tmp_path / "copy"), set()
     for opening in "ab":

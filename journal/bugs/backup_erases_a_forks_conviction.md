@@ -1,6 +1,6 @@
 # A backup erased a fork's conviction
 
-**Found by:** a model reviewer of the store's fixes (`backup_erases_a_forks_conviction`).
+**Found by:** a model reviewer of the store's fixes (`backup_erases_a_forks_conviction`, `backup_of_a_refused_fork_passes`).
 
 **How it showed:** A wrong fork's backup passed. The backup's note had the parent's dispute, and was overwritten by that of the fork, which had moved and not heard of it. A damaged note was left out without a word.
 

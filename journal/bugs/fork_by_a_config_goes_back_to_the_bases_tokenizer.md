@@ -13,3 +13,4 @@
 **Test:** `test_a_forks_config_that_names_no_tokenizer_gets_its_parents` in `tests/job/test_lineage.py`.
 
 **Cost:** To go back to the base's tokenizer, a config must name it.
+A run on text whose inherited tokenizer has moved must name it too, and the refusal says so.

@@ -33,6 +33,7 @@ from samebits.models.hf.load import PublishedWeights
 from samebits.trained_model.lineage import GENERATION, lacking_generation
 
 _NEW_TOKENS = 256  # the harness's default
+_TOP_K = 50  # transformers' default
 _AT_ONCE = 128  # requests, after which the harness's cache gets their answers
 _SAMPLING = ("temperature", "top_k", "top_p", "repetition_penalty")
 _PRECISIONS: dict[object, PrecisionName] = {"float32": "fp32", "bfloat16": "bf16"}
@@ -41,7 +42,10 @@ _LACKING = {
     **dict.fromkeys(("num_beams", "guidance_scale", "encoder_repetition_penalty"), 1),
     **dict.fromkeys(("min_length", "min_new_tokens", "no_repeat_ngram_size", "penalty_alpha"), 0),
     **dict.fromkeys(("bad_words_ids", "suppress_tokens", "begin_suppress_tokens", "sequence_bias")),
-    **dict.fromkeys(("forced_bos_token_id", "forced_eos_token_id")),
+    **dict.fromkeys(("forced_bos_token_id", "forced_eos_token_id", "stop_strings", "max_time")),
+    **dict.fromkeys(("exponential_decay_length_penalty", "encoder_no_repeat_ngram_size")),
+    **dict.fromkeys(("dola_layers", "constraints", "force_words_ids", "watermarking_config")),
+    "token_healing": False,
 }
 # The same for those that change only a sample.
 _LACKING_TO_SAMPLE = {"min_p": 0, "typical_p": 1, "epsilon_cutoff": 0, "eta_cutoff": 0, "top_h": 0}
@@ -260,6 +264,9 @@ class SamebitsLM(TemplateLM):  # type: ignore[misc]
             own = self._tokenizer.settings.get("generation_config.json", {})
             own = own or lacking_generation(self.loaded.trained.sources, self._tokenizer)
             options = {k: own[k] for k in (*_SAMPLING, *lacking) if own.get(k)} | options
+            if own.get("top_k") == 0:
+                options.setdefault("top_k", 0)
+        options.setdefault("top_k", _TOP_K)
         if not options["do_sample"]:
             options["temperature"] = 0.0
         for name, neutral in lacking.items():

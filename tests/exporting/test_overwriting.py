@@ -29,7 +29,7 @@ def test_overwrite_spares_the_folder_of_model_weights(tmp_path, named):
 
 @pytest.mark.parametrize("earlier", ["llama", "gpt2"])
 def test_overwrite_removes_only_another_models_processor(tmp_path, earlier):
-    export(trained(tmp_path, earlier), out := tmp_path / "out")
+    export(trained(tmp_path, earlier), out := tmp_path / "out", step=0)
     (processor := out / "preprocessor_config.json").write_text("{}")
     export(trained(tmp_path, "llama"), out, overwrite=True)
     assert processor.exists() == (earlier == "llama")

@@ -276,6 +276,16 @@ def test_so_does_the_fork_of_a_run_whose_data_has_no_tokenizer(home, monkeypatch
     assert RunLog.open(home / "fork").sources()["data"]["tokenizer"] == str(chat)
 
 
+def test_a_moved_tokenizer_that_came_with_the_weights_is_asked_for(home, monkeypatch):
+    monkeypatch.setitem(MODELS, "first", MODELS["tuned"])
+    keys = {"model.weights": str(trained(home, "first", chat := with_a_template(home, "chat")))}
+    samebits.train_reference(home / "tuned.toml", home / "second", until=1, overrides=keys)
+    moved = {"data.tokenizer": str(chat.rename(home / "moved"))}
+    with pytest.raises(Refused, match="Give its new place"):
+        samebits.train_reference(home / "tuned.toml", home / "second", overrides=keys)
+    samebits.train_reference(home / "tuned.toml", home / "second", overrides=keys | moved)
+
+
 def test_a_restart_cannot_add_a_tokenizer_that_its_base_lacked(home):
     (home / "base/tokenizer.json").unlink()
     np.save(home / "ids.npy", np.arange(400))

@@ -15,6 +15,7 @@ from samebits.data.tokenizer_hashes import lost_tokenizer
 from samebits.errors import Refused, SamebitsError
 from samebits.exporting.provenance import read_provenance
 from samebits.models.hf import folder
+from samebits.store import open_store
 from samebits.trained_model.lineage import published_folder
 from samebits.trained_model.model import Trained
 from samebits.userfiles import expanded
@@ -40,9 +41,16 @@ def require_free(out: Path, checkpoints: Sequence[Trained], overwrite: bool) -> 
 def earlier_files(out: Path, trained: Trained) -> list[Path]:
     """Those that an export replaces. A user may have put a processor beside this run's own."""
     files = folder.model_files(out)
-    if files and not _is_trained_export(out, trained):
+    if files and not _is_of_the_run(out, trained):
         files += [out / name for name in folder.PROCESSOR_FILES if (out / name).is_file()]
     return files
+
+
+def _is_of_the_run(out: Path, trained: Trained) -> bool:
+    with suppress(SamebitsError):
+        provenance = read_provenance(out)
+        return provenance.spec == trained.spec or provenance.run == open_store(trained.name).url
+    return False
 
 
 def _require_no_moved_weights(out: Path, trained: Trained) -> None:

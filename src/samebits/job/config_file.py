@@ -167,6 +167,13 @@ def load(
     inherits = inherits and "tokenizer" in data_table
     if inherits:
         data_table |= _recorded_tokenizer(recorded(), table)
+        place = data_table["tokenizer"]
+        is_inherited = place != table["pretrained"] and os.path.isabs(place)
+        if is_inherited and tokenizes(data_table) and not os.path.exists(place):
+            raise Refused(
+                f"The tokenizer that came with the run's weights is no longer in {place}. Give its "
+                "new place as data.tokenizer."
+            )
     if stored and _holds_the_model(earlier, table):
         data_table = datasets.pin(data_table, earlier.get("model", {}), earlier.get("data", {}))
         return _with_stored_model(

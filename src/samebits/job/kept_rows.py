@@ -47,7 +47,7 @@ def rows_to_keep(graph: Graph, data: Dataset, sources: Table) -> Table:
     real = chosen_rows(graph, data, models[0].config, sources, _MOST_BYTES // row_bytes)
     if sum(x.nbytes for x in real.values()) > _MOST_BYTES:
         return {}
-    conditions = _conditions(graph, sources)
+    conditions = _conditions(graph, sources, real)
     special = [*_special_tokens(models[0].config), *_compared_values(graph, conditions)]
     rows = {name: _made_up(name, values, special) for name, values in real.items()}
     if conditions and not _meet_the_same(graph, conditions, real, rows):
@@ -62,7 +62,7 @@ def _special_tokens(config: Table) -> list[int]:
     return [id for each in ids for id in each if isinstance(id, int)]
 
 
-def _conditions(graph: Graph, sources: Table) -> list[int]:
+def _conditions(graph: Graph, sources: Table, rows: Batch) -> list[int]:
     """The first comparisons and look-ups of the data's own values that reach a linear layer."""
     if "transformers" in sources and not sources.get("own_code"):  # They are all the stock class's.
         return []
@@ -73,7 +73,7 @@ def _conditions(graph: Graph, sources: Table) -> list[int]:
     for at in needed_nodes(nodes, layers) if layers else ():
         node = nodes[at]
         if node.op == "input":
-            if "mask" not in node.name and node.name not in _LAYOUT:
+            if not _stays_real(node.name, rows[node.name]):
                 raw.add(at)
         elif at in data and node.op != "positions" and not raw.isdisjoint(node.inputs):
             table = {"take": 0, "embedding": 1}.get(node.op)
@@ -123,10 +123,13 @@ def _rows_that_branch(graph: Graph, conditions: list[int], rows: Batch) -> list[
     return list(dict.fromkeys(found))
 
 
+def _stays_real(name: str, values: Array) -> bool:
+    return name in _LAYOUT or ("mask" in name and bool(np.isin(values, (0, 1)).all()))
+
+
 def _made_up(name: str, values: Array, special: list[int]) -> Array:
     """Random values in a field's range. Masks, positions and special tokens stay as they are."""
-    is_mask = "mask" in name and np.isin(values, (0, 1)).all()
-    if is_mask or name in _LAYOUT:
+    if _stays_real(name, values):
         return values
     drawn = random.uniform(0, name, 0, 0, values.size).reshape(values.shape).astype(np.float64)
     if values.dtype.kind == "b":
@@ -167,7 +170,7 @@ def chosen_rows(
             padding += (values == config.get("pad_token_id")).sum(1)
     sample = {name: sample[name].astype(x.dtype) for name, x in graph.fields.items()}
     count = max(most_rows(graph, min(most, _MOST)), _LEAST)
-    needed = _rows_that_branch(graph, _conditions(graph, sources), sample)[: _MOST - _LEAST]
+    needed = _rows_that_branch(graph, _conditions(graph, sources, sample), sample)[: _MOST - _LEAST]
     others = _spread(len(indices), max(count - len(needed), _LEAST))
     chosen = list(dict.fromkeys([*np.argsort(padding, kind="stable")[others], *needed]))
     return {name: values[chosen] for name, values in sample.items()}
