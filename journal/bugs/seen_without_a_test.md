@@ -12,4 +12,8 @@
 
 An overflow [test that failed once](tests_that_failed_now_and_then.md) has no known cause.
 
-K46, the links' time-outs, was tried once more. Four hosts of two ranks trained for 100 s on crowded cores, across two network namespaces with BBR and a queue that dropped 80,000 packets for 126,000 sent. No link timed out. That kernel had no `netem`, so delays weren't tried. K47 is the three stalls, which weren't tried again.
+K46, the links' time-outs, was tried once more. Four hosts of two ranks trained for 100 s on crowded cores, across two network namespaces with BBR and a queue that dropped 80,000 packets for 126,000 sent. No link timed out. That kernel had no `netem`, so delays weren't tried.
+
+K47 is the three stalls. The `rewind` was tried 12 more times, through a proxy that added 100 ms, on a job of two hosts that shared four cores with eight busy loops. Each worked, in 23 to 41 s for the whole command. The leader's stall didn't show [with up to 256 ranks](../starvation.md#what-is-left), and wasn't tried again with 1,024.
+
+With no cause known, neither K46 nor K47 can have an expected failure.

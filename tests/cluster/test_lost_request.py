@@ -35,3 +35,16 @@ def test_so_does_one_that_reads_its_job_from_the_run(tmp_path, monkeypatch, give
     """Until it has read the run's time-out, it can only use the default."""
     samebits.train_reference(CONFIG, tmp_path, until=1, overrides={"cluster.timeout": 7})
     assert timeouts_of(monkeypatch, None, tmp_path, given) == {first, 7}
+
+
+def test_it_tries_a_longer_time_out_if_the_store_needs_that(tmp_path, monkeypatch):
+    def slow(self, kind, name, attempt):
+        def time_out():
+            raise TimeoutError
+
+        return retry(self.with_patience(0), kind, name, time_out if self.timeout < 17 else attempt)
+
+    samebits.train_reference(CONFIG, tmp_path, until=1, overrides={"cluster.timeout": 40})
+    retry = Store.retry
+    monkeypatch.setattr(Store, "retry", slow)
+    assert timeouts_of(monkeypatch, None, tmp_path, {}) == {15, 60, 40}

@@ -25,7 +25,7 @@ from samebits.cluster.protocol.terms import with_given
 from samebits.cluster.protocol.wrong_hosts import late_void
 from samebits.config import Cluster, Overrides, Settings
 from samebits.data.memo import afresh, confirmed
-from samebits.errors import Damaged
+from samebits.errors import Damaged, Unavailable
 from samebits.inference.feeder import with_a_feeder
 from samebits.job import Job, resolve
 from samebits.job.amended import HostJob, for_the_run, has_spec
@@ -191,8 +191,14 @@ def resolve_for(
     if given is not None:
         timeout = config.convert({"timeout": given}, Cluster, "cluster").timeout
     if job is None:
-        read = partial(from_the_run, run, overrides, joining, timeout)
-        return read_for_a_start(open_store(run), read)
+        read = partial(from_the_run, run, overrides, joining)
+        try:
+            return read_for_a_start(open_store(run), partial(read, timeout))
+        except Unavailable as error:
+            if given is not None or not isinstance(error.__context__, TimeoutError):
+                raise
+        # The run may have a longer time-out, since its store is slow.
+        return read_for_a_start(open_store(run), partial(read, Store.timeout))
 
     def stored() -> tuple[Spec, Weights | None]:
         log = RunLog.open(run, timeout)
