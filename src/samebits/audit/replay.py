@@ -137,7 +137,7 @@ def replay(
     if other_rows and not difference:
         raise Refused(f"No replayed step comes out otherwise. {other_rows[0]}")
     if other_rows and difference and difference.step:
-        difference = Difference("data", difference.step, f"{difference.detail} {other_rows[0]}")
+        difference = Difference("data", difference.step, str(other_rows[0]))
     for step in computers.undecided:
         equal.pop(step, None)
     return Replay(
