@@ -10,4 +10,6 @@
 
 **Test:** `test_a_stop_signal_to_only_the_calling_rank_waits_for_no_watchdog` in `tests/cluster/test_feeds.py`.
 
+The core's reviewer found that such a stop with a last save was logged as an `--until`. It now names the signal (`tests/cluster/protocol/test_feed_callers.py`).
+
 **Cost:** none.

@@ -234,6 +234,18 @@ def reward(step):
     assert run_script(tmp_path, setup).returncode == 75
 
 
+def test_a_stop_ends_the_references_call_too_and_saves_the_steps_before(tmp_path):
+    setup = """
+def reward(step):
+    if step == 3:
+        signal.raise_signal(signal.SIGTERM)
+        (folder / "went on").touch()
+    return 1
+"""
+    assert run_script(tmp_path, setup, "train_reference", thread="").returncode == -15
+    assert RunLog.open(tmp_path / "run").state.saved == 2 and not (tmp_path / "went on").exists()
+
+
 def test_a_callback_may_outlast_the_watchdog(tmp_path):
     setup = """
 import time

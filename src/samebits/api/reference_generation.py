@@ -2,6 +2,7 @@
 
 import signal
 import socket
+import sys
 import time
 from collections.abc import Callable
 from functools import partial
@@ -24,7 +25,8 @@ from samebits.cluster.protocol.terms import (
     with_given,
 )
 from samebits.config import Checkpoints, Settings
-from samebits.data.feed import Signalled
+from samebits.data.dataset import Batch
+from samebits.data.feed import FeedInterrupted, Signalled
 from samebits.errors import Damaged, Diverged, NonFinite, Refused
 from samebits.graph.blocks import blocks_of
 from samebits.job import Job
@@ -75,6 +77,7 @@ class StopRequest:
         self.asked = False
         self.signal: int | None = None
         self._since = 0.0
+        self._is_calling = False
 
     def ask(self, number: int | None = None) -> None:
         if number == self.signal == signal.SIGINT and time.monotonic() > self._since + ECHO_SECONDS:
@@ -82,6 +85,20 @@ class StopRequest:
         self.asked = True
         if number and not self.signal:
             self.signal, self._since = number, time.monotonic()
+        if number and self._is_calling:
+            raise FeedInterrupted
+
+    def call_feed(self, call: Callable[[], Batch]) -> Batch:
+        """A signal interrupts the call, and then no rows of it count."""
+        try:
+            self._is_calling = True
+            if self.signal:
+                raise FeedInterrupted
+            return call()
+        finally:
+            self._is_calling = False
+            if self.signal and not isinstance(sys.exception(), KeyboardInterrupt):
+                raise Signalled
 
 
 class ReferenceGeneration:
@@ -125,7 +142,7 @@ class ReferenceGeneration:
         policy = self._begin(last, tell)
         logged_at = saved_at = time.monotonic()
 
-        provide_rows = rows_provider(reference, lambda: stop.signal)
+        provide_rows = rows_provider(reference, stop.call_feed)
         unsaved: StepRecord | None = None
 
         def take_step(step: int) -> StepPart:

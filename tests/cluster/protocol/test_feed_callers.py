@@ -8,6 +8,7 @@ from samebits.errors import SamebitsError, Unavailable
 from samebits.results.scripts import Script
 from tests.cluster.protocol.test_going_on import gets_on, start
 from tests.cluster.simulation.chains import with_sums
+from tests.cluster.simulation.ranks import STOP
 from tests.cluster.simulation.scenes import ENDLESS, last_hosts
 from tests.cluster.simulation.schedules import ILLNESSES, kill_rank
 from tests.cluster.simulation.world import World
@@ -111,3 +112,11 @@ def test_they_all_train_on_if_a_script_comes_first():
     assert world.run(30, lambda: world.promises.generations[-1].cause.endswith("no function"))
     script = start(world, fed=True, has_feed=True)
     assert gets_on(world, 30) and set(last_hosts(world)) == {x.name for x in (*others, script)}
+
+
+def test_a_signal_to_only_the_calling_rank_is_the_logged_cause():
+    world, caller = fed_job(True)
+    generations = len(world.promises.generations)
+    caller.ranks.flags = lambda: STOP
+    assert world.run(10, lambda: len(world.promises.generations) > generations)
+    assert "stop signal" in world.promises.generations[-1].cause

@@ -225,7 +225,7 @@ def test_sigterm_in_a_step_that_hangs_saves_the_steps_before():
     assert world.hosts[0].result.saved == world.promises.step
 
 
-@pytest.mark.parametrize("notice", [None, 32.0])
+@pytest.mark.parametrize("notice", [None, 22.0])
 @pytest.mark.parametrize("was_quick", [False, True])
 def test_sigterm_lets_a_first_step_finish_that_is_only_slow(was_quick, notice):
     class Slow(Ranks):

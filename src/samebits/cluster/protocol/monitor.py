@@ -125,8 +125,11 @@ class GenerationMonitor:
     def verdict(self, state: RunState) -> Verdict:
         """Once all have halted and said what they saw: what is to happen next."""
         tracker, lost = self.tracker, self._membership.losses
+        is_unasked = tracker.stopped and not tracker.stopping
         if tracker.stopped and tracker.saved == state.boundary(tracker.plan.step):
             self._cause = AMENDED
+        elif tracker.plan.caller and is_unasked and tracker.whole_step < tracker.plan.until:
+            self._cause = f"a rank of host {tracker.plan.caller} got a stop signal"
         if tracker.failure or tracker.stopped:
             return Verdict(self._cause, tracker.failure)
         losses = [lost[name] for name in tracker.workers if name in lost]
