@@ -16,7 +16,7 @@ Its disk of 1 GB was full after 5,365 steps, so hosts ended with code 75 and the
 That job also ended twice with code 4, which the check accepts: once for a step with several results, and once when only two of its four hosts judged a spot check.
 
 **Two more cases.** That record is gone, so these come from reading the rule, and either fits it. It counted only the hosts of the log's last generation.
-So the job still ended if its other hosts were waiting to join, or had got their ranks before the difference was logged. Now it goes on if fewer than three hosts judged, and it has three.
+So the job still ended if its other hosts were waiting to join, or had got their ranks before the difference was logged. It now goes on in both cases, if it has three.
 The tests are `test_hosts_that_wait_to_join_find_out_which_is_wrong` and the next. The ending for several results is right: in a later record of that storm, a cut had left only two machines, and one was the bad one.
 
 **The storms at 8a22f568,** run once each by the fixer, side by side on five cores: neither broke a promise. The longest calms took 67 s in 10107 and 11 s in 10108, whose job ended once with code 4, for several results.

@@ -103,6 +103,14 @@ def test_two_suspects_that_err_alike_do_not_prove_each_others_steps():
     assert not world.run(4 * TIMEOUT, lambda: wrong_steps_that_pass(world))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Changed data looks the same.")
+def test_sound_machines_void_old_steps_of_a_machine_that_no_check_named():
+    preempted_at(70, world := misreading(range(6, 71), "bad"), "bad/0 bad/1")
+    start(world, "a b c")
+    world.run(12 * TIMEOUT, lambda: not world.listening)
+    assert not world.promises.wrong_steps
+
+
 def test_an_older_doubt_about_sound_machines_does_not_shield_the_bad_one():
     preempted_at(6, world := misreading([3], "x"), "a b c")
     proof = Agreement(1, 6, 6, ("other",), compared=6)

@@ -138,10 +138,11 @@ def _has_idle_judges(finding: m.Finding, state: RunState, present: Iterable[Peer
     """Whether hosts that had no ranks may yet tell which is wrong. They get one try at that."""
     placed = state.current.hosts if state.current else ()
     names = {host.name for host in placed} | {host.name for host in present}
-    were_idle = len(finding.hosts) < JUDGES or names - {x.name for x in placed if x.hostname}
+    came_later = finding.generation < state.generation and len(finding.hosts) < JUDGES
+    are_idle = bool(names - {host.name for host in placed if host.hostname})
     doubts = (state.checks.against(x.name, x.hostname, confirmed=False) for x in finding.hosts)
     have_tried = any(fault and fault.generation < finding.generation for fault in doubts)
-    return len(names) >= JUDGES and bool(were_idle) and not have_tried
+    return len(names) >= JUDGES and (came_later or are_idle) and not have_tried
 
 
 def late_void(finding: m.Finding, state: RunState) -> Rewound:
