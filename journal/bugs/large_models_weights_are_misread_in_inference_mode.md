@@ -10,4 +10,4 @@
 
 **Test:** `test_views_and_copies_are_those_of_a_plain_tensor` and the next two, in `tests/models/pytorch/test_lazy_tensors.py`.
 
-**Review:** A model reviewer found that writes through `view(dtype)`, or through `einsum` in inference mode, were still lost (`large_models_weight_given_to_another_layer_is_garbage`). Both now count. It also found that `plain.data = lazy` leaves the plain tensor without memory, and that `from_torch` took garbage from it. PyTorch tells neither tensor's class of that assignment, so `from_torch` refuses such a tensor. Computing with it first still crashes PyTorch.
+**Review:** A model reviewer found that writes through `view(dtype)`, or through `einsum` in inference mode, were still lost (`large_models_weight_given_to_another_layer_is_garbage`). Both now count, and any view with another type or sign is a plain one. It also found that `plain.data = lazy` leaves the plain tensor without memory, and that `from_torch` took garbage from it. PyTorch tells neither tensor's class of that assignment, so `from_torch` refuses such a tensor. Computing with it first still crashes PyTorch.

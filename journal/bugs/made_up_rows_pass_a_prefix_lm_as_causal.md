@@ -15,3 +15,4 @@
 **Review:** A model reviewer found two faults. A look-up that failed on made-up values ended a sound job (`made_up_rows_refuse_training_on_sound_data`), and now only means that no rows are kept. And rows were chosen by their padding alone, so a separator in one row of 16 was missed, in 0.5.0 too (`prefix_lm_passes_as_causal_if_few_rows_have_a_prefix`). The rows now include each condition's extremes among the 256 that are sampled. A rarer separator can still be missed. Refusing every such wrapper would also refuse those that only find their padding.
 
 A field such as `masked_ids` was then taken for a mask by its name alone (`made_up_rows_pass_other_forms`). One test now says which fields stay real.
+A condition's extremes are those of its sum, since a separator may also end every row (`rows_that_branch_miss_a_separator_that_ends_every_row`).

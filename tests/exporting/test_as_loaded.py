@@ -274,8 +274,9 @@ def test_a_separator_that_sets_positions_is_not_hidden_by_made_up_rows(tmp_path,
             "equal": lambda: ids == 4000,
             "range": lambda: (ids > 3999) & (ids < 4001),
             "table": lambda: module.table[ids],
-        }[way]()
-        return {"position_ids": is_separator.long().cumsum(1) + torch.arange(ids.shape[1])}
+        }[way]().long()
+        before = is_separator.cumsum(1) - is_separator
+        return {"position_ids": before + torch.arange(ids.shape[1])}
 
     class Renamed(WithArguments):
         def forward(self, masked_ids, targets):  # The tokens are no mask, whatever their name.
@@ -284,7 +285,7 @@ def test_a_separator_that_sets_positions_is_not_hidden_by_made_up_rows(tmp_path,
     module = Renamed(small("gpt2", vocab_size=5000), positions)
     module.register_buffer("table", (torch.arange(5000) == 4000).long())
     ids = np.tile(IDS + 4100, (8, 1))
-    ids[2, 3] = 4000  # The rows that are chosen by their padding lack it.
+    ids[:, -1] = ids[2, 3] = 4000  # The rows that are chosen by their padding only end with it.
     job = job_of(*from_torch(module), data := {"masked_ids": ids, "targets": ids})
     samebits.train_reference(job, run := tmp_path / "run")
     with pytest.raises(samebits.Refused, match="differ" if way == "equal" else "Pass its data"):

@@ -15,7 +15,6 @@ from samebits.data.tokenizer_hashes import lost_tokenizer
 from samebits.errors import Refused, SamebitsError
 from samebits.exporting.provenance import read_provenance
 from samebits.models.hf import folder
-from samebits.store import open_store
 from samebits.trained_model.lineage import published_folder
 from samebits.trained_model.model import Trained
 from samebits.userfiles import expanded
@@ -48,8 +47,7 @@ def earlier_files(out: Path, trained: Trained) -> list[Path]:
 
 def _is_of_the_run(out: Path, trained: Trained) -> bool:
     with suppress(SamebitsError):
-        provenance = read_provenance(out)
-        return provenance.spec == trained.spec or provenance.run == open_store(trained.name).url
+        return read_provenance(out).spec == trained.spec
     return False
 
 

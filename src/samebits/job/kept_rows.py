@@ -112,13 +112,13 @@ def _meet_the_same(graph: Graph, conditions: list[int], real: Batch, made_up: Ba
 
 
 def _rows_that_branch(graph: Graph, conditions: list[int], rows: Batch) -> list[int]:
-    """Rows in which each condition takes its least value and its greatest, unless all do."""
+    """The rows in which each condition's values have the least and greatest sum, unless all do."""
     if not conditions:
         return []
     ranges = []
     with suppress(SamebitsError):  # Training refuses such a row.
         for values in _outcomes(graph, conditions, rows):
-            ranges.append([(-float(x.min()), float(x.max())) for x in values])
+            ranges.append([x.sum(dtype=float) * np.array([-1, 1]) for x in values])
     found = np.argmax(ranges, 0)[np.ptp(ranges, 0) > 0].tolist() if ranges else []
     return list(dict.fromkeys(found))
 

@@ -35,6 +35,8 @@ OPERATIONS = {
     "float": lambda w: added_to(w.float()),
     "chunk": lambda w: added_to(w.chunk(2)[1]),
     "view": lambda w: added_to(w.detach().view(torch.int32)),
+    "complex": lambda w: torch.view_as_complex(w.view(-1, 2)).abs(),
+    "negative": lambda w: w._neg_view().sum(1),
     "einsum": lambda w: added_to(torch.einsum("ij->ji", w)),
     "unsqueeze_": lambda w: w.detach().unsqueeze_(0).sum(1),
     "t_": lambda w: added_to(w.detach().t_()[0]),
@@ -73,6 +75,8 @@ def test_set_is_refused_and_not_lost(large):
     weight = large(small("olmo2")).lm_head.weight
     with torch.no_grad(), pytest.raises(samebits.Refused, match="data"):
         weight.set_(torch.ones(weight.shape))
+    with pytest.raises(samebits.Refused, match="resized"):
+        torch.neg(torch.ones(3), out=weight.detach().clone()[:0])
 
 
 def test_a_write_through_numpy_raises(large):

@@ -36,7 +36,8 @@ class _Storage:
         return self.read() if self.held is None else self.held
 
     def hold(self) -> None:
-        self.held = self.values()
+        with torch.inference_mode(False):  # They outlast that mode.
+            self.held = self.values()
 
     def __deepcopy__(self, memo: dict[int, Any]) -> "_Storage":
         twin = _Storage(self.read)
@@ -131,11 +132,12 @@ class LazyTensor(torch.Tensor):  # type: ignore[misc]
             if function.overloadpacket.__name__ in _NEW_STORAGE:
                 raise Refused(f"A large model's tensors have no {function}. Assign to their .data.")
             return return_and_correct_aliasing(function, args, kwargs, args[0])
-        if function is torch.ops.aten.view.dtype:  # It gives a plain view, which may be written to.
-            args[0].lazy_storage.hold()
-        elif function.is_view:
+        if function.is_view:
             with torch.inference_mode(args[0].is_inference()):  # as for a view of any tensor
                 like = run(_on_meta)
+                if not _are_laid_over(tree_leaves(like), args[0]):
+                    args[0].lazy_storage.hold()  # It gets a plain view, which may be written to.
+                    return run(plain)
                 views = tree_map_only(torch.Tensor, partial(cls, args[0].lazy_storage), like)
             return return_and_correct_aliasing(function, args, kwargs, views)
         tensors = list(filter(torch.is_tensor, tree_leaves((args, kwargs))))
@@ -148,7 +150,10 @@ class LazyTensor(torch.Tensor):  # type: ignore[misc]
             return cls(_Storage(partial(run, lambda x: sources[id(x)].tensor())), like)
         for x in _written(function, args, kwargs):
             x.lazy_storage.hold()
-        return run(plain)
+        result = run(plain)
+        if isinstance(out := kwargs.get("out"), cls) and out.shape != result.shape:
+            raise Refused(f"A large model's tensors can't be resized, as by `out` of {function}.")
+        return result
 
 
 def keep_only_parameters_lazy(module: Any) -> None:
@@ -188,6 +193,11 @@ def _view(x: Any) -> tuple[Any, ...]:
 
 def _is_unwritten(x: Any) -> bool:
     return isinstance(x, LazyTensor) and x.lazy_storage.held is None
+
+
+def _are_laid_over(views: list[Any], x: Any) -> bool:
+    """Whether a shape, strides and an offset say all about each of these views of `x`."""
+    return all(each.dtype == x.dtype and not (each.is_neg() or each.is_conj()) for each in views)
 
 
 def _on_meta(x: LazyTensor) -> Any:
