@@ -12,6 +12,6 @@ A reviewer found two regressions in that. With a further amendment for a later s
 
 If the run is a copy or can't be written, or an earlier release wrote its last entry, `backup` only warns. A refusal would keep a dead job's run from being saved.
 
-**Test:** `test_a_silent_job_that_comes_back_begins_an_amendment_where_its_backup_does` in `tests/store/test_backup_damage.py`.
+**Test:** `test_a_silent_job_that_comes_back_begins_an_amendment_where_its_backup_does` in `tests/store/test_backup_damage.py`. What is left has an expected failure in `tests/store/test_open_limits.py`.
 
 **Cost:** A job that comes back redoes its unsaved steps.
