@@ -6,12 +6,11 @@
 
 **Cause:** [An earlier fix](backup_just_after_an_amendment_resumes_to_other_bits.md) took a silent job for a dead one, and nothing made that true.
 
-**Fix:** `backup` then repeats the amendment in the run with the next step, as `amend --step` would. No generation can pass that step with the old spec. Ending the generation would have done it too, but would end a paused `reference` without a save.
+**Fix:** `backup` still makes the copy, but ends with code 75 and says why. It passes once the job has gone on, or a rewind to the last step has placed the amendment.
 
-A reviewer found two regressions in that. With a further amendment for a later step, the entry was illegal, so there it does end the generation. And it wrote into a mirror of a live run, which then parted from that run.
+We first had `backup` log the amendment's step in the run. A reviewer found two regressions in that: the entry was illegal beside an amendment for a later step, and it was written into a mirror, which then parted from its run.
+Both could be mended, but that took three cases and still left read-only runs with only a warning. So we undid it.
 
-If the run is a copy or can't be written, or an earlier release wrote its last entry, `backup` only warns. A refusal would keep a dead job's run from being saved.
+**Test:** `test_a_silent_jobs_amendment_may_still_get_another_step` in `tests/store/test_backup_damage.py`.
 
-**Test:** `test_a_silent_job_that_comes_back_begins_an_amendment_where_its_backup_does` in `tests/store/test_backup_damage.py`. What is left has an expected failure in `tests/store/test_open_limits.py`.
-
-**Cost:** A job that comes back redoes its unsaved steps.
+**Cost:** Code 75 for a job that has really died in that state, where 0.5.0 gave 0.

@@ -327,6 +327,7 @@ def damage_is_named_and_nothing_else_is(history):
         fine |= voids.names_only_wrong_increments(history, call)
         fine |= voids.rightly_unproven(history, call) or caches.names_a_frozen_shard(history, call)
         fine |= restores.is_an_outrun_backup(call)
+        fine |= restores.found_an_amendment_without_its_step(history, call)
         fine |= restores.misses_what_outran_a_backup(history, call)
         fine |= (call["name"], call["code"]) == ("cut rewind", -9)
         fine |= (

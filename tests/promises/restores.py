@@ -76,6 +76,27 @@ def is_an_outrun_backup(call):
     return (call["name"], call["code"]) == ("backup", 75) and bool(steps_lacking(call))
 
 
+def found_an_amendment_without_its_step(history, call):
+    """backups.md: `backup` gives 75 if a silent job has yet to begin one, and names its step."""
+    said = re.search(r"its job is silent, .* --to (\d+)`", call["error"])
+    if not said or (call["name"], call["code"]) != ("backup", 75):
+        return False
+    step, is_open = 0, False
+    for entry in history.entries:
+        match entry["type"]:
+            case "steps":
+                step = max(step, entry["records"][-1]["step"])
+            case "amended":
+                is_open |= entry["after"] is None
+            case "generation" | "ended":
+                is_open = False
+            case "rewound":
+                step, is_open = entry["step"], False
+        if is_open and step == int(said[1]):
+            return True
+    return False
+
+
 def backups(history):
     """The calls of `backup` that left a copy to resume from."""
     calls = (call for call in history.of["call"] if call["name"] == "backup")

@@ -7,6 +7,7 @@ import pytest
 from tests.promises.restores import (
     a_backup_lacks_only_what_the_run_retired,
     asks_for_recover,
+    found_an_amendment_without_its_step,
     misses_what_outran_a_backup,
 )
 
@@ -79,3 +80,14 @@ def test_a_start_may_ask_for_recover_only_for_what_the_copied_log_lacks():
     assert asks("The log lacks an amendment. Run `samebits recover copy`.")
     assert not asks("The log lacks a rewind. Run `samebits recover copy`.")
     assert not asks("The log lacks an amendment, and is unrecoverable.")
+
+
+@pytest.mark.parametrize("step", range(1, 5))
+def test_a_backup_may_blame_a_silent_job_only_while_an_amendment_has_no_step(step):
+    entries = [{"type": "steps", "records": [{"step": each}]} for each in range(1, 5)]
+    entries[3:3] = [{"type": "generation"}]
+    entries[2:2] = [{"type": "amended", "after": None}]
+    error = f"its job is silent, and so on, or after `samebits rewind run --to {step}`"
+    call = {"name": "backup", "code": 75, "error": error}
+    is_excused = found_an_amendment_without_its_step(SimpleNamespace(entries=entries), call)
+    assert is_excused == (step in (2, 3))

@@ -1,23 +1,20 @@
 """A backup never spreads damage, mends its copy, and is of use wherever it was cut off."""
 
 import errno
-import shutil
 
 import pytest
 
 import samebits
 from samebits.audit import backup as module
-from samebits.cluster.host import secret
-from samebits.cluster.host.writers import drop_foreign_keys
 from samebits.errors import Damaged, Unavailable
-from samebits.store import Ended, Generation, Host, Illegal, RunLog, Steps, open_store
+from samebits.store import Ended, Generation, Host, RunLog, Steps, open_store
 from samebits.store.heartbeat import Heartbeat
 from samebits.store.records import entry_name, has_log
 from tests import jobs
 from tests.store.test_backup import backup_with, cut_off_at
 from tests.store.test_restores import job, kept, prepare, run, spoil, state_of  # noqa: F401
 from tests.store.test_sweep import steps_in
-from tests.store.writer import Writer, flip, load, record_of, spied, wait_for_the_clock
+from tests.store.writer import Writer, flip, load, record_of
 
 # ruff: noqa: F811
 
@@ -177,52 +174,25 @@ def test_it_waits_until_a_live_jobs_amendment_has_its_step(prepare, run, tmp_pat
     assert [each.after for each in state_of(tmp_path / "copy").all_amendments] == [3]
 
 
-def amend_a_silent_job(run, second=None):
-    log = RunLog.open(run)
-    log.append(Generation(2, "a", (Host("a", 1),), log.state.latest))
-    log.store.create(secret.NAME, [bytes(32)])
-    drop_foreign_keys(log.store)
-    samebits.amend(run, {"optimizer.lr": 0.5})
-    samebits.amend(run, {"train.batch": 4}, step=second)
-
-
 @pytest.mark.parametrize("second", [None, 5])
-def test_a_silent_job_that_comes_back_begins_an_amendment_where_its_backup_does(
-    prepare, run, tmp_path, second
+@pytest.mark.parametrize("comes_back", [False, True])
+def test_a_silent_jobs_amendment_may_still_get_another_step(
+    prepare, run, tmp_path, second, comes_back
 ):
     prepare(run, 2)
-    amend_a_silent_job(run, second)
-    copy, dead = tmp_path / "copy", shutil.copytree(run, tmp_path / "dead")
-    for _ in range(2):
-        assert samebits.backup(run, copy).ok
-    assert state_of(run).entries == state_of(dead).entries + 1
-    with pytest.raises(Illegal):
-        RunLog.open(run).append(Steps(2, (record_of(3),)))
-    for each in run, copy, dead:
-        prepare(each, 5)
-    assert samebits.diff(run, copy).equal and samebits.diff(run, dead).equal
-
-
-@pytest.mark.parametrize("left_out", [[], ["cluster"]])
-def test_a_mirror_of_it_is_left_as_it_is(prepare, run, tmp_path, left_out):
-    prepare(run, 2)
-    amend_a_silent_job(run)
-    wait_for_the_clock(open_store(run))
-    mirror = shutil.copytree(run, tmp_path / "mirror", ignore=shutil.ignore_patterns(*left_out))
-    with pytest.warns(UserWarning, match="is silent"):
-        assert samebits.backup(mirror, tmp_path / "copy").head == RunLog.open(run).head
-
-
-@pytest.mark.parametrize("error", [errno.ENOSPC, errno.EROFS])
-def test_one_that_cannot_be_written_is_still_backed_up(prepare, run, tmp_path, monkeypatch, error):
-    def around(method, name, call):
-        if method in ("create", "replace"):
-            raise OSError(error, "No")
-        return call()
-
-    prepare(run, 2)
-    amend_a_silent_job(run)
-    stores = {run: spied(open_store(run), around, patience=0)}
-    monkeypatch.setattr(module, "open_store", lambda url: stores.get(url) or open_store(url))
-    with pytest.warns(UserWarning, match="is silent"):
-        assert samebits.backup(run, tmp_path / "copy").ok
+    log, copy = RunLog.open(run), tmp_path / "copy"
+    log.append(Generation(2, "a", (Host("a", 1),), log.state.latest))
+    samebits.amend(run, {"optimizer.lr": 0.5})
+    samebits.amend(run, {"train.batch": 4}, step=second)
+    log.store.replace("cluster/secret", b"as its job left it")
+    log.refresh()
+    with pytest.raises(Unavailable, match=r"other bits .* --to 2`"):
+        samebits.backup(run, copy)
+    assert RunLog.open(run).head == log.head and samebits.verify(copy).ok
+    assert samebits.backup(copy, tmp_path / "restored").head == log.head
+    if comes_back:
+        assert log.append(Steps(2, (record_of(3),))) and log.append(Ended(2, "stopped"))
+    else:
+        assert samebits.rewind(run, 2) == 2
+    assert samebits.backup(run, copy).ok
+    assert state_of(copy).amendments[0].after == 2 + comes_back

@@ -7,14 +7,12 @@ import pytest
 
 import samebits
 from samebits.errors import Damaged
-from samebits.store import RunLog, Steps
 from samebits.store.records import entry_name
 from samebits.store.restores import require_consistent
 from tests.frozen import format4
-from tests.store.test_backup_damage import amend_a_silent_job
 from tests.store.test_recover import older_backup  # noqa: F401
 from tests.store.test_restores import job, prepare, run, spoil, state_of  # noqa: F401
-from tests.store.writer import Writer, flip, record_of
+from tests.store.writer import Writer, flip
 
 # ruff: noqa: F811
 
@@ -53,14 +51,3 @@ def test_a_run_whose_log_is_lost_gets_over_a_rotten_description(prepare, run):
     shutil.rmtree(run / "log")
     samebits.recover(run)
     assert samebits.verify(run).ok
-
-
-@known_issue("Nothing in a mirror can hold the job back.")
-@pytest.mark.filterwarnings("ignore:The job of .* is silent")
-def test_a_mirrors_backup_begins_an_amendment_where_the_run_does(prepare, run, tmp_path):
-    prepare(run, 2)
-    amend_a_silent_job(run)
-    mirror = shutil.copytree(run, tmp_path / "mirror", ignore=shutil.ignore_patterns("cluster"))
-    samebits.backup(mirror, copy := tmp_path / "copy")
-    RunLog.open(run).append(Steps(2, (record_of(3),)))
-    assert state_of(copy).all_amendments == state_of(run).all_amendments

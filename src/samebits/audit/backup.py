@@ -10,17 +10,13 @@ from functools import partial
 from pathlib import Path
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from samebits.audit.status import Run
 from samebits.audit.verify import problems_beside_checkpoints
-from samebits.cluster.host.writers import has_had_hosts
 from samebits.config import Cluster
 from samebits.errors import Damaged, Full, Refused, Unavailable
 from samebits.store import (
-    Amended,
     Checkpoint,
-    Ended,
     RunLog,
     RunState,
     Store,
@@ -36,7 +32,7 @@ from samebits.store.copying import CheckpointCopier, check_named_by_hash, copy_f
 from samebits.store.enclosures import restore_enclosed
 from samebits.store.files import in_threads
 from samebits.store.folders import Folder, checkpoint_in, committed_checkpoints, list_folders
-from samebits.store.hashed import FORMAT, encode_hashed, format_of
+from samebits.store.hashed import encode_hashed
 from samebits.store.heartbeat import last_beat
 from samebits.store.incoming import copy_entries, finish_incoming, is_prefix_of, mend_entries
 from samebits.store.intents import Outcome, read_intents
@@ -133,6 +129,8 @@ def _back_up(source: Store, target: Store) -> Backup:
     problems = list(dict.fromkeys(problems))
     for problem in problems:
         warnings.warn(f"A file is not sound, so the backup lacks it. {problem}", stacklevel=3)
+    if not (lacking or problems):
+        _require_amendments_steps(source, target, log.state)
     steps = {each.step for each in log.state.checkpoints if each not in lacking}
     missed = sorted(each.step for each in lacking)
     return Backup(log.head, tuple(sorted(steps)), tuple(missed), tuple(problems))
@@ -298,40 +296,25 @@ def _log_to_copy(source: Store) -> RunLog:
 
 
 def _awaits_an_amendments_step(log: RunLog) -> bool:
-    """A silent job may only be paused or cut off, so this then gives the amendment its step."""
+    """Whether a job that shows signs of life has yet to give an amendment its step."""
     store, state = log.store, log.state
-    is_open = any(each.after is None for each in state.amendments)
-    if not (is_open and state.live and state.may_commit(state.step + 1)):
+    if all(each.after is not None for each in state.amendments):
         return False
     beat = last_beat(store, state.generation)
     if beat and time.time() < beat.time + beat.seconds:
         return True
-    if renewed_lease(store, Cluster().timeout) or open_settled(store).head != log.head:
-        return True
-    # An earlier release's job couldn't read the entry, and a mirror would part from its run.
-    is_ours = format_of(store.read(entry_name(state.entries - 1)) or b"") == FORMAT
-    if is_ours and (beat or has_had_hosts(store)):
-        with suppress(Refused, Unavailable):  # The run may be read-only, or its disk full.
-            log.append(_entry_against_more_steps(state))
-            return True
-    warnings.warn(
-        f"The job of {store.url} is silent, and has not begun its last amendment. If it goes on, "
-        "it may begin that later than this copy would. Then back up again.",
-        stacklevel=2,
-    )
-    return False
+    return bool(renewed_lease(store, Cluster().timeout)) or open_settled(store).head != log.head
 
 
-def _entry_against_more_steps(state: RunState) -> Amended | Ended:
-    """Repeats the last amendment with the next step, by which all before it must then begin.
-
-    That would drop one that begins later, so then it ends the generation, and any `reference`.
-    """
-    if len(state.amendments_through(state.step)) < len(state.amendments):
-        return Ended(state.generation, "stopped", "`backup` found the job silent.")
-    changes = ("the same, by this step, since `backup` found the job silent",)
-    last = replace(state.amendments[-1], changes=changes, reason="", by=None)
-    return replace(last, after=state.step, kept=len(state.amendments))
+def _require_amendments_steps(source: Store, target: Store, state: RunState) -> None:
+    """A silent job may only be paused or cut off. A source that is itself a backup has no job."""
+    if any(each.after is None for each in state.amendments) and source.list("cluster"):
+        raise Unavailable(
+            f"The backup in {target.url} is whole, but may resume to other bits than the run: its "
+            "job is silent, and may yet begin an amendment at a later step. Back up again once "
+            "the job has gone on, or after `samebits rewind "
+            f"{shlex.quote(source.url)} --to {state.step}`, which begins it with the next step."
+        )
 
 
 def _copy_files_named_by_hash(source: Store, target: Store, copied: set[str]) -> None:

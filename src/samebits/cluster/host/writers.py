@@ -28,7 +28,7 @@ def drop_foreign_keys(store: Store) -> set[str]:
     written, so it goes at every start. A host that can write here puts its own back.
     """
     keys = store.details(KEYS)
-    here = _stamp_here(store)
+    here = str(store.retry("read", secret.NAME, lambda: store.backend.stamp(secret.NAME)))
     stamp, *foreign = _home(store)
     if stamp != here:
         foreign = list(keys)
@@ -37,11 +37,6 @@ def drop_foreign_keys(store: Store) -> set[str]:
     doubted = [x for x, file in keys.items() if x in foreign or file.size == len(_UNSTAMPED)]
     store.each(store.delete, [f"{KEYS}/{name}" for name in doubted])
     return set(foreign)
-
-
-def has_had_hosts(store: Store) -> bool:
-    """Whether any have used this very copy of the run."""
-    return _home(store)[0] == _stamp_here(store)
 
 
 def enrol(store: Store) -> KeyPair:
@@ -115,10 +110,6 @@ def _write(store: Store, key: bytes) -> None:
 def _stamped(store: Store) -> bytes:
     """What a key's file holds if it was written in this copy of the run."""
     return os.fsencode(_home(store)[0]) + _UNSTAMPED
-
-
-def _stamp_here(store: Store) -> str:
-    return str(store.retry("read", secret.NAME, lambda: store.backend.stamp(secret.NAME)))
 
 
 def _home(store: Store) -> list[str]:
