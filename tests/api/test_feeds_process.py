@@ -234,6 +234,7 @@ def reward(step):
     assert run_script(tmp_path, setup).returncode == 75
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its process may train again.")
 def test_a_stop_ends_the_references_call_too_and_saves_the_steps_before(tmp_path):
     setup = """
 def reward(step):
@@ -244,6 +245,33 @@ def reward(step):
 """
     assert run_script(tmp_path, setup, "train_reference", thread="").returncode == -15
     assert RunLog.open(tmp_path / "run").state.saved == 2 and not (tmp_path / "went on").exists()
+
+
+TRAINS_AGAIN = """
+signal.signal(signal.SIGINT, signal.default_int_handler)
+answers, stops = [], [signal.{name}]
+def reward(step):
+    answers.append(step)
+    if step == 1 and stops:
+        signal.raise_signal(stops.pop())
+    return answers.pop(0) == step
+def train(*arguments, **options):
+    try:
+        samebits.train(*arguments, **options)
+    except (KeyboardInterrupt, SystemExit):
+        samebits.train(*arguments, **options)
+"""
+
+
+def test_ctrl_c_lets_a_call_end_so_that_its_process_can_train_again(tmp_path, undisturbed):
+    done = run_script(tmp_path, TRAINS_AGAIN.format(name="SIGINT"))
+    assert done.returncode == 0, done.stderr
+    assert feeds.history(tmp_path / "run") == undisturbed
+
+
+def test_a_process_whose_call_was_interrupted_trains_no_more(tmp_path):
+    done = run_script(tmp_path, TRAINS_AGAIN.format(name="SIGTERM"))
+    assert "was interrupted in this process" in done.stderr and not feeds.history(tmp_path / "run")
 
 
 def test_a_callback_may_outlast_the_watchdog(tmp_path):

@@ -2,7 +2,6 @@
 
 import signal
 import socket
-import sys
 import time
 from collections.abc import Callable
 from functools import partial
@@ -13,9 +12,6 @@ from samebits import store
 from samebits.api.training import OnEvent
 from samebits.arithmetic import kernels, selftest
 from samebits.cluster import events
-from samebits.cluster.host.launch import (
-    ECHO_SECONDS,
-)
 from samebits.cluster.protocol import search, self_tests, wrong_hosts
 from samebits.cluster.protocol.juries import Turns, juries_for_steps, machines_in
 from samebits.cluster.protocol.terms import (
@@ -25,8 +21,7 @@ from samebits.cluster.protocol.terms import (
     with_given,
 )
 from samebits.config import Checkpoints, Settings
-from samebits.data.dataset import Batch
-from samebits.data.feed import FeedInterrupted, Signalled
+from samebits.data.feed import Signalled
 from samebits.errors import Damaged, Diverged, NonFinite, Refused
 from samebits.graph.blocks import blocks_of
 from samebits.job import Job
@@ -59,6 +54,7 @@ from samebits.store.spares import (
 )
 from samebits.store.unproven import unproven_gaps, urgent_gaps
 from samebits.system import machine
+from samebits.system.signals import ECHO_SECONDS
 from samebits.training.loop import StepPart, take_steps
 
 _LOG_SECONDS = 0.25
@@ -77,7 +73,6 @@ class StopRequest:
         self.asked = False
         self.signal: int | None = None
         self._since = 0.0
-        self._is_calling = False
 
     def ask(self, number: int | None = None) -> None:
         if number == self.signal == signal.SIGINT and time.monotonic() > self._since + ECHO_SECONDS:
@@ -85,20 +80,6 @@ class StopRequest:
         self.asked = True
         if number and not self.signal:
             self.signal, self._since = number, time.monotonic()
-        if number and self._is_calling:
-            raise FeedInterrupted
-
-    def call_feed(self, call: Callable[[], Batch]) -> Batch:
-        """A signal interrupts the call, and then no rows of it count."""
-        try:
-            self._is_calling = True
-            if self.signal:
-                raise FeedInterrupted
-            return call()
-        finally:
-            self._is_calling = False
-            if self.signal and not isinstance(sys.exception(), KeyboardInterrupt):
-                raise Signalled
 
 
 class ReferenceGeneration:
@@ -142,7 +123,7 @@ class ReferenceGeneration:
         policy = self._begin(last, tell)
         logged_at = saved_at = time.monotonic()
 
-        provide_rows = rows_provider(reference, stop.call_feed)
+        provide_rows = rows_provider(reference, lambda: stop.signal)
         unsaved: StepRecord | None = None
 
         def take_step(step: int) -> StepPart:

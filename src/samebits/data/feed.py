@@ -21,7 +21,12 @@ class Signalled(Exception):
 
 
 class FeedInterrupted(BaseException):
-    """Raised inside a call of the function, once nobody wants its rows."""
+    """Raised inside a call of the function, once nobody wants its rows.
+
+    That may leave a checker's answer unread. So once it `was_raised`, the process calls no feed.
+    """
+
+    was_raised = False
 
 
 class Feed(Dataset):

@@ -11,7 +11,7 @@ from samebits.arithmetic.floats import Array
 from samebits.data import Feed
 from samebits.data.dataset import Batch
 from samebits.data.feed import FeedFunction, FeedInterrupted
-from samebits.errors import SamebitsError
+from samebits.errors import Refused, SamebitsError
 from samebits.inference.loaded import LoadedModel
 from samebits.job import Job
 from samebits.trained_model.model import Trained
@@ -61,6 +61,11 @@ def with_a_feeder(job: Job) -> Job:
     """`job` as trainers get it, since they can't import inference themselves."""
     if not isinstance(feed := job.data, Feed) or feed.function is None:
         return job
+    if FeedInterrupted.was_raised:
+        raise Refused(
+            "A call of a feed's function was interrupted in this process, so a checker may now "
+            "answer the wrong questions. Start the script, or the notebook's kernel, again."
+        )
     job = copy.copy(job)
     job.feeder = partial(FeedCaller, feed, feed.function)
     return job

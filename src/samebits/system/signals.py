@@ -14,6 +14,7 @@ from typing import TypeVar
 # Schedulers send these before a time limit, but a program may have its own use for them.
 _WARNINGS = (signal.SIGUSR1, signal.SIGUSR2, signal.SIGXCPU)
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, *_WARNINGS)
+ECHO_SECONDS = 0.3  # one Ctrl-C can arrive twice: from the terminal, and passed on by a parent
 Handlers = Mapping[signal.Signals, Callable[[], None]]
 Result = TypeVar("Result")
 

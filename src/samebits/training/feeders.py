@@ -6,6 +6,7 @@ the rank's host, and shows its agents what it is doing, so that the leader can c
 
 import copy
 import gc
+import math
 import mmap
 import os
 import select
@@ -36,13 +37,14 @@ from samebits.spec import Spec
 from samebits.system import processes
 from samebits.system.loop import Loop
 from samebits.system.signal_relay import CREDENTIALS
-from samebits.system.signals import STOP_SIGNALS, handled
+from samebits.system.signals import ECHO_SECONDS, STOP_SIGNALS, handled
 from samebits.training.host_memory import HostMemory
 from samebits.transport.pipes import Pipe
 
 BEAT_SECONDS = 0.25
 _POLL_SECONDS = 1.0
 _TRIES = 3  # The watchdog ends a job after so many, and a call is interrupted after as long.
+_CTRL_C_CALLS, _CTRL_C_SECONDS = 10, 4.0  # for which a first Ctrl-C lets a call go on
 _BEAT = struct.Struct("dB")  # when the script was last seen, and its state if that is long ago
 
 
@@ -190,6 +192,8 @@ class FeedServer:
         self._weights: dict[socket.socket, mmap.mmap] = {}
         self._feeds: dict[socket.socket, _HostsFeed] = {}
         self._is_calling = self._is_stopped = False
+        self._stopped_at = self._spared_until = 0.0
+        self._longest_call = 0.0
         self.beat_file = processes.memory_file()
         self._failure: SamebitsError | None = None
         self._step = 0  # of the last call
@@ -199,7 +203,14 @@ class FeedServer:
         loop.watch(self._listener, lambda _: self._accept(loop))
         self._keep_beating(loop)
 
-    def on_signal(self) -> None:
+    def on_signal(self, number: int) -> None:
+        """After Ctrl-C the process may train again, so its call had better end by itself."""
+        now = time.monotonic()
+        if number == signal.SIGINT and not self._is_stopped:
+            patience = max(_CTRL_C_CALLS * (self._longest_call or math.inf), _CTRL_C_SECONDS)
+            self._stopped_at, self._spared_until = now, now + patience
+        elif number != signal.SIGINT or now > self._stopped_at + ECHO_SECONDS:
+            self._spared_until = 0.0
         self._is_stopped = True
         for rank in list(self._ranks):
             with suppress(OSError):  # It is being closed.
@@ -212,8 +223,13 @@ class FeedServer:
         for rank in list(self._ranks):
             self._forget(rank)
 
+    @property
+    def _is_call_given_up(self) -> bool:
+        return bool(self._failure) or (self._is_stopped and time.monotonic() > self._spared_until)
+
     def _interrupt(self) -> None:
-        if self._is_calling:
+        if self._is_calling and self._is_call_given_up:
+            FeedInterrupted.was_raised = True
             raise FeedInterrupted
 
     def _beat(self, overdue: Script) -> None:
@@ -268,6 +284,7 @@ class FeedServer:
         """A call that fails may have left a checker's answer unread, so it is the last."""
         self._beat(Script.LONG_CALL)
         pipe.send(None)
+        began = time.monotonic()
         try:
             with self._watched():
                 rows = self._call(rank, request)
@@ -276,6 +293,7 @@ class FeedServer:
         except Exception as error:
             self._failure = self._failure or processes.portable(error, "The feed")
         else:
+            self._longest_call = max(self._longest_call, time.monotonic() - began)
             if not self._failure:  # or it has caught its interruption
                 pipe.send(rows)
         self._beat(Script.LONG_CALLBACK)
@@ -313,7 +331,7 @@ class FeedServer:
                         f"{self._step}, and was interrupted. If it needs longer, raise "
                         "cluster.watchdog."
                     )
-                if (self._is_stopped or self._failure) and not done.wait(_POLL_SECONDS):
+                if self._is_call_given_up and not done.wait(_POLL_SECONDS):
                     signal.pthread_kill(caller, signal.SIGRTMIN)
 
         watcher = threading.Thread(target=watch, daemon=True)

@@ -30,7 +30,7 @@ from samebits.system import machine, processes
 from samebits.system.limits import require_files
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, Guard
-from samebits.system.signals import STOP_SIGNALS, stop_signals_blocked
+from samebits.system.signals import ECHO_SECONDS, STOP_SIGNALS, stop_signals_blocked
 from samebits.training.feeders import FeedServer
 from samebits.transport.addresses import LOOPBACK, resolve
 from samebits.transport.pipes import Pipe, run_clean
@@ -46,7 +46,6 @@ __all__ = [
 
 STRAGGLER_SECONDS = 3.0
 LAST_LOOK_SECONDS = 2.0
-ECHO_SECONDS = 0.3  # one Ctrl-C can arrive twice: from the terminal, and passed on by a parent
 
 
 class Interrupted(KeyboardInterrupt):
@@ -135,7 +134,7 @@ def run_hosts(
     def on_signal(number: int) -> None:
         signals.add(number)
         if feed:
-            feed.on_signal()
+            feed.on_signal(number)
 
     def on_loop(loop: Loop) -> None:
         if feed:
