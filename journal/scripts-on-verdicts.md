@@ -27,3 +27,6 @@ So `found/run 4` itself does not pass. The restored copy is a fair replacement, 
 
 [With 16 sampled rows again](bugs/stated_fingerprint_hides_changed_rows.md), the unchanged scripts passed 24, 24 and 24 at f1a5aefc, five at a time on seven cores. The fixer ran these. The 31 on data and feeds passed too.
 A run before those, on two cores, passed 23: 4.11 needs four.
+
+At 7ad9ea3b, on a crowded machine, they passed 24, 23 and 24. In the second run 4.19 had no scene, as once before: its slow `eval` reported the old step. Load is the likely cause, which was not checked again.
+At 6233b024, after the last fix to verdicts, they passed 24, 24 and 24.
