@@ -10,4 +10,6 @@
 
 **Test:** `test_a_backup_keeps_the_evidence_that_its_moved_fork_missed` and the next, in `tests/audit/test_parents.py`.
 
-**Cost:** A backup reads the parent's log. One that was made during a dispute stays unproven if the parent is rechecked and deleted before it hears of that. Back up to a new place then.
+**Review:** A backup that was made during a dispute then stayed unproven, if the parent was rechecked and archived before the next (`backup_keeps_a_cleared_doubt`). The fork's note now names the states that it saw cleared, and the backup drops its objections to those.
+
+**Cost:** A backup reads the parent's log. It still stays unproven if the fork itself never heard of the dispute or of its end. Back up to a new place then.

@@ -214,6 +214,17 @@ def test_a_backup_keeps_the_evidence_that_its_moved_fork_missed(spoiled, tmp_pat
     assert samebits.backup(moved, copy).ok and is_refused(copy) and is_refused(later)
 
 
+def test_but_not_what_the_fork_has_seen_lifted(sound, tmp_path):
+    fork = fork_of(sound, tmp_path)
+    dispute(sound, "bad", spoils=[9])
+    samebits.backup(fork, copy := tmp_path / "copy")
+    away = copy.rename(tmp_path / "away")
+    train(sound, "third", 10)
+    shutil.rmtree(sound)
+    assert is_refused(away)
+    assert samebits.backup(fork, away).ok and cannot_tell(away)
+
+
 def test_a_backup_fails_if_the_note_that_it_needs_is_damaged(spoiled, tmp_path):
     flip((fork := fork_of(spoiled, tmp_path)) / OBJECTIONS)
     assert samebits.backup(fork, tmp_path / "copy").ok
