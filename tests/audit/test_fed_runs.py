@@ -265,6 +265,7 @@ def test_a_head_vouches_for_the_rows_of_steps_that_were_not_yet_saved(run):
     file_of(run, 1).unlink()
     samebits.recover(run)
     assert samebits.verify(run).ok and not samebits.verify(run, head).ok
+    assert samebits.report(run, head=head).verification.problems
 
 
 def test_rows_that_training_needs_or_makes_anew_are_not_given_up(run):

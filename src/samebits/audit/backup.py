@@ -312,8 +312,8 @@ def _require_amendments_steps(source: Store, target: Store, state: RunState) -> 
         raise Unavailable(
             f"The backup in {target.url} is whole, but may resume to other bits than the run: its "
             "job is silent, and may yet begin an amendment at a later step. Back up again once "
-            "the job has gone on, or after `samebits rewind "
-            f"{shlex.quote(source.url)} --to {state.step}`, which begins it with the next step."
+            f"the job has gone on. If it is dead, and the run is still at step {state.step}, first "
+            f"run `samebits rewind {shlex.quote(source.url)} --to {state.step}`."
         )
 
 

@@ -174,9 +174,10 @@ def _check_beside_checkpoints(
     for generation in {each.held_out: each for each in generations}.values():
         with _noted(problems):
             held_out_in(store, generation)
+    logged = given_up_rows(records, state.saved)  # Training needs the later ones.
     if not (weights and spec and spec.fed):
-        return spec, ()
-    given_up = steps_in(given_up_rows(records, state.saved))  # Training needs the later ones.
+        return spec, logged
+    given_up = steps_in(logged)
     rows = list(LoggedRows.of(committed(records), state).problems(store))
     problems += dict.fromkeys(text for step, text in rows if step not in given_up)
     return spec, joined(Gap(step, step) for step, _ in rows if step and step in given_up)
