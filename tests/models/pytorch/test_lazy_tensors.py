@@ -46,8 +46,10 @@ OPERATIONS = {
 
 @pytest.mark.parametrize("mode", ["no_grad", "inference_mode"])
 def test_views_and_copies_are_those_of_a_plain_tensor(large, mode):
-    lazy = large(plain := small("olmo2"))
+    models = large(module := small("olmo2")), module
     for name, operation in OPERATIONS.items():
+        lazy, plain = copy.deepcopy(models)  # A write makes a tensor hold its values.
+        assert lazy.lm_head.weight.lazy_array()
         with getattr(torch, mode)():
             ours, theirs = (operation(x.lm_head.weight).tolist() for x in (lazy, plain))
         assert ours == theirs, name
