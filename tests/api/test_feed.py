@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+from contextlib import suppress
+from functools import partial
 
 import numpy as np
 import pytest
@@ -122,6 +124,44 @@ def test_committed_steps_are_redone_without_the_function(tmp_path, train, recipe
     with pytest.raises(Refused, match="rows only up to step 5"):
         train(None, tmp_path)
     assert samebits.verify(tmp_path).head == head
+
+
+@pytest.fixture(autouse=True)
+def as_in_a_new_process(monkeypatch):
+    monkeypatch.setattr("samebits.inference.feeder.FAILED", set())
+
+
+@pytest.mark.parametrize("train", [partial(samebits.train, ranks=1), samebits.train_reference])
+def test_a_function_that_has_raised_is_refused_to_a_later_job(tmp_path, train):
+    def job():
+        def times_out(model, step, count):
+            raise TimeoutError
+
+        return feeds.job(partial(times_out))
+
+    with pytest.raises(SamebitsError, match="TimeoutError"):
+        train(job(), tmp_path)
+    with pytest.raises(Refused, match="has raised"):
+        train(job(), tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a mended function.")
+def test_another_function_gets_no_answer_that_a_failed_one_left_unread(tmp_path):
+    answers, shifted = [], []
+
+    def fails(model, step, count):
+        answers.append("unread")
+        raise TimeoutError
+
+    def edited(model, step, count):
+        answers.append(step)
+        shifted.append(answers.pop(0) != step)
+        return sampled(model, step, count)
+
+    for function in fails, edited:
+        with suppress(SamebitsError):
+            samebits.train_reference(feeds.job(function, steps=1), tmp_path)
+    assert not any(shifted)
 
 
 def spoiled(rows, flaw):

@@ -16,6 +16,9 @@ from samebits.inference.loaded import LoadedModel
 from samebits.job import Job
 from samebits.trained_model.model import Trained
 
+# The code of the functions that have raised in this process, perhaps with an answer unread.
+FAILED: set[object] = set()
+
 
 class FeedCaller:
     """Makes a step's rows. `weights_for(step)` is the working copy that the step reads."""
@@ -38,9 +41,10 @@ class FeedCaller:
         model, count = self._model_for(step), self._spec.rows(step).size
         try:
             returned = self._mode.call(self._function, model, step, count)
-        except (KeyboardInterrupt, FeedInterrupted):
-            raise
         except BaseException as error:
+            FAILED.add(_code_of(self._function))
+            if isinstance(error, KeyboardInterrupt | FeedInterrupted):
+                raise
             # Always this kind, or an error of the user's could be taken for a fault of the host.
             text = "".join(traceback.format_exception(error)).rstrip()
             raise SamebitsError(f"The feed's function failed in step {step}.\n{text}") from None
@@ -61,11 +65,20 @@ def with_a_feeder(job: Job) -> Job:
     """`job` as trainers get it, since they can't import inference themselves."""
     if not isinstance(feed := job.data, Feed) or feed.function is None:
         return job
-    if FeedInterrupted.was_raised:
+    if FeedInterrupted.was_raised or _code_of(feed.function) in FAILED:
         raise Refused(
-            "A call of a feed's function was interrupted in this process, so a checker may now "
+            "A feed's function has raised or was interrupted in this process, so a checker may now "
             "answer the wrong questions. Start the script, or the notebook's kernel, again."
         )
     job = copy.copy(job)
     job.feeder = partial(FeedCaller, feed, feed.function)
     return job
+
+
+def _code_of(function: object) -> object:
+    """It is equal for a function that is defined again, and differs for one that is mended."""
+    if isinstance(function, partial):
+        return _code_of(function.func)
+    if wrapped := getattr(function, "__wrapped__", None):
+        return _code_of(wrapped)
+    return getattr(function, "__code__", type(function))
