@@ -295,6 +295,20 @@ def test_a_separator_that_sets_positions_is_not_hidden_by_made_up_rows(tmp_path,
             export(run, tmp_path / "out", data=data)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The rows are a sample.")
+def test_nor_is_one_that_no_sampled_row_has(tmp_path):
+    def positions(ids):
+        return {"position_ids": (ids == 4000).long().cumsum(1) + torch.arange(ids.shape[1])}
+
+    ids = np.tile(IDS + 4100, (256, 1))
+    ids[2, 3] = 4000
+    module = WithArguments(small("gpt2", vocab_size=5000), positions)
+    job = job_of(*from_torch(module), {"inputs": ids, "targets": ids})
+    samebits.train_reference(job, tmp_path / "run")
+    with pytest.raises(samebits.Refused):
+        export(tmp_path / "run", tmp_path / "out")
+
+
 def test_a_look_up_that_made_up_rows_would_miss_does_not_keep_a_job_from_training(tmp_path):
     def positions(ids):
         return {"position_ids": module.table[ids[:, :1] - 4000] + torch.arange(ids.shape[1])}
