@@ -97,3 +97,28 @@ By a model that wrote none of this code. "Ran" means on real processes, unless i
 | Loading a tokenizer starts no thread | New, so nothing was loosened | I didn't run it. The script that found the bug passes now. |
 | `--overwrite` removes only another model's processor (now exports step 0 first) | Yes | Read. Step 0 is the harder case. I ran the later step separately, and it keeps the processor. |
 | A separator isn't hidden by made-up rows (its field is now `masked_ids`) | Stricter | Read. That name showed a bug that the earlier name hid. |
+
+## Second opinions on the last changes
+
+### No bug or no fix
+
+| Row | Opinion |
+|---|---|
+| 13.18 still fails on its last condition | Agree; ran it. Nobody is blamed, and the codes are 1, 75, 75, 75. Thirty more steps need rows from the only process that has the function, after it raised. H8 promises an end there. I measured the danger: a second call after a checker's time-out shifted every later reward, and `verify` passed. A forked copy would share the checker's pipe, and only the user can run the script again. So I see no sound way, short of a new option by which a function declares an error harmless. The cost is real: 0.5.0 went on. The journal's link is off, since the wrong rewards are recorded in `failed_feed_is_called_again_with_stale_answers.md`. |
+
+### Changed tests
+
+| Test | As strict as before? |
+|---|---|
+| A slow first step's notice, 22 s for 32 s | Stricter. Ran: waiting only 80% of the notice fails two cases. |
+| Three seeds of contradicted machines | Yes. Their first workload is back. Ran them, with no planted bug. |
+| A hang with Python's lock, added to an expected failure | Yes, the old case stands. Read. |
+| A separator in made-up rows | Stricter. Ran: leaving out the rows that branch fails it, and so does leaving out the check of conditions. |
+| A processor under `--overwrite`, now after an export of step 0 | Yes for today's code, which no longer looks at the step. Ran: the old rule fails it. No case now begins with a trained export. |
+| A silent job's amendment in `backup` | Weaker, with the undone mechanism: it wants code 75, where it wanted equal bits. The cases for a mirror and a read-only run are gone, but it asserts that the source's head is unchanged. Ran: never giving 75 fails it, and so does giving it for a backup. |
+| The storms' checker excuses that 75 | Looser, but only at a step where the log had an open amendment. Read. |
+| Given-up rows and `--head` | Stricter. Ran: dropping the check fails two tests. |
+| Views of a lazy tensor | Two new cases could not fail, since an earlier write had loaded the shared model. That was mended, and both planted bugs now fail it. Ran. |
+| A stop in the reference's call of a feed | Now a strict expected failure, since its fix gave wrong rewards and was undone. Agree. |
+| New tests of `prune`, `top_k`, a backup's note, a start's time-out and an interrupted feed | Each fails with a planted bug. Ran. |
+| The other new tests and expected failures | They only add. Read. |

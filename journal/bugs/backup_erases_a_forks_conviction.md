@@ -10,6 +10,7 @@
 
 **Test:** `test_a_backup_keeps_the_evidence_that_its_moved_fork_missed` and the next, in `tests/audit/test_parents.py`.
 
-**Review:** A backup that was made during a dispute then stayed unproven, if the parent was rechecked and archived before the next (`backup_keeps_a_cleared_doubt`). The fork's note now names the states that it saw cleared, and the backup drops its objections to those.
+**Still open:** A backup that was made during a dispute stays unproven, if the parent was rechecked and archived before the next (`backup_keeps_a_cleared_doubt`). We tried a list of the states that the fork saw cleared, and the backup dropped its objections to those.
+That also dropped a later, true objection to the same state, so a wrong copy passed (`backup_erases_a_second_conviction`), and we undid it. `test_but_not_what_the_fork_has_seen_lifted` is expected to fail.
 
-**Cost:** A backup reads the parent's log. It still stays unproven if the fork itself never heard of the dispute or of its end. Back up to a new place then.
+**Cost:** A backup reads the parent's log. If a sound copy stays unproven, back up to a new place.

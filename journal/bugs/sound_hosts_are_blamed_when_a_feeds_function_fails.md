@@ -15,4 +15,4 @@
 **Again, and a second fix:** A function that has raised is no longer called in the same process, so its only host has to leave. The leader then started the others without it, and blamed them. A lack of the function now counts against no host. They try three times, in case a script comes, and then all end with 75, as the guide says. We didn't make them wait, since the guide promises that end.
 The tests are `test_hosts_without_the_function_all_end_with_75_and_none_is_blamed` and the next, in `tests/cluster/protocol/test_feed_callers.py`.
 
-**The script still fails,** on its last condition: 30 more steps, though nobody starts the feed's script again. That takes another call in the process whose call had raised, which [gave wrong rewards](../where-a-feed-runs.md). Release 0.5.0 made that call in a new copy, and went on. So a passing error now ends a job with only one script, with its traceback, even beside hosts that have none.
+**The script still fails,** on its last condition: 30 more steps, though nobody starts the feed's script again. That takes another call in the process whose call had raised, which [gave wrong rewards](failed_feed_is_called_again_with_stale_answers.md). Release 0.5.0 made that call in a new copy, and went on. So a passing error now ends a job with only one script, with its traceback, even beside hosts that have none. Two models that had not written the code agreed, and one of them showed the shifted rewards again.

@@ -214,6 +214,7 @@ def test_a_backup_keeps_the_evidence_that_its_moved_fork_missed(spoiled, tmp_pat
     assert samebits.backup(moved, copy).ok and is_refused(copy) and is_refused(later)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A backup keeps what it has heard.")
 def test_but_not_what_the_fork_has_seen_lifted(sound, tmp_path):
     fork = fork_of(sound, tmp_path)
     dispute(sound, "bad", spoils=[9])

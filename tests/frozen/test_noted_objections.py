@@ -3,7 +3,7 @@
 import shutil
 
 import samebits
-from samebits.store import RunLog, open_store
+from samebits.store import RunLog
 from samebits.store.children import Notes
 from samebits.store.origins import read_note
 from samebits.store.records import has_entry
@@ -33,9 +33,3 @@ def test_the_parent_finds_its_fork(tmp_path):
     parent = RunLog.open(copy / "parent")
     Notes(parent.store).update(parent.state)
     assert samebits.verify(copy / "fork").unproven
-
-
-def test_a_note_names_the_state_whose_objection_was_lifted():
-    """It is the fork's from `test_but_not_what_the_fork_has_seen_lifted`, with log format 5."""
-    noted = read_note(open_store(STORED.with_name("cleared_note")))
-    assert not noted.objections and noted.cleared == (noted.origins[0].digest,)

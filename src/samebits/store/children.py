@@ -73,8 +73,7 @@ class Notes:
 def copy_notes(source: Store, state: RunState, target: Store) -> list[str]:
     """Gives a backup the places of a run's children, and its note. Returns any problem.
 
-    The backup may have heard more than the run. So it keeps that, unless all ancestors can be read,
-    or the run has seen it lifted.
+    The backup may have heard more than the run. So it keeps that, unless all ancestors can be read.
     """
     for name in _sound_files(source):
         if name != OBJECTIONS and (data := source.read(name)):
@@ -193,7 +192,6 @@ def _write_note(
     if not noted.origins:
         noted = replace(noted, origins=tuple(origins), authors=_authors_of(origins[0], store))
     found: list[Objection] = []
-    heard = [each for each in heard if each.digest not in noted.cleared]
     suspects = noted.suspects
     try:
         found.extend(
@@ -204,12 +202,10 @@ def _write_note(
         if isinstance(error, Refused):  # It is gone. The accused were looked for among its authors.
             suspects = tuple(sorted({*suspects, *state.rechecks.accused}))
         else:
-            heard = [*read_note(store).objections, *heard]
+            heard = (*read_note(store).objections, *heard)
         texts = {each.text for each in found}
         found += {each.text: each for each in heard if each.text not in texts}.values()
-    cleared = {*noted.cleared, *(x.digest for x in noted.objections)} - {x.digest for x in found}
-    noted = replace(noted, suspects=suspects, cleared=tuple(sorted(cleared)))
-    data, _ = encode_hashed(replace(noted, objections=tuple(found)))
+    data, _ = encode_hashed(replace(noted, objections=tuple(found), suspects=suspects))
     _put(target or store, OBJECTIONS, data)
 
 

@@ -89,7 +89,6 @@ class Noted(Struct, frozen=True):
     origins: tuple[Origin, ...] = ()
     suspects: tuple[str, ...] = ()
     authors: tuple[str, ...] = ()  # the hostnames that are known to have trained those runs
-    cleared: tuple[str, ...] = ()  # the digests whose objections it once had, and saw lifted
 
 
 def unproven_origins(
