@@ -40,6 +40,16 @@ def stop_signals_restored():
         signal.signal(number, handler)
 
 
+@pytest.fixture(autouse=True)
+def failed_feeds_forgotten():
+    """A process refuses a feed that has failed in it, and later tests share the process."""
+    yield
+    if feed := sys.modules.get("samebits.data.feed"):
+        feed.FeedInterrupted.was_raised = False
+    if feeder := sys.modules.get("samebits.inference.feeder"):
+        feeder.FAILED.clear()
+
+
 def pytest_collectreport(report):
     """Forget a module that skipped halfway through its import, so that its importers skip too."""
     if report.skipped:

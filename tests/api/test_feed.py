@@ -126,11 +126,6 @@ def test_committed_steps_are_redone_without_the_function(tmp_path, train, recipe
     assert samebits.verify(tmp_path).head == head
 
 
-@pytest.fixture(autouse=True)
-def as_in_a_new_process(monkeypatch):
-    monkeypatch.setattr("samebits.inference.feeder.FAILED", set())
-
-
 @pytest.mark.parametrize("train", [partial(samebits.train, ranks=1), samebits.train_reference])
 def test_a_function_that_has_raised_is_refused_to_a_later_job(tmp_path, train):
     def job():

@@ -223,7 +223,8 @@ def test_but_not_what_the_fork_has_seen_lifted(sound, tmp_path):
     train(sound, "third", 10)
     shutil.rmtree(sound)
     assert is_refused(away)
-    assert samebits.backup(fork, away).ok and cannot_tell(away)
+    assert samebits.backup(fork, away).ok and samebits.verify(away).ok
+    assert cannot_tell(away)
 
 
 def test_a_backup_fails_if_the_note_that_it_needs_is_damaged(spoiled, tmp_path):
