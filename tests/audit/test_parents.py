@@ -227,6 +227,21 @@ def test_but_not_what_the_fork_has_seen_lifted(sound, tmp_path):
     assert cannot_tell(away)
 
 
+def test_a_lifted_doubt_erases_no_later_one_from_a_backup(sound, tmp_path):
+    fork = fork_of(sound, tmp_path)
+    dispute(sound, "flaky", spoils=[9])
+    train(sound, "third", 10)
+    samebits.backup(fork, copy := tmp_path / "copy")
+    assert samebits.verify(copy).ok
+    moved = fork.rename(tmp_path / "moved")
+    preempted_at(13, sound, "good", spoils=[13])
+    with pytest.raises(samebits.Diverged, match="Step 13 was redone"):
+        train(sound, "fourth")
+    shutil.rmtree(sound)
+    assert is_refused(copy)
+    assert samebits.backup(moved, copy).ok and is_refused(copy)
+
+
 def test_a_backup_fails_if_the_note_that_it_needs_is_damaged(spoiled, tmp_path):
     flip((fork := fork_of(spoiled, tmp_path)) / OBJECTIONS)
     assert samebits.backup(fork, tmp_path / "copy").ok

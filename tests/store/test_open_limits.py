@@ -51,3 +51,17 @@ def test_a_run_whose_log_is_lost_gets_over_a_rotten_description(prepare, run):
     shutil.rmtree(run / "log")
     samebits.recover(run)
     assert samebits.verify(run).ok
+
+
+@pytest.mark.xfail(strict=True, raises=Damaged, reason="Its description may have had an amendment.")
+def test_a_restore_by_files_that_listed_a_save_before_its_manifest_resumes(prepare, run):
+    prepare(run, 2)
+    backup = state_of(run)
+    prepare(run, 4)
+    later = state_of(run)
+    for index in range(backup.entries, later.entries):
+        (run / entry_name(index)).unlink()
+    for path in (run / later.latest.folder).iterdir():
+        if path.name != "manifest.json":
+            path.unlink()
+    prepare(run, 4)

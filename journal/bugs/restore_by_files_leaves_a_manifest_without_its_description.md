@@ -1,0 +1,14 @@
+# A restore by files can leave a manifest without its description (open)
+
+**Found by:** `history/restore_by_files_confirms_saves_past_a_hole`, in one run on crowded cores. It passed six more.
+
+**How it showed:** The hosts ended with 75, and the log had no hole. The next start gave 3: the log "may lack an amendment that the checkpoint of step 400 has".
+
+**Cause:** The run was gone, so this is from the message, which a test reproduces. The restore listed a live save's `run.json` before its manifest was written, and so deleted only the first.
+A start then can't tell which amendments that checkpoint knew of.
+
+**No fix was tried.** The store is just as if an older log had been restored and that file lost, and then training on could drop an amendment in silence. The advised `recover` works, and deletes nothing.
+
+**Test:** `tests/store/test_open_limits.py`: `test_a_restore_by_files_that_listed_a_save_before_its_manifest_resumes`, an expected failure.
+
+**Cost:** None.

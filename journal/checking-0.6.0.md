@@ -1,0 +1,1 @@
+# Checking release 0.6.0
