@@ -21,6 +21,7 @@ from samebits.store import (
     Host,
     Record,
     Retired,
+    Rewound,
     RunLog,
     Steps,
     appending,
@@ -157,6 +158,21 @@ def test_status_names_the_host_until_it_is_readmitted(log):
     assert command("readmit", run, "b-1").stdout == "Readmitted b.\n"
     checks = json.loads(command("status", run, "--json").stdout)["spot_checks"]
     assert "suspects" not in checks and len(checks["faults"]) == 1
+
+
+@pytest.mark.parametrize("by_a_void", [True, False])
+def test_what_was_retired_just_before_a_void_of_its_step_is_swept(log, by_a_void):
+    """A rewind's steps may be sound, so their folders stay until the run has passed them."""
+    retired, others = log.checkpoint(8), set(log.store.list("checkpoints"))
+    others.remove(retired.folder.partition("/")[2])
+    assert log.append(Retired((retired,)))
+    if by_a_void:
+        void(log, 11, "b")
+    else:
+        assert log.append(Rewound(4, "test"))
+    collect_garbage(log.store, log.state)
+    assert log.state.saved == 4 and others <= set(log.store.list("checkpoints"))
+    assert bool(log.store.files(retired.folder)) != by_a_void
 
 
 def test_a_difference_that_nobody_can_settle_shows_as_a_failure(log):

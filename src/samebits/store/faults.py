@@ -115,6 +115,10 @@ class Fault(Struct, frozen=True):
     set_aside: tuple[tuple[Count, Count], ...] = ()
     apart: bool = False
 
+    def voids(self, step: int, generation: int) -> bool:
+        """Whether it voided that step, as that generation computed it."""
+        return self.kept < step <= self.last and generation <= self.ended
+
     @property
     def machines(self) -> set[str]:
         return {machine_of(host.hostname) for host in self.hosts}

@@ -113,9 +113,8 @@ def _accounts_for(store: Store, state: RunState, manifest: Manifest) -> bool:
     """Whether the log knows how the state in a checkpoint with no description came about."""
     if manifest.generation == state.generation:  # An amendment begins only with a generation.
         return True
-    for fault in state.checks.faults:
-        if fault.kept < manifest.step <= fault.last and manifest.generation <= fault.ended:
-            return True
+    if any(fault.voids(manifest.step, manifest.generation) for fault in state.checks.faults):
+        return True
     with suppress(Damaged):
         return RunLog(store, state.entries).digest_of(manifest.step) == manifest.digest
     return False

@@ -222,7 +222,8 @@ class _Judge:
             return failed and not self._saves.has_name(folder)
         if in_part or not self._saves.has_name(folder):
             return failed
-        is_replaced = folder.step <= state.saved and self._has_newest
+        is_voided_step = any(f.voids(*folder.place) and not f.apart for f in state.checks.faults)
+        is_replaced = (folder.step <= state.saved or is_voided_step) and self._has_newest
         if not is_replaced or stands_in_for_its_twin(store, state, folder):
             return False
         return self._saves.has(folder)
