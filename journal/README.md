@@ -154,6 +154,8 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Second opinions on the later fixes](more-second-opinions.md)
 - [Second opinions on the last changed tests](last-second-opinions.md)
 - [Cases that no storm had tried](cases-that-no-storm-had-tried.md)
+- [The promises after the last fixes of 0.6.0](promise-check-of-0.6.0.md)
+- [Checking release 0.6.0](checking-0.6.0.md)
 - [What became of each known fault of 0.5.0](known-rows.md)
 - [The scripts on verdicts, and why they lost their scenes](scripts-on-verdicts.md)
 - [What the store's fixes cost](what-the-stores-fixes-cost.md)

@@ -35,6 +35,15 @@ def test_later_sweeps_do_not_clear_a_machine_that_lost_part_of_its_model(before,
     assert generation(state, after).thinned == tuple(thinned)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="They are only rechecked.")
+def test_a_later_bar_still_voids_the_steps_before_a_machines_stage_changed():
+    checks = Checks(machines=dict.fromkeys(NAMES, 4), since=dict.fromkeys(NAMES, 0))
+    state = RunState(current=generation(RunState(), []), checks=checks, step=9)
+    if not (marks := checks.marks_before(9)):
+        pytest.fail("No machine has steps that are not cleared.")
+    assert generation(state, [(0, [0]), (9, [1, 2])]).marks == marks
+
+
 @pytest.mark.parametrize(
     ("names", "places", "may_move"),
     [
