@@ -118,3 +118,17 @@ PyTorch's set-up for the new shape was tuned only on its cut form, in single run
 
 A run makes two full saves as soon as it starts, and the large shapes time only steps 3 and 4. So their figures can include a save that a long run makes every seven minutes. I didn't measure how much that costs them.
 [six_shapes.py](experiments/six_shapes.py) takes `int8:checkpoint.every=100` as a side, for whoever next has idle cores.
+
+## The table for 0.6.0
+
+These are all the runs, in tokens/s, on 16 vCPUs of a Zen 5. The other 16 were busy in each cell's first run, which the manual leaves out, and idle after it. Nothing was tuned.
+The table of 0.5.0, from a busy Zen 4, gave 1.9 to 2.4 in int8, and 2.6 to 3.2 in `int8-full`.
+
+| Job | PyTorch | int8 | `int8-full` |
+|---|--:|--:|--:|
+| S | 44,491; 52,032 | 103,968; 118,856 | 101,814; 117,694 |
+| M | 3,111; 3,559 | 8,255; 8,263 | 9,894; 8,511 |
+| gpt2 | 4,152; 4,025 | 9,973; 8,429 | 10,642; 10,056 |
+| layers | 744; 797 | 1,417; 1,390 | 1,617; 1,449 |
+| billion | 365; 392 | 781; 744 | 786; 801 |
+| vocabulary | 842; 803 | 1,476; 1,646 | 2,156; 2,231 |
