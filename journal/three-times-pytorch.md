@@ -126,9 +126,9 @@ The table of 0.5.0, from a busy Zen 4, gave 1.9 to 2.4 in int8, and 2.6 to 3.2 i
 
 | Job | PyTorch | int8 | `int8-full` |
 |---|--:|--:|--:|
-| S | 44,491; 52,032 | 103,968; 118,856 | 101,814; 117,694 |
-| M | 3,111; 3,559 | 8,255; 8,263 | 9,894; 8,511 |
-| gpt2 | 4,152; 4,025 | 9,973; 8,429 | 10,642; 10,056 |
-| layers | 744; 797 | 1,417; 1,390 | 1,617; 1,449 |
-| billion | 365; 392 | 781; 744 | 786; 801 |
-| vocabulary | 842; 803 | 1,476; 1,646 | 2,156; 2,231 |
+| S | 44,491; 52,032; 56,851 | 103,968; 118,856; 123,068 | 101,814; 117,694; 130,142 |
+| M | 3,111; 3,559; 3,321 | 8,255; 8,263; 8,022 | 9,894; 8,511; 8,769 |
+| gpt2 | 4,152; 4,025; 3,915 | 9,973; 8,429; 7,750 | 10,642; 10,056; 10,824 |
+| layers | 744; 797; 736 | 1,417; 1,390; 1,277 | 1,617; 1,449; 1,301 |
+| billion | 365; 392; 424 | 781; 744; 707 | 786; 801; 683 |
+| vocabulary | 842; 803; 745 | 1,476; 1,646; 1,569 | 2,156; 2,231; 2,169 |
