@@ -22,12 +22,11 @@ from samebits.optim.optimizer import state_shapes
 from samebits.planning.choose import choose_layout
 from samebits.results import digest, metrics
 from samebits.spec import Spec
-from samebits.store import Manifest, Shard
-from samebits.store.checkpoints import decode_manifest
-from samebits.store.files import MAX_DOCUMENT_BYTES
+from samebits.store.backends.files import MAX_DOCUMENT_BYTES
+from samebits.store.checkpoints.manifests import Manifest, decode_manifest
+from samebits.store.checkpoints.shards import SHARD_BYTES, Shard, StoredBlock, _ranges_of, batches
+from samebits.store.checkpoints.sums import MOST_RUN_BLOCKS
 from samebits.store.hashed import CHECKPOINT_FORMAT, encode_hashed
-from samebits.store.shards import SHARD_BYTES, StoredBlock, _ranges_of, batches
-from samebits.store.sums import MOST_RUN_BLOCKS
 from samebits.training.totals import Totals, TotalsMemory
 from samebits.zero.buckets import Buckets
 from samebits.zero.partition import Partition, Piece

@@ -15,7 +15,9 @@ from samebits import job as jobs
 from samebits.arithmetic import kernels
 from samebits.reference.trainer import Reference
 from samebits.results.record import StepRecord
-from samebits.store import Generation, RunLog, Steps, open_store
+from samebits.store import open_store
+from samebits.store.log.entries import Generation, Steps
+from samebits.store.log.run_log import RunLog
 
 EXAMPLES = Path(__file__).parents[1] / "examples"
 PATIENCE = 300.0

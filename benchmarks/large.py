@@ -23,7 +23,8 @@ from benchmarks import storage, watch
 from samebits import job as jobs
 from samebits.layout.layout import Layout
 from samebits.planning.costs import CostModel, checkpoint_bytes
-from samebits.store import Generation, RunLog, Saved, Steps
+from samebits.store.log.entries import Generation, Saved, Steps
+from samebits.store.log.run_log import RunLog
 
 GIB = 2**30
 SAVED, KILLED = 2, 4

@@ -22,12 +22,12 @@ import numpy as np
 from msgspec.structs import replace
 
 import samebits
-from samebits.store import Entry, Generation, Host, Record, Retired, RunLog, Saved, Steps
+from samebits.store.checkpoints.deletion import collect_garbage
 from samebits.store.hashed import encode_hashed
-from samebits.store.log import STATE_EVERY
-from samebits.store.records import entry_name
-from samebits.store.rules import fold
-from samebits.store.sweep import collect_garbage
+from samebits.store.log.entries import Entry, Generation, Host, Retired, Saved, Steps
+from samebits.store.log.records import Record, entry_name
+from samebits.store.log.rules import fold
+from samebits.store.log.run_log import STATE_EVERY, RunLog
 
 JOB = """
 model = {kind = "llama", dim = 32, layers = 1, heads = 2, ffn = 64, vocab = 256}

@@ -16,7 +16,8 @@ from pathlib import Path
 import click
 
 from samebits import job as jobs
-from samebits.store import RunLog, open_store
+from samebits.store import open_store
+from samebits.store.log.run_log import RunLog
 
 CONFIG = """
 [model]

@@ -15,7 +15,7 @@ from benchmarks.fleet import EXAMPLES, Fleet, Oracle
 from benchmarks.watch import family, memory
 from samebits import job as jobs
 from samebits.layout.layout import Layout
-from samebits.store import Saved
+from samebits.store.log.entries import Saved
 from samebits.system import machine
 from samebits.training.local import with_worker
 from samebits.training.worker import Worker

@@ -19,7 +19,12 @@ from pathlib import Path
 import numpy as np
 
 import samebits
-from samebits import store
+from samebits.store.backends.files import open_store
+from samebits.store.checkpoints.commit import write_manifest
+from samebits.store.checkpoints.manifests import Manifest, read_blocks, read_manifest
+from samebits.store.checkpoints.snapshot import write_shards
+from samebits.store.log.entries import Generation, Steps
+from samebits.store.log.run_log import RunLog
 
 REQUEST = 8 << 20
 BLOCK = 16_384
@@ -61,7 +66,7 @@ def checkpoints(base, gib, repeats):
     rates = defaultdict(list)
     for _ in range(repeats):
         with tempfile.TemporaryDirectory(dir=base) as name:
-            folder, run = Path(name), store.open_store(name)
+            folder, run = Path(name), open_store(name)
             back[:] = 0
             for streams in 1, 8:
                 for verb, array in ("write", state), ("read", back):
@@ -70,14 +75,12 @@ def checkpoints(base, gib, repeats):
                     rates[f"disk, {verb}, {streams} streams"].append(size / seconds)
             back[:] = 0
             blocks = [(id, list(saved[:, id])) for id in range(count)]
-            seconds, shards = timed(store.write_shards, run, 1, 1, 0, blocks)
+            seconds, shards = timed(write_shards, run, 1, 1, 0, blocks)
             rates["save"].append(size / seconds)
-            manifest = store.read_manifest(
-                run, store.write_manifest(run, store.Manifest("", 1, 1, "", shards))
-            )
+            manifest = read_manifest(run, write_manifest(run, Manifest("", 1, 1, "", shards)))
             forget(folder)
             wanted = {id: list(loaded[:, id]) for id in range(count)}
-            rates["load"].append(size / timed(store.read_blocks, run, manifest, wanted)[0])
+            rates["load"].append(size / timed(read_blocks, run, manifest, wanted)[0])
             if not np.array_equal(saved, loaded):
                 raise SystemExit("The loaded bytes differ.")
     medians = {label: statistics.median(values) for label, values in rates.items()}
@@ -91,13 +94,13 @@ def checkpoints(base, gib, repeats):
 
 def long_log(base, entries):
     with tempfile.TemporaryDirectory(dir=base) as name:
-        log = store.RunLog(store.open_store(name))
+        log = RunLog(open_store(name))
         log.start(b"{}")
-        log.append(store.Generation(1, "a", (), None))
+        log.append(Generation(1, "a", (), None))
         records = (samebits.StepRecord(n + 1, 1.0, 1.0, 1, 1.0, "0" * 64) for n in range(entries))
-        seconds, _ = timed(list, (log.append(store.Steps(1, (record,))) for record in records))
+        seconds, _ = timed(list, (log.append(Steps(1, (record,))) for record in records))
         print(f"append: {seconds / entries * 1e3:.2f} ms an entry")
-        print(f"open, {entries:,} entries: {timed(store.RunLog.open, name)[0] * 1e3:.1f} ms")
+        print(f"open, {entries:,} entries: {timed(RunLog.open, name)[0] * 1e3:.1f} ms")
         print(f"read every step: {timed(samebits.committed_steps, name)[0]:.2f} s")
 
 

@@ -11,7 +11,8 @@ import numpy as np
 import samebits
 from samebits import nn
 from samebits.models.llama import Llama, LlamaConfig
-from samebits.store import RunLog, Steps
+from samebits.store.log.entries import Steps
+from samebits.store.log.run_log import RunLog
 
 SEQ, VOCAB, NEW = 8, 32, 6
 EXAMPLE = {

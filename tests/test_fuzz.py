@@ -27,10 +27,12 @@ from blake3 import blake3
 import samebits
 from samebits import SamebitsError
 from samebits.audit.page import render
-from samebits.audit.rewind import skip_damaged
+from samebits.history.rewind import skip_damaged
 from samebits.spec import Spec, differences
-from samebits.store import Checkpoint, Entry, Illegal, RunLog, RunState, fold
-from samebits.store.contents import CheckpointReader
+from samebits.store.checkpoints.contents import CheckpointReader
+from samebits.store.log.entries import Checkpoint, Entry, Illegal, RunState
+from samebits.store.log.rules import fold
+from samebits.store.log.run_log import RunLog
 from samebits.system.loop import Loop
 from samebits.transport import frames
 from samebits.transport.link import Link

@@ -8,8 +8,8 @@ from samebits import Job, Train, nn, train_reference
 from samebits.errors import Damaged, Refused
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.spec import Spec, differences, model_table
-from samebits.store import RunLog
-from samebits.store.contents import CheckpointReader
+from samebits.store.checkpoints.contents import CheckpointReader
+from samebits.store.log.run_log import RunLog
 from tests.jobs import small_job
 
 

@@ -21,7 +21,7 @@ from benchmarks.fleet import Oracle
 from benchmarks.long_soak.churn import LASTING, Churn
 from benchmarks.long_soak.gauges import PERIODS, Figures, Period, table, time_commands
 from samebits.results.record import StepRecord
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from samebits.system import machine
 
 CONFIG = """

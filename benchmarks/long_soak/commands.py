@@ -11,7 +11,7 @@ from multiprocessing.context import ForkServerProcess
 from pathlib import Path
 
 from samebits import cli
-from samebits.store.directory import Directory
+from samebits.store.backends.directory import Directory
 
 REQUESTS = "create", "replace", "read", "read_into", "size", "list", "delete"
 

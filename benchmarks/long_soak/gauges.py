@@ -10,7 +10,7 @@ from statistics import median
 
 from benchmarks.long_soak.churn import Churn
 from benchmarks.long_soak.commands import timed
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 
 Figures = dict[str, float]
 MIB = 1 << 20

@@ -18,7 +18,7 @@ import msgspec
 
 from benchmarks.long_soak.churn import LASTING, LOSSES
 from benchmarks.long_soak.gauges import MIB, PERIODS, Figures, table
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests.cluster.simulation.chains import with_sums
 from tests.cluster.simulation.disk import Mount
 from tests.cluster.simulation.world import Host, World

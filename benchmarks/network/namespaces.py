@@ -21,7 +21,8 @@ from benchmarks import options
 from benchmarks.network.report import WARM_UP, check, spread
 from samebits.job import load
 from samebits.results.record import StepRecord
-from samebits.store import RunLog, open_store
+from samebits.store import open_store
+from samebits.store.log.run_log import RunLog
 from samebits.system import machine
 from tests.cluster.network import Network
 

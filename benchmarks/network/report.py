@@ -16,7 +16,8 @@ from samebits.layout.layout import Layout
 from samebits.planning.costs import least_traffic
 from samebits.results.record import StepRecord
 from samebits.spec import Spec
-from samebits.store import Generation, RunLog, Saved, Steps
+from samebits.store.log.entries import Generation, Saved, Steps
+from samebits.store.log.run_log import RunLog
 
 WARM_UP = 2  # steps of each generation, which connect the ranks and fault their memory in
 

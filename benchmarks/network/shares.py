@@ -17,8 +17,8 @@ import msgspec
 
 from samebits.layout.layout import Layout, StageLayout
 from samebits.results.record import StepRecord
-from samebits.store.entries import Entry, Generation, Saved, Steps
-from samebits.store.loading import Loading
+from samebits.store.log.entries import Entry, Generation, Saved, Steps
+from samebits.store.log.loading import Loading
 
 Event = dict[str, Any]
 CPU = ("passes", "owner", "transfers", "outside", "stolen", "idle")

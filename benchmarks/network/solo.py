@@ -11,9 +11,9 @@ import numpy as np
 from samebits.arithmetic import kernels
 from samebits.arithmetic.tree import Span
 from samebits.calls.builder import Crossing
+from samebits.interop.hf.tensors import downcast
 from samebits.job import Job, load
 from samebits.layout.layout import Layout
-from samebits.models.hf.tensors import downcast
 from samebits.runtime.crossing import frame_bytes
 from samebits.training.compute.replica import Replica
 from samebits.training.host_memory import HostMemory

@@ -22,7 +22,7 @@ import samebits
 from benchmarks import options
 from benchmarks.network.solo import TIMED_SECONDS, row_seconds
 from benchmarks.watch import family
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from samebits.system import machine
 
 TARGET = Path(__file__).parents[1] / "target.toml"

@@ -16,7 +16,7 @@ import torch
 import transformers
 
 from benchmarks.step_times import StepTime, StockJob
-from samebits.models.pytorch.recurrences_hook import delta_rule_in_pieces
+from samebits.interop.pytorch.recurrences_hook import delta_rule_in_pieces
 
 DELTA_RULE = "torch_chunk_gated_delta_rule"
 

@@ -26,7 +26,7 @@ from benchmarks.spot.fleet import SpotFleet
 from benchmarks.spot.schedule import Life
 from samebits.job import load
 from samebits.results.times import Times
-from samebits.store import Steps
+from samebits.store.log.entries import Steps
 from samebits.system import machine
 
 SAVE_SECONDS, WEIGHTS_SECONDS = 30.0, 10.0  # as measured for the 2B model on real hosts

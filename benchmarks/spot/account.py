@@ -7,7 +7,8 @@ from typing import NamedTuple
 
 from benchmarks.spot.schedule import Life
 from samebits.results.record import StepRecord
-from samebits.store import Generation, RunLog, Steps
+from samebits.store.log.entries import Generation, Steps
+from samebits.store.log.run_log import RunLog
 
 KEPT = "kept"
 

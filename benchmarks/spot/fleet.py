@@ -11,7 +11,8 @@ from pathlib import Path
 import pytest
 
 from benchmarks.spot.slow_store import SlowStore
-from samebits.store import RunLog, open_store
+from samebits.store import open_store
+from samebits.store.log.run_log import RunLog
 from tests.cluster.network import Network
 from tests.store.servers import Minio
 

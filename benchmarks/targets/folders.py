@@ -14,8 +14,8 @@ from typing import Any
 import click
 import numpy as np
 
-from samebits.models.hf.load import INDEX
-from samebits.models.hf.tensors import TYPES, downcast, header
+from samebits.interop.hf.load import INDEX
+from samebits.interop.hf.tensors import TYPES, downcast, header
 
 _TEXT = {"vocab_size": 248_320, "head_dim": 256, "linear_num_key_heads": 16}
 _KEYS = ("hidden_size", "num_hidden_layers", "num_attention_heads", "num_key_value_heads")

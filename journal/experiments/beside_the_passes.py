@@ -16,7 +16,7 @@ from collections import Counter
 
 from samebits import job as jobs
 from samebits.layout.layout import Layout
-from samebits.store.sums import SumsRecorder
+from samebits.store.checkpoints.sums import SumsRecorder
 from samebits.training import local
 from samebits.zero.all_gather import Message, WeightAllGather
 from samebits.zero.integer.reduce_scatter import IntegerReduceScatter

@@ -9,7 +9,7 @@ from transformers import AutoModelForCausalLM
 
 import samebits
 from samebits import nn
-from samebits.models.hf.llama import place
+from samebits.interop.hf.llama import place
 from samebits.reference.trainer import Reference
 
 NAME = "HuggingFaceTB/SmolLM2-135M-Instruct"

@@ -20,8 +20,12 @@ from pathlib import Path
 import pytest
 
 from samebits.errors import Damaged, Unavailable
-from samebits.store import Rewound, RunLog, open_store, write_manifest, write_shards
-from samebits.store.files import in_threads
+from samebits.store import open_store
+from samebits.store.backends.files import in_threads
+from samebits.store.checkpoints.commit import write_manifest
+from samebits.store.checkpoints.snapshot import write_shards
+from samebits.store.log.entries import Rewound
+from samebits.store.log.run_log import RunLog
 from tests.store.servers import Minio
 
 

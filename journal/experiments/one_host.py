@@ -27,10 +27,11 @@ from samebits.layout.layout import HostShape
 from samebits.planning.choose import choose_layout
 from samebits.planning.costs import CostModel
 from samebits.state.blocks import blocks_of
-from samebits.store import Checkpoint, Manifest, Shard, open_store, read_manifest
-from samebits.store.checkpoints import manifest_name
+from samebits.store import open_store
+from samebits.store.checkpoints.manifests import Manifest, manifest_name, read_manifest
+from samebits.store.checkpoints.shards import Shard, StoredBlock
 from samebits.store.hashed import encode_hashed
-from samebits.store.shards import StoredBlock
+from samebits.store.log.entries import Checkpoint
 from samebits.system import processes
 from samebits.system.loop import Loop
 from samebits.training import spawn, totals

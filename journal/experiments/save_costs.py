@@ -8,7 +8,7 @@ Preemptions come at random and without a signal, and a new host joins ten minute
 
 import sys
 
-from samebits.store import Saved
+from samebits.store.log.entries import Saved
 from tests.cluster.simulation.ranks import Ranks
 from tests.cluster.simulation.world import World
 

@@ -18,9 +18,9 @@ from samebits.arithmetic.tree import Span
 from samebits.calls.builder import Crossing
 from samebits.calls.group import Alone
 from samebits.graph.cuts import Cuts
+from samebits.interop.hf.tensors import downcast
 from samebits.job import load
 from samebits.layout.layout import Layout
-from samebits.models.hf.tensors import downcast
 from samebits.planning.segment_costs import SegmentCosts, node_flops
 from samebits.runtime.crossing import frame_bytes
 from samebits.runtime.program import Program

@@ -14,7 +14,9 @@ import numpy as np
 import obstore
 import pytest
 
-from samebits.store import open_store, shards, write_shards
+from samebits.store import open_store
+from samebits.store.checkpoints import shards
+from samebits.store.checkpoints.snapshot import write_shards
 from tests.store.servers import Minio
 
 STATE = np.random.default_rng(0).integers(0, 2**32, (5461, 3, 16_384), np.uint32)

@@ -14,7 +14,10 @@ import time
 
 import numpy as np
 
-from samebits.store import directory, open_store, shards, write_shards
+from samebits.store import open_store
+from samebits.store.backends import directory
+from samebits.store.checkpoints import shards
+from samebits.store.checkpoints.snapshot import write_shards
 
 buffered = directory._transfer
 local = threading.local()

@@ -7,11 +7,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from samebits.training import feeders
 from tests import feeds, needs
-from tests.cloud.test_gateways import gateway  # noqa: F401
 from tests.jobs import ROOT
+from tests.store.backends.test_gateways import gateway  # noqa: F401
 
 SCRIPT = """
 import os, signal, subprocess, sys

@@ -15,7 +15,7 @@ from samebits import job as jobs
 from samebits.cli import log
 from samebits.errors import Refused
 from samebits.results import metrics
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests import needs
 from tests.frozen.jobs import Reporting
 from tests.jobs import ROOT

@@ -1,5 +1,6 @@
 import samebits
-from samebits.store import Retired, RunLog
+from samebits.store.log.entries import Retired
+from samebits.store.log.run_log import RunLog
 from tests.audit.runs import make_run
 
 

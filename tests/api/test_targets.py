@@ -5,7 +5,7 @@ import pytest
 
 import samebits
 from samebits import Job, Refused, Train, nn
-from samebits.audit.history import committed_steps
+from samebits.audit.step_history import committed_steps
 from tests.jobs import samebits as command
 
 ROWS = 9

@@ -6,7 +6,9 @@ import msgspec
 import numpy as np
 
 import samebits
-from samebits.store import RunLog, Steps, open_store
+from samebits.store import open_store
+from samebits.store.log.entries import Steps
+from samebits.store.log.run_log import RunLog
 from tests import jobs
 
 CONFIG = """

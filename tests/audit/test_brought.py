@@ -11,8 +11,8 @@ import samebits
 from samebits import Refused
 from samebits.job import load
 from samebits.models.llama import Llama, LlamaConfig
-from tests.audit.test_amend import command
 from tests.audit.test_moved_inputs import CONFIG, A, B, folder, train  # noqa: F401
+from tests.history.test_amend import command
 
 SCRIPT = """\
 import samebits

@@ -9,8 +9,10 @@ from blake3 import blake3
 
 import samebits
 from samebits import Damaged, Refused
-from samebits.store import Retired, RunLog, Steps, collect_garbage
-from samebits.store.records import entry_name
+from samebits.store.checkpoints.deletion import collect_garbage
+from samebits.store.log.entries import Retired, Steps
+from samebits.store.log.records import entry_name
+from samebits.store.log.run_log import RunLog
 from tests import feeds, jobs
 from tests.feeds import history, unrepeatable
 from tests.store.servers import minio, s3_url  # noqa: F401

@@ -11,10 +11,11 @@ import samebits
 from samebits import Refused
 from samebits import job as jobs
 from samebits.data.corpus import samples_of
-from samebits.store import RunLog, open_store
-from tests.audit.test_held_out_apart import TINY, files, tokens  # noqa: F401
-from tests.audit.test_held_out_apart import job as job_on
+from samebits.store import open_store
+from samebits.store.log.run_log import RunLog
 from tests.frozen.callers_rows import Line
+from tests.history.test_held_out_apart import TINY, files, tokens  # noqa: F401
+from tests.history.test_held_out_apart import job as job_on
 
 
 def configure(data):

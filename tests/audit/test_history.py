@@ -6,10 +6,13 @@ import pytest
 from msgspec.structs import replace
 
 import samebits
-from samebits.audit.history import step_record
-from samebits.store import Generation, Rewound, RunLog, Steps, Store, records
-from samebits.store.directory import Directory
-from samebits.store.sweep import collect_garbage
+from samebits.audit.step_history import step_record
+from samebits.store import Store
+from samebits.store.backends.directory import Directory
+from samebits.store.checkpoints.deletion import collect_garbage
+from samebits.store.log import records
+from samebits.store.log.entries import Generation, Rewound, Steps
+from samebits.store.log.run_log import RunLog
 from tests.audit.runs import command
 
 

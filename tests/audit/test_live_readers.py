@@ -8,8 +8,10 @@ import pytest
 
 import samebits
 from samebits.audit import recomputing
-from samebits.store import Rewound, RunLog, Steps, contents
-from samebits.store.faults import Fault
+from samebits.store.checkpoints import contents
+from samebits.store.log.entries import Rewound, Steps
+from samebits.store.log.run_log import RunLog
+from samebits.trust.faults import Fault
 from tests.audit.runs import CONFIG, command
 from tests.audit.runs import contents as files_of
 

@@ -11,11 +11,11 @@ import pytest
 import samebits
 from samebits import Refused
 from samebits.cluster.events import Notice
-from tests.audit.test_amend import bits, command
 from tests.frozen.amended_runs import INPUTS, STORED
 from tests.frozen.later_runs import STORED as LATER
 from tests.frozen.later_runs import steps_of
 from tests.frozen.third_release import PLACES
+from tests.history.test_amend import bits, command
 
 CONFIG = """
 model = {kind = "llama", vocab = 64, dim = 8, ffn = 8, layers = 1, heads = 2}
@@ -452,5 +452,5 @@ def test_held_out_files_may_move_again_after_an_amendment_of_other_data(found_by
 
 def test_held_out_files_that_are_named_are_not_looked_for_elsewhere(found_by_a_move, monkeypatch):
     down = Mock(side_effect=samebits.Unavailable("The bucket is down."))
-    monkeypatch.setattr("samebits.store.held_out.held_out_files", down)
+    monkeypatch.setattr("samebits.store.log.held_out.held_out_files", down)
     assert train({"data.held_out": "old/c.npy"}, config=None).step == 8

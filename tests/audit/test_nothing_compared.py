@@ -9,8 +9,8 @@ import samebits
 from samebits import Refused, nn
 from samebits.audit.activity import condition_of
 from samebits.job import resolve
-from samebits.store import RunLog
-from samebits.store.lease import Lease
+from samebits.store.log.lease import Lease
+from samebits.store.log.run_log import RunLog
 from tests.audit.runs import command
 
 

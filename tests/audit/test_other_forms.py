@@ -9,10 +9,10 @@ import pytest
 
 import samebits
 from samebits import Refused
-from samebits.audit import overlap
 from samebits.errors import Unavailable
-from tests.audit.test_amend import command
+from samebits.history import overlap
 from tests.frozen.callers_rows import Line, digests
+from tests.history.test_amend import command
 
 CONFIG = """
 model = {kind = "llama", vocab = 256, dim = 8, ffn = 8, layers = 1, heads = 2}

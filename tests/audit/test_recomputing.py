@@ -7,8 +7,9 @@ import pytest
 
 import samebits
 from samebits.errors import Damaged, Refused
-from samebits.store import RunLog, Steps
-from samebits.store.records import entry_name
+from samebits.store.log.entries import Steps
+from samebits.store.log.records import entry_name
+from samebits.store.log.run_log import RunLog
 from tests.audit.runs import make_run, rewrite, with_step
 from tests.store.writer import flip
 

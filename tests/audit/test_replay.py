@@ -7,7 +7,7 @@ import pytest
 import samebits
 from samebits import Refused
 from samebits.audit.inputs import from_script
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests import needs
 from tests.audit.runs import CONFIG, command, contents, make_run, rewrite, with_step
 from tests.data.tokenizers import TEXT, byte_level

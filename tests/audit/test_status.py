@@ -5,8 +5,10 @@ from msgspec.structs import replace
 
 import samebits
 from samebits.results.times import Times
-from samebits.store import Ended, Generation, Host, RunLog, Steps, open_store
-from samebits.store.downtime import times_at
+from samebits.store import open_store
+from samebits.store.log.downtime import times_at
+from samebits.store.log.entries import Ended, Generation, Host, Steps
+from samebits.store.log.run_log import RunLog
 from tests.audit.runs import command
 from tests.store.writer import Writer
 

@@ -9,9 +9,10 @@ from msgspec.structs import replace
 
 import samebits
 from samebits import nn
-from samebits.audit import history
-from samebits.store import Generation, Host, RunLog, Steps
-from samebits.store.records import entry_name
+from samebits.audit import step_history as history
+from samebits.store.log.entries import Generation, Host, Steps
+from samebits.store.log.records import entry_name
+from samebits.store.log.run_log import RunLog
 from tests import needs
 from tests.audit.runs import command, make_run
 
@@ -141,14 +142,14 @@ def test_steps_that_were_lost_and_redone_count_and_can_be_voided(line):
 def test_an_export_whose_checkpoint_goes_while_it_is_checked_is_unchecked(line, monkeypatch):
     run, _ = line
     samebits.export(run, out := run.parent / "out", step=8)
-    real = samebits.exporting.provenance.CheckpointReader
+    real = samebits.interop.export.provenance.CheckpointReader
 
     def overtaken(*arguments):
         if 8 in samebits.status(run).checkpoints:
             samebits.prune(run, [8])
         return real(*arguments)
 
-    monkeypatch.setattr("samebits.exporting.provenance.CheckpointReader", overtaken)
+    monkeypatch.setattr("samebits.interop.export.provenance.CheckpointReader", overtaken)
     found = samebits.verify_export(out)
     assert not found.problems and "no checkpoint of step 8" in found.unchecked
 

@@ -6,17 +6,12 @@ import pytest
 
 import samebits
 from samebits.spec import Spec
-from samebits.store import (
-    Generation,
-    Manifest,
-    Retired,
-    RunLog,
-    Saved,
-    Steps,
-    write_manifest,
-    write_shards,
-)
-from samebits.store.contents import CheckpointReader
+from samebits.store.checkpoints.commit import write_manifest
+from samebits.store.checkpoints.contents import CheckpointReader
+from samebits.store.checkpoints.manifests import Manifest
+from samebits.store.checkpoints.snapshot import write_shards
+from samebits.store.log.entries import Generation, Retired, Saved, Steps
+from samebits.store.log.run_log import RunLog
 from tests.audit.runs import command, contents, rewrite, with_step
 from tests.store.writer import flip
 

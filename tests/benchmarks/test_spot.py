@@ -8,7 +8,7 @@ from benchmarks.spot import schedule
 from benchmarks.spot.account import Account
 from benchmarks.spot.schedule import Life
 from samebits.results.record import StepRecord
-from samebits.store import Generation, Steps
+from samebits.store.log.entries import Generation, Steps
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -11,7 +11,7 @@ from click.testing import CliRunner
 from benchmarks.network import shares
 from samebits.layout.layout import Layout, StageLayout
 from samebits.results.record import StepRecord
-from samebits.store.entries import Generation, Host, Steps
+from samebits.store.log.entries import Generation, Host, Steps
 from tests.jobs import ROOT, SMALLER, TINY
 
 

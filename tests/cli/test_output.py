@@ -12,7 +12,8 @@ from pathlib import Path
 import pytest
 
 import samebits
-from samebits.store import RunLog, open_store
+from samebits.store import open_store
+from samebits.store.log.run_log import RunLog
 from tests import jobs, needs
 from tests.cluster.real import kill, session
 from tests.processes import PATIENCE, is_asleep, wait_for

@@ -15,7 +15,7 @@ import click
 import samebits
 from samebits import job as jobs
 from samebits.reference.trainer import Reference
-from samebits.store import Generation
+from samebits.store.log.entries import Generation
 from tests.cluster.real import Run, agent_of, kill, session
 from tests.processes import wait_for
 from tests.training.spot_checks.bad_core import KERNELS

@@ -25,7 +25,7 @@ from samebits.errors import Damaged
 from samebits.job import Job
 from samebits.optim import muon, optimizer
 from samebits.results import held_out
-from samebits.store.directory import Directory
+from samebits.store.backends.directory import Directory
 from samebits.training.going_forward import GoingForward
 from samebits.training.kept_leaves.ledger import Closed, Ledger, Opened, Passed
 from samebits.training.kept_memory import KeptMemory

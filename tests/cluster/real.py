@@ -10,7 +10,9 @@ from pathlib import Path
 
 from samebits import job as jobs
 from samebits.reference.trainer import Reference
-from samebits.store import Generation, RunLog, Steps, open_store
+from samebits.store import open_store
+from samebits.store.log.entries import Generation, Steps
+from samebits.store.log.run_log import RunLog
 from tests.processes import alive, descendants, wait_for
 
 CONFIG = Path(__file__).with_name("job.toml")

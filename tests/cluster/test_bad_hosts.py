@@ -8,7 +8,7 @@ import pytest
 from click.testing import CliRunner
 
 from samebits.cli.status import command as status
-from samebits.store import Retired
+from samebits.store.log.entries import Retired
 from tests.cluster.real import kill, ranks_of
 
 

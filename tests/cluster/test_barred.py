@@ -6,11 +6,12 @@ import threading
 import pytest
 
 import samebits
-from samebits.store import RunLog, open_store
-from samebits.store.faults import machine_of, share_cores
-from samebits.store.lease import Lease, write_lease
+from samebits.store import open_store
+from samebits.store.log.lease import Lease, write_lease
+from samebits.store.log.run_log import RunLog
+from samebits.trust.faults import machine_of, share_cores
 from tests import jobs
-from tests.audit.test_voids import go_on, void
+from tests.trust.test_voids import go_on, void
 
 COMMANDS = {
     "train": lambda job, run: samebits.train(job, run, ranks=1, threads=1),

@@ -9,7 +9,7 @@ SCRIPT = """
 import os, sys, time
 import samebits
 from samebits.store import loading
-from samebits.store.directory import Directory
+from samebits.store.backends.directory import Directory
 
 loading.READS_A_JOB = 4
 config, run, notes = sys.argv[1:]

@@ -1,6 +1,6 @@
 """A bit that flips in one host's optimizer state, on real processes."""
 
-from samebits.store import Generation
+from samebits.store.log.entries import Generation
 
 
 def test_a_flipped_moment_costs_a_generation_and_no_bit(run):

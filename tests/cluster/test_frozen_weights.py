@@ -7,8 +7,8 @@ import pytest
 
 from samebits.job import load
 from samebits.planning.costs import checkpoint_bytes
-from samebits.store import Steps
-from samebits.store.shards import FROZEN_FOLDER
+from samebits.store.checkpoints.shards import FROZEN_FOLDER
+from samebits.store.log.entries import Steps
 from tests.cluster.real import CONFIG, agent_of, kill, ranks_of, session
 from tests.cluster.test_increments import INTEGER, SUMS, verified, with_increments
 

@@ -3,7 +3,7 @@
 import pytest
 
 from samebits.layout.layout import NO_SEAT
-from samebits.store import Generation
+from samebits.store.log.entries import Generation
 from tests.cluster.real import Run
 from tests.cluster.test_stages import ADAMW, DELAYED
 

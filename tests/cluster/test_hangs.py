@@ -9,7 +9,7 @@ from tempfile import TemporaryDirectory
 import pytest
 
 import samebits
-from samebits.store import Saved, Steps
+from samebits.store.log.entries import Saved, Steps
 from tests.cluster.real import agent_of, kill, ranks_of, session
 from tests.cluster.test_increments import DELAYED, INTEGER
 from tests.processes import descendants, wait_for

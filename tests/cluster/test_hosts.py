@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 import samebits
-from samebits.store import Generation
+from samebits.store.log.entries import Generation
 from samebits.transport import frames
 from samebits.transport.addresses import Address
 from tests import needs

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 import samebits
-from samebits.store import Generation, Retired, Saved
+from samebits.store.log.entries import Generation, Retired, Saved
 from tests.cluster.real import agent_of, kill, ranks_of, session
 
 INTEGER = ("train.gradients=integer",)

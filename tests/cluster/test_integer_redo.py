@@ -2,7 +2,7 @@
 
 import pytest
 
-from samebits.store import Steps
+from samebits.store.log.entries import Steps
 from tests.cluster.real import kill, ranks_of
 from tests.cluster.test_stages import ADAMW, DELAYED
 

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from samebits import job as jobs
 from samebits.reference.trainer import Reference
-from samebits.store import Generation, Steps
+from samebits.store.log.entries import Generation, Steps
 from samebits.training.loop import StepPart, take_steps
 from tests.cluster.real import CONFIG, kill, ranks_of, session
 from tests.cluster.test_increments import DELAYED, INTEGER, SUMS, with_increments

@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 
 from samebits.layout.layout import NO_SEAT
-from samebits.store import Generation, Steps
-from samebits.store.held import HeldFiles
+from samebits.store.checkpoints.local_copies import HeldFiles
+from samebits.store.log.entries import Generation, Steps
 from samebits.system import local_disk
 from tests.cluster.real import agent_of, kill, session
 from tests.cluster.test_increments import DELAYED, INTEGER, SUMS, verified, with_increments

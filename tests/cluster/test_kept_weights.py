@@ -2,7 +2,7 @@
 
 import pytest
 
-from samebits.store import Generation
+from samebits.store.log.entries import Generation
 from tests.cluster.real import agent_of, session
 from tests.cluster.test_increments import SUMS, with_increments
 from tests.cluster.test_kept_leaves import logged, notes

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import samebits
 from samebits.planning.overhead import AGENT_BYTES, INTERPRETER_BYTES
-from samebits.store import Saved
+from samebits.store.log.entries import Saved
 from tests.cluster.real import Run, agent_of, ranks_of, session
 
 CONFIG = """

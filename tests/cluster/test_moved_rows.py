@@ -12,7 +12,7 @@ from tests.cluster.real import CONFIG, agent_of, kill, ranks_of
 from samebits.layout import balancing  # isort: skip
 from samebits.layout.assignment import BatchAssignment, by_pace  # isort: skip
 from samebits.layout.balancing import LoadBalancer  # isort: skip
-from samebits.store import RunLog  # isort: skip
+from samebits.store.log.run_log import RunLog  # isort: skip
 from samebits.zero import buckets  # isort: skip
 from samebits.zero.tree.reduce_scatter import ReduceScatter  # isort: skip
 

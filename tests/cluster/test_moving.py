@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from samebits.store import Steps
+from samebits.store.log.entries import Steps
 from tests.cluster.real import agent_of, kill, session
 from tests.cluster.test_increments import DELAYED, INTEGER, SUMS, with_increments
 

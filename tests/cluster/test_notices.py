@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from tests.cloud.test_notices import service  # noqa: F401
+from tests.cluster.host.test_notices import service  # noqa: F401
 from tests.cluster.real import CONFIG
 
 

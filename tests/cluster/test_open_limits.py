@@ -5,7 +5,7 @@ import pytest
 from samebits.config import Checkpoints
 from samebits.errors import Damaged, Refused
 from samebits.layout.layout import NO_SEAT
-from samebits.store.records import entry_name
+from samebits.store.log.records import entry_name
 from tests.cluster.protocol.test_going_on import WATCHFUL
 from tests.cluster.protocol.test_spot_fleet import fleet, reach
 from tests.cluster.protocol.test_time_kept import last_times

@@ -6,7 +6,7 @@ import samebits
 from samebits.config import Checkpoints
 from samebits.errors import Diverged, NonFinite
 from samebits.reference.trainer import Reference
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests import jobs
 from tests.cluster.protocol.test_after_a_void import kill_all
 from tests.cluster.protocol.test_voiding import run_to

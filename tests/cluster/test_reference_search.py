@@ -9,8 +9,9 @@ from msgspec.structs import replace
 import samebits
 from samebits.api import reference_generation
 from samebits.reference.trainer import Reference
-from samebits.store import Generation, Host, Rewound, RunLog, Steps
-from samebits.store.faults import Fault, Passed, Suspect
+from samebits.store.log.entries import Generation, Host, Rewound, Steps
+from samebits.store.log.run_log import RunLog
+from samebits.trust.faults import Fault, Passed, Suspect
 from tests import jobs
 
 DELAYED = {"train__delay": 1, "train__gradients": "integer", "optimizer__kind": "muon"}

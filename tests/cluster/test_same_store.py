@@ -10,7 +10,11 @@ import pytest
 
 import samebits
 from samebits.errors import Unavailable
-from samebits.store import Manifest, open_store, to_retire, write_manifest, write_shards
+from samebits.store import open_store
+from samebits.store.checkpoints.commit import write_manifest
+from samebits.store.checkpoints.manifests import Manifest
+from samebits.store.checkpoints.retention import to_retire
+from samebits.store.checkpoints.snapshot import write_shards
 from tests.cluster.real import Run, kill, session
 from tests.processes import is_still, wait_for
 

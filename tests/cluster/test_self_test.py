@@ -11,9 +11,9 @@ import pytest
 import samebits
 from samebits.arithmetic import selftest
 from samebits.reference.trainer import Reference
-from samebits.store import RunLog
-from samebits.store.faults import Gap
+from samebits.store.log.run_log import RunLog
 from samebits.system import machine
+from samebits.trust.faults import Gap
 from tests import jobs
 from tests.cluster.test_reference_search import DELAYED
 

@@ -3,7 +3,7 @@
 import pytest
 
 import samebits
-from samebits.store import Generation
+from samebits.store.log.entries import Generation
 from tests.cluster.real import CONFIG, agent_of, kill, ranks_of, reference_digest
 from tests.jobs import samebits as command
 from tests.processes import descendants

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from samebits.store import Generation
+from samebits.store.log.entries import Generation
 from samebits.system import local_disk
 from tests.cluster.real import CONFIG, agent_of, kill, ranks_of
 from tests.cluster.test_increments import DELAYED, with_increments

@@ -11,7 +11,7 @@ import os, sys, time
 import samebits
 from samebits.cluster.protocol import commit_tracker
 from samebits.store import snapshot
-from samebits.store.directory import Directory
+from samebits.store.backends.directory import Directory
 
 snapshot.SHARDS_A_JOB = commit_tracker.SHARDS_A_JOB = 2
 config, run, notes = sys.argv[1:]

@@ -6,12 +6,13 @@ import pytest
 
 import samebits
 from samebits.cluster.events import Started
-from samebits.store import Generation, Host, RunLog, Steps
+from samebits.store.log.entries import Generation, Host, Steps
+from samebits.store.log.run_log import RunLog
 from samebits.system import machine
 from tests import jobs
-from tests.audit.test_voids import void
 from tests.cluster.real import CONFIG, agent_of, kill, reference_digest
 from tests.processes import descendants
+from tests.trust.test_voids import void
 
 OFTEN = "--set=cluster.spot_checks=1"
 BAD_CORE = [sys.executable, "-m", "tests.training.spot_checks.bad_core", "backward"]

@@ -7,7 +7,7 @@ import sys
 import pytest
 
 import samebits
-from samebits.store import Steps
+from samebits.store.log.entries import Steps
 from tests import jobs
 from tests.cluster.real import agent_of, kill, session
 from tests.processes import wait_for

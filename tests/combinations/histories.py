@@ -14,11 +14,12 @@ from tests.combinations import sweep  # first, since it sets the environment for
 import samebits
 from samebits.job import resolve
 from samebits.job.feeding import NO_WHOLE_MODEL
-from samebits.store import Generation, Host, RunLog, Steps
-from samebits.store.faults import Passed
-from tests.audit.test_voids import void
+from samebits.store.log.entries import Generation, Host, Steps
+from samebits.store.log.run_log import RunLog
+from samebits.trust.faults import Passed
 from tests.combinations.history_cases import HistoryCase
 from tests.combinations.sweep import CANNOT_EXPORT, bits, same
+from tests.trust.test_voids import void
 
 EVENTS = 7
 IN_FULL = {"checkpoint.every": 1, "checkpoint.sums": False}

@@ -112,7 +112,7 @@ class HistoryCase(Case):
         return keys | self.some({"model.experts": experts}, 0.7)
 
     def _imported(self, _):
-        from tests.models.pytorch.hybrids import FAMILIES, made
+        from tests.interop.pytorch.hybrids import FAMILIES, made
 
         sparse = FAMILIES["qwen3_5"][1] | _EXPERTS | {"shared_expert_intermediate_size": 16}
         kind, settings = self.pick(*FAMILIES.values(), ("qwen3_5_moe_text", sparse))

@@ -305,7 +305,7 @@ def test_an_outage_at_an_amendment_costs_only_time(tmp_path, upload, monkeypatch
     url = upload()
     samebits.train_reference(config, run := tmp_path / "run", until=1)
     samebits.amend(run, {"data.files": f"{url}/b.npy"}, step=3)
-    client_class = needs.module("samebits.cloud.bucket").Bucket
+    client_class = needs.module("samebits.store.backends.bucket").Bucket
     pauses, listing = [], client_class.listing
 
     def out_for_ten_seconds(client, folder):

@@ -8,7 +8,7 @@ from click.testing import CliRunner
 import samebits
 from samebits import Refused, prepare
 from samebits.cli.prepare import command
-from samebits.data import encoding, workers
+from samebits.data.text import encoding, workers
 from tests import needs
 from tests.data import tokenizers
 

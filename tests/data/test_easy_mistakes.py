@@ -9,10 +9,11 @@ import pytest
 
 import samebits
 from samebits import Refused
-from samebits.store import RunLog, open_store
-from tests.audit.test_held_out_apart import TINY, files, job, tokens  # noqa: F401
-from tests.data.test_turns import PLAIN, chat, prepared, save
+from samebits.store import open_store
+from samebits.store.log.run_log import RunLog
+from tests.data.text.test_turns import PLAIN, chat, prepared, save
 from tests.frozen.callers_rows import Line
+from tests.history.test_held_out_apart import TINY, files, job, tokens  # noqa: F401
 
 
 def test_an_empty_bare_shard_is_refused_for_a_new_run_alone():

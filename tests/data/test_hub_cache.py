@@ -7,12 +7,12 @@ import pytest
 
 import samebits
 from samebits.data import hub as hubs
-from samebits.data.tokenizer import load_tokenizer
+from samebits.data.text.tokenizer import load_tokenizer
 from samebits.errors import Unavailable
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests import needs
 from tests.data.test_pinned_sources import FIRST, NAME, SCRATCH, SECOND, config, hub  # noqa: F401
-from tests.exporting.test_exporting import contents
+from tests.interop.export.test_exporting import contents
 
 
 def test_a_cache_behind_a_link_still_knows_its_names(tmp_path, hub, monkeypatch):  # noqa: F811

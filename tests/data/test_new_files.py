@@ -10,10 +10,11 @@ import pytest
 
 import samebits
 from samebits import Refused
-from samebits.store import RunLog, open_store
-from tests.audit.test_held_out_apart import config, files, job, tokens  # noqa: F401
+from samebits.store import open_store
+from samebits.store.log.run_log import RunLog
 from tests.data import tokenizers
-from tests.data.test_turns import chat
+from tests.data.text.test_turns import chat
+from tests.history.test_held_out_apart import config, files, job, tokens  # noqa: F401
 
 
 def require_only_new_runs_refused(made, cause):

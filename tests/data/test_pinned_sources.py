@@ -11,7 +11,8 @@ import samebits
 from samebits import job as jobs
 from samebits.cli import main
 from samebits.errors import Refused
-from samebits.store import RunLog, open_store
+from samebits.store import open_store
+from samebits.store.log.run_log import RunLog
 from tests import needs
 from tests.data.tokenizers import TEXT, byte_level, sentence_piece
 from tests.models.folders import edit_config, saved

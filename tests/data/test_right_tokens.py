@@ -10,9 +10,9 @@ import pytest
 import samebits
 from samebits import prepare
 from samebits.data import from_record, from_table
-from samebits.data.messages import Chat, normalised
 from samebits.data.new_files import require_sound_files
-from samebits.data.tokenizer import load_tokenizer
+from samebits.data.text.messages import Chat, normalised
+from samebits.data.text.tokenizer import load_tokenizer
 from samebits.errors import Refused
 from tests import needs
 from tests.data.tokenizers import CHAT, TEXT, byte_level, configure, sentence_piece
@@ -46,8 +46,8 @@ def word_piece(folder):
 @pytest.mark.parametrize("make", [across_spaces, byte_level, sentence_piece, word_piece])
 @pytest.mark.parametrize("spaces", [True, False])
 def test_a_long_text_gets_the_tokens_of_the_whole(tmp_path, monkeypatch, make, spaces):
-    monkeypatch.setattr("samebits.data.documents._PASSAGE", 1000)
-    monkeypatch.setattr("samebits.data.documents._LONGEST_PASSAGE", 2000)
+    monkeypatch.setattr("samebits.data.text.documents._PASSAGE", 1000)
+    monkeypatch.setattr("samebits.data.text.documents._LONGEST_PASSAGE", 2000)
     make(tmp_path)
     text = (" " if spaces else "\n").join(random.Random(0).choices(TEXT.split(), k=20_000)) + "\n"
     (tmp_path / "book.txt").write_text(text)

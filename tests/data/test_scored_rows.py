@@ -5,7 +5,7 @@ import pytest
 
 import samebits
 from samebits.data.document_ends import recorded_ends
-from tests.audit.test_held_out_apart import files, job, tokens  # noqa: F401
+from tests.history.test_held_out_apart import files, job, tokens  # noqa: F401
 
 
 def mixture():

@@ -10,9 +10,11 @@ from threadpoolctl import ThreadpoolController, threadpool_limits
 import samebits
 from samebits.api.training import job_for
 from samebits.cluster.host.facts import terms_of
+from samebits.compat import callers_rows
 from samebits.config import Settings
-from samebits.job import callers_rows
-from samebits.store import Ended, Generation, Host, RunLog, open_store
+from samebits.store import open_store
+from samebits.store.log.entries import Ended, Generation, Host
+from samebits.store.log.run_log import RunLog
 from tests.frozen.callers_rows import Line, digests
 
 

@@ -6,7 +6,7 @@ import pytest
 from samebits import data
 from samebits.data import table
 from samebits.errors import Refused
-from tests.data.test_turns import PLAIN, chat, save
+from tests.data.text.test_turns import PLAIN, chat, save
 from tests.data.tokenizers import byte_level
 from tests.data.writers import everything, npy, some_tokens
 

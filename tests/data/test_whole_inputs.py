@@ -14,9 +14,9 @@ import numpy as np
 import pytest
 
 from samebits import Refused, data, prepare, userfiles
-from samebits.data import encoding
+from samebits.data.text import encoding
 from tests import needs
-from tests.data.test_turns import PLAIN, chat, prepared, save
+from tests.data.text.test_turns import PLAIN, chat, prepared, save
 
 LINES = b'{"text": "a"}\n' * 50
 POINTER = b"version https://git-lfs.github.com/spec/v1\noid sha256:abab\nsize 123\n"

@@ -16,7 +16,7 @@ import numpy as np
 
 import samebits
 from samebits.reference.trainer import Reference
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests.frozen import undecided
 
 STORED = Path(__file__).with_suffix("")

@@ -9,8 +9,9 @@ import tempfile
 from pathlib import Path
 
 import samebits
-from samebits.store import Generation, Host, RunLog, Steps
-from samebits.store.faults import Passed
+from samebits.store.log.entries import Generation, Host, Steps
+from samebits.store.log.run_log import RunLog
+from samebits.trust.faults import Passed
 from tests.frozen.later_runs import steps_of
 from tests.frozen.thinned import CONFIG
 

@@ -25,14 +25,15 @@ import samebits
 from samebits.cluster.protocol import search, self_tests
 from samebits.cluster.protocol.juries import Jury, Turns
 from samebits.reference.trainer import Reference
-from samebits.store import Generation, Retired, RunLog
-from samebits.store.authors import with_authors
-from samebits.store.faults import Suspect
-from samebits.store.rechecks import Agreement, Dispute
-from tests.audit.test_voids import go_on, void
+from samebits.store.log.entries import Generation, Retired
+from samebits.store.log.run_log import RunLog
+from samebits.trust.authors import with_authors
+from samebits.trust.faults import Suspect
+from samebits.trust.rechecks import Agreement, Dispute
 from tests.frozen import undecided
 from tests.frozen.later_runs import steps_of
 from tests.frozen.open_evidence import train
+from tests.trust.test_voids import go_on, void
 
 STORED = Path(__file__).with_suffix("")
 RUNS = "rewound", "taken_back", "amended", "disputed", "readmitted", "swept", "fork"

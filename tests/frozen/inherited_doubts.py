@@ -15,8 +15,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 import samebits
-from samebits.store import RunLog
-from samebits.store.entries import Start
+from samebits.store.log.entries import Start
+from samebits.store.log.run_log import RunLog
 from tests.frozen import disputed, doubted
 
 STORED = Path(__file__).with_suffix("")

@@ -12,11 +12,12 @@ import tempfile
 from pathlib import Path
 from unittest.mock import patch
 
-from samebits.store import RunLog, open_store
-from tests.audit.test_voids import void
+from samebits.store import open_store
+from samebits.store.log.run_log import RunLog
 from tests.frozen import undecided
 from tests.frozen.open_evidence import train
-from tests.store.test_intents import spied
+from tests.store.restores.test_intents import spied
+from tests.trust.test_voids import void
 
 STORED = Path(__file__).with_suffix("")
 JOB = undecided.STORED / "job.toml"
@@ -34,6 +35,6 @@ if __name__ == "__main__":
     shutil.copy(JOB, ".")
     train("run", "a", 4)
     train("run", "b", 6)
-    with patch("samebits.store.void_notes.mount_at", return_value="/large"):
+    with patch("samebits.store.restores.void_notes.mount_at", return_value="/large"):
         void(RunLog(spied(open_store("run"), with_a_full_disk, patience=0)), 6, "b")
     shutil.copytree("run", STORED, ignore=shutil.ignore_patterns("cluster"))

@@ -12,8 +12,9 @@ import tempfile
 from pathlib import Path
 
 import samebits
-from samebits.store import Rewound, RunLog
-from samebits.store.faults import Fault, Suspect
+from samebits.store.log.entries import Rewound
+from samebits.store.log.run_log import RunLog
+from samebits.trust.faults import Fault, Suspect
 from tests.frozen.later_runs import steps_of
 from tests.frozen.thinned import CONFIG
 

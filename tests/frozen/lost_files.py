@@ -12,7 +12,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 import samebits
-from samebits.store import commit
+from samebits.store.checkpoints import commit
 from tests.frozen import format4
 from tests.frozen.later_runs import steps_of
 

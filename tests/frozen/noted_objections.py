@@ -10,9 +10,10 @@ from pathlib import Path
 
 import samebits
 from samebits.cluster.protocol.search import with_parties
-from samebits.store import Retired, RunLog
-from samebits.store.children import Notes
-from samebits.store.rechecks import Dispute
+from samebits.store.evidence.children import Notes
+from samebits.store.log.entries import Retired
+from samebits.store.log.run_log import RunLog
+from samebits.trust.rechecks import Dispute
 from tests.frozen import disputed
 
 STORED = Path(__file__).with_suffix("")

@@ -8,9 +8,10 @@ import shutil
 from pathlib import Path
 
 import samebits
-from samebits.audit.interject import interject
-from samebits.store import Retired, open_store
-from samebits.store.rechecks import Dispute
+from samebits.history.interject import interject
+from samebits.store import open_store
+from samebits.store.log.entries import Retired
+from samebits.trust.rechecks import Dispute
 from tests.frozen import disputed
 
 STORED = Path(__file__).with_suffix("")

@@ -11,8 +11,9 @@ import tempfile
 from pathlib import Path
 
 import samebits
-from samebits.store import Generation, Host, Rewound, RunLog, Steps
-from samebits.store.faults import Fault, Passed, Suspect
+from samebits.store.log.entries import Generation, Host, Rewound, Steps
+from samebits.store.log.run_log import RunLog
+from samebits.trust.faults import Fault, Passed, Suspect
 from tests.frozen.later_runs import steps_of
 from tests.frozen.thinned import CONFIG
 

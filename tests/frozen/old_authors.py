@@ -11,7 +11,7 @@ import tempfile
 from pathlib import Path
 
 import samebits
-from samebits.store import unproven
+from samebits.trust import unproven
 from tests.frozen import disputed
 from tests.frozen.later_runs import steps_of
 

@@ -26,8 +26,8 @@ import samebits
 from samebits.api import reference_generation
 from samebits.cluster.protocol import messages, self_tests, wrong_hosts
 from samebits.reference.trainer import Reference
-from samebits.store import RunLog
-from samebits.store.faults import Suspect
+from samebits.store.log.run_log import RunLog
+from samebits.trust.faults import Suspect
 from tests.frozen import undecided
 from tests.frozen.later_runs import steps_of
 

@@ -15,7 +15,8 @@ import time
 from pathlib import Path
 
 import samebits
-from samebits.store import RunLog, open_store
+from samebits.store import open_store
+from samebits.store.log.run_log import RunLog
 from tests.frozen.later_runs import steps_of
 
 STORED = Path(__file__).with_suffix("")

@@ -13,7 +13,7 @@ from pathlib import Path
 from unittest import mock
 
 import samebits
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests.frozen.later_runs import steps_of
 
 STORED = Path(__file__).with_suffix("")
@@ -52,7 +52,7 @@ def freeze(scratch):
     samebits.backup(run, cut_off)
     stop_after_an_interim_save(run)
     with (
-        mock.patch("samebits.store.incoming.finish_incoming", side_effect=Enough),
+        mock.patch("samebits.store.restores.incoming.finish_incoming", side_effect=Enough),
         suppress(Enough),
     ):
         samebits.backup(run, cut_off)

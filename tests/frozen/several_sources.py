@@ -16,8 +16,8 @@ import numpy as np
 
 import samebits
 from samebits import Job, LoRA, Tokens, Train
-from samebits.data.tokenizer import BYTES, TokenizerName
-from samebits.models.hf.folder import tokenizer_files
+from samebits.data.text.tokenizer import BYTES, TokenizerName
+from samebits.interop.hf.folder import tokenizer_files
 from tests.frozen import starting_weights
 
 STORED = Path(__file__).with_suffix("")

@@ -5,7 +5,8 @@ import shutil
 import pytest
 
 import samebits
-from samebits.store import RunLog, sums
+from samebits.store.checkpoints import sums
+from samebits.store.log.run_log import RunLog
 from tests.frozen.faded_sums import MORE, STORED, job
 from tests.frozen.later_runs import steps_of
 

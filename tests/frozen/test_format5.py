@@ -7,8 +7,8 @@ import msgspec
 import pytest
 
 import samebits
-from samebits.store import RunLog
-from samebits.store.records import entry_name
+from samebits.store.log.records import entry_name
+from samebits.store.log.run_log import RunLog
 from tests.frozen.format5 import RUNS, STORED
 from tests.frozen.later_runs import steps_of
 

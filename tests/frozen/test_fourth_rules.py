@@ -3,7 +3,7 @@
 import shutil
 
 import samebits
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests import needs
 from tests.frozen.fourth_rules import SAVED, STORED, write_inputs
 from tests.frozen.later_runs import steps_of

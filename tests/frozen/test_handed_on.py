@@ -1,8 +1,8 @@
 """What a stored run and its adapter hand on keeps its meaning."""
 
-from samebits.data.tokenizer import load_tokenizer
-from samebits.store import RunLog
-from samebits.trained_model import lineage
+from samebits.data.text.tokenizer import load_tokenizer
+from samebits.models.trained import lineage
+from samebits.store.log.run_log import RunLog
 from tests.data.tokenizers import byte_level
 from tests.frozen.handed_on import STORED
 

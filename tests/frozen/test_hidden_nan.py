@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 import samebits
-from samebits.audit.old_skips import OldSkips
+from samebits.compat.old_skips import OldSkips
 from samebits.reference.trainer import Reference
 from tests.frozen.hidden_nan import STORED, data, job
 

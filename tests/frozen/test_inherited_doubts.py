@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 import samebits
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests.frozen import undecided
 from tests.frozen.inherited_doubts import JOB, STORED
 from tests.frozen.later_runs import steps_of

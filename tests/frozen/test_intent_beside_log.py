@@ -5,9 +5,10 @@ import shutil
 import pytest
 
 import samebits
-from samebits.store import RunLog, open_store
-from samebits.store.intents import intent_names, read_intent
-from samebits.store.records import entry_name
+from samebits.store import open_store
+from samebits.store.log.records import entry_name
+from samebits.store.log.run_log import RunLog
+from samebits.store.restores.intents import intent_names, read_intent
 from tests.frozen import undecided
 from tests.frozen.intent_beside_log import JOB, STORED
 from tests.frozen.later_runs import steps_of

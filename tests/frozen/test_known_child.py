@@ -5,10 +5,11 @@ import shutil
 import pytest
 
 import samebits
-from samebits.store import Retired, RunLog
-from samebits.store.children import Notes
-from samebits.store.origins import OBJECTIONS, origin_of
-from samebits.store.rechecks import Dispute
+from samebits.store.evidence.ancestors import OBJECTIONS, origin_of
+from samebits.store.evidence.children import Notes
+from samebits.store.log.entries import Retired
+from samebits.store.log.run_log import RunLog
+from samebits.trust.rechecks import Dispute
 from tests.frozen import format4
 from tests.frozen.known_child import SAVING, SPARED, STORED
 
@@ -35,7 +36,7 @@ def test_evidence_in_the_parent_reaches_the_child(parent):
 def test_a_folder_that_a_sweep_spared_goes_later(parent, monkeypatch):
     samebits.train_reference(format4.job("increments"), parent, until=4, overrides=SAVING)
     assert (parent / SPARED).exists()
-    monkeypatch.setattr("samebits.store.sweep.LONGEST_RESTORE", -60)
+    monkeypatch.setattr("samebits.store.checkpoints.deletion.LONGEST_RESTORE", -60)
     samebits.train_reference(format4.job("increments"), parent, until=5, overrides=SAVING)
     assert not (parent / SPARED).exists()
 

@@ -11,7 +11,9 @@ import msgspec
 import pytest
 
 import samebits
-from samebits.store import Generation, Retired, Rewound, RunLog, Steps, open_store
+from samebits.store import open_store
+from samebits.store.log.entries import Generation, Retired, Rewound, Steps
+from samebits.store.log.run_log import RunLog
 from tests.arithmetic.machine import INSTRUCTION_SETS
 from tests.frozen.later_runs import CONFIGS, INPUTS, STORED, exports_of, images, steps_of
 

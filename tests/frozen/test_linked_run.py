@@ -6,8 +6,10 @@ import shutil
 import pytest
 
 import samebits
-from samebits.store import Rewound, RunLog, open_store
-from samebits.store.links import claim_checkpoints
+from samebits.store import open_store
+from samebits.store.checkpoints.links import claim_checkpoints
+from samebits.store.log.entries import Rewound
+from samebits.store.log.run_log import RunLog
 from tests.frozen.later_runs import steps_of
 from tests.frozen.linked_run import STORED
 
@@ -36,7 +38,7 @@ def test_it_repeats_its_lost_void_and_resumes_and_replays(run, has_only_marks):
 
 def test_its_owner_spares_only_what_it_found_there(run, monkeypatch):
     inode = json.loads((run / "checkpoints/.owner").read_text())["inode"]
-    monkeypatch.setattr("samebits.store.links._inode", lambda _: inode)
+    monkeypatch.setattr("samebits.store.checkpoints.links._inode", lambda _: inode)
     assert claim_checkpoints(open_store(run)) == {"checkpoints/step-000000002-gen-000001"}
 
 

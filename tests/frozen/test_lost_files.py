@@ -3,7 +3,8 @@
 import shutil
 
 import samebits
-from samebits.store import RunLog, to_retire
+from samebits.store.checkpoints.retention import to_retire
+from samebits.store.log.run_log import RunLog
 from tests.frozen.later_runs import steps_of
 from tests.frozen.lost_files import STORED, train
 from tests.frozen.test_later_runs import assert_holds_every_key

@@ -6,7 +6,7 @@ import pytest
 
 import samebits
 from samebits.spec import Spec
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests import needs
 from tests.frozen.mended_models import JOBS, STORED, steps_of
 

@@ -6,11 +6,11 @@ import shutil
 import pytest
 
 import samebits
-from samebits.models.pytorch.model import MOVED_LAYERS
-from samebits.models.pytorch.own_branches import OWN_BRANCH
-from samebits.models.pytorch.saved_experts import SAVED_AS
-from samebits.models.pytorch.transformers_models import DRAWN_WITH, EDITED, RESIZED, UNROUNDED
-from samebits.store import RunLog
+from samebits.interop.pytorch.model import MOVED_LAYERS
+from samebits.interop.pytorch.own_branches import OWN_BRANCH
+from samebits.interop.pytorch.saved_experts import SAVED_AS
+from samebits.interop.pytorch.transformers_models import DRAWN_WITH, EDITED, RESIZED, UNROUNDED
+from samebits.store.log.run_log import RunLog
 from tests.frozen.later_runs import steps_of
 from tests.frozen.noted_imports import KEYS, STORED, data_of, exported
 from tests.frozen.test_later_runs import assert_opens_whole

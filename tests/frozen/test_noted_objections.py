@@ -3,10 +3,10 @@
 import shutil
 
 import samebits
-from samebits.store import RunLog
-from samebits.store.children import Notes
-from samebits.store.origins import read_note
-from samebits.store.records import has_entry
+from samebits.store.evidence.ancestors import read_note
+from samebits.store.evidence.children import Notes
+from samebits.store.log.records import has_entry
+from samebits.store.log.run_log import RunLog
 from tests.frozen import noted_origins
 from tests.frozen.noted_objections import STORED
 

@@ -3,8 +3,9 @@
 import shutil
 
 import samebits
-from samebits.store import Rewound, RunLog
-from samebits.store.held_out import held_out_in
+from samebits.store.log.entries import Rewound
+from samebits.store.log.held_out import held_out_in
+from samebits.store.log.run_log import RunLog
 from tests.frozen.later_runs import steps_of
 from tests.frozen.noted_voids import STORED
 

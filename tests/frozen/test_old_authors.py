@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 import samebits
-from tests.audit.test_old_unproven_steps import unproven_after_a_failed_self_test
+from tests.compat.test_old_unproven_steps import unproven_after_a_failed_self_test
 from tests.frozen import disputed, undecided
 from tests.frozen.later_runs import steps_of
 from tests.frozen.old_authors import STORED

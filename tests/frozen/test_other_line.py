@@ -3,7 +3,7 @@
 import shutil
 
 import samebits
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests.frozen.later_runs import steps_of
 from tests.frozen.other_line import CONFIG, STORED
 

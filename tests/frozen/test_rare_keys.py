@@ -6,7 +6,7 @@ import pytest
 
 import samebits
 from samebits.spec import Spec
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests.frozen.later_runs import steps_of
 from tests.frozen.rare_keys import MORE, OLD_WEIGHT, STORED
 from tests.frozen.test_later_runs import assert_holds_every_key

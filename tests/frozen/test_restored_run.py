@@ -3,7 +3,7 @@
 import shutil
 
 import samebits
-from samebits.store import Generation, Retired, Rewound
+from samebits.store.log.entries import Generation, Retired, Rewound
 from tests.frozen.later_runs import steps_of
 from tests.frozen.restored_run import STORED
 from tests.frozen.test_later_runs import assert_opens_whole, entries

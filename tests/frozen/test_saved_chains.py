@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 import samebits
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests.frozen.later_runs import steps_of
 from tests.frozen.saved_chains import MORE, NAMES, STORED
 from tests.frozen.test_later_runs import assert_holds_every_key

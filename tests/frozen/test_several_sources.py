@@ -8,8 +8,8 @@ import pytest
 
 import samebits
 from samebits.data.document_ends import recorded_ends
-from samebits.data.tokenizer_hashes import TokenizerChanged, unchanged_tokenizer
-from samebits.store import RunLog
+from samebits.data.text.tokenizer_hashes import TokenizerChanged, unchanged_tokenizer
+from samebits.store.log.run_log import RunLog
 from tests.frozen.several_sources import MADE_IN, NAMES, STORED, data_of
 
 

@@ -5,8 +5,8 @@ import shutil
 
 import pytest
 
-from samebits.data.tokenizer_hashes import TokenizerChanged, unchanged_tokenizer
-from samebits.store import RunLog
+from samebits.data.text.tokenizer_hashes import TokenizerChanged, unchanged_tokenizer
+from samebits.store.log.run_log import RunLog
 from tests.frozen.fourth_rules import STORED
 
 

@@ -6,10 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 import samebits
-from samebits.store import Ended, Generation, Host, Rewound, RunLog, Steps
-from samebits.store.authors import authors_of
-from samebits.store.spans import between
-from samebits.store.unproven import disputed_step, unproven_gaps
+from samebits.store.log.entries import Ended, Generation, Host, Rewound, Steps
+from samebits.store.log.run_log import RunLog
+from samebits.trust.authors import authors_of
+from samebits.trust.spans import between
+from samebits.trust.unproven import disputed_step, unproven_gaps
 from tests.frozen.later_runs import steps_of
 from tests.frozen.undecided import STORED
 
@@ -90,6 +91,6 @@ def test_a_failed_self_test_that_only_an_old_ending_names_is_evidence(tmp_path, 
 def test_an_earlier_releases_own_rewind_keeps_its_dispute(tmp_path, monkeypatch):
     run = shutil.copytree(STORED / "run", tmp_path / "run")
     with monkeypatch.context() as patch:
-        patch.setattr("samebits.store.appending.with_rechecks", lambda entry, state: entry)
+        patch.setattr("samebits.store.log.appending.with_rechecks", lambda entry, state: entry)
         RunLog.open(run).append(Rewound(4))
     assert samebits.verify(run).unproven

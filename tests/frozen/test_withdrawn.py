@@ -3,8 +3,8 @@
 import shutil
 
 import samebits
-from samebits.store import RunLog
-from samebits.store.held_out import held_out_in
+from samebits.store.log.held_out import held_out_in
+from samebits.store.log.run_log import RunLog
 from tests.frozen.amended_runs import INPUTS
 from tests.frozen.later_runs import steps_of
 from tests.frozen.test_later_runs import assert_holds_every_key

@@ -9,8 +9,9 @@ import tempfile
 from pathlib import Path
 
 import samebits
-from samebits.store import Ended, Generation, Host, RunLog, Steps
-from samebits.store.faults import Passed
+from samebits.store.log.entries import Ended, Generation, Host, Steps
+from samebits.store.log.run_log import RunLog
+from samebits.trust.faults import Passed
 from tests.frozen.later_runs import steps_of
 
 STORED = Path(__file__).with_suffix("")

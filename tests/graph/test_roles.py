@@ -97,7 +97,7 @@ def test_patterns_of_lora_mean_the_experts_or_the_router(lora, expected):
 
 def test_patterns_of_lora_reach_an_imports_experts_and_its_routers_bias():
     needs.module("transformers")
-    from tests.models.pytorch.test_experts import sparse
+    from tests.interop.pytorch.test_experts import sparse
 
     imported = samebits.from_torch(sparse("deepseek_v3"), bias_rate=0.01)
     found = trained(*imported, layers=("gate_proj", "up_proj"), train=("gate",))
@@ -167,7 +167,7 @@ def test_muon_takes_interleaved_layers_apart_as_it_does_consecutive_ones(tmp_pat
 
 def test_gpt_oss_has_interleaved_experts_whose_biases_get_no_decay():
     needs.module("transformers")
-    from tests.models.pytorch.test_experts import sparse
+    from tests.interop.pytorch.test_experts import sparse
 
     model, weights = samebits.from_torch(sparse("gpt_oss"))
     spec = Job(model, TOKENS, TRAIN, weights=weights).spec

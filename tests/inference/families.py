@@ -5,7 +5,7 @@ import numpy as np
 import samebits
 from samebits.inference.loaded import LoadedModel
 from samebits.models.llama import ExpertsConfig, Llama, LlamaConfig
-from samebits.trained_model.model import Trained
+from samebits.models.trained.model import Trained
 from tests import needs
 from tests.nn import harness, hybrid
 
@@ -22,7 +22,7 @@ def _model(kind):
         return Llama(LlamaConfig(**sizes, window=37)), None
     if kind == "experts":
         return Llama(LlamaConfig(**sizes, experts=ExpertsConfig(count=4, choices=2, ffn=64))), None
-    families = needs.module("tests.models.pytorch.hybrids")
+    families = needs.module("tests.interop.pytorch.hybrids")
     return samebits.from_torch(families.made(*families.FAMILIES["qwen3_next"]))
 
 

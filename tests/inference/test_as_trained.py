@@ -11,12 +11,12 @@ import pytest
 import samebits
 from samebits import Job, Refused, Tokens, Train, nn
 from samebits.data import token_fields
-from samebits.data.tokenizer import load_tokenizer
+from samebits.data.text.tokenizer import load_tokenizer
 from samebits.inference.detokenizer import Detokenizer
 from samebits.inference.prompts import encode
 from samebits.job import padding
 from samebits.models.llama import Llama, LlamaConfig
-from samebits.trained_model.model import Trained
+from samebits.models.trained.model import Trained
 from tests.data.tokenizers import sentence_piece
 
 CONFIG = LlamaConfig(8, 1, 2, 8, 11, init_std=0.5)
@@ -152,7 +152,7 @@ def earlier_scripts_run(folder, data, **keys):
     """As release 0.3.0 began it, with no record of whether its rows were packed."""
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr("samebits.job.definition.document_ends", lambda data: [])
-        patch.setattr("samebits.audit.overlap.callers_rows", lambda job: {})
+        patch.setattr("samebits.history.overlap.callers_rows", lambda job: {})
         samebits.train_reference(Job(Bigrams(), data, Train(1, 2), **keys), folder / "run")
     return folder / "run"
 

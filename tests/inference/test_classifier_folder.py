@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 import samebits
-from tests.models.pytorch.modules import small
+from tests.interop.pytorch.modules import small
 
 
 def test_a_classifiers_folder_is_refused_as_one(tmp_path):

@@ -9,7 +9,7 @@ import samebits
 from samebits import evaluate, nn
 from samebits.cli import eval as eval_command
 from samebits.cli import main
-from samebits.data.tokenizer import load_tokenizer
+from samebits.data.text.tokenizer import load_tokenizer
 from samebits.errors import Refused
 from samebits.models.llama import Llama, LlamaConfig
 from tests import needs

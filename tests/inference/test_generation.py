@@ -8,7 +8,7 @@ import samebits
 from samebits import generate, nn
 from samebits.calls.caches import CachePool
 from samebits.cli import main
-from samebits.data.tokenizer import Bytes
+from samebits.data.text.tokenizer import Bytes
 from samebits.errors import Refused
 from samebits.inference import generation
 from samebits.inference.detokenizer import Detokenizer

@@ -10,9 +10,9 @@ import pytest
 import samebits
 from samebits import Refused, from_torch
 from samebits.inference import opening
-from tests.models.pytorch import hybrids
-from tests.models.pytorch.modules import small, torch
-from tests.models.pytorch.published import (
+from tests.interop.pytorch import hybrids
+from tests.interop.pytorch.modules import small, torch
+from tests.interop.pytorch.published import (
     BOTH_KINDS,
     HEADS,
     IDS,

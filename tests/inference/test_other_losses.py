@@ -81,7 +81,7 @@ def llama(request):
     if request.param == "built-in":
         return Llama(LlamaConfig(8, 1, 2, 8, VOCAB)), None
     needs.module("torch")
-    from tests.models.pytorch.modules import small
+    from tests.interop.pytorch.modules import small
 
     return samebits.from_torch(small("llama"))
 
@@ -115,7 +115,7 @@ def test_padding_at_the_end_must_be_left_out_of_the_loss(tmp_path, llama):
 
 def test_a_causal_model_on_input_ids_takes_padding_at_the_end(tmp_path):
     needs.module("torch")
-    from tests.models.pytorch.modules import small
+    from tests.interop.pytorch.modules import small
 
     (model, weights), ids, real = (
         samebits.from_torch(small("llama")),

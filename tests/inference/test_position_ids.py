@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 import samebits
-from tests.models.pytorch.modules import VOCAB, small, torch
+from tests.interop.pytorch.modules import VOCAB, small, torch
 
 _IDS = np.random.default_rng(0).integers(3, VOCAB, (4, 7))
 DATA = {"inputs": _IDS[:, :-1], "targets": _IDS[:, 1:]}

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 import samebits
-from tests.models.pytorch.modules import VOCAB, small, torch
+from tests.interop.pytorch.modules import VOCAB, small, torch
 
 
 def test_it_takes_any_length_and_precision(tmp_path):

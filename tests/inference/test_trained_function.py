@@ -6,9 +6,9 @@ import pytest
 import samebits
 from samebits import Job, Train, nn
 from samebits.errors import Refused
-from tests.models.pytorch import modules
-from tests.models.pytorch.modules import VOCAB, torch
-from tests.models.pytorch.test_check import F, Net, Windowed, points, trained
+from tests.interop.pytorch import modules
+from tests.interop.pytorch.modules import VOCAB, torch
+from tests.interop.pytorch.test_check import F, Net, Windowed, points, trained
 
 IDS = np.random.default_rng(0).integers(3, VOCAB, (8, 6))
 

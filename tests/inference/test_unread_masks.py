@@ -33,7 +33,7 @@ def test_another_model_takes_only_one_that_hides_nothing(tmp_path):
 
 def test_padding_is_refused_by_a_model_that_trained_on_full_rows(tmp_path):
     needs.module("torch")
-    from tests.models.pytorch.modules import small
+    from tests.interop.pytorch.modules import small
 
     model, weights = samebits.from_torch(small("bert", "SequenceClassification"))
     data = {"input_ids": DATA["inputs"], "labels": DATA["targets"][:, 0] % 2}
@@ -151,7 +151,7 @@ def test_a_module_may_hide_its_own_padding(tmp_path, is_earlier):
 @pytest.mark.parametrize("looks_ahead", [False, True])
 def test_a_subclass_whose_attention_is_written_out_takes_padding_at_the_end(tmp_path, looks_ahead):
     needs.module("torch")
-    from tests.models.pytorch.modules import small
+    from tests.interop.pytorch.modules import small
 
     plain = small("bloom")
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 import samebits
-from samebits.models.pytorch.unfed_arguments import UNFED
+from samebits.interop.pytorch.unfed_arguments import UNFED
 from tests import needs
 
 

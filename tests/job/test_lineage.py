@@ -10,15 +10,15 @@ from msgspec.structs import replace
 import samebits
 from samebits import Job, Refused, Train, nn
 from samebits.data import hub
-from samebits.data.tokenizer import load_tokenizer
+from samebits.data.text.tokenizer import load_tokenizer
 from samebits.errors import Unavailable
 from samebits.inference.lengths import context_length
 from samebits.job.resuming import by_the_first_rules
 from samebits.job.script import is_only_upgraded
 from samebits.models.llama import Llama, LlamaConfig
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests.data.tokenizers import byte_level
-from tests.exporting.test_exported_folders import MODELS, trained
+from tests.interop.export.test_exported_folders import MODELS, trained
 from tests.job.begun import assert_only_resumes
 from tests.models.folders import edit_config
 

@@ -202,7 +202,7 @@ class WithAChosenLoss(nn.Module):
 @pytest.mark.parametrize("edit", ["none", "no_grad", "loss", "hook"])
 def test_nor_one_in_transformers_or_pytorch(tmp_path, monkeypatch, request, edit):
     torch, transformers = needs.module("torch"), needs.module("transformers")
-    from tests.models.pytorch.modules import VOCAB, small
+    from tests.interop.pytorch.modules import VOCAB, small
 
     def job():
         model, weights = samebits.from_torch(small("llama", attention_dropout=0.1))

@@ -10,7 +10,8 @@ import pytest
 import samebits
 from samebits.job import load
 from samebits.reference.trainer import Reference
-from samebits.store import RunLog, open_store
+from samebits.store import open_store
+from samebits.store.log.run_log import RunLog
 from tests.data.tokenizers import TEXT, byte_level
 from tests.models.folders import DISTIL, downloaded, saved
 from tests.processes import alive, descendants, wait_for

@@ -8,7 +8,7 @@ import pytest
 import samebits
 from samebits import LoRA, Refused, nn
 from samebits.inference.opening import open_model
-from samebits.models.hf.load import PublishedWeights
+from samebits.interop.hf.load import PublishedWeights
 from tests import needs
 from tests.inference.runs import Classifier, points, training_logits
 from tests.models.folders import loaded, saved

@@ -7,7 +7,7 @@ import pytest
 
 import samebits
 from tests import needs
-from tests.models.pytorch.modules import VOCAB, small
+from tests.interop.pytorch.modules import VOCAB, small
 
 IDS = np.random.default_rng(0).integers(3, VOCAB, (8, 6))
 

@@ -153,7 +153,7 @@ def own_job(log):
 
 def imported_job(log):
     needs.module("torch")
-    from tests.models.pytorch.test_check import Net, job_of
+    from tests.interop.pytorch.test_check import Net, job_of
 
     return job_of(Net(lambda module, h: [log(), h][1]), steps=3)
 

@@ -11,7 +11,7 @@ from samebits.config import Optimizer
 from samebits.layout.layout import Layout
 from samebits.planning.costs import CostModel, least_traffic
 from samebits.planning.overhead import AGENT_BYTES, CLIENT_BYTES
-from samebits.store.sums import SumsRecorder
+from samebits.store.checkpoints.sums import SumsRecorder
 from samebits.training.host_memory import HostMemory
 from tests.training.harness import job_of, layout_of, llama, on_workers, staged
 

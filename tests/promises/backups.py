@@ -13,7 +13,8 @@ from itertools import count
 from signal import SIGCONT, SIGSTOP
 
 from samebits import SamebitsError
-from samebits.store import RunLog, open_store
+from samebits.store import open_store
+from samebits.store.log.run_log import RunLog
 from tests.promises.bad import environment
 from tests.promises.recorder import SAMEBITS
 from tests.promises.restores import is_an_outrun_backup

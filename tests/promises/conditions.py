@@ -51,7 +51,7 @@ def very_long_steps(file):
 def upload_turns(_):
     """Hosts take turns to upload, as they do when there are over 128."""
     from samebits.cluster.protocol import commit_tracker
-    from samebits.store import snapshot
+    from samebits.store.checkpoints import snapshot
 
     snapshot.SHARDS_A_JOB = commit_tracker.SHARDS_A_JOB = 1
 
@@ -65,7 +65,8 @@ def stateless_joiners(_):
 
 def tight_saves(config):
     """A full save has several slow shards, and no room in memory. So they wait on the disk."""
-    from samebits.store import Store, shards, snapshot
+    from samebits.store import Store
+    from samebits.store.checkpoints import shards, snapshot
     from samebits.system.local_disk import SpillFile
 
     create = Store.create
@@ -90,7 +91,7 @@ def held_directions(config):
 def old_authors(_):
     """The log moves all but its newest authors to the filter, as after a week of spot hosts."""
     from samebits.cluster.protocol import placement
-    from samebits.store import authors
+    from samebits.trust import authors
 
     limits = vars(authors) | {"MOST_STAYS": 1, "STEPS_REMEMBERED": 0}
     placement.with_authors = FunctionType(authors.with_authors.__code__, limits)
@@ -128,8 +129,8 @@ def long_evaluations(config):
 
 def slow_backups(_):
     """`backup` is late to each older checkpoint, so that the run may retire it first."""
-    from samebits.store.checkpoints import manifest_name
-    from samebits.store.copying import CheckpointCopier
+    from samebits.store.checkpoints.copying import CheckpointCopier
+    from samebits.store.checkpoints.manifests import manifest_name
 
     copy, steps = CheckpointCopier._copy_folder, [0]
 
@@ -154,7 +155,7 @@ def shaky_mount(config):
 
     A call that was under way may have taken effect.
     """
-    from samebits.store.directory import Directory
+    from samebits.store.backends.directory import Directory
 
     def meet_the_outage():
         while (how := illness(Path(config).with_name("mount"))) == "hangs":

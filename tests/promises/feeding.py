@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 
 import samebits
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests.promises.fed_client import hash_of
 from tests.promises.steering import Steering
 

@@ -10,7 +10,7 @@ import tomllib
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from samebits import SamebitsError
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests.promises import local_files
 from tests.promises.bad import environment
 from tests.promises.fleet import Fleet

@@ -17,7 +17,8 @@ from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP, SIGTERM
 import msgspec
 
 import samebits
-from samebits.store import RunLog, open_store
+from samebits.store import open_store
+from samebits.store.log.run_log import RunLog
 from tests.cluster.network import Network
 from tests.cluster.real import agent_of
 from tests.processes import PATIENCE, is_still

@@ -11,8 +11,8 @@ def lay(folder):
 
     The rank that springs it appends its own id, and waits until the storm has removed the file.
     """
+    from samebits.store.checkpoints.snapshot import Snapshot
     from samebits.store.fed_rows import FedRows
-    from samebits.store.snapshot import Snapshot
     from samebits.training.compute.claimed import ClaimedCompute
     from samebits.training.compute.replica import Replica
     from samebits.training.compute.staged import StagedCompute

@@ -106,7 +106,7 @@ def test_an_output_layer_in_int8_leaves_out_whole_blocks(model, length, leaf_row
 @pytest.mark.parametrize("kind", ["qwen3", "gemma3_text", "gpt_neox", "olmo2", "phi3"])
 def test_models_of_transformers(kind):
     needs.module("torch")
-    from tests.models.pytorch import modules, peers
+    from tests.interop.pytorch import modules, peers
 
     ids = modules.tokens(64)
     kept = (modules.torch.arange(64) < 30).expand_as(ids)

@@ -14,7 +14,7 @@ from tests.runtime.test_padding import Small, assert_same_bits, chats
 @pytest.mark.parametrize(("family", "precision"), [("qwen3_5", "int8"), ("lfm2", "bf16")])
 def test_hybrids_of_transformers(family, precision):
     torch = needs.module("torch")
-    from tests.models.pytorch import hybrids, peers
+    from tests.interop.pytorch import hybrids, peers
 
     ids = torch.randint(hybrids.VOCAB, (2, 200), generator=torch.Generator().manual_seed(0))
     real = (torch.arange(200) < 120).expand_as(ids)

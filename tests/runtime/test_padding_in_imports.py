@@ -9,7 +9,7 @@ from tests.runtime.test_padding import assert_same_bits
 
 torch = needs.module("torch")
 
-from tests.models.pytorch import modules, peers  # noqa: E402
+from tests.interop.pytorch import modules, peers  # noqa: E402
 
 F = torch.nn.functional
 LENGTH = 64

@@ -131,8 +131,8 @@ def test_recurrences_keep_their_bits():
 def test_imported_models_keep_their_bits(kind, head, keys):
     """A decoder's cross-attention is why cuts can't follow the layers' names."""
     needs.module("transformers")
-    from tests.models.pytorch.modules import VOCAB, small
-    from tests.models.pytorch.peers import job_of
+    from tests.interop.pytorch.modules import VOCAB, small
+    from tests.interop.pytorch.peers import job_of
 
     ids = np.random.default_rng(0).integers(3, VOCAB, (LEAVES, 7))
     _, job = job_of(small(kind, head, **keys), {"input_ids": ids, "labels": ids})

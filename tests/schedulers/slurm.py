@@ -22,7 +22,7 @@ import time
 from pathlib import Path
 
 from samebits.errors import Refused
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 
 EXAMPLES = Path(__file__).resolve().parents[2] / "examples"
 NODES = ["n1", "n2", "n3"]

@@ -10,7 +10,8 @@ from pathlib import Path
 import pytest
 
 import samebits
-from samebits.store import RunLog, open_store
+from samebits.store import open_store
+from samebits.store.log.run_log import RunLog
 from tests import needs
 from tests.cluster.real import CONFIG
 from tests.frozen.starting_weights import SQUARE, TwoLayers

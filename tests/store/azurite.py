@@ -17,9 +17,12 @@ import uuid
 import pytest
 
 from samebits.errors import Refused
-from samebits.store import RunLog, open_store, probe
+from samebits.store import open_store, probe
+from samebits.store.log.run_log import RunLog
 from tests import jobs, needs
-from tests.store import test_checkpoints, test_files, test_log
+from tests.store.backends import test_files
+from tests.store.checkpoints import test_checkpoints
+from tests.store.log import test_log
 from tests.store.servers import AZURE_KEY, use_azure
 
 # The tests that every kind of store must pass.

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from samebits.store.faults import STEPS_REMEMBERED, Checks, Passed
+from samebits.trust.faults import STEPS_REMEMBERED, Checks, Passed
 
 
 def swept(checks, hosts, step):

@@ -12,7 +12,9 @@ from blake3 import blake3
 from xxhash import xxh3_128
 
 import samebits
-from samebits.store import Amended, Entry, Rewound, RunLog, open_store
+from samebits.store import open_store
+from samebits.store.log.entries import Amended, Entry, Rewound
+from samebits.store.log.run_log import RunLog
 from tests.store.writer import Writer, arrays_of, load, record_of
 
 FROZEN = Path(__file__).parent / "format1"

@@ -7,11 +7,11 @@ import pytest
 
 import samebits
 from samebits.errors import Damaged
-from samebits.store.records import entry_name
-from samebits.store.restores import require_consistent
+from samebits.store.log.records import entry_name
+from samebits.store.restores.agreement import require_consistent
 from tests.frozen import format4
-from tests.store.test_recover import older_backup  # noqa: F401
-from tests.store.test_restores import job, prepare, run, spoil, state_of  # noqa: F401
+from tests.history.test_recover import older_backup  # noqa: F401
+from tests.store.restores.test_restores import job, prepare, run, spoil, state_of  # noqa: F401
 from tests.store.writer import Writer, flip
 
 # ruff: noqa: F811

@@ -19,15 +19,16 @@ import pytest
 
 import samebits
 from samebits.errors import Damaged, Refused, Unavailable
-from samebits.store import RunLog, open_store
-from samebits.store.chains import kept_folders
-from samebits.store.directory import Directory
-from samebits.store.incoming import finish_incoming
-from samebits.store.soundness import Depth, FileCheck
-from samebits.store.survey import last_good_state, survey
+from samebits.store import open_store
+from samebits.store.backends.directory import Directory
+from samebits.store.checkpoints.chains import kept_folders
+from samebits.store.checkpoints.soundness import Depth, FileCheck
+from samebits.store.log.run_log import RunLog
+from samebits.store.log.survey import last_good_state, survey
+from samebits.store.restores.incoming import finish_incoming
 from tests.frozen import format4
-from tests.store.test_random_restores import digests
-from tests.store.test_restores import kept, replace_folder, state_of
+from tests.store.restores.test_random_restores import digests
+from tests.store.restores.test_restores import kept, replace_folder, state_of
 from tests.store.writer import flip
 
 SAVING = {"checkpoint.every": 2, "checkpoint.keep": 2}

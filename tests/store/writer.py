@@ -3,23 +3,14 @@
 import numpy as np
 
 from samebits.results.record import StepRecord
-from samebits.store import (
-    Generation,
-    Host,
-    Manifest,
-    Retention,
-    Retired,
-    RunLog,
-    Saved,
-    Steps,
-    Store,
-    collect_garbage,
-    read_blocks,
-    read_manifest,
-    to_retire,
-    write_manifest,
-    write_shards,
-)
+from samebits.store import Store
+from samebits.store.checkpoints.commit import write_manifest
+from samebits.store.checkpoints.deletion import collect_garbage
+from samebits.store.checkpoints.manifests import Manifest, read_blocks, read_manifest
+from samebits.store.checkpoints.retention import to_retire
+from samebits.store.checkpoints.snapshot import write_shards
+from samebits.store.log.entries import Generation, Host, Retention, Retired, Saved, Steps
+from samebits.store.log.run_log import RunLog
 
 BLOCKS = 7
 

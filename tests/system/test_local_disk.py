@@ -5,7 +5,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from samebits.store.held import HeldFiles
+from samebits.store.checkpoints.local_copies import HeldFiles
 from samebits.system import local_disk
 
 

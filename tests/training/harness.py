@@ -12,7 +12,9 @@ from samebits.layout.layout import Layout, StageLayout
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.reference.trainer import Reference
 from samebits.results import digest
-from samebits.store import Manifest, open_store, read_manifest, write_manifest
+from samebits.store import open_store
+from samebits.store.checkpoints.commit import write_manifest
+from samebits.store.checkpoints.manifests import Manifest, read_manifest
 from samebits.training import spawn
 from samebits.training.host_memory import HostMemory
 from samebits.training.worker import Worker

@@ -11,8 +11,9 @@ from samebits.errors import Refused
 from samebits.job import Job
 from samebits.models import LoRA
 from samebits.reference.trainer import Reference
-from samebits.store import RunLog, open_store
-from samebits.store.contents import CheckpointReader
+from samebits.store import open_store
+from samebits.store.checkpoints.contents import CheckpointReader
+from samebits.store.log.run_log import RunLog
 from tests.training.harness import (
     commit,
     gather,

@@ -13,7 +13,8 @@ from samebits.config import Optimizer, Train
 from samebits.job import Job
 from samebits.layout.layout import NO_SEAT
 from samebits.models import LoRA
-from samebits.store import open_store, read_blocks, read_manifest
+from samebits.store import open_store
+from samebits.store.checkpoints.manifests import read_blocks, read_manifest
 from samebits.training import spawn
 from samebits.training.host_memory import HostMemory
 from samebits.training.kept_memory import KeptMemory

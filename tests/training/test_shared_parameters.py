@@ -8,7 +8,7 @@ import pytest
 import samebits
 from samebits import nn
 from samebits.reference.trainer import Reference
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests.frozen import third_release
 from tests.training.harness import layout_of, reference, sharded
 

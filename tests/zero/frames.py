@@ -1,6 +1,6 @@
 """Frames of integer sums, as a host sends them."""
 
-from samebits.store.sums import CODE_SLACK
+from samebits.store.checkpoints.sums import CODE_SLACK
 from samebits.zero.integer.coding import Encoder
 
 

@@ -7,7 +7,8 @@ import pytest
 from samebits.config import Optimizer
 from samebits.errors import Damaged, Diverged
 from samebits.reference.trainer import Reference
-from samebits.store import open_store, read_manifest
+from samebits.store import open_store
+from samebits.store.checkpoints.manifests import read_manifest
 from samebits.training.local import run_steps
 from tests.training.harness import (
     commit,

@@ -7,7 +7,6 @@ from functools import partial
 from os import PathLike
 from typing import Any
 
-from samebits import store
 from samebits.api.reference_generation import (
     Overtaken,
     ReferenceGeneration,
@@ -25,10 +24,11 @@ from samebits.cluster.host.launch import (
 from samebits.config import Overrides, Settings
 from samebits.job import Job
 from samebits.job.feeding import require_a_function
-from samebits.store.endings import pin, sweep_finished
-from samebits.store.heartbeat import Heartbeat
-from samebits.store.lease import require_idle
-from samebits.store.restores import require_consistent
+from samebits.store.backends.files import Store, open_store
+from samebits.store.log.endings import pin, sweep_finished
+from samebits.store.log.heartbeat import Heartbeat
+from samebits.store.log.lease import require_idle
+from samebits.store.restores.agreement import require_consistent
 from samebits.system.processes import Guard
 from samebits.system.signals import STOP_SIGNALS, fatal_by_default, handled
 
@@ -52,7 +52,7 @@ def train_reference(
     """
     require_counts(threads=threads, until=until)
     job, settings = resolve_for(run, job, overrides)
-    place = store.open_store(run)
+    place = open_store(run)
     deliver = listener(on_step, on_event, place.url)
     require_idle(place, settings.cluster.timeout)
     job = job_for(place, job, settings, on_event, alone=True)
@@ -63,7 +63,7 @@ def train_reference(
 
 def _train(
     job: Job,
-    place: store.Store,
+    place: Store,
     settings: Settings,
     until: int | None,
     plain: bool,

@@ -8,7 +8,6 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from samebits import store
 from samebits.api.training import OnEvent
 from samebits.arithmetic import kernels, selftest
 from samebits.cluster import events
@@ -31,20 +30,20 @@ from samebits.reference.feeding import rows_provider
 from samebits.reference.trainer import Reference
 from samebits.results.record import StepRecord, redo_difference
 from samebits.spec import Spec, differences
-from samebits.store.authors import with_authors
-from samebits.store.children import Notes
-from samebits.store.commit import write_manifest
-from samebits.store.earlier_tries import NO_DIGEST, results_to_repeat
-from samebits.store.faults import Gap, Suspect, hostname_of, machine_of
-from samebits.store.fed_rows import LoggedRows
-from samebits.store.folders import last_generation
-from samebits.store.frozen import FrozenWeights
-from samebits.store.heartbeat import Heartbeat
-from samebits.store.held_out import with_held_out
-from samebits.store.rechecks import Agreement, Dispute
-from samebits.store.retention import is_owed_a_full_save
-from samebits.store.spans import without
-from samebits.store.spares import (
+from samebits.store.backends.files import Store, probe
+from samebits.store.checkpoints.commit import commit_checkpoint, write_manifest
+from samebits.store.checkpoints.deletion import collect_garbage
+from samebits.store.checkpoints.folders import last_generation
+from samebits.store.checkpoints.frozen import FrozenWeights
+from samebits.store.checkpoints.manifests import Manifest, read_manifest
+from samebits.store.checkpoints.retention import (
+    in_force,
+    is_owed_a_full_save,
+    retention_for,
+    save_due,
+)
+from samebits.store.checkpoints.snapshot import write_shards
+from samebits.store.checkpoints.spares import (
     Spares,
     best_first,
     find_spares,
@@ -52,10 +51,31 @@ from samebits.store.spares import (
     none_whole,
     set_aside_for_rechecks,
 )
-from samebits.store.unproven import unproven_gaps, urgent_gaps
+from samebits.store.evidence.children import Notes
+from samebits.store.fed_rows import LoggedRows
+from samebits.store.log.earlier_tries import NO_DIGEST, results_to_repeat
+from samebits.store.log.entries import (
+    Amended,
+    Checkpoint,
+    Ended,
+    Entry,
+    Generation,
+    Host,
+    Retired,
+    RunState,
+    Steps,
+)
+from samebits.store.log.heartbeat import Heartbeat
+from samebits.store.log.held_out import with_held_out
+from samebits.store.log.run_log import RunLog
 from samebits.system import machine
 from samebits.system.signals import ECHO_SECONDS
 from samebits.training.loop import StepPart, take_steps
+from samebits.trust.authors import with_authors
+from samebits.trust.faults import Gap, Suspect, hostname_of, machine_of
+from samebits.trust.rechecks import Agreement, Dispute
+from samebits.trust.spans import without
+from samebits.trust.unproven import unproven_gaps, urgent_gaps
 
 _LOG_SECONDS = 0.25
 _SAVE_SECONDS = 300.0
@@ -85,9 +105,9 @@ class StopRequest:
 class ReferenceGeneration:
     """One process, from the run's last whole checkpoint. It is its own leader."""
 
-    def __init__(self, job: Job, place: store.Store, settings: Settings, plain: bool) -> None:
-        store.probe(place)
-        self._log = log = store.RunLog(place)
+    def __init__(self, job: Job, place: Store, settings: Settings, plain: bool) -> None:
+        probe(place)
+        self._log = log = RunLog(place)
         self._notes = Notes(place)
         log.start(job.spec.encode(), job.sources)
         if lines := differences(Spec.decode(log.spec()), job.spec):
@@ -99,7 +119,7 @@ class ReferenceGeneration:
         self.steps = state.length(job.spec.train.steps)
         self._unamended = with_given(settings, unamended_values(state, not_default(settings)))
         self._number = max(state.generation, last_generation(place)) + 1
-        self._damaged: dict[store.Checkpoint, str] = {}
+        self._damaged: dict[Checkpoint, str] = {}
         self.amended = False  # since it read the log
         self._job, self._plain = job, plain
         (self.reference, self._frozen), self._checkpoint = self._resume()
@@ -148,7 +168,7 @@ class ReferenceGeneration:
                 self._pending.append(unsaved := record)
                 final = stop.asked or record.step == last
                 overdue = now - saved_at >= (policy.seconds or _SAVE_SECONDS)
-                if final or overdue or store.save_due(record.step, policy):
+                if final or overdue or save_due(record.step, policy):
                     committed = [*self._commit(), self._save(record)]
                     unsaved = None
                     logged_at = saved_at = time.monotonic()
@@ -176,23 +196,23 @@ class ReferenceGeneration:
             entry = search.not_finite_try(self._log.state, step, str(error), [_hostname()])
             if entry and not reference.spec.fed:
                 self._append(entry)
-            self._append(store.Ended(self._number, "failed", str(error), error.exit_code))
+            self._append(Ended(self._number, "failed", str(error), error.exit_code))
             raise
         finished = reference.steps == self.steps and not (self.amended or self.has_unproven_steps)
-        self._append(store.Ended(self._number, "finished" if finished else "stopped"))
+        self._append(Ended(self._number, "finished" if finished else "stopped"))
 
     def _begin(self, last: int, tell: OnEvent) -> Checkpoints:
         """Logs the generation's start. Returns the policy for its checkpoints."""
-        host = store.Host(socket.gethostname(), 1, machine=kernels.instruction_set())
+        host = Host(socket.gethostname(), 1, machine=kernels.instruction_set())
         damage = " ".join(self._damaged.values())
         cause = f"reference, past a damaged checkpoint: {damage}" if damage else "reference"
         if evidence := search.evidence_in_the_ending(self._log.state):
             self._append(evidence)
         state = self._log.state
         _require_trusted(state)
-        retention = store.retention_for(state, self._unamended.checkpoint, last)
+        retention = retention_for(state, self._unamended.checkpoint, last)
         isa = self._unamended.layout.isa
-        entry = store.Generation(
+        entry = Generation(
             self._number,
             host.name,
             (host,),
@@ -209,11 +229,11 @@ class ReferenceGeneration:
         entry = with_authors(entry, state)
         self._append(with_held_out(self._log.store, entry, held_out_record(self.reference.job)))
         if damaged := tuple(c for c in self._damaged if c in state.checkpoints):
-            self._append(store.Retired(damaged, damage))
-        store.collect_garbage(self._log.store, self._log.state)
+            self._append(Retired(damaged, damage))
+        collect_garbage(self._log.store, self._log.state)
         layout = self.reference.footprint.describe()
         tell(events.Started(self._number, self.reference.steps, last, layout, cause))
-        return store.in_force(self._settings.checkpoint, retention)
+        return in_force(self._settings.checkpoint, retention)
 
     def _search(self, stop: StopRequest, tell: OnEvent) -> None:
         """Rechecks unproven steps. A difference ends it, unless it confirms an earlier one."""
@@ -246,12 +266,12 @@ class ReferenceGeneration:
                 self._put_off.append(steps)
                 tell(events.Notice(text))
 
-    def _require_of_this_machine(self, rule: Callable[[list[str], store.RunState], object]) -> None:
+    def _require_of_this_machine(self, rule: Callable[[list[str], RunState], object]) -> None:
         """Logs the run's ending if `rule` refuses this machine."""
         try:
             rule([_hostname()], self._log.state)
         except Diverged as error:
-            self._append(store.Ended(self._number, "failed", str(error), error.exit_code))
+            self._append(Ended(self._number, "failed", str(error), error.exit_code))
             raise
 
     def _recheck(self, recheck: search.Recheck, stop: StopRequest, tell: OnEvent) -> None:
@@ -270,7 +290,7 @@ class ReferenceGeneration:
             elif stop.asked or time.monotonic() >= save_at:
                 progress = write_manifest(log.store, self._write_shards(trial, frozen, record))
                 self._append(comparison.progress(progress))
-                store.collect_garbage(log.store, log.state, ())
+                collect_garbage(log.store, log.state, ())
                 return
 
     def _judge(
@@ -291,49 +311,49 @@ class ReferenceGeneration:
             raise Overtaken
         if failure:
             ending = failure.text, failure.exit_code, differed
-            self._append(store.Ended(self._number, "failed", *ending))
+            self._append(Ended(self._number, "failed", *ending))
             raise failure.error()
 
     def _commit(self) -> list[events.Event]:
         records, self._pending = self._pending, []
         if records:
-            self._append(store.Steps(self._number, tuple(records)))
+            self._append(Steps(self._number, tuple(records)))
         return [*records]
 
-    def _save(self, record: StepRecord | store.Checkpoint) -> events.Saved:
+    def _save(self, record: StepRecord | Checkpoint) -> events.Saved:
         manifest = self._write_shards(self.reference, self._frozen, record)
-        store.commit_checkpoint(self._log, manifest, self._append)
+        commit_checkpoint(self._log, manifest, self._append)
         return events.Saved(record.step)
 
     def _write_shards(
-        self, reference: Reference, frozen: FrozenWeights, record: StepRecord | store.Checkpoint
-    ) -> store.Manifest:
+        self, reference: Reference, frozen: FrozenWeights, record: StepRecord | Checkpoint
+    ) -> Manifest:
         blocks = [(block.id, arrays) for block, arrays in reference.state()]
         name = record.step, self._number
-        shards = store.write_shards(self._log.store, *name, 0, blocks, frozen)
+        shards = write_shards(self._log.store, *name, 0, blocks, frozen)
         reference.check()
-        return store.Manifest(reference.spec.hash, *name, record.digest, shards)
+        return Manifest(reference.spec.hash, *name, record.digest, shards)
 
-    def _job_for(self, amendments: tuple[store.Amended, ...]) -> Job:
+    def _job_for(self, amendments: tuple[Amended, ...]) -> Job:
         change = change_for(self._job, self._log, amendments)
         log = self._log
         return with_fed_rows(
             change.applied(self._job), log.store, lambda: LoggedRows.of(log.steps(), log.state)
         )
 
-    def _trainer_for(self, job: Job, checkpoint: store.Checkpoint | None) -> _Trainer:
+    def _trainer_for(self, job: Job, checkpoint: Checkpoint | None) -> _Trainer:
         log = self._log
         blocks = (block for own in blocks_of(job.graph).values() for block in own)
         frozen = FrozenWeights(log.store, job.spec, job.weights, blocks)
         if checkpoint is None:
             return Reference(job, self._plain), frozen
-        manifest = store.read_manifest(log.store, checkpoint)
-        base = store.read_manifest(log.store, manifest.chain[0]) if manifest.chain else manifest
+        manifest = read_manifest(log.store, checkpoint)
+        base = read_manifest(log.store, manifest.chain[0]) if manifest.chain else manifest
         frozen.follow(base)
         frozen.mend(base)
         return Reference(job, self._plain, (log.store, manifest)), frozen
 
-    def _resume(self) -> tuple[_Trainer, store.Checkpoint | None]:
+    def _resume(self) -> tuple[_Trainer, Checkpoint | None]:
         log = self._log
         spares = find_spares(log) if has_lost_all(log.state) else Spares()
         while untried := [c for c in best_first(log.state, spares) if c not in self._damaged]:
@@ -348,7 +368,7 @@ class ReferenceGeneration:
             raise none_whole(self._damaged.values(), log.state, spares)
         return self._trainer_for(self._job_for(log.state.amendments_through(0)), None), None
 
-    def _append(self, entry: store.Entry) -> None:
+    def _append(self, entry: Entry) -> None:
         """Logs an entry, even after a prune, or an amendment that leaves the entry true."""
         log = self._log
         while True:
@@ -358,16 +378,14 @@ class ReferenceGeneration:
                 return
             if not log.pass_harmless(head):
                 raise Refused(f"Something else is writing to {log.store.url}. Use another --run.")
-            if isinstance(entry, store.Retired):
+            if isinstance(entry, Retired):
                 left = tuple(each for each in entry.checkpoints if each in log.state.checkpoints)
                 entry = replace(entry, checkpoints=left)
             if log.state.amendments == amendments:
                 continue
             self.amended = True
-            late = isinstance(entry, store.Steps) and not log.state.may_commit(
-                entry.records[-1].step
-            )
-            if late or isinstance(entry, store.Generation):
+            late = isinstance(entry, Steps) and not log.state.may_commit(entry.records[-1].step)
+            if late or isinstance(entry, Generation):
                 raise Overtaken
 
 
@@ -375,12 +393,12 @@ def _hostname() -> str:
     return hostname_of(machine.name(), None)
 
 
-def require_sound_kernels(place: store.Store) -> None:
+def require_sound_kernels(place: Store) -> None:
     """Runs the self-test, and logs a failure, since this machine may have trained the run."""
     try:
         selftest.check()
     except selftest.WrongAnswer as error:
-        log, host = store.RunLog(place), Suspect(socket.gethostname(), _hostname(), False)
+        log, host = RunLog(place), Suspect(socket.gethostname(), _hostname(), False)
         while current := log.state.current:
             entry = self_tests.entry_for(host, current.number, str(error), log.state)
             if not entry or log.append(entry):
@@ -390,7 +408,7 @@ def require_sound_kernels(place: store.Store) -> None:
         raise
 
 
-def _require_trusted(state: store.RunState) -> None:
+def _require_trusted(state: RunState) -> None:
     """Refuses a barred machine, and one in doubt too, since one process has no spot checks."""
     for confirmed in True, False:
         if fault := state.checks.against("", machine.name(), confirmed=confirmed):

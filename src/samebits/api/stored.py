@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from samebits import config, models
 from samebits import data as datasets
 from samebits.audit.inputs import Mismatch, named_weights, require_fingerprint, starting_weights
+from samebits.compat.callers_rows import as_the_runs_read, as_the_runs_scored
 from samebits.config import Overrides, Settings, Table
 from samebits.data.mixture import to_score
 from samebits.data.recorded import names_held_out_files
@@ -19,13 +20,13 @@ from samebits.data.table import held_out_files, held_out_rows, named_sets, with_
 from samebits.errors import Refused
 from samebits.job import Job
 from samebits.job.amended import HostJob
-from samebits.job.callers_rows import as_the_runs_read, as_the_runs_scored
 from samebits.job.data_finder import DataFinder, Era, OtherData, eras_of, memo_of
+from samebits.models.trained import lineage
 from samebits.spec import Place, vocab_of
-from samebits.store import RunLog, Store
-from samebits.store.held_out import HeldOut, held_out_for
+from samebits.store import Store
+from samebits.store.log.held_out import HeldOut, held_out_for
+from samebits.store.log.run_log import RunLog
 from samebits.store.starting import stored_weights
-from samebits.trained_model import lineage
 
 _OF_THE_CLUSTER = ("layout.", "cluster.min_hosts")
 

@@ -21,7 +21,7 @@ from typing import Any, Self
 
 from samebits.errors import Refused, SamebitsError
 from samebits.results.record import StepRecord
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from samebits.userfiles import destination
 
 _RETRY_SECONDS = 1.0

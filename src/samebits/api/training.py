@@ -14,44 +14,45 @@ from msgspec.structs import replace
 from samebits import config
 from samebits.api.stored import from_the_run, records_settings
 from samebits.api.tracking import CALL, Call
-from samebits.audit.interject import interject
-from samebits.audit.old_rows import require_the_runs_rows
-from samebits.audit.overlap import require_untrained, with_samples
-from samebits.audit.parent_steps import require_proven_origin
-from samebits.cloud.notices import Notices
 from samebits.cluster.events import Event, Notice
 from samebits.cluster.host.launch import Outcome, require_counts, run_hosts, spread
+from samebits.cluster.host.notices import Notices
 from samebits.cluster.protocol.terms import with_given
 from samebits.cluster.protocol.wrong_hosts import late_void
+from samebits.compat.callers_rows import with_the_runs_rows
+from samebits.compat.old_names import require_the_suspected_name
+from samebits.compat.old_rows import require_the_runs_rows
 from samebits.config import Cluster, Overrides, Settings
 from samebits.data.memo import afresh, confirmed
 from samebits.errors import Damaged, Unavailable
+from samebits.history.interject import interject
+from samebits.history.overlap import require_untrained, with_samples
+from samebits.history.parent_steps import require_proven_origin
 from samebits.inference.feeder import with_a_feeder
 from samebits.job import Job, resolve
 from samebits.job.amended import HostJob, for_the_run, has_spec
-from samebits.job.callers_rows import with_the_runs_rows
 from samebits.job.data_finder import eras_of, memo_of
 from samebits.job.feeding import require_a_function, require_a_whole_model
 from samebits.job.infinities import require_no_nan_from_infinities
 from samebits.job.padding import require_plain_rows
 from samebits.job.resuming import has_only_newer_rules, kept_flaws, require_same_model, resuming
 from samebits.models import Weights
+from samebits.models.trained.lineage import require_the_runs_tokenizer
 from samebits.planning.pipelines import check_stages
 from samebits.reference.imports import require_as_in_pytorch
 from samebits.results.record import StepRecord
 from samebits.spec import Spec
-from samebits.store import RunLog, Store, open_store
-from samebits.store.faults import Finding
-from samebits.store.findings import forget_finding, unlogged_findings
-from samebits.store.held_out import held_out_in
-from samebits.store.old_names import require_the_suspected_name
+from samebits.store import Store, open_store
+from samebits.store.evidence.findings import forget_finding, unlogged_findings
+from samebits.store.log.held_out import held_out_in
+from samebits.store.log.run_log import RunLog
 from samebits.store.once import check_once
-from samebits.store.restores import read_for_a_start, require_consistent
+from samebits.store.restores.agreement import read_for_a_start, require_consistent
 from samebits.store.starting import keep_weights, stored_weights
 from samebits.system.processes import default_ranks
 from samebits.system.signals import fatal_by_default
-from samebits.trained_model.lineage import require_the_runs_tokenizer
 from samebits.training.feeders import feed_server
+from samebits.trust.faults import Finding
 
 OnStep = Callable[[StepRecord], object]
 OnEvent = Callable[[Event], object]

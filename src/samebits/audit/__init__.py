@@ -1,1 +1,1 @@
-"""Reading, checking, replaying and branching stored runs."""
+"""The commands that only read a run: they check, replay and describe it."""

@@ -2,10 +2,11 @@
 
 from typing import Literal, cast, get_args
 
-from samebits.store import Generation, RunLog, RunState, Start, Steps
-from samebits.store.heartbeat import last_beat
-from samebits.store.lease import Lease
-from samebits.store.unproven import unproven_gaps
+from samebits.store.log.entries import Generation, RunState, Start, Steps
+from samebits.store.log.heartbeat import last_beat
+from samebits.store.log.lease import Lease
+from samebits.store.log.run_log import RunLog
+from samebits.trust.unproven import unproven_gaps
 
 Activity = Literal["training", "waiting", "recovering", "stalled"]
 Condition = Literal[Activity, "down", "new", "finished", "stopped", "failed", "rewound"]

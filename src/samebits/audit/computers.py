@@ -21,8 +21,9 @@ from samebits.layout.layout import HostShape
 from samebits.planning.choose import choose_layout
 from samebits.reference.trainer import Reference
 from samebits.results.record import StepRecord, redo_difference
-from samebits.store import RunLog, open_store
-from samebits.store.contents import CheckpointReader
+from samebits.store import open_store
+from samebits.store.checkpoints.contents import CheckpointReader
+from samebits.store.log.run_log import RunLog
 from samebits.system import machine, processes
 from samebits.training.local import OnBlock, Start, run_steps
 from samebits.training.loop import StepPart, take_steps

@@ -13,11 +13,13 @@ from samebits.graph.nodes import ParameterInfo
 from samebits.optim.optimizer import Floats
 from samebits.results.record import StepRecord
 from samebits.spec import Spec, differences
-from samebits.store import Amended, RunLog, open_store
-from samebits.store.contents import CheckpointReader
-from samebits.store.going_forward import groups_of
-from samebits.store.reading import was_retired
-from samebits.store.settling import open_settled
+from samebits.store import open_store
+from samebits.store.checkpoints.contents import CheckpointReader
+from samebits.store.checkpoints.going_forward import groups_of
+from samebits.store.checkpoints.reading import was_retired
+from samebits.store.log.entries import Amended
+from samebits.store.log.run_log import RunLog
+from samebits.store.log.settling import open_settled
 
 _Rows = list[Floats]  # the same rows of the master weights, and of each moment
 

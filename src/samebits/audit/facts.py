@@ -17,25 +17,24 @@ from samebits.errors import Damaged
 from samebits.job.kept_rows import KEPT_ROWS
 from samebits.results.record import StepRecord
 from samebits.spec import Spec
-from samebits.store import (
+from samebits.store import Store, open_store
+from samebits.store.hashed import FORMAT
+from samebits.store.log.description import read_sources, read_spec
+from samebits.store.log.entries import (
     Amended,
     Ended,
     Generation,
     Parent,
-    Record,
     Retired,
     Rewound,
     Saved,
     Start,
     Steps,
-    Store,
-    open_store,
 )
-from samebits.store.description import read_sources, read_spec
-from samebits.store.hashed import FORMAT
-from samebits.store.settling import settled_survey
-from samebits.store.steps import committed
-from samebits.store.survey import last_good_state
+from samebits.store.log.records import Record
+from samebits.store.log.settling import settled_survey
+from samebits.store.log.steps import committed
+from samebits.store.log.survey import last_good_state
 
 EventKind = Literal["start", "generation", "fault", "checkpoint", "rewind", "amendment", "end"]
 

@@ -17,10 +17,9 @@ from samebits import job as jobs
 from samebits.arithmetic import selftest
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.machine import using_threads
-from samebits.audit import old_skips
-from samebits.audit.brought import brought_inputs
 from samebits.audit.computers import Computers, undecided
 from samebits.audit.dissection import BadValue, Dissection, Found, StateBefore, Statistics
+from samebits.audit.given_inputs import brought_inputs
 from samebits.audit.inputs import Mismatch
 from samebits.audit.recomputing import Recomputer, compare_steps
 from samebits.audit.rows import Row, last_step, own_step, rows_of, tokenizer_for
@@ -28,7 +27,8 @@ from samebits.audit.scratch import Request, agree_on_head
 from samebits.audit.status import Run
 from samebits.audit.stretches import Stretch, forget_passing_checkpoints, go_back
 from samebits.cluster.events import Notice, Started
-from samebits.data.tokenizer import Tokenizer
+from samebits.compat import old_skips
+from samebits.data.text.tokenizer import Tokenizer
 from samebits.errors import NoMemory, Refused
 from samebits.graph.graph import Graph
 from samebits.job.data_finder import eras_of
@@ -36,8 +36,8 @@ from samebits.reference.footprint import gradient_bytes, interpreter_bytes
 from samebits.reference.plain.interpreter import Leaf
 from samebits.results.record import StepRecord
 from samebits.store import open_store
-from samebits.store.settling import open_settled
-from samebits.store.steps import committed
+from samebits.store.log.settling import open_settled
+from samebits.store.log.steps import committed
 from samebits.system import machine, shared
 from samebits.text import count, duration, size
 

@@ -15,7 +15,7 @@ from samebits.audit import charts
 from samebits.audit.facts import LoggedEvent, Report
 from samebits.audit.receipts import Checked, StepRange, in_words
 from samebits.results.record import tokens_a_second
-from samebits.store.faults import Fault
+from samebits.trust.faults import Fault
 
 _POLICY = "default-src 'none'; style-src 'unsafe-inline'"
 _KINDS = ("generation", "checkpoint", "fault", "rewind", "amendment", "end")

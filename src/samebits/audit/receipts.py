@@ -10,10 +10,10 @@ from msgspec import Struct
 from samebits.audit.inputs import Difference
 from samebits.errors import Refused
 from samebits.results.record import StepRecord
-from samebits.store import Record, Rewound, RunState
-from samebits.store.entries import Hash, Number
-from samebits.store.steps import committed
-from samebits.store.survey import last_good_state
+from samebits.store.log.entries import Hash, Number, Rewound, RunState
+from samebits.store.log.records import Record
+from samebits.store.log.steps import committed
+from samebits.store.log.survey import last_good_state
 from samebits.text import printable
 from samebits.userfiles import expanded, read_text
 

@@ -7,9 +7,9 @@ from itertools import zip_longest
 
 from samebits.audit.computers import OnStep
 from samebits.audit.inputs import Inputs, Mismatch
-from samebits.audit.old_skips import OldSkips
 from samebits.audit.stretches import Stretch
 from samebits.cluster.events import Notice
+from samebits.compat.old_skips import OldSkips
 from samebits.errors import Damaged, Refused
 from samebits.graph.blocks import Block
 from samebits.job import Job
@@ -17,19 +17,16 @@ from samebits.job.data_finder import Era, era_after
 from samebits.optim.optimizer import Floats
 from samebits.results import digest
 from samebits.results.record import StepRecord, redo_difference
-from samebits.store import (
-    Checkpoint,
-    Manifest,
-    RunLog,
-    Shard,
-    open_store,
-    read_manifest,
-    write_shards,
-)
-from samebits.store.commit import write_manifest
-from samebits.store.contents import CheckpointReader
+from samebits.store import open_store
+from samebits.store.checkpoints.commit import write_manifest
+from samebits.store.checkpoints.contents import CheckpointReader
+from samebits.store.checkpoints.manifests import Manifest, read_manifest
+from samebits.store.checkpoints.reading import was_retired
+from samebits.store.checkpoints.shards import Shard
+from samebits.store.checkpoints.snapshot import write_shards
 from samebits.store.fed_rows import FedRows, LoggedRows
-from samebits.store.reading import was_retired
+from samebits.store.log.entries import Checkpoint
+from samebits.store.log.run_log import RunLog
 from samebits.system import local_disk
 from samebits.training.local import OnBlock, Start
 

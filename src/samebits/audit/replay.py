@@ -10,10 +10,9 @@ import samebits
 from samebits import config
 from samebits import job as jobs
 from samebits.audit.activity import condition_of
-from samebits.audit.brought import brought_inputs, ignore_notice
 from samebits.audit.computers import Computers
+from samebits.audit.given_inputs import brought_inputs, ignore_notice
 from samebits.audit.inputs import Difference, Inputs, Mismatch
-from samebits.audit.old_skips import was_followed
 from samebits.audit.receipts import Replay, spans
 from samebits.audit.recomputing import Recomputer, eras_on_the_way
 from samebits.audit.scratch import Request, agree_on_head
@@ -28,13 +27,15 @@ from samebits.audit.stretches import (
 )
 from samebits.cluster.events import Notice, Started
 from samebits.cluster.host.launch import require_counts
+from samebits.compat.old_skips import was_followed
 from samebits.data.table import tokenizes
 from samebits.errors import Refused
 from samebits.job.data_finder import Era, era_after, eras_of
 from samebits.results.record import StepRecord
-from samebits.store import RunLog, open_store
-from samebits.store.lease import read_lease
-from samebits.store.settling import open_settled, with_lasting_head
+from samebits.store import open_store
+from samebits.store.log.lease import read_lease
+from samebits.store.log.run_log import RunLog
+from samebits.store.log.settling import open_settled, with_lasting_head
 from samebits.system import machine
 from samebits.text import printable
 

@@ -13,16 +13,17 @@ from msgspec import Struct
 from samebits import config
 from samebits import job as jobs
 from samebits.arithmetic.floats import Array
-from samebits.audit.brought import brought_inputs
-from samebits.audit.history import step_record
+from samebits.audit.given_inputs import brought_inputs
 from samebits.audit.inputs import Mismatch
 from samebits.audit.status import Run
-from samebits.data.tokenizer import Tokenizer, load_tokenizer
-from samebits.data.tokenizer_hashes import unchanged_tokenizer
+from samebits.audit.step_history import step_record
+from samebits.data.text.tokenizer import Tokenizer, load_tokenizer
+from samebits.data.text.tokenizer_hashes import unchanged_tokenizer
 from samebits.errors import Refused, SamebitsError
 from samebits.job.data_finder import era_after, eras_of, memo_of
-from samebits.store import RunLog, open_store
-from samebits.store.settling import open_settled
+from samebits.store import open_store
+from samebits.store.log.run_log import RunLog
+from samebits.store.log.settling import open_settled
 from samebits.text import printable
 
 

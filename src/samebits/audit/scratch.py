@@ -18,12 +18,14 @@ from samebits.cluster.host.launch import Stopped, run_hosts
 from samebits.errors import Damaged, Diverged, Refused, SamebitsError, Unavailable
 from samebits.job import Job
 from samebits.results.record import StepRecord, redo_difference
-from samebits.store import Checkpoint, Generation, Manifest, RunLog, Store, open_store
-from samebits.store.borrowing import BorrowingStore
-from samebits.store.checkpoints import manifest_name
+from samebits.store import Store, open_store
+from samebits.store.backends.borrowing import BorrowingStore
+from samebits.store.checkpoints.manifests import Manifest, manifest_name
+from samebits.store.checkpoints.shards import FROZEN_FOLDER
 from samebits.store.hashed import decode_hashed
-from samebits.store.records import last_index
-from samebits.store.shards import FROZEN_FOLDER
+from samebits.store.log.entries import Checkpoint, Generation
+from samebits.store.log.records import last_index
+from samebits.store.log.run_log import RunLog
 from samebits.system import local_disk, machine
 from samebits.training.local import Start
 

@@ -5,9 +5,10 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from samebits.audit.receipts import StepRange, spans_of
-from samebits.store import Record, Rewound, RunState
-from samebits.store.faults import Fault
-from samebits.store.steps import committed
+from samebits.store.log.entries import Rewound, RunState
+from samebits.store.log.records import Record
+from samebits.store.log.steps import committed
+from samebits.trust.faults import Fault
 
 
 class SpotCheckSummary(Struct, frozen=True):

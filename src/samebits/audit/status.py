@@ -16,28 +16,18 @@ from samebits.errors import Damaged
 from samebits.layout.layout import Layout
 from samebits.results.record import RATE_STEPS, StepRecord, rows_a_second, tokens_a_second
 from samebits.results.times import Times, against_median
-from samebits.store import (
-    Amended,
-    Generation,
-    Host,
-    Parent,
-    Record,
-    RunLog,
-    Start,
-    Steps,
-    open_store,
-)
-from samebits.store.downtime import times_at
-from samebits.store.entries import Quarantined
-from samebits.store.faults import Checks, Span
-from samebits.store.lease import read_lease
-from samebits.store.loading import Loading
-from samebits.store.log import no_run
-from samebits.store.reading import verdict_on
-from samebits.store.records import election_slots, read_record
-from samebits.store.settling import lasting_head, settled_log
-from samebits.store.unproven import why_unproven
+from samebits.store import open_store
+from samebits.store.checkpoints.reading import verdict_on
+from samebits.store.log.downtime import times_at
+from samebits.store.log.entries import Amended, Generation, Host, Parent, Quarantined, Start, Steps
+from samebits.store.log.lease import read_lease
+from samebits.store.log.loading import Loading
+from samebits.store.log.records import Record, election_slots, read_record
+from samebits.store.log.run_log import RunLog, no_run
+from samebits.store.log.settling import lasting_head, settled_log
 from samebits.text import count
+from samebits.trust.faults import Checks, Span
+from samebits.trust.unproven import why_unproven
 
 Run = str | PathLike[str]
 

@@ -10,11 +10,13 @@ from msgspec.structs import replace
 from samebits.audit.status import Run
 from samebits.errors import Damaged, Refused
 from samebits.results.record import StepRecord
-from samebits.store import Amended, Checkpoint, Parent, Record, RunLog, RunState, Steps
-from samebits.store.checkpoints import manifest_name
-from samebits.store.retention import kept_for_good
-from samebits.store.steps import committed
-from samebits.store.survey import last_good_state
+from samebits.store.checkpoints.manifests import manifest_name
+from samebits.store.checkpoints.retention import kept_for_good
+from samebits.store.log.entries import Amended, Checkpoint, Parent, RunState, Steps
+from samebits.store.log.records import Record
+from samebits.store.log.run_log import RunLog
+from samebits.store.log.steps import committed
+from samebits.store.log.survey import last_good_state
 
 
 class NoParent(Refused):

@@ -12,7 +12,7 @@ import msgspec
 
 from samebits.audit.status import Run
 from samebits.errors import Refused
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from samebits.store.traces import RankTrace, Traces
 from samebits.system.timeline import TICK, Recording
 from samebits.userfiles import destination, written

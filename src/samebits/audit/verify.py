@@ -11,38 +11,36 @@ from samebits.audit.status import Run
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.models.arrays import kept_in_the_run
 from samebits.spec import Spec
-from samebits.store import (
+from samebits.store import Store, open_store
+from samebits.store.checkpoints.contents import CheckpointReader
+from samebits.store.checkpoints.manifests import read_manifest
+from samebits.store.checkpoints.reading import ATTEMPTS, read_whole, verdict_on, was_retired
+from samebits.store.checkpoints.self_description import read_description
+from samebits.store.checkpoints.soundness import Depth, FileCheck
+from samebits.store.evidence.children import damaged_notes
+from samebits.store.fed_rows import LoggedRows, given_up_rows, lost_rows_in_words
+from samebits.store.log.description import read_sources, read_spec
+from samebits.store.log.entries import (
     Checkpoint,
     Generation,
-    Record,
     Retired,
     Rewound,
     RunState,
     Saved,
     Start,
     Steps,
-    Store,
-    open_store,
 )
-from samebits.store.checkpoints import read_manifest
-from samebits.store.children import damaged_notes
-from samebits.store.contents import CheckpointReader
-from samebits.store.description import read_sources, read_spec
-from samebits.store.faults import Gap, Span, joined
-from samebits.store.fed_rows import LoggedRows, given_up_rows, lost_rows_in_words
-from samebits.store.held_out import held_out_in
-from samebits.store.log import NoCheckpoint
-from samebits.store.reading import ATTEMPTS, read_whole, verdict_on, was_retired
-from samebits.store.records import Flaw
-from samebits.store.restores import doubts, require_current, require_not_voided
-from samebits.store.self_description import read_description
-from samebits.store.settling import settled_log, settled_survey, went_back
-from samebits.store.soundness import Depth, FileCheck
-from samebits.store.spans import between, steps_in, without
+from samebits.store.log.held_out import held_out_in
+from samebits.store.log.records import Flaw, Record
+from samebits.store.log.run_log import NoCheckpoint
+from samebits.store.log.settling import settled_log, settled_survey, went_back
+from samebits.store.log.steps import committed, drop_voided, with_lost_rewinds
+from samebits.store.log.survey import last_good_state
+from samebits.store.restores.agreement import doubts, require_current, require_not_voided
 from samebits.store.starting import StoredWeights
-from samebits.store.steps import committed, drop_voided, with_lost_rewinds
-from samebits.store.survey import last_good_state
-from samebits.store.unproven import why_unproven
+from samebits.trust.faults import Gap, Span, joined
+from samebits.trust.spans import between, steps_in, without
+from samebits.trust.unproven import why_unproven
 
 
 class Verification(Struct, frozen=True):

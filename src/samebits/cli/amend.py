@@ -4,8 +4,8 @@ from typing import Any
 
 import click
 
-from samebits.audit.amend import amend
 from samebits.cli import options
+from samebits.history.amend import amend
 
 
 @click.command()

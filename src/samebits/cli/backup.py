@@ -2,8 +2,8 @@
 
 import click
 
-from samebits.audit.backup import backup
 from samebits.errors import Damaged, Unavailable
+from samebits.history.backup import backup
 from samebits.text import count
 
 

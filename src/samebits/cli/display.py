@@ -13,7 +13,7 @@ from samebits.cluster.events import Event, Notice, Saved, Started, Voided
 from samebits.cluster.host.launch import Interrupted, Outcome, Stopped
 from samebits.errors import SamebitsError, Unavailable
 from samebits.results.record import RATE_STEPS, StepRecord, tokens_a_second
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from samebits.system.signals import last_job
 from samebits.text import first_few, printable
 

@@ -9,7 +9,7 @@ from samebits.audit.inputs import from_script
 from samebits.cli import model_options
 from samebits.cli.bar import progress
 from samebits.cli.options import FILE
-from samebits.exporting.export import export
+from samebits.interop.export.export import export
 
 
 def _steps(context: click.Context, option: click.Parameter, text: str | None) -> list[int]:

@@ -6,8 +6,8 @@ from typing import Any
 
 import click
 
-from samebits.audit.fork import fork
 from samebits.cli import options
+from samebits.history.fork import fork
 from samebits.text import printable
 
 

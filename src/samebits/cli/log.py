@@ -6,11 +6,13 @@ from collections.abc import Iterable
 import click
 import msgspec
 
-from samebits.audit import history
+from samebits.audit import step_history as history
 from samebits.cli import options
 from samebits.results.record import StepRecord
-from samebits.store import Amended, Rewound, RunLog, open_store
-from samebits.store.settling import open_settled
+from samebits.store import open_store
+from samebits.store.log.entries import Amended, Rewound
+from samebits.store.log.run_log import RunLog
+from samebits.store.log.settling import open_settled
 from samebits.text import first_few, printable
 
 Item = StepRecord | Rewound | Amended

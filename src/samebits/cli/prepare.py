@@ -9,7 +9,7 @@ import click
 from samebits import text
 from samebits.cli import options
 from samebits.cli.bar import progress
-from samebits.data.prepare import prepare
+from samebits.data.text.prepare import prepare
 
 
 @click.command()

@@ -2,7 +2,7 @@
 
 import click
 
-from samebits.audit.prune import prune
+from samebits.history.prune import prune
 from samebits.text import count
 
 

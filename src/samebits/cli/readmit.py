@@ -2,7 +2,7 @@
 
 import click
 
-from samebits.audit.readmit import readmit
+from samebits.history.readmit import readmit
 from samebits.text import printable
 
 

@@ -4,8 +4,8 @@ from typing import Any
 
 import click
 
-from samebits.audit.recover import recover
 from samebits.cli import replay_options
+from samebits.history.recover import recover
 from samebits.text import printable
 
 

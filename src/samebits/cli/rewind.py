@@ -2,7 +2,7 @@
 
 import click
 
-from samebits.audit.rewind import rewind, skip_damaged
+from samebits.history.rewind import rewind, skip_damaged
 from samebits.text import printable
 
 

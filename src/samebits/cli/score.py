@@ -9,7 +9,7 @@ import msgspec
 
 from samebits.cli import model_options
 from samebits.cli.bar import progress
-from samebits.data.documents import Passage, passages
+from samebits.data.text.documents import Passage, passages
 from samebits.errors import Refused
 from samebits.inference.scoring import score
 from samebits.text import printable

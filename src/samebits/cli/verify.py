@@ -5,11 +5,11 @@ import click
 from samebits.audit.verify import Verification, verify
 from samebits.cli import options
 from samebits.errors import Damaged, Refused
-from samebits.exporting.provenance import verify_export
-from samebits.models.hf.folder import PROVENANCE
-from samebits.store.faults import spans_in_words
-from samebits.store.records import has_log
+from samebits.interop.export.provenance import verify_export
+from samebits.interop.hf.folder import PROVENANCE
+from samebits.store.log.records import has_log
 from samebits.text import count, printable
+from samebits.trust.faults import spans_in_words
 from samebits.userfiles import expanded
 
 

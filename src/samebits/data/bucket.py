@@ -22,7 +22,7 @@ from samebits.errors import Refused, Rejected, Throttled, Unavailable
 from samebits.system.signals import interruptible
 
 if TYPE_CHECKING:
-    from samebits.cloud.bucket import Bucket
+    from samebits.store.backends.bucket import Bucket
 
 Answer = TypeVar("Answer")
 
@@ -84,7 +84,7 @@ class _Bucket:
     @cached_property
     def _client(self) -> "Bucket":
         try:
-            from samebits.cloud.bucket import Bucket
+            from samebits.store.backends.bucket import Bucket
         except ModuleNotFoundError:
             raise Refused(f"{self.url} needs an extra: pip install 'samebits[s3]'.") from None
         return Bucket(self.url, _TIMEOUT)

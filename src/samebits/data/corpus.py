@@ -18,9 +18,9 @@ from numpy.typing import NDArray
 
 from samebits.data.bucket import REQUESTS, SCHEME, File, opened, size_of
 from samebits.data.dataset import Dataset, Rows
-from samebits.data.documents import unpacked
 from samebits.data.formats import find_anywhere, open_tokens
 from samebits.data.mixture import Mixture
+from samebits.data.text.documents import unpacked
 from samebits.data.tokens import InMemoryTokens, Tokens
 from samebits.errors import Refused
 

@@ -18,9 +18,9 @@ from numpy.lib import format as npy
 from samebits.data import bucket
 from samebits.data.bucket import File, Remote, opened, size_of
 from samebits.data.chunks import Extent
-from samebits.data.documents import is_text, require_no_table
 from samebits.data.patterns import matching_on_disk
 from samebits.data.signatures import other_format
+from samebits.data.text.documents import is_text, require_no_table
 from samebits.errors import Refused
 
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]

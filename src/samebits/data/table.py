@@ -10,11 +10,9 @@ from msgspec.structs import asdict, replace
 
 from samebits.arithmetic.tree import Span
 from samebits.config import Table
-from samebits.data import bucket, columns, document_starts, hub
+from samebits.data import bucket, document_starts, hub
 from samebits.data.bucket import File
 from samebits.data.dataset import Dataset, Rows, Targets, split_off
-from samebits.data.documents import has_field
-from samebits.data.encoding import pieces
 from samebits.data.formats import find, find_anywhere, require_apart
 from samebits.data.masks import find_masks
 from samebits.data.mixture import InTurns, Mixture
@@ -29,7 +27,10 @@ from samebits.data.table_kinds import (
     ZipfTable,
     typed_table,
 )
-from samebits.data.tokenizer import BYTES, RULES, TokenizerName, load_tokenizer
+from samebits.data.text import columns
+from samebits.data.text.documents import has_field
+from samebits.data.text.encoding import pieces
+from samebits.data.text.tokenizer import BYTES, RULES, TokenizerName, load_tokenizer
 from samebits.data.tokens import InMemoryTokens, Tokens, Zipf, end_token
 from samebits.errors import Refused, SamebitsError
 

@@ -5,7 +5,7 @@ from typing import Any, Literal
 
 from samebits.config import Count, Section, Seed, Table, Whole, convert
 from samebits.data import hub
-from samebits.data.tokenizer import BYTES, RULES, Rules, TokenizerName
+from samebits.data.text.tokenizer import BYTES, RULES, Rules, TokenizerName
 from samebits.errors import Refused
 
 TokenType = Literal["uint8", "uint16", "uint32", "int16", "int32", "int64"]

@@ -12,12 +12,12 @@ from msgspec.structs import replace
 from samebits.errors import Refused
 from samebits.graph.expressions import before_layout, expression
 from samebits.graph.graph import Graph, learning_nodes, needed_nodes
-from samebits.models.pytorch.transformers_models import MODELS
+from samebits.interop.pytorch.transformers_models import MODELS
+from samebits.models.trained.model import Trained
 from samebits.nn.tape import MARKED, OUTPUT, SEVERAL
 from samebits.runtime.decoding import logits_node
 from samebits.runtime.likelihood import Term, given_targets, has_frozen_output, terms
 from samebits.runtime.targets import before_broadcast
-from samebits.trained_model.model import Trained
 
 
 class Unnamed(Refused):

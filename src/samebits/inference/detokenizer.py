@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from samebits.data.tokenizer import Tokenizer
+from samebits.data.text.tokenizer import Tokenizer
 
 _CONTEXT = 8  # a token's text can depend on its neighbours, and on the prompt's
 

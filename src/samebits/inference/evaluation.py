@@ -18,7 +18,6 @@ from samebits.arithmetic import elementary
 from samebits.arithmetic.tree import Span
 from samebits.config import PrecisionName
 from samebits.data.document_ends import recorded_ends
-from samebits.data.documents import is_text
 from samebits.data.formats import (
     Paths,
     documents_beside,
@@ -30,8 +29,9 @@ from samebits.data.formats import (
 from samebits.data.memo import confirmed
 from samebits.data.mixture import to_score
 from samebits.data.new_files import require_sound_files
-from samebits.data.prepare import prepare
 from samebits.data.table import held_out_files, held_out_rows, trained_field
+from samebits.data.text.documents import is_text
+from samebits.data.text.prepare import prepare
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference.choices import Unnamed, chosen_term
@@ -44,10 +44,10 @@ from samebits.inference.masks import (
 )
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, runner_for
+from samebits.models.trained.model import Trained
 from samebits.results import held_out, metrics
 from samebits.runtime.likelihood import Term
 from samebits.text import first_few
-from samebits.trained_model.model import Trained
 
 SAMPLE_ROWS = 1024  # of the training data, when there is nothing else to evaluate on
 _IF_MOVED = "If it has moved, name the files to score: `samebits eval RUN FILE`."

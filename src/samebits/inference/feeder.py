@@ -14,7 +14,7 @@ from samebits.data.feed import FeedFunction, FeedInterrupted
 from samebits.errors import Refused, SamebitsError
 from samebits.inference.loaded import LoadedModel
 from samebits.job import Job
-from samebits.trained_model.model import Trained
+from samebits.models.trained.model import Trained
 
 # The code of the functions that have raised in this process, perhaps with an answer unread.
 FAILED: set[object] = set()

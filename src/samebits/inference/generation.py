@@ -13,9 +13,9 @@ from numpy.typing import NDArray
 from samebits.calls.caches import Cache
 from samebits.config import PrecisionName, convert
 from samebits.data.chunks import fingerprint_of
-from samebits.data.messages import Messages
-from samebits.data.tokenizer import Tokenizer
-from samebits.data.tokenizer_hashes import lost_tokenizer
+from samebits.data.text.messages import Messages
+from samebits.data.text.tokenizer import Tokenizer
+from samebits.data.text.tokenizer_hashes import lost_tokenizer
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference.choices import chosen_output, require_no_temperature, with_output
@@ -26,10 +26,10 @@ from samebits.inference.prompts import Prompt, encode, has_text, listed, require
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, StrPath, runner_for
 from samebits.inference.sampling import Sampling, choose, penalized
+from samebits.models.trained.lineage import lacking_generation
 from samebits.runtime.decoding import SLOTS, cache_bytes, vocabulary
 from samebits.runtime.log_probs import log_probs, softmax_leaves
 from samebits.system import shared
-from samebits.trained_model.lineage import lacking_generation
 
 DEFAULT_TOKENS = 100
 _WORTH_A_REPLICA = 16  # prompts; with fewer, reading the weights once more costs too much

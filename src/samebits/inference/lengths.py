@@ -5,13 +5,13 @@ An import's graph is for one length of row, and shows no longer window or branch
 
 from samebits.config import Table
 from samebits.errors import Refused
-from samebits.models.hf import llama
+from samebits.interop.hf import llama
+from samebits.interop.pytorch.model import MOVED_LAYERS, OWN_LINES
+from samebits.interop.pytorch.unfed_arguments import UNFED
 from samebits.models.llama import Llama
-from samebits.models.pytorch.model import MOVED_LAYERS, OWN_LINES
-from samebits.models.pytorch.unfed_arguments import UNFED
+from samebits.models.trained.lineage import MIXING, inherited_length
+from samebits.models.trained.model import Trained
 from samebits.runtime.decoding import position_limit
-from samebits.trained_model.lineage import MIXING, inherited_length
-from samebits.trained_model.model import Trained
 
 # The families of transformers whose logits past their training rows were compared with PyTorch's,
 # by journal/experiments/idiom_sweep/families.py or by the tests of hybrids and of experts.

@@ -19,8 +19,8 @@ from samebits.inference.quantized import require_room_to_quantize
 from samebits.inference.ranks import Arrangement, Programs, RankState, Result, arrange
 from samebits.inference.runner import Runner, StrPath
 from samebits.inference.weights import Weights, load_weights
-from samebits.store.held_out import HeldOut
-from samebits.trained_model.model import Trained
+from samebits.models.trained.model import Trained
+from samebits.store.log.held_out import HeldOut
 
 
 class LoadedModel(Runner):

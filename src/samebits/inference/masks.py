@@ -13,10 +13,10 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.ops.attention import Settings
 from samebits.inference.ranks import RankState
+from samebits.interop.pytorch.unfed_arguments import OF_TOKENIZERS, UNFED
 from samebits.job.padding import counts_padding, is_numbered_from_zero, is_padded_at_the_end
-from samebits.models.pytorch.unfed_arguments import OF_TOKENIZERS, UNFED
+from samebits.models.trained.model import Trained
 from samebits.runtime.program import Forward
-from samebits.trained_model.model import Trained
 
 _AT_ONCE = 256  # rows
 _UNFOLLOWED = (

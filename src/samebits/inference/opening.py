@@ -13,11 +13,11 @@ from samebits.config import Train
 from samebits.data import hub, token_fields
 from samebits.errors import Refused
 from samebits.graph.nodes import Field
-from samebits.models.hf.folder import ADAPTER_CONFIG, CONFIG
-from samebits.models.hf.load import PublishedWeights
-from samebits.models.pytorch.model import Imported
-from samebits.store.records import has_log
-from samebits.trained_model.model import Trained
+from samebits.interop.hf.folder import ADAPTER_CONFIG, CONFIG
+from samebits.interop.hf.load import PublishedWeights
+from samebits.interop.pytorch.model import Imported
+from samebits.models.trained.model import Trained
+from samebits.store.log.records import has_log
 from samebits.userfiles import expanded
 
 _PUBLISHED_TRAIN = Train(steps=1, batch=64)

@@ -17,10 +17,10 @@ from samebits.inference.choices import chosen_output, require_no_temperature, wi
 from samebits.inference.masks import Unread, require_plain, unread_fields
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, StrPath, runner_for
+from samebits.models.trained.model import Trained
 from samebits.nn.tape import OUTPUT
 from samebits.runtime.program import Forward
 from samebits.system import shared
-from samebits.trained_model.model import Trained
 
 
 def predict(

@@ -6,9 +6,9 @@ from collections.abc import Iterable, Mapping, Sequence
 from datetime import datetime
 from typing import Any, cast
 
-from samebits.data.chat import ChatTemplate
-from samebits.data.messages import Messages
-from samebits.data.tokenizer import Tokenizer
+from samebits.data.text.chat import ChatTemplate
+from samebits.data.text.messages import Messages
+from samebits.data.text.tokenizer import Tokenizer
 from samebits.errors import Refused
 
 Prompt = str | Messages | Sequence[int]

@@ -13,11 +13,11 @@ from samebits.graph.graph import Graph
 from samebits.inference.batching import Decoders
 from samebits.inference.quantized import quantize, require_room_to_quantize
 from samebits.inference.weights import Weights, load_apart
+from samebits.models.trained.model import WeightReader
 from samebits.runtime.likelihood import Term
 from samebits.runtime.scoring import Scorer
 from samebits.system import machine, processes
 from samebits.tensor_parallel.shared_memory import GroupMemory, SharedGroup
-from samebits.trained_model.model import WeightReader
 from samebits.training.spawn import RankProcess, run_ranks
 
 Result = TypeVar("Result")

@@ -11,11 +11,12 @@ from msgspec.structs import replace
 
 from samebits.arithmetic import selftest
 from samebits.arithmetic.tree import Span
+from samebits.compat.callers_rows import with_the_runs_documents
 from samebits.config import PrecisionName
 from samebits.data import Dataset
 from samebits.data.document_ends import recorded_ends
-from samebits.data.tokenizer import Tokenizer
-from samebits.data.tokenizer_hashes import TokenizerChanged
+from samebits.data.text.tokenizer import Tokenizer
+from samebits.data.text.tokenizer_hashes import TokenizerChanged
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import Field
@@ -29,8 +30,7 @@ from samebits.inference.ranks import (
     micro_batch,
     run_on_ranks,
 )
-from samebits.job.callers_rows import with_the_runs_documents
-from samebits.trained_model.model import Trained
+from samebits.models.trained.model import Trained
 
 StrPath = str | os.PathLike[str]
 

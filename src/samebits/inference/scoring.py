@@ -10,9 +10,9 @@ import numpy as np
 
 from samebits import data as datasets
 from samebits.config import PrecisionName
-from samebits.data.chat import ChatTemplate
-from samebits.data.encoding import answers, in_turns
-from samebits.data.messages import Chat
+from samebits.data.text.chat import ChatTemplate
+from samebits.data.text.encoding import answers, in_turns
+from samebits.data.text.messages import Chat
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference import prompts
@@ -29,9 +29,9 @@ from samebits.inference.lengths import MAX_POSITIONS, context_length, decoded_li
 from samebits.inference.masks import require_plain, require_within_mask, unread_fields
 from samebits.inference.ranks import Arrangement, RankState, micro_batch
 from samebits.inference.runner import Runner, StrPath, counting, runner_for
+from samebits.models.trained.model import Trained
 from samebits.runtime.likelihood import Term, read_by
 from samebits.system import shared
-from samebits.trained_model.model import Trained
 
 _Progress = Callable[[int, int], None]
 

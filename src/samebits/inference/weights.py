@@ -17,11 +17,11 @@ from samebits import text
 from samebits.arithmetic import kernels
 from samebits.errors import SamebitsError
 from samebits.graph.graph import Graph
-from samebits.models.hf.load import PublishedWeights
+from samebits.interop.hf.load import PublishedWeights
+from samebits.models.trained.model import WeightReader
 from samebits.runtime.program import private_arena
 from samebits.runtime.weights import copy_bytes, lay_out
 from samebits.system import disk_arrays, machine, processes
-from samebits.trained_model.model import WeightReader
 
 Weights = dict[str, NDArray[Any]]
 _LOAD_ELEMENTS = 1 << 20  # so that a part's temporary arrays are reused, and stay in cache

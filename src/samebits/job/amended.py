@@ -22,8 +22,9 @@ from samebits.job.data_finder import DataFinder, Era, era_after, memo_of
 from samebits.job.definition import Job
 from samebits.job.resuming import resuming
 from samebits.spec import Spec, vocab_of
-from samebits.store import Amended, RunLog
-from samebits.store.held_out import HeldOut, as_amended, as_moved, held_out_in, with_its_text
+from samebits.store.log.entries import Amended
+from samebits.store.log.held_out import HeldOut, as_amended, as_moved, held_out_in, with_its_text
+from samebits.store.log.run_log import RunLog
 
 
 class Brought(Struct, frozen=True):

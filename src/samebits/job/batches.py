@@ -13,9 +13,9 @@ from samebits.config import Table, Train
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import Field
-from samebits.models.pytorch.model import Imported
+from samebits.interop.pytorch.model import Imported
+from samebits.models.trained.model import Trained
 from samebits.spec import Spec
-from samebits.trained_model.model import Trained
 
 BATCHES = "batches"  # in the sources: the least and most rows for which the graph is the model's
 _FAR = 1024  # rows, at least, in the largest batch that is tried

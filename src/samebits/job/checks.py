@@ -4,8 +4,8 @@ from fnmatch import fnmatchcase
 
 from samebits import models, nn
 from samebits.errors import Refused
+from samebits.interop.pytorch.model import Imported
 from samebits.job.muon import check_muon
-from samebits.models.pytorch.model import Imported
 from samebits.spec import Spec
 
 _UNSAVED = (

@@ -16,8 +16,8 @@ from samebits.calls.gradients import Writer
 from samebits.calls.group import Alone
 from samebits.graph.graph import Graph, needed_nodes
 from samebits.graph.nodes import ParameterInfo
+from samebits.interop.pytorch.calls import sample
 from samebits.job.segment_passes import passes_by_segment
-from samebits.models.pytorch.calls import sample
 from samebits.results import metrics
 from samebits.runtime.program import Forward
 from samebits.runtime.targets import any_target

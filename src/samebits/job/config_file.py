@@ -12,16 +12,16 @@ from samebits import data as datasets
 from samebits.config import Optimizer, Schedule, Settings, Train
 from samebits.data.document_starts import cuts_at_a_token, with_start_tokens
 from samebits.data.table import named_sets, tokenizes
-from samebits.data.tokenizer import TokenizerName
-from samebits.data.tokenizer_hashes import TokenizerChanged, unchanged_tokenizer
+from samebits.data.text.tokenizer import TokenizerName
+from samebits.data.text.tokenizer_hashes import TokenizerChanged, unchanged_tokenizer
 from samebits.errors import Refused
+from samebits.interop.pytorch.model import Imported
 from samebits.job.definition import Job, Recorded
 from samebits.job.hub_commits import at_the_runs_commit
 from samebits.models.arrays import kept_in_the_run
-from samebits.models.pytorch.model import Imported
+from samebits.models.trained import lineage
+from samebits.models.trained.naming import starting_arrays
 from samebits.spec import Spec, vocab_of
-from samebits.trained_model import lineage
-from samebits.trained_model.naming import starting_arrays
 
 # Gives that run's spec, and its own copy of its starting weights if it has one.
 Stored = Callable[[], tuple[Spec, models.Weights | None]]

@@ -16,8 +16,9 @@ from samebits.data.memo import afresh, confirmed, memo_for
 from samebits.data.recorded import Named, RecordedSource, named_by, sources_of, with_files_listed
 from samebits.errors import Refused
 from samebits.spec import Spec, vocab_of
-from samebits.store import Amended, RunLog
-from samebits.store.description import specs_of
+from samebits.store.log.description import specs_of
+from samebits.store.log.entries import Amended
+from samebits.store.log.run_log import RunLog
 from samebits.store.memo import StoreMemo
 
 Result = TypeVar("Result")

@@ -22,10 +22,11 @@ from samebits.data.formats import require_apart
 from samebits.data.held_out_leaks import trained_held_out_rows
 from samebits.data.mixture import to_score
 from samebits.data.recorded import sources_of
-from samebits.data.tokenizer_hashes import tokenizer_hashes
+from samebits.data.text.tokenizer_hashes import tokenizer_hashes
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
+from samebits.interop.pytorch.model import Imported
 from samebits.job.adapting import layers_for
 from samebits.job.batches import OtherBatches
 from samebits.job.checks import check_parameters
@@ -37,7 +38,6 @@ from samebits.models.arrays import FromArrays
 from samebits.models.lora import unclear_teacher, with_adapters
 from samebits.models.peft import FromAdapter
 from samebits.models.published_parts import led_by_the_trained
-from samebits.models.pytorch.model import Imported
 from samebits.models.weights import starting_rows
 from samebits.nn.tape import OUTPUT
 from samebits.nn.tracing import trace_with_choice

@@ -6,8 +6,9 @@ from collections.abc import Callable, Iterable
 from samebits.data import Feed
 from samebits.errors import Refused
 from samebits.job.definition import Job
-from samebits.store import RunLog, Store
+from samebits.store import Store
 from samebits.store.fed_rows import FedRows, LoggedRows
+from samebits.store.log.run_log import RunLog
 
 NO_WHOLE_MODEL = (
     "A feed's function needs all the weights on one host. So a fed run can't have pipeline stages, "

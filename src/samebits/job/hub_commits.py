@@ -10,10 +10,10 @@ from msgspec.structs import replace
 from samebits import models
 from samebits.config import Table
 from samebits.errors import Refused
+from samebits.interop.pytorch.earlier_rope import restore_rope
 from samebits.job.definition import Job, Recorded
 from samebits.job.script import SCRIPT
 from samebits.models.arrays import FromArrays, kept_in_the_run
-from samebits.models.pytorch.earlier_rope import restore_rope
 
 
 def at_the_runs_commit(job: Job, recorded: Recorded) -> Job:

@@ -16,15 +16,15 @@ from samebits.arithmetic.floats import Array
 from samebits.calls.group import Alone
 from samebits.config import Table
 from samebits.data.dataset import Batch, Dataset
-from samebits.data.tokenizer import as_list
+from samebits.data.text.tokenizer import as_list
 from samebits.errors import Refused, SamebitsError
 from samebits.graph.expressions import before_layout
 from samebits.graph.graph import LINEAR, Graph, needed_nodes
 from samebits.graph.nodes import Constant
 from samebits.graph.origins import data_nodes
+from samebits.interop.hf.settings import text_settings
+from samebits.interop.pytorch.transformers_models import MODELS, TransformersModel
 from samebits.job.comparison import ROWS_SEARCHED, most_rows
-from samebits.models.hf.settings import text_settings
-from samebits.models.pytorch.transformers_models import MODELS, TransformersModel
 from samebits.runtime.program import Forward
 
 KEPT_ROWS = "kept_rows"  # in the sources: each field's values

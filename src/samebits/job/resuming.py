@@ -17,12 +17,12 @@ from samebits.job.definition import Job
 from samebits.job.script import SCRIPT, is_only_upgraded
 from samebits.models.arrays import FromArrays
 from samebits.models.lora import adapted, with_adapters
+from samebits.models.trained.model import Trained
 from samebits.runtime.weights import copy_bytes
 from samebits.spec import Spec, differences
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from samebits.store.starting import stored_weights
 from samebits.system import machine
-from samebits.trained_model.model import Trained
 
 _TOLERANCE = 3e-3  # of each gradient
 # The keys of a spec that a new run gets by default.

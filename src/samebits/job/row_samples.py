@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 from samebits.data import Dataset
 from samebits.data.recorded import sources_of
 from samebits.errors import Refused
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 
 ROW_SAMPLES = "row_samples"  # in a script's sources, by each dataset's fingerprint
 THREADS_ADVICE = (

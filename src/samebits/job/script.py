@@ -11,8 +11,8 @@ from blake3 import blake3
 from samebits import nn
 from samebits.config import Table
 from samebits.graph.nodes import Field
+from samebits.interop.pytorch.model import OWN_LINES, Imported
 from samebits.job.model_hash import BY_NAME, LIBRARIES, hash_of, is_installed, package_of
-from samebits.models.pytorch.model import OWN_LINES, Imported
 
 SCRIPT = "script"  # in the sources
 _ARGUMENTS = "arguments"

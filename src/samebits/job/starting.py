@@ -12,23 +12,23 @@ from samebits import models, nn
 from samebits.config import Table
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
-from samebits.models.architecture import built_in_parts, table_of
-from samebits.models.arrays import FromArrays
-from samebits.models.hf.load import PublishedWeights
-from samebits.models.hf.settings import EARLIER_ROPE_KEYS, positions_in
-from samebits.models.peft import FromAdapter
-from samebits.models.published_parts import changing_weights, from_each_source
-from samebits.models.pytorch.model import Imported
-from samebits.models.pytorch.module_weights import with_modules_own
-from samebits.models.pytorch.transformers_models import (
+from samebits.interop.hf.load import PublishedWeights
+from samebits.interop.hf.settings import EARLIER_ROPE_KEYS, positions_in
+from samebits.interop.pytorch.model import Imported
+from samebits.interop.pytorch.module_weights import with_modules_own
+from samebits.interop.pytorch.transformers_models import (
     DRAWN_WITH,
     EDITED,
     chosen_length,
     chosen_tokens,
 )
+from samebits.models.architecture import built_in_parts, table_of
+from samebits.models.arrays import FromArrays
+from samebits.models.peft import FromAdapter
+from samebits.models.published_parts import changing_weights, from_each_source
 from samebits.models.renaming import by_models_names
-from samebits.trained_model import lineage
-from samebits.trained_model.naming import StateDict, starting_arrays
+from samebits.models.trained import lineage
+from samebits.models.trained.naming import StateDict, starting_arrays
 
 
 def as_weights(

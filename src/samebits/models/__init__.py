@@ -1,7 +1,7 @@
 """Llama and GPT-2, models from PyTorch, and their starting weights."""
 
+from samebits.interop.pytorch.model import from_torch as from_torch
 from samebits.models.lora import LoRA as LoRA
-from samebits.models.pytorch.model import from_torch as from_torch
 from samebits.models.table import LanguageModel as LanguageModel
 from samebits.models.table import as_recorded as as_recorded
 from samebits.models.table import from_table as from_table

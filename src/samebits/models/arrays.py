@@ -19,8 +19,8 @@ from samebits.config import Table
 from samebits.data import Memo
 from samebits.errors import Refused
 from samebits.graph.nodes import Data, ParameterInfo
+from samebits.interop.hf.tensors import transposed
 from samebits.models.architecture import built_in_part
-from samebits.models.hf.tensors import transposed
 from samebits.models.lazy_arrays import LazyArray, lazy_values
 from samebits.models.places import Placed, SourceRows, given_places
 from samebits.models.vocabulary import can_grow, grown
@@ -130,7 +130,7 @@ class FromArrays:
         self.lacking_buffers: dict[str, str] = {}  # likewise, but a new run's flaw
         self.ambiguity: str | None = None  # a flaw that doesn't concern the base of an adapter
         self.by_any_holder = False  # see own_places
-        self.lineage: list[Table] = []  # what their source hands on: see trained_model/lineage.py
+        self.lineage: list[Table] = []  # what their source hands on: see models/trained/lineage.py
         self.loaded_config: Table = {}  # that of their published module, before any edit
         self.deviations: dict[str, float] = {}  # of the matrices that `drawn` gave
         self.seed = 0  # of those

@@ -7,9 +7,9 @@ from numpy.typing import NDArray
 
 from samebits.config import Table
 from samebits.data import hub
+from samebits.interop.hf.folder import CONFIG, PROVENANCE
+from samebits.interop.hf.load import WEIGHTS, link_outside, weight_files
 from samebits.models.arrays import QUANTIZED, FromArrays
-from samebits.models.hf.folder import CONFIG, PROVENANCE
-from samebits.models.hf.load import WEIGHTS, link_outside, weight_files
 from samebits.models.lazy_arrays import LazyArray, are_too_large_to_hold, arrays_in
 
 

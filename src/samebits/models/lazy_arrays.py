@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from samebits.errors import Refused
-from samebits.models.hf.tensors import ALL_TYPES, HeaderEntry, read_header, upcast
+from samebits.interop.hf.tensors import ALL_TYPES, HeaderEntry, read_header, upcast
 from samebits.system import machine
 from samebits.userfiles import opened, reading
 

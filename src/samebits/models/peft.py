@@ -15,11 +15,11 @@ from samebits.config import Table
 from samebits.data import hub
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
+from samebits.interop.hf.folder import ADAPTER_CONFIG, ADAPTER_WEIGHTS
+from samebits.interop.hf.load import PublishedWeights, link_outside
 from samebits.models import lora, table
 from samebits.models.arrays import FromArrays
 from samebits.models.files import read_arrays
-from samebits.models.hf.folder import ADAPTER_CONFIG, ADAPTER_WEIGHTS
-from samebits.models.hf.load import PublishedWeights, link_outside
 from samebits.models.places import SourceRows
 from samebits.text import first_few
 

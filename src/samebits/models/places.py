@@ -9,10 +9,10 @@ from msgspec.structs import replace
 from samebits import nn
 from samebits.arithmetic.floats import Array
 from samebits.graph.nodes import Data, Shape
+from samebits.interop.hf import gpt2, llama
+from samebits.interop.hf.tensors import transposed
 from samebits.models.architecture import built_in_part, built_in_parts
 from samebits.models.gpt2 import GPT2
-from samebits.models.hf import gpt2, llama
-from samebits.models.hf.tensors import transposed
 from samebits.models.llama import Llama
 from samebits.nn.modules import holders
 

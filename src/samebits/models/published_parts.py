@@ -11,9 +11,9 @@ from samebits import nn
 from samebits.config import Table
 from samebits.data import hub
 from samebits.graph.graph import Graph
+from samebits.interop.hf.load import PublishedWeights
 from samebits.models.architecture import built_in_parts
 from samebits.models.arrays import FromArrays
-from samebits.models.hf.load import PublishedWeights
 from samebits.models.lora import adapted, factors
 from samebits.models.places import given_places, own_places
 from samebits.models.table import from_table

@@ -6,16 +6,16 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from samebits import nn
+from samebits.interop.hf import gpt2, llama
+from samebits.interop.pytorch.model import Imported
+from samebits.interop.pytorch.module_weights import by_modules_names
+from samebits.interop.pytorch.transformers_models import models_in
 from samebits.models.architecture import built_in_part, built_in_parts
 from samebits.models.arrays import FromArrays
 from samebits.models.gpt2 import GPT2
-from samebits.models.hf import gpt2, llama
 from samebits.models.lazy_arrays import LazyArray, unread_state
 from samebits.models.llama import Llama
 from samebits.models.places import published_places
-from samebits.models.pytorch.model import Imported
-from samebits.models.pytorch.module_weights import by_modules_names
-from samebits.models.pytorch.transformers_models import models_in
 
 
 class _Naming(NamedTuple):

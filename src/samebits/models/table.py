@@ -10,11 +10,11 @@ from samebits import nn
 from samebits.config import Section, Table, convert
 from samebits.data import hub
 from samebits.errors import Refused
+from samebits.interop.pytorch import published
+from samebits.interop.pytorch.model import Imported
 from samebits.models.architecture import table_of
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
-from samebits.models.pytorch import published
-from samebits.models.pytorch.model import Imported
 from samebits.models.weights import Weights
 from samebits.userfiles import expanded
 
@@ -44,7 +44,7 @@ def pretrained(source: str | os.PathLike[str], /, **keys: Any) -> tuple[Any, Wei
     commit on the hub, and `ignore` lists keys of `config.json` that are known not to matter.
     `weights.origin` adds `commits` and `fresh`, with which a run finds the same weights again.
     """
-    from samebits.models.hf import load
+    from samebits.interop.hf import load
 
     origin = {"pretrained": _resolved_name(source, keys, Path()), **keys}
     revision, ignore = keys.pop("revision", None), keys.pop("ignore", ())

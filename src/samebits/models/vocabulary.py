@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from samebits.models.hf.tensors import upcast
+from samebits.interop.hf.tensors import upcast
 
 _ROWS_AT_ONCE = 1024
 

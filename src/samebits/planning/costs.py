@@ -23,9 +23,9 @@ from samebits.runtime.crossing import frame_bytes
 from samebits.runtime.program import activation_bytes, exchanged_bytes
 from samebits.runtime.weights import copy_bytes
 from samebits.spec import Spec
-from samebits.store.shards import SHARD_BYTES
-from samebits.store.snapshot import shards_at_once
-from samebits.store.sums import SHARED_INCREMENT_BYTES
+from samebits.store.checkpoints.shards import SHARD_BYTES
+from samebits.store.checkpoints.snapshot import shards_at_once
+from samebits.store.checkpoints.sums import SHARED_INCREMENT_BYTES
 from samebits.zero import whole_matrices
 from samebits.zero.all_gather import sent_bytes
 from samebits.zero.buckets import Buckets, dense_sizes

@@ -33,11 +33,21 @@ from samebits.planning.moves import Earlier
 from samebits.planning.remedies import MOST_HOSTS, remedy
 from samebits.planning.steps import expected_step
 from samebits.spec import Spec
-from samebits.store.chains import LONG_CHAIN, MOST_STEPS_FOR_BYTES, STEPS_A_FULL_SAVE, WRITES_APART
-from samebits.store.entries import Retention, RunState
-from samebits.store.frozen import LEAST_SHARE, frozen_share
-from samebits.store.retention import MOST_FALLBACKS, SHORTEST_INTERVAL, retention_for, save_interval
-from samebits.store.shards import SHARD_BYTES
+from samebits.store.checkpoints.chains import (
+    LONG_CHAIN,
+    MOST_STEPS_FOR_BYTES,
+    STEPS_A_FULL_SAVE,
+    WRITES_APART,
+)
+from samebits.store.checkpoints.frozen import LEAST_SHARE, frozen_share
+from samebits.store.checkpoints.retention import (
+    MOST_FALLBACKS,
+    SHORTEST_INTERVAL,
+    retention_for,
+    save_interval,
+)
+from samebits.store.checkpoints.shards import SHARD_BYTES
+from samebits.store.log.entries import Retention, RunState
 from samebits.system import machine
 
 PREEMPTIONS_A_DAY = (1, 10)

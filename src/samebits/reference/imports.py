@@ -20,6 +20,8 @@ from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
+from samebits.interop.pytorch.calls import ONE_MODE
+from samebits.interop.pytorch.model import Imported
 from samebits.job.comparison import (
     CHOICES,
     EVAL,
@@ -33,8 +35,6 @@ from samebits.job.comparison import (
     sketch,
 )
 from samebits.job.definition import Job
-from samebits.models.pytorch.calls import ONE_MODE
-from samebits.models.pytorch.model import Imported
 from samebits.nn.tape import REMEMBERS
 from samebits.reference.short_rows import cut_to, differ_only_in_length, short_fields
 from samebits.runtime.decoding import vocabulary

@@ -6,7 +6,6 @@ from operator import add
 
 import numpy as np
 
-from samebits import store
 from samebits.arithmetic import kernels, tree
 from samebits.arithmetic.tree import Span
 from samebits.data import Dataset
@@ -23,7 +22,9 @@ from samebits.reference.plain.interpreter import Interpreter, Take
 from samebits.results import digest, held_out, metrics, worst_rows
 from samebits.results.non_finite import naming_bad_data
 from samebits.results.record import StepRecord
-from samebits.store.contents import read_state
+from samebits.store.backends.files import Store
+from samebits.store.checkpoints.contents import read_state
+from samebits.store.checkpoints.manifests import Manifest
 
 
 class Reference:
@@ -36,7 +37,7 @@ class Reference:
     """
 
     def __init__(
-        self, job: Job, plain: bool = False, start: tuple[store.Store, store.Manifest] | None = None
+        self, job: Job, plain: bool = False, start: tuple[Store, Manifest] | None = None
     ) -> None:
         self.job = job
         self.spec = job.spec
@@ -66,7 +67,7 @@ class Reference:
         else:
             self._initialize()
 
-    def load(self, place: store.Store, manifest: store.Manifest) -> None:
+    def load(self, place: Store, manifest: Manifest) -> None:
         """Go on from a checkpoint of any layout."""
         name = f"The checkpoint of step {manifest.step} in {place.url}"
         if manifest.spec != self.spec.hash:

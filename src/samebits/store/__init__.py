@@ -1,37 +1,5 @@
-"""Durable bytes: the store, the run log and checkpoints. `commit` is the commit protocol."""
+"""Durable bytes: backends, the run log and checkpoints."""
 
-from samebits.store.checkpoints import Manifest as Manifest
-from samebits.store.checkpoints import read_blocks as read_blocks
-from samebits.store.checkpoints import read_manifest as read_manifest
-from samebits.store.commit import commit_checkpoint as commit_checkpoint
-from samebits.store.commit import write_manifest as write_manifest
-from samebits.store.entries import Amended as Amended
-from samebits.store.entries import Checkpoint as Checkpoint
-from samebits.store.entries import Ended as Ended
-from samebits.store.entries import Entry as Entry
-from samebits.store.entries import Generation as Generation
-from samebits.store.entries import Host as Host
-from samebits.store.entries import Illegal as Illegal
-from samebits.store.entries import Parent as Parent
-from samebits.store.entries import Retention as Retention
-from samebits.store.entries import Retired as Retired
-from samebits.store.entries import Rewound as Rewound
-from samebits.store.entries import RunState as RunState
-from samebits.store.entries import Saved as Saved
-from samebits.store.entries import Start as Start
-from samebits.store.entries import Steps as Steps
-from samebits.store.files import Store as Store
-from samebits.store.files import open_store as open_store
-from samebits.store.files import probe as probe
-from samebits.store.log import RunLog as RunLog
-from samebits.store.records import Record as Record
-from samebits.store.retention import in_force as in_force
-from samebits.store.retention import is_garbage as is_garbage
-from samebits.store.retention import retention_for as retention_for
-from samebits.store.retention import save_due as save_due
-from samebits.store.retention import to_retire as to_retire
-from samebits.store.rules import fold as fold
-from samebits.store.shards import Shard as Shard
-from samebits.store.snapshot import write_shards as write_shards
-from samebits.store.steps import logged_steps as logged_steps
-from samebits.store.sweep import collect_garbage as collect_garbage
+from samebits.store.backends.files import Store as Store
+from samebits.store.backends.files import open_store as open_store
+from samebits.store.backends.files import probe as probe

@@ -21,12 +21,12 @@ from samebits.data.dataset import Batch, Dataset, Indices
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.results.record import StepRecord
 from samebits.spec import Spec
-from samebits.store.entries import Retired, Rewound, RunState
-from samebits.store.faults import Gap, spans_in_words
-from samebits.store.files import Store, read_twice
-from samebits.store.log import RunLog
-from samebits.store.records import Record
-from samebits.store.spans import between
+from samebits.store.backends.files import Store, read_twice
+from samebits.store.log.entries import Retired, Rewound, RunState
+from samebits.store.log.records import Record
+from samebits.store.log.run_log import RunLog
+from samebits.trust.faults import Gap, spans_in_words
+from samebits.trust.spans import between
 
 FOLDER = "rows"
 _STEPS_A_FOLDER = 1000

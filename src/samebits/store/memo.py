@@ -1,6 +1,6 @@
 """Keeps the chunk hashes of large files in the run's store, so that no restart rereads them."""
 
-from samebits.store.files import Store
+from samebits.store.backends.files import Store
 
 _MAX_BYTES = 1 << 32
 

@@ -7,7 +7,7 @@ from contextlib import suppress
 from itertools import count
 
 from samebits.errors import SamebitsError
-from samebits.store.files import Store
+from samebits.store.backends.files import Store
 
 _PASSED, _FAILED = b"passed", b"failed"
 _BEATS = 10  # in a time-out

@@ -17,7 +17,7 @@ from samebits.errors import Damaged
 from samebits.graph.nodes import ParameterInfo
 from samebits.models import Weights
 from samebits.models.arrays import FromArrays, StoredArray, WeightsIndex, kept_in_the_run
-from samebits.store.files import THREADS, Buffer, Store, as_bytes, in_threads, read_twice
+from samebits.store.backends.files import THREADS, Buffer, Store, as_bytes, in_threads, read_twice
 from samebits.store.once import finish_in_turns
 
 _MOST_BYTES = 1 << 32

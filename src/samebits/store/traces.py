@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import msgspec
 
 from samebits.errors import Damaged
-from samebits.store.files import THREADS, Store
+from samebits.store.backends.files import THREADS, Store
 from samebits.system.timeline import Recording
 
 _FOLDER = re.compile(r"gen-[0-9]{6,}-step-([0-9]{9,})")

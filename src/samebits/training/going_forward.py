@@ -14,8 +14,10 @@ from samebits.arithmetic.kernels import Array
 from samebits.graph.blocks import blocks_of
 from samebits.optim import optimizer
 from samebits.spec import Spec
-from samebits.store import Checkpoint, Manifest, Store, read_manifest
-from samebits.store.sums import CodedRows, LoggedSteps
+from samebits.store import Store
+from samebits.store.checkpoints.manifests import Manifest, read_manifest
+from samebits.store.checkpoints.sums import CodedRows, LoggedSteps
+from samebits.store.log.entries import Checkpoint
 from samebits.training.totals import Totals, TotalsAllReduce
 from samebits.zero.partition import Piece
 from samebits.zero.sharded_optimizer import ShardedOptimizer

@@ -6,7 +6,7 @@ from samebits.layout.assignment import BatchAssignment
 from samebits.layout.layout import Layout
 from samebits.runtime.program import PassBytes, activation_bytes
 from samebits.spec import Spec
-from samebits.store.snapshot import upload_slots
+from samebits.store.checkpoints.snapshot import upload_slots
 from samebits.system import shared
 from samebits.tensor_parallel.shared_memory import GroupMemory
 from samebits.training.kept_leaves.ledger import Ledger

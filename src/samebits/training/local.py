@@ -11,7 +11,8 @@ from samebits.layout.layout import Layout
 from samebits.optim.optimizer import Floats
 from samebits.results import digest
 from samebits.results.record import StepRecord
-from samebits.store import Manifest, open_store
+from samebits.store import open_store
+from samebits.store.checkpoints.manifests import Manifest
 from samebits.training import spawn
 from samebits.training.host_memory import HostMemory
 from samebits.training.loop import StepPart, take_steps

@@ -29,9 +29,11 @@ from samebits.results import digest, held_out, metrics
 from samebits.results.non_finite import naming_bad_data
 from samebits.results.record import StepRecord
 from samebits.results.spot_checks import Turns
-from samebits.store import Checkpoint, Manifest, Store, read_blocks, read_manifest
-from samebits.store.frozen import FrozenWeights
-from samebits.store.snapshot import Snapshot
+from samebits.store import Store
+from samebits.store.checkpoints.frozen import FrozenWeights
+from samebits.store.checkpoints.manifests import Manifest, read_blocks, read_manifest
+from samebits.store.checkpoints.snapshot import Snapshot
+from samebits.store.log.entries import Checkpoint
 from samebits.system import shared
 from samebits.training.compute import ComputeSide
 from samebits.training.compute.assigned import AssignedCompute

@@ -23,7 +23,7 @@ from samebits.graph.nodes import ParameterInfo, Shape
 from samebits.optim import clipping, optimizer
 from samebits.results import digest, metrics
 from samebits.spec import Spec
-from samebits.store.sums import SumsRecorder
+from samebits.store.checkpoints.sums import SumsRecorder
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.partition import Piece
 from samebits.zero.summed_gradients import SummedGradients

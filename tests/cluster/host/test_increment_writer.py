@@ -9,7 +9,7 @@ from samebits.cluster.host.increments import FLUSH, HOLD, IncrementWriter
 from samebits.cluster.protocol.plans import GenerationPlan
 from samebits.config import Checkpoints, Evaluation
 from samebits.errors import Unavailable
-from samebits.store.sums import SHARED_INCREMENT_BYTES
+from samebits.store.checkpoints.sums import SHARED_INCREMENT_BYTES
 
 
 def writer_of(reports, seconds_ago=0, create=lambda name, parts: True):

@@ -8,8 +8,8 @@ from samebits.cluster.host.store_client import StoreClient
 from samebits.cluster.protocol import requests
 from samebits.errors import Unavailable
 from samebits.store import open_store
-from samebits.store.records import entry_name
-from samebits.store.splices import splice_in
+from samebits.store.log.records import entry_name
+from samebits.store.restores.splices import splice_in
 from tests.store.writer import Writer, spied
 
 GENERATION, STEPS = entry_name(1), entry_name(2)

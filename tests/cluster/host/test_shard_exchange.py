@@ -9,8 +9,9 @@ from samebits.cluster.host.shard_exchange import ShardExchange
 from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.config import Checkpoints
 from samebits.errors import Damaged
-from samebits.store import open_store, read_manifest
-from samebits.store.loading import Loading
+from samebits.store import open_store
+from samebits.store.checkpoints.manifests import read_manifest
+from samebits.store.log.loading import Loading
 from samebits.training import spawn
 from samebits.training.host_memory import HostMemory
 from samebits.training.worker import Worker

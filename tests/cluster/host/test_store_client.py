@@ -15,7 +15,7 @@ from samebits.cluster.protocol.requests import (
 )
 from samebits.errors import Unavailable
 from samebits.store import open_store
-from samebits.store.lease import LEASES, Lease
+from samebits.store.log.lease import LEASES, Lease
 
 
 @pytest.fixture

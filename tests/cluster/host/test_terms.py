@@ -8,7 +8,7 @@ import pytest
 from samebits import job as jobs
 from samebits.cluster.host.facts import terms_of
 from samebits.cluster.protocol import messages as m
-from samebits.store import Generation
+from samebits.store.log.entries import Generation
 from samebits.zero.partition import Partition
 from tests.cluster.real import CONFIG
 

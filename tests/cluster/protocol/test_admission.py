@@ -13,7 +13,7 @@ from samebits.cluster.protocol.plans import GenerationPlan
 from samebits.cluster.protocol.terms import PROTOCOL, with_given
 from samebits.config import Settings
 from samebits.errors import Damaged, Refused, Unavailable
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests.cluster.simulation.disk import Disk
 from tests.cluster.simulation.scenes import (
     ENDLESS,

@@ -6,7 +6,8 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.plans import Peer
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged
-from samebits.store import Amended, Rewound, RunLog
+from samebits.store.log.entries import Amended, Rewound
+from samebits.store.log.run_log import RunLog
 from tests.cluster.protocol.test_voiding import run_to
 from tests.cluster.protocol.test_wrong_hosts import SWEEP, caught, checked
 from tests.cluster.simulation.amendments import amend

@@ -6,7 +6,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.terms import PROTOCOL, with_given
 from samebits.config import Cluster
 from samebits.errors import Refused
-from samebits.store import Ended, RunState, Steps
+from samebits.store.log.entries import Ended, RunState, Steps
 from tests.cluster.protocol.test_commands import before_the_leader_writes
 from tests.cluster.simulation import amendments, commands
 from tests.cluster.simulation.amendments import amend

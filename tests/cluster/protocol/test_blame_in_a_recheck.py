@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from samebits.config import Cluster
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests.cluster.protocol.test_failed_self_test import (
     failed_alone,
     spoiled_with_no_spot_checks,

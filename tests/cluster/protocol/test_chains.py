@@ -7,9 +7,12 @@ import pytest
 from samebits.cluster.protocol.chain_tracker import LONG_CHAIN, STEPS_A_FULL_SAVE
 from samebits.config import Checkpoints
 from samebits.errors import Damaged, Unavailable
-from samebits.store import RunLog, Saved, chains, retention, rules
-from samebits.store.chains import shortest_chain
-from samebits.store.soundness import Depth, FileCheck
+from samebits.store.checkpoints import chains, retention
+from samebits.store.checkpoints.chains import shortest_chain
+from samebits.store.checkpoints.soundness import Depth, FileCheck
+from samebits.store.log import rules
+from samebits.store.log.entries import Saved
+from samebits.store.log.run_log import RunLog
 from tests.cluster.simulation.chains import KINDS, SummingRanks, run, with_sums
 from tests.cluster.simulation.promises import Broken
 from tests.cluster.simulation.scenes import last_hosts, members

@@ -4,16 +4,18 @@ from collections import Counter
 
 import pytest
 
-from samebits.audit.prune import prune
-from samebits.audit.readmit import readmit
-from samebits.audit.rewind import rewind
 from samebits.cluster.protocol import requests
 from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.terms import PROTOCOL
 from samebits.config import Checkpoints
 from samebits.errors import Damaged
-from samebits.store import Ended, Generation, Retired, Rewound, RunLog, Saved, Steps, entries, rules
-from samebits.store.lease import Lease, read_lease, write_lease
+from samebits.history.prune import prune
+from samebits.history.readmit import readmit
+from samebits.history.rewind import rewind
+from samebits.store.log import entries, rules
+from samebits.store.log.entries import Ended, Generation, Retired, Rewound, Saved, Steps
+from samebits.store.log.lease import Lease, read_lease, write_lease
+from samebits.store.log.run_log import RunLog
 from tests.cluster.protocol.test_wrong_hosts import caught, checked
 from tests.cluster.simulation import commands, schedules
 from tests.cluster.simulation.commands import command

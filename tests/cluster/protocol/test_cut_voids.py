@@ -6,8 +6,8 @@ from functools import partial
 
 import pytest
 
-from samebits.store.intents import intent_names
-from samebits.store.void_notes import NOTES
+from samebits.store.restores.intents import intent_names
+from samebits.store.restores.void_notes import NOTES
 from tests.cluster.protocol.test_wrong_hosts import checked
 from tests.cluster.simulation.scenes import TIMEOUT, goes_on_undisturbed, pick
 

@@ -4,8 +4,9 @@ import pytest
 
 from samebits.config import Checkpoints
 from samebits.errors import Diverged, NonFinite
-from samebits.store import Rewound, RunLog
-from samebits.store.unproven import why_unproven
+from samebits.store.log.entries import Rewound
+from samebits.store.log.run_log import RunLog
+from samebits.trust.unproven import why_unproven
 from tests.cluster.protocol.test_after_a_void import kill_all
 from tests.cluster.protocol.test_search import err_unseen, on_machine, stopped_by_a_bar
 from tests.cluster.protocol.test_voiding import run_to

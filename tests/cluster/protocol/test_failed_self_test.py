@@ -12,10 +12,11 @@ from samebits.cluster.protocol.self_tests import entry_for
 from samebits.cluster.protocol.wrong_hosts import void_for_finding
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged
-from samebits.store import Rewound, RunLog
-from samebits.store.faults import Suspect
-from samebits.store.folders import list_folders
-from samebits.store.unproven import unproven_steps
+from samebits.store.checkpoints.folders import list_folders
+from samebits.store.log.entries import Rewound
+from samebits.store.log.run_log import RunLog
+from samebits.trust.faults import Suspect
+from samebits.trust.unproven import unproven_steps
 from tests.cluster.protocol.test_after_a_void import kill_all
 from tests.cluster.protocol.test_search import err_unseen
 from tests.cluster.protocol.test_voiding import run_to

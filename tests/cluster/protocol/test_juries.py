@@ -7,10 +7,11 @@ from samebits.cluster.protocol.wrong_hosts import void_for_finding
 from samebits.config import Checkpoints, Cluster
 from samebits.data.arrays import ONLY_SAMPLED
 from samebits.errors import Diverged, NonFinite, Refused, Unavailable
-from samebits.store import Retired, Rewound, RunLog
-from samebits.store.doubts import Doubt
-from samebits.store.faults import Finding, Suspect, machine_of
-from samebits.store.rechecks import Agreement, Dispute, Rechecks
+from samebits.store.log.entries import Retired, Rewound
+from samebits.store.log.run_log import RunLog
+from samebits.trust.doubts import Doubt
+from samebits.trust.faults import Finding, Suspect, machine_of
+from samebits.trust.rechecks import Agreement, Dispute, Rechecks
 from tests.cluster.protocol.test_after_a_void import kill_all
 from tests.cluster.protocol.test_doubts import passes, state_of, wrong_steps_that_pass
 from tests.cluster.protocol.test_search import on_machine

@@ -6,8 +6,8 @@ import pytest
 
 from samebits.cluster.protocol import kept_leaves
 from samebits.cluster.protocol.plans import LeafPermit
-from samebits.store import Amended, Generation, Retired, RunState, Saved, Steps
-from samebits.store.faults import Checks, Suspect
+from samebits.store.log.entries import Amended, Generation, Retired, RunState, Saved, Steps
+from samebits.trust.faults import Checks, Suspect
 from tests.cluster.simulation.chains import KINDS, run
 from tests.cluster.simulation.ranks import Ranks
 

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from samebits.cluster.protocol import search, wrong_hosts
 from samebits.cluster.protocol.messages import Finding
 from samebits.config import Checkpoints
-from samebits.store import RunLog
-from samebits.store.faults import Checks, Suspect
+from samebits.store.log.run_log import RunLog
+from samebits.trust.faults import Checks, Suspect
 from tests.cluster.simulation import machines
 from tests.cluster.simulation.promises import Broken
 

@@ -4,8 +4,8 @@ import pytest
 
 from samebits.cluster.protocol.placement import Placement, next_generation, resize_of
 from samebits.cluster.protocol.plans import Peer
-from samebits.store import RunState
-from samebits.store.faults import Checks
+from samebits.store.log.entries import RunState
+from samebits.trust.faults import Checks
 from tests.cluster.simulation.world import Host, World
 
 NAMES = "abc"

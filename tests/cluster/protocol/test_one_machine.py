@@ -9,10 +9,10 @@ from samebits.cluster.protocol.plans import Peer
 from samebits.cluster.protocol.quarantine import Quarantine
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged
-from samebits.store import RunLog
-from samebits.store.faults import Passed
-from samebits.store.records import _as_older_releases
-from samebits.store.rules import fold
+from samebits.store.log.records import _as_older_releases
+from samebits.store.log.rules import fold
+from samebits.store.log.run_log import RunLog
+from samebits.trust.faults import Passed
 from tests.cluster.protocol.test_after_a_void import kill_all
 from tests.cluster.protocol.test_search import err_unseen, on_machine
 from tests.cluster.protocol.test_voiding import run_to

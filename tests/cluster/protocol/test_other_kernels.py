@@ -2,7 +2,7 @@
 
 import pytest
 
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests.cluster.protocol.test_failed_self_test import ILLNESS
 from tests.cluster.protocol.test_wrong_hosts import checked
 from tests.cluster.simulation.scenes import TIMEOUT, members

@@ -5,7 +5,8 @@ import pytest
 from samebits.cluster.protocol import messages as m
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Refused
-from samebits.store import Ended, RunLog
+from samebits.store.log.entries import Ended
+from samebits.store.log.run_log import RunLog
 from tests.cluster.simulation import schedules
 from tests.cluster.simulation.ranks import Ranks
 from tests.cluster.simulation.scenes import (

@@ -9,8 +9,9 @@ from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.config import Checkpoints, Cluster, Evaluation
 from samebits.errors import Damaged, Diverged, NonFinite, Refused, SamebitsError, Unavailable
 from samebits.results.record import StepRecord
-from samebits.store import Ended, Retired, Rewound, RunLog, Saved
-from samebits.store.lease import LEASES
+from samebits.store.log.entries import Ended, Retired, Rewound, Saved
+from samebits.store.log.lease import LEASES
+from samebits.store.log.run_log import RunLog
 from tests.cluster.simulation import schedules
 from tests.cluster.simulation.disk import Mount
 from tests.cluster.simulation.scenes import (

@@ -9,8 +9,9 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.agent import Agent
 from samebits.config import Cluster
 from samebits.errors import Damaged, NonFinite, Refused, SamebitsError, Unavailable
-from samebits.store import Ended, Retired, RunLog
-from samebits.store.unproven import unproven_steps
+from samebits.store.log.entries import Ended, Retired
+from samebits.store.log.run_log import RunLog
+from samebits.trust.unproven import unproven_steps
 from tests.cluster.simulation import schedules
 from tests.cluster.simulation.scenes import (
     ENDLESS,

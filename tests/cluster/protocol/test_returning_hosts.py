@@ -5,7 +5,7 @@ import pytest
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.plans import Peer
 from samebits.config import Checkpoints, Cluster
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests.cluster.protocol.test_voiding import run_to
 from tests.cluster.protocol.test_wrong_hosts import SWEEP, caught, checked, readmit
 from tests.cluster.simulation.scenes import TIMEOUT, members

@@ -10,9 +10,11 @@ from samebits.cluster.protocol.colocation import machines_of
 from samebits.cluster.protocol.plans import Peer
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged, Refused
-from samebits.store import Amended, Generation, Retired, Rewound, RunLog, unproven
-from samebits.store.faults import Fault, Suspect
-from samebits.store.unproven import why_unproven
+from samebits.store.log.entries import Amended, Generation, Retired, Rewound
+from samebits.store.log.run_log import RunLog
+from samebits.trust import unproven
+from samebits.trust.faults import Fault, Suspect
+from samebits.trust.unproven import why_unproven
 from tests.cluster.protocol.test_after_a_void import kill_all, waiting_for_a_host
 from tests.cluster.protocol.test_voiding import run_to
 from tests.cluster.protocol.test_wrong_hosts import SWEEP, caught, checked, notices, readmit

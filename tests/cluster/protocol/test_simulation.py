@@ -10,7 +10,13 @@ from samebits.cluster.protocol.election import Election
 from samebits.cluster.protocol.failure_policy import FailurePolicy
 from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
-from samebits.store import RunLog, Steps, checkpoints, commit, fold, rules, sweep
+from samebits.store.checkpoints import commit
+from samebits.store.checkpoints import deletion as sweep
+from samebits.store.checkpoints import manifests as checkpoints
+from samebits.store.log import rules
+from samebits.store.log.entries import Steps
+from samebits.store.log.rules import fold
+from samebits.store.log.run_log import RunLog
 from tests.cluster.simulation.promises import Broken
 from tests.cluster.simulation.schedules import make_world, run
 

@@ -9,7 +9,8 @@ from samebits.cluster.protocol.actions import Terminate
 from samebits.cluster.protocol.requests import CollectGarbage
 from samebits.config import Checkpoints, Cluster
 from samebits.layout.layout import NO_SEAT
-from samebits.store import RunLog, Saved, Steps
+from samebits.store.log.entries import Saved, Steps
+from samebits.store.log.run_log import RunLog
 from tests.cluster.simulation.chains import SummingRanks, with_sums
 from tests.cluster.simulation.ranks import SAVE, Ranks
 from tests.cluster.simulation.scenes import (

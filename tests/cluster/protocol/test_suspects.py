@@ -4,8 +4,8 @@ import pytest
 
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged
-from samebits.store import RunLog
-from samebits.store.unproven import unproven_steps
+from samebits.store.log.run_log import RunLog
+from samebits.trust.unproven import unproven_steps
 from tests.cluster.protocol.test_after_a_void import kill_all
 from tests.cluster.protocol.test_search import on_machine
 from tests.cluster.protocol.test_voiding import run_to

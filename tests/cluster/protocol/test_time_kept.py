@@ -10,7 +10,7 @@ from samebits.cluster.protocol.time_kept import RecentTimes, TimeKept
 from samebits.config import Checkpoints
 from samebits.results.record import StepRecord
 from samebits.results.times import Times
-from samebits.store import Steps
+from samebits.store.log.entries import Steps
 from tests.cluster.protocol.test_spot_fleet import fleet, reach
 from tests.cluster.simulation.scenes import members
 from tests.cluster.simulation.world import Host

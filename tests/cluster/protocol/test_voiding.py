@@ -5,7 +5,7 @@ import pytest
 from samebits.cluster.protocol.plans import Peer
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests.cluster.protocol.test_wrong_hosts import SWEEP, caught, checked, notices, readmit
 from tests.cluster.simulation.scenes import (
     ENDLESS,

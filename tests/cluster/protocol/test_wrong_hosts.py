@@ -9,8 +9,10 @@ from samebits.cluster.protocol import wrong_hosts
 from samebits.cluster.protocol.referee import Referee
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged, Unavailable
-from samebits.store import Retired, RunLog, retention
-from samebits.store.faults import Checks
+from samebits.store.checkpoints import retention
+from samebits.store.log.entries import Retired
+from samebits.store.log.run_log import RunLog
+from samebits.trust.faults import Checks
 from tests.cluster.simulation import schedules, wrong
 from tests.cluster.simulation.promises import Broken
 from tests.cluster.simulation.scenes import (

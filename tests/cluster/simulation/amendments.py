@@ -7,10 +7,12 @@ import sys
 from contextlib import suppress
 from unittest.mock import patch
 
-from samebits.audit.interject import interject
-from samebits.audit.rewind import rewind
 from samebits.errors import Refused
-from samebits.store import Amended, RunLog, log
+from samebits.history.interject import interject
+from samebits.history.rewind import rewind
+from samebits.store.log import run_log as log
+from samebits.store.log.entries import Amended
+from samebits.store.log.run_log import RunLog
 from tests.cluster.simulation import commands, schedules, wrong
 from tests.cluster.simulation.promises import require
 

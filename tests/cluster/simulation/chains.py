@@ -14,8 +14,8 @@ from msgspec.structs import replace
 from samebits.cluster.host.increments import FLUSH, HOLD
 from samebits.cluster.protocol import messages as m
 from samebits.errors import Damaged, Refused, Unavailable
-from samebits.store import read_manifest
-from samebits.store.shards import Draft, read_shard
+from samebits.store.checkpoints.manifests import read_manifest
+from samebits.store.checkpoints.shards import Draft, read_shard
 from tests.cluster.simulation import amendments, commands, schedules, search, wrong
 from tests.cluster.simulation.promises import Promises, require
 from tests.cluster.simulation.ranks import BLOCKS, SAVE, STOP, TRIAL, Ranks, partial_digest, update

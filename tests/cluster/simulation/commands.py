@@ -8,12 +8,12 @@ import sys
 from contextlib import suppress
 from unittest.mock import patch
 
-from samebits.audit.prune import prune
-from samebits.audit.readmit import readmit
-from samebits.audit.rewind import rewind
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged, Refused
-from samebits.store import log
+from samebits.history.prune import prune
+from samebits.history.readmit import readmit
+from samebits.history.rewind import rewind
+from samebits.store.log import run_log as log
 from tests.cluster.simulation import schedules, wrong
 from tests.cluster.simulation.disk import Mount
 from tests.cluster.simulation.promises import require

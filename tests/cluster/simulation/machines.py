@@ -20,9 +20,10 @@ from samebits.cluster.protocol.plans import Peer
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged
 from samebits.results.spot_checks import Difference, Kind, Result, Round
-from samebits.store import Retired, RunLog, RunState
-from samebits.store.rules import fold
-from samebits.store.unproven import unproven_steps
+from samebits.store.log.entries import Retired, RunState
+from samebits.store.log.rules import fold
+from samebits.store.log.run_log import RunLog
+from samebits.trust.unproven import unproven_steps
 from tests.cluster.simulation import schedules
 from tests.cluster.simulation.promises import Promises, require
 from tests.cluster.simulation.ranks import Ranks

@@ -5,18 +5,10 @@ from blake3 import blake3
 
 from samebits.cluster.protocol import messages as m
 from samebits.errors import Damaged, Refused
-from samebits.store import (
-    Amended,
-    Ended,
-    Generation,
-    Record,
-    Retired,
-    Rewound,
-    Saved,
-    Steps,
-    read_manifest,
-)
-from samebits.store.shards import read_shard
+from samebits.store.checkpoints.manifests import read_manifest
+from samebits.store.checkpoints.shards import read_shard
+from samebits.store.log.entries import Amended, Ended, Generation, Retired, Rewound, Saved, Steps
+from samebits.store.log.records import Record
 from tests.cluster.simulation.ranks import BLOCKS, partial_digest, reference
 
 

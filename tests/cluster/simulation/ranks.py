@@ -9,9 +9,9 @@ from samebits.cluster.protocol import messages as m
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.results.record import StepRecord
 from samebits.results.spot_checks import Difference, Kind, Result, Round
-from samebits.store import read_manifest, write_shards
-from samebits.store.shards import read_shard
-from samebits.store.snapshot import upload_ticket
+from samebits.store.checkpoints.manifests import read_manifest
+from samebits.store.checkpoints.shards import read_shard
+from samebits.store.checkpoints.snapshot import upload_ticket, write_shards
 
 BLOCKS = 8
 SAVE, STOP, TRIAL = 1, 2, 4

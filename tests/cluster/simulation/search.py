@@ -14,7 +14,8 @@ from msgspec.structs import replace
 from samebits.cluster.protocol import messages as m
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged, Refused
-from samebits.store import Rewound, RunLog
+from samebits.store.log.entries import Rewound
+from samebits.store.log.run_log import RunLog
 from tests.cluster.simulation import schedules, wrong
 from tests.cluster.simulation.amendments import amend
 from tests.cluster.simulation.promises import Promises, require

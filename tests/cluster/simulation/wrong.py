@@ -10,7 +10,7 @@ from samebits.audit.spot_checks import summarize
 from samebits.cluster.protocol import messages as m
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests.cluster.simulation import schedules
 from tests.cluster.simulation.promises import require
 from tests.cluster.simulation.schedules import TIMEOUT, strike

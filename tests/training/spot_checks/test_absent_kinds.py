@@ -4,11 +4,14 @@ import pytest
 
 from samebits.cluster.protocol.placement import Placement, next_generation
 from samebits.config import Optimizer
-from samebits.store import RunState, open_store, read_manifest, write_shards
-from samebits.store.faults import Checks, Passed
+from samebits.store import open_store
+from samebits.store.checkpoints.manifests import read_manifest
+from samebits.store.checkpoints.snapshot import write_shards
+from samebits.store.log.entries import RunState
 from samebits.training import spawn
 from samebits.training.host_memory import HostMemory
 from samebits.training.worker import Worker
+from samebits.trust.faults import Checks, Passed
 from tests.cluster.simulation.world import Host, World
 from tests.training.harness import commit, gather, job_of, layout_of, llama, on_workers, take_steps
 from tests.training.spot_checks.test_checks import ALWAYS

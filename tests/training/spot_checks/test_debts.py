@@ -2,9 +2,10 @@
 
 from samebits.arithmetic.tree import Span
 from samebits.layout.assignment import BatchAssignment
-from samebits.store import open_store, write_shards
-from samebits.store.faults import Checks, Passed
+from samebits.store import open_store
+from samebits.store.checkpoints.snapshot import write_shards
 from samebits.training.spot_checks import debts
+from samebits.trust.faults import Checks, Passed
 from tests.training import test_balancing
 from tests.training.harness import commit, gather, job_of, llama, on_workers, take_steps
 from tests.training.spot_checks.test_checks import ALWAYS

@@ -10,9 +10,9 @@ from collections.abc import Callable, Collection, Container, Iterable, Iterator,
 
 import numpy as np
 
-from samebits.store.files import Buffer
-from samebits.store.loading import Source
-from samebits.store.shards import batches, size_of
+from samebits.store.backends.files import Buffer
+from samebits.store.checkpoints.shards import batches, size_of
+from samebits.store.log.loading import Source
 from samebits.training.worker import Worker
 from samebits.transport.mesh import Transfer
 from samebits.zero.partition import relay_for

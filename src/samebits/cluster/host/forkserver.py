@@ -41,9 +41,9 @@ from samebits.planning.costs import checkpoint_part
 from samebits.planning.segment_costs import node_flops
 from samebits.results import digest
 from samebits.store import Store
+from samebits.store.checkpoints.snapshot import upload_slots
 from samebits.store.fed_rows import LoggedRows
-from samebits.store.loading import Loading, read_slots
-from samebits.store.snapshot import upload_slots
+from samebits.store.log.loading import Loading, read_slots
 from samebits.system import processes
 from samebits.system.cpu_rotation import CpuRotation
 from samebits.system.inherited import Inherited

@@ -12,11 +12,12 @@ from samebits.layout.layout import Layout
 from samebits.planning.costs import CostModel, checkpoint_part
 from samebits.planning.overhead import HEADROOM
 from samebits.spec import Spec
-from samebits.store import Checkpoint, Manifest, Store
-from samebits.store.checkpoints import decode_manifest, manifest_name
-from samebits.store.frozen import frozen_share
-from samebits.store.held import Extent, HeldFiles, HoldingStore, Slot
-from samebits.store.shards import located
+from samebits.store import Store
+from samebits.store.checkpoints.frozen import frozen_share
+from samebits.store.checkpoints.local_copies import Extent, HeldFiles, HoldingStore, Slot
+from samebits.store.checkpoints.manifests import Manifest, decode_manifest, manifest_name
+from samebits.store.checkpoints.shards import located
+from samebits.store.log.entries import Checkpoint
 from samebits.system import local_disk, processes
 from samebits.system.shared import Barriers
 

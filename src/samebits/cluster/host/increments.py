@@ -12,10 +12,10 @@ from samebits.cluster.host.activity import INCREMENT, ActivityCounters
 from samebits.cluster.protocol.messages import Summed
 from samebits.cluster.protocol.plans import GenerationPlan
 from samebits.store import Store
-from samebits.store.files import in_threads
-from samebits.store.retention import SHORTEST_INTERVAL
-from samebits.store.shards import Blocks, Draft, Shard, cut
-from samebits.store.sums import SHARED_INCREMENT_BYTES, SumsRecorder
+from samebits.store.backends.files import in_threads
+from samebits.store.checkpoints.retention import SHORTEST_INTERVAL
+from samebits.store.checkpoints.shards import Blocks, Draft, Shard, cut
+from samebits.store.checkpoints.sums import SHARED_INCREMENT_BYTES, SumsRecorder
 from samebits.system import processes
 
 HOLD, FLUSH = 8, 16  # flags that are all-reduced with a step's totals. The second overrules.

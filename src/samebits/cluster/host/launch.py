@@ -11,9 +11,9 @@ from pathlib import Path
 
 import msgspec
 
-from samebits.cloud.notices import Notices
 from samebits.cluster.events import Event, Saved, Started
 from samebits.cluster.host.backlog import Backlog
+from samebits.cluster.host.notices import Notices
 from samebits.cluster.host.process import Broken, Launch, run_agent
 from samebits.cluster.host.secret import read_secret_file
 from samebits.cluster.protocol.messages import Committed, Failure, Notice, Outcome, Voided
@@ -23,9 +23,11 @@ from samebits.config import Settings
 from samebits.errors import Refused, SamebitsError, Unavailable
 from samebits.job import Job
 from samebits.layout.layout import Layout
-from samebits.store import RunLog, RunState, Store, open_store
-from samebits.store.endings import damage_at_the_end, pin, sweep_finished
-from samebits.store.restores import require_consistent
+from samebits.store import Store, open_store
+from samebits.store.log.endings import damage_at_the_end, pin, sweep_finished
+from samebits.store.log.entries import RunState
+from samebits.store.log.run_log import RunLog
+from samebits.store.restores.agreement import require_consistent
 from samebits.system import machine, processes
 from samebits.system.limits import require_files
 from samebits.system.loop import Loop

@@ -21,11 +21,11 @@ import numpy as np
 
 import samebits
 from samebits.arithmetic.machine import ORACLE, instruction_sets
-from samebits.cloud.notices import POLL_SECONDS, Notices
 from samebits.cluster.host import forkserver, writers
 from samebits.cluster.host.control_channel import ControlChannel
 from samebits.cluster.host.facts import terms_of
 from samebits.cluster.host.gate import Gate
+from samebits.cluster.host.notices import POLL_SECONDS, Notices
 from samebits.cluster.host.rank import Stopping
 from samebits.cluster.host.secret import agree_on_secret
 from samebits.cluster.host.store_client import StoreClient
@@ -54,9 +54,10 @@ from samebits.planning.choose import choose_layout
 from samebits.planning.costs import checkpoint_bytes
 from samebits.planning.moves import RECENT_CHANGES, Earlier, until_next_change
 from samebits.spec import Spec, differences
-from samebits.store import Amended, Checkpoint, RunLog, Store, probe
-from samebits.store.faults import hostname_of
-from samebits.store.findings import FindingFile
+from samebits.store import Store, probe
+from samebits.store.evidence.findings import FindingFile
+from samebits.store.log.entries import Amended, Checkpoint
+from samebits.store.log.run_log import RunLog
 from samebits.system import local_disk, machine, pages, processes
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, ChildMonitor
@@ -64,6 +65,7 @@ from samebits.training.feeders import BEAT_SECONDS, Served
 from samebits.transport.addresses import Address, address_of, listen
 from samebits.transport.key_pairs import KeyPair
 from samebits.transport.pipes import Pipe
+from samebits.trust.faults import hostname_of
 
 STORE_CLIENT_PATIENCE = 2.0  # the protocol does its own retrying
 INTERRUPT_SECONDS = 4.0

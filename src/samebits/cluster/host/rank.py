@@ -31,11 +31,12 @@ from samebits.errors import Damaged, Unavailable
 from samebits.job import Job
 from samebits.layout.layout import Layout
 from samebits.results import held_out
-from samebits.store import Checkpoint, Store
-from samebits.store.frozen import FrozenWeights
-from samebits.store.loading import Loading, Source
-from samebits.store.snapshot import Snapshot, upload_ticket
-from samebits.store.sums import SumsRecorder
+from samebits.store import Store
+from samebits.store.checkpoints.frozen import FrozenWeights
+from samebits.store.checkpoints.snapshot import Snapshot, upload_ticket
+from samebits.store.checkpoints.sums import SumsRecorder
+from samebits.store.log.entries import Checkpoint
+from samebits.store.log.loading import Loading, Source
 from samebits.system import machine, pages, processes, shared
 from samebits.system.inherited import Inherited
 from samebits.system.loop import Loop

@@ -8,10 +8,10 @@ from functools import partial
 
 from samebits.cluster.host.block_exchange import BlockExchange, Wanted
 from samebits.cluster.host.holding import Holding
-from samebits.store import Manifest, Store, read_blocks
-from samebits.store.checkpoints import ShardReader
-from samebits.store.files import in_threads
-from samebits.store.shards import read_shard
+from samebits.store import Store
+from samebits.store.backends.files import in_threads
+from samebits.store.checkpoints.manifests import Manifest, ShardReader, read_blocks
+from samebits.store.checkpoints.shards import read_shard
 from samebits.training.worker import Worker
 
 

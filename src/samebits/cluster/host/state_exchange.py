@@ -14,7 +14,7 @@ from samebits.cluster.host.direction_exchange import DirectionExchange
 from samebits.graph.blocks import Block
 from samebits.graph.nodes import ParameterInfo
 from samebits.optim.optimizer import is_muon
-from samebits.store.shards import size_of
+from samebits.store.checkpoints.shards import size_of
 from samebits.system import processes
 from samebits.training.going_forward import Stale
 from samebits.training.host_memory import HostMemory

@@ -13,18 +13,21 @@ from samebits.cluster.protocol.messages import Failure
 from samebits.cluster.protocol.requests import Reply, Request
 from samebits.errors import Damaged, Full, SamebitsError, Unavailable
 from samebits.results.times import Times
-from samebits.store import Entry, Generation, RunLog, RunState, Store, read_manifest
-from samebits.store.children import Notes
-from samebits.store.commit import Incomplete, write_manifest
-from samebits.store.downtime import times_at
-from samebits.store.earlier_tries import results_to_repeat
-from samebits.store.folders import last_generation
-from samebits.store.held_out import HeldOut, with_held_out
-from samebits.store.lease import read_lease, write_lease
-from samebits.store.records import entry_name
-from samebits.store.scrub import Scrubber, ShardLost
-from samebits.store.spares import find_spares, set_aside_for_rechecks
-from samebits.store.sweep import collect_garbage
+from samebits.store import Store
+from samebits.store.checkpoints.commit import Incomplete, write_manifest
+from samebits.store.checkpoints.deletion import collect_garbage
+from samebits.store.checkpoints.folders import last_generation
+from samebits.store.checkpoints.manifests import read_manifest
+from samebits.store.checkpoints.scrub import Scrubber, ShardLost
+from samebits.store.checkpoints.spares import find_spares, set_aside_for_rechecks
+from samebits.store.evidence.children import Notes
+from samebits.store.log.downtime import times_at
+from samebits.store.log.earlier_tries import results_to_repeat
+from samebits.store.log.entries import Entry, Generation, RunState
+from samebits.store.log.held_out import HeldOut, with_held_out
+from samebits.store.log.lease import read_lease, write_lease
+from samebits.store.log.records import entry_name
+from samebits.store.log.run_log import RunLog
 
 PROOFS = "cluster/proofs"
 

@@ -18,8 +18,8 @@ from samebits.cluster.protocol.terms import (
     unamended_values,
 )
 from samebits.errors import Refused, Unavailable
-from samebits.store.entries import RunState
-from samebits.store.retention import retention_of
+from samebits.store.checkpoints.retention import retention_of
+from samebits.store.log.entries import RunState
 
 CHALLENGES = 3  # One miss could be a passing fault of the store.
 PROOF_SECONDS = 600.0  # between a member's proofs, within one generation

@@ -11,7 +11,7 @@ from samebits.cluster.protocol.requests import Reply
 from samebits.cluster.protocol.wrong_hosts import last_words
 from samebits.config import Settings
 from samebits.results.scripts import Script
-from samebits.store.entries import Amended
+from samebits.store.log.entries import Amended
 
 __all__ = ["Action", "Agent", "Event", "Setup"]
 

@@ -7,8 +7,13 @@ from samebits.cluster.protocol.commit_tracker import RUN_AHEAD, CommitTracker, H
 from samebits.cluster.protocol.plans import GenerationPlan, Orders
 from samebits.results.record import StepRecord
 from samebits.results.spot_checks import Round
-from samebits.store.chains import LONG_CHAIN, MOST_STEPS_FOR_BYTES, STEPS_A_FULL_SAVE, WRITES_APART
-from samebits.store.entries import Checkpoint, Place, RunState
+from samebits.store.checkpoints.chains import (
+    LONG_CHAIN,
+    MOST_STEPS_FOR_BYTES,
+    STEPS_A_FULL_SAVE,
+    WRITES_APART,
+)
+from samebits.store.log.entries import Checkpoint, Place, RunState
 
 
 class ChainTracker(CommitTracker):

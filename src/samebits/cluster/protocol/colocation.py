@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from samebits.cluster.protocol.plans import Peer
 from samebits.layout.layout import HostShape, Layout
-from samebits.store.faults import machine_of
+from samebits.trust.faults import machine_of
 
 
 def host_shapes(hosts: Sequence[Peer]) -> list[HostShape]:

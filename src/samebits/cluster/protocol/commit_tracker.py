@@ -17,11 +17,11 @@ from samebits.results.held_out import is_due
 from samebits.results.record import StepRecord, redo_difference
 from samebits.results.spot_checks import Round
 from samebits.results.times import Times
-from samebits.store.entries import Steps
-from samebits.store.faults import Passed
-from samebits.store.loading import Loading
-from samebits.store.retention import SHORTEST_INTERVAL, save_interval
-from samebits.store.snapshot import SHARDS_A_JOB
+from samebits.store.checkpoints.retention import SHORTEST_INTERVAL, save_interval
+from samebits.store.checkpoints.snapshot import SHARDS_A_JOB
+from samebits.store.log.entries import Steps
+from samebits.store.log.loading import Loading
+from samebits.trust.faults import Passed
 
 RUN_AHEAD = 256  # steps that ranks may be ahead of the log
 COSTS_KEPT = 3  # The cheapest recent save counts, since a pause makes any one look slow.

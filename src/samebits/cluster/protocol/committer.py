@@ -16,9 +16,9 @@ from samebits.cluster.protocol.monitor import GenerationMonitor
 from samebits.cluster.protocol.recheck_tracker import RecheckTracker
 from samebits.cluster.protocol.requests import CheckChain
 from samebits.errors import Unavailable
-from samebits.store.chains import shortest_chain
-from samebits.store.checkpoints import Manifest
-from samebits.store.entries import Retired, Steps
+from samebits.store.checkpoints.chains import shortest_chain
+from samebits.store.checkpoints.manifests import Manifest
+from samebits.store.log.entries import Retired, Steps
 
 
 class Committer:

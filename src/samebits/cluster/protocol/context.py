@@ -31,9 +31,9 @@ from samebits.cluster.protocol.terms import PROTOCOL, flatten, with_given
 from samebits.config import Settings
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.results.scripts import Script
-from samebits.store.entries import Amended, Checkpoint, RunState
-from samebits.store.faults import Gap
-from samebits.store.unproven import unproven_steps
+from samebits.store.log.entries import Amended, Checkpoint, RunState
+from samebits.trust.faults import Gap
+from samebits.trust.unproven import unproven_steps
 
 Event = (
     m.Envelope

@@ -17,9 +17,9 @@ from samebits.cluster.protocol.leader import Leader
 from samebits.cluster.protocol.requests import ReadLease, ReadLog, WriteLease
 from samebits.cluster.protocol.terms import conflicts, is_older, refusal
 from samebits.errors import Diverged, Refused, Unavailable
-from samebits.store.entries import Ended, RunState
-from samebits.store.faults import Fault
-from samebits.store.lease import Lease
+from samebits.store.log.entries import Ended, RunState
+from samebits.store.log.lease import Lease
+from samebits.trust.faults import Fault
 
 
 class Election:

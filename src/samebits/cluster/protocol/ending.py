@@ -6,7 +6,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
-from samebits.store import entries as log
+from samebits.store.log import entries as log
 
 
 class Ending:

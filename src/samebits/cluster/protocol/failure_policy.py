@@ -21,9 +21,9 @@ from samebits.cluster.protocol.quarantine import Quarantine
 from samebits.cluster.protocol.restarts import Restarts
 from samebits.cluster.protocol.wrong_hosts import doubt_among, in_doubt
 from samebits.errors import Diverged, NonFinite, Unavailable
-from samebits.store.chains import built_on
-from samebits.store.entries import Checkpoint, RunState
-from samebits.store.spares import Spares, best_first
+from samebits.store.checkpoints.chains import built_on
+from samebits.store.checkpoints.spares import Spares, best_first
+from samebits.store.log.entries import Checkpoint, RunState
 
 
 class Rule(Struct, frozen=True):

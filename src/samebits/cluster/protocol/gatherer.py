@@ -24,9 +24,9 @@ from samebits.errors import Diverged
 from samebits.results.record import StepRecord
 from samebits.results.scripts import Script
 from samebits.results.times import Times
-from samebits.store.entries import RunState
-from samebits.store.faults import hostname_of, machine_of
-from samebits.store.spares import Spares, none_whole
+from samebits.store.checkpoints.spares import Spares, none_whole
+from samebits.store.log.entries import RunState
+from samebits.trust.faults import hostname_of, machine_of
 
 
 class Gatherer:

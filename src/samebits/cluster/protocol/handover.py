@@ -18,7 +18,7 @@ from samebits.cluster.protocol.placement import Placement, resize_of
 from samebits.cluster.protocol.plans import Peer
 from samebits.errors import Refused
 from samebits.layout.layout import NO_SEAT
-from samebits.store.entries import RunState
+from samebits.store.log.entries import RunState
 
 _SHAPE = "tp", "recompute", "stages"
 

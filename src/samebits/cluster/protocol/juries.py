@@ -7,12 +7,12 @@ Only leaving it out does. If all are suspects, they take turns to sit out.
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Sequence
 
-from samebits.store.authors import authors_of
-from samebits.store.entries import RunState
-from samebits.store.faults import machine_of
-from samebits.store.rechecks import LOGGED
-from samebits.store.spans import between
-from samebits.store.unproven import results_of, suspicions, urgent_gaps
+from samebits.store.log.entries import RunState
+from samebits.trust.authors import authors_of
+from samebits.trust.faults import machine_of
+from samebits.trust.rechecks import LOGGED
+from samebits.trust.spans import between
+from samebits.trust.unproven import results_of, suspicions, urgent_gaps
 
 Jury = frozenset[str]  # of machines
 

@@ -8,8 +8,8 @@ from collections.abc import Iterable
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.plans import GenerationPlan, LeafPermit
-from samebits.store.entries import RunState
-from samebits.store.unproven import has_new_evidence
+from samebits.store.log.entries import RunState
+from samebits.trust.unproven import has_new_evidence
 
 
 def spoils_sums(trouble: m.Trouble) -> bool:

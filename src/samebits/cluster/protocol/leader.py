@@ -27,8 +27,8 @@ from samebits.cluster.protocol.search import Recheck
 from samebits.cluster.protocol.time_kept import RecentTimes
 from samebits.results.record import StepRecord
 from samebits.results.times import Times
-from samebits.store import entries as log
-from samebits.store.spares import has_lost_all
+from samebits.store.checkpoints.spares import has_lost_all
+from samebits.store.log import entries as log
 
 QUICK_RETRIES = 3  # generations in a row that may commit nothing before each waits a beat
 

@@ -5,11 +5,20 @@ from collections.abc import Callable
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol import requests
 from samebits.cluster.protocol.context import Context, Then
-from samebits.store.checkpoints import Manifest
-from samebits.store.commit import commit_protocol, retired_between
-from samebits.store.entries import Checkpoint, Ended, Entry, Place, Retired, RunState, Saved, Steps
-from samebits.store.spans import without
-from samebits.store.unproven import unproven_gaps
+from samebits.store.checkpoints.commit import commit_protocol, retired_between
+from samebits.store.checkpoints.manifests import Manifest
+from samebits.store.log.entries import (
+    Checkpoint,
+    Ended,
+    Entry,
+    Place,
+    Retired,
+    RunState,
+    Saved,
+    Steps,
+)
+from samebits.trust.spans import without
+from samebits.trust.unproven import unproven_gaps
 
 
 class LogWriter:

@@ -9,9 +9,9 @@ from samebits.cluster.protocol.plans import GenerationPlan, Orders, Peer
 from samebits.results.record import StepRecord
 from samebits.results.scripts import Script
 from samebits.results.spot_checks import Round
-from samebits.store.faults import Finding as Finding
-from samebits.store.loading import Loading
-from samebits.store.shards import Shard
+from samebits.store.checkpoints.shards import Shard
+from samebits.store.log.loading import Loading
+from samebits.trust.faults import Finding as Finding
 
 _KINDS = (errors.Refused, errors.Damaged, errors.Diverged, errors.NonFinite, errors.Unavailable)
 

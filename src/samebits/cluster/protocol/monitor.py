@@ -17,7 +17,7 @@ from samebits.cluster.protocol.watchdog import Watchdog
 from samebits.errors import Unavailable
 from samebits.layout.layout import NO_SEAT
 from samebits.results.scripts import Script
-from samebits.store.entries import RunState
+from samebits.store.log.entries import RunState
 
 AMENDED = "the run was amended"
 LOADS_GIVEN_UP = 2  # in a row, after which leavers wait for the next load and a step

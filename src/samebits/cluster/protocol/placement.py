@@ -17,11 +17,16 @@ from samebits.cluster.protocol.terms import not_default
 from samebits.cluster.protocol.wrong_hosts import JUDGES, doubt_among, has_worked_before, in_doubt
 from samebits.errors import Diverged, Refused
 from samebits.layout.layout import NO_SEAT, StageLayout
-from samebits.store.authors import with_authors
-from samebits.store.chains import shortest_chain
-from samebits.store.entries import Checkpoint, Generation, Host, Quarantined, RunState
-from samebits.store.faults import machine_of
-from samebits.store.retention import in_force, is_owed_a_full_save, retention_for, streaks_after
+from samebits.store.checkpoints.chains import shortest_chain
+from samebits.store.checkpoints.retention import (
+    in_force,
+    is_owed_a_full_save,
+    retention_for,
+    streaks_after,
+)
+from samebits.store.log.entries import Checkpoint, Generation, Host, Quarantined, RunState
+from samebits.trust.authors import with_authors
+from samebits.trust.faults import machine_of
 
 MOST_UNSEATED = 1 / 8  # of the working hosts. The others' links carry that much more.
 

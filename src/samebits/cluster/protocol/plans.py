@@ -8,8 +8,8 @@ from msgspec import Struct
 
 from samebits.config import Checkpoints, Evaluation, Trace
 from samebits.results.spot_checks import Turns
-from samebits.store.entries import Amended, Checkpoint
-from samebits.store.retention import save_due
+from samebits.store.checkpoints.retention import save_due
+from samebits.store.log.entries import Amended, Checkpoint
 
 
 class Peer(Struct, frozen=True):

@@ -9,8 +9,8 @@ from samebits.cluster.protocol.plans import GenerationPlan, Orders
 from samebits.cluster.protocol.search import Comparison, Recheck, Ruling
 from samebits.results.record import StepRecord
 from samebits.results.spot_checks import Round
-from samebits.store.entries import RunState
-from samebits.store.rechecks import Agreement
+from samebits.store.log.entries import RunState
+from samebits.trust.rechecks import Agreement
 
 # Gets the steps that agreed, the last step that was compared, and how that differed, if it did.
 Judge = Callable[[Agreement, int, str | None], Ruling]

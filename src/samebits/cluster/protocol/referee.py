@@ -19,12 +19,12 @@ from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.cluster.protocol.recheck_tracker import RecheckTracker
 from samebits.errors import Diverged, NonFinite, Refused
-from samebits.store.earlier_tries import NO_DIGEST
-from samebits.store.entries import Checkpoint, Retired
-from samebits.store.faults import Gap
-from samebits.store.rechecks import Agreement, Dispute
-from samebits.store.spares import Spares
-from samebits.store.unproven import disputed_step
+from samebits.store.checkpoints.spares import Spares
+from samebits.store.log.earlier_tries import NO_DIGEST
+from samebits.store.log.entries import Checkpoint, Retired
+from samebits.trust.faults import Gap
+from samebits.trust.rechecks import Agreement, Dispute
+from samebits.trust.unproven import disputed_step
 
 
 class Referee:

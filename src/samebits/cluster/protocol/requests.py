@@ -10,9 +10,9 @@ from typing import Any, ClassVar
 from msgspec import Struct
 
 from samebits.cluster.protocol.messages import Failure
-from samebits.store.checkpoints import Manifest
-from samebits.store.entries import Checkpoint, Entry, RunState
-from samebits.store.lease import Lease
+from samebits.store.checkpoints.manifests import Manifest
+from samebits.store.log.entries import Checkpoint, Entry, RunState
+from samebits.store.log.lease import Lease
 
 
 class Request(Struct, frozen=True):

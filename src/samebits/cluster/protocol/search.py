@@ -35,19 +35,20 @@ from samebits.cluster.protocol.juries import (
     tries_of,
     wrong_results_of,
 )
+from samebits.compat.old_rechecks import ended_by_a_self_test
 from samebits.data.arrays import ONLY_SAMPLED
 from samebits.errors import Diverged
 from samebits.results.non_finite import names_bad_data
 from samebits.results.record import StepRecord, redo_difference
-from samebits.store.authors import authors_of
-from samebits.store.entries import Amended, Checkpoint, Retired, RunState
-from samebits.store.evidence import accused_authors, all_stored, state_after
-from samebits.store.faults import Gap, machine_of
-from samebits.store.old_rechecks import ended_by_a_self_test
-from samebits.store.rechecks import ANY_MACHINE, LOGGED, Agreement, Dispute, EarlierTry, Suspicion
-from samebits.store.spans import between, steps_in, without
-from samebits.store.suspicions import not_rechecked, with_suspicions
-from samebits.store.unproven import (
+from samebits.store.log.entries import Amended, Checkpoint, Retired, RunState
+from samebits.text import first_few, step_range
+from samebits.trust.authors import authors_of
+from samebits.trust.evidence import accused_authors, all_stored, state_after
+from samebits.trust.faults import Gap, machine_of
+from samebits.trust.rechecks import ANY_MACHINE, LOGGED, Agreement, Dispute, EarlierTry, Suspicion
+from samebits.trust.spans import between, steps_in, without
+from samebits.trust.suspicions import not_rechecked, with_suspicions
+from samebits.trust.unproven import (
     cause_of_doubt,
     disputed_step,
     open_voids,
@@ -58,7 +59,6 @@ from samebits.store.unproven import (
     unproven_gaps,
     urgent_gaps,
 )
-from samebits.text import first_few, step_range
 
 MOST_WRONG_RESULTS = 16  # that one machine may have a part in, while none of them is explained
 STEPS_BEFORE_A_CHANGED_ROW = 100  # that are rechecked. A wrong one sends the search further back.

@@ -14,9 +14,9 @@ from msgspec.structs import replace
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.cluster.protocol.wrong_hosts import has_worked_before
-from samebits.store.entries import Retired, RunState
-from samebits.store.faults import STEPS_REMEMBERED, Suspect
-from samebits.store.self_tests import FailedTest
+from samebits.store.log.entries import Retired, RunState
+from samebits.trust.faults import STEPS_REMEMBERED, Suspect
+from samebits.trust.self_tests import FailedTest
 
 
 def miscomputed(pongs: Iterable[m.Pong]) -> dict[Peer, m.Trouble]:

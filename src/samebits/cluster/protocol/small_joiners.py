@@ -12,7 +12,7 @@ from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.cluster.protocol.requests import ChooseLayout
 from samebits.errors import Refused
 from samebits.planning.overhead import with_usual_memory
-from samebits.store.entries import RunState
+from samebits.store.log.entries import RunState
 
 
 class SmallJoiners:

@@ -14,7 +14,7 @@ from samebits.cluster.protocol.commit_tracker import CommitTracker
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.kept_leaves import permit_for
 from samebits.cluster.protocol.restarts import Restarts
-from samebits.store.entries import RunState
+from samebits.store.log.entries import RunState
 
 UPDATE = 1 / 3  # the last part of a step, in which owners may be changing their state
 # A step hangs once it has taken so many times the longest recent one, and no rank has moved for

@@ -11,13 +11,13 @@ from samebits.cluster.protocol.juries import machines_in, wrong_results_of
 from samebits.cluster.protocol.membership import some
 from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.results.spot_checks import Difference
-from samebits.store.authors import steps_of
-from samebits.store.entries import Retired, Rewound, RunState, Steps
-from samebits.store.faults import Fault, Gap, Suspect, machine_of, share_cores
-from samebits.store.retention import kept_for_good
-from samebits.store.spans import between
-from samebits.store.suspicions import not_rechecked
+from samebits.store.checkpoints.retention import kept_for_good
+from samebits.store.log.entries import Retired, Rewound, RunState, Steps
 from samebits.text import count, step_range
+from samebits.trust.authors import steps_of
+from samebits.trust.faults import Fault, Gap, Suspect, machine_of, share_cores
+from samebits.trust.spans import between
+from samebits.trust.suspicions import not_rechecked
 
 JUDGES = 3  # hosts that it takes to tell which is wrong
 

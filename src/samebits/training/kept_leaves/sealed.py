@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import msgspec
 from xxhash import xxh3_64_intdigest
 
-from samebits.store.files import in_threads
+from samebits.store.backends.files import in_threads
 from samebits.system.tape import Tape
 from samebits.training.kept_leaves.offers import Offer
 from samebits.zero.integer import parcels

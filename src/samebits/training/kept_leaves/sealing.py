@@ -19,8 +19,8 @@ from samebits.graph.nodes import ParameterInfo
 from samebits.layout.layout import Layout
 from samebits.optim import quanta
 from samebits.spec import Spec
-from samebits.store.files import in_threads
-from samebits.store.sums import most_code_bytes
+from samebits.store.backends.files import in_threads
+from samebits.store.checkpoints.sums import most_code_bytes
 from samebits.system import machine
 from samebits.system.tape import Tape
 from samebits.training.host_memory import HostMemory

@@ -5,7 +5,7 @@ owed, and no later step is cleared until the rank has given the piece.
 """
 
 from samebits.results.spot_checks import Kind
-from samebits.store.faults import STEPS_REMEMBERED
+from samebits.trust.faults import STEPS_REMEMBERED
 
 
 class Debts:

@@ -10,7 +10,7 @@ import numpy as np
 
 from samebits.arithmetic import _native
 from samebits.arithmetic.kernels import Array
-from samebits.store.sums import CODE_SLACK, most_code_bytes
+from samebits.store.checkpoints.sums import CODE_SLACK, most_code_bytes
 from samebits.zero.integer import operations
 
 AT_ONCE = 1 << 20  # values

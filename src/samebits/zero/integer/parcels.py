@@ -8,7 +8,7 @@ from xxhash import xxh3_64
 
 from samebits.arithmetic import _native
 from samebits.arithmetic.kernels import Array
-from samebits.store.sums import CODE_SLACK
+from samebits.store.checkpoints.sums import CODE_SLACK
 from samebits.zero.integer.coding import AT_ONCE
 
 _CHECKSUM = 8  # bytes, of all that follows them

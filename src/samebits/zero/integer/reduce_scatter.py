@@ -18,7 +18,7 @@ from samebits.arithmetic.kernels import Array
 from samebits.layout.layout import Layout
 from samebits.optim import clipping, quanta
 from samebits.spec import Spec
-from samebits.store.sums import CODE_SLACK
+from samebits.store.checkpoints.sums import CODE_SLACK
 from samebits.system.loop import Callback
 from samebits.system.tape import Tape
 from samebits.transport.frames import BadFrame

@@ -1,0 +1,94 @@
+"""A run's committed steps: all of them, the latest, or each as it comes."""
+
+import time
+from collections.abc import Iterator
+from itertools import takewhile
+
+from samebits.audit.activity import condition_of, has_finished
+from samebits.audit.status import Run
+from samebits.audit.stretches import NoParent, stretches_of
+from samebits.errors import Refused
+from samebits.results.record import StepRecord
+from samebits.store import open_store
+from samebits.store.log.entries import Amended, Retired, Rewound, Steps
+from samebits.store.log.lease import read_lease
+from samebits.store.log.records import election_slots
+from samebits.store.log.run_log import RunLog
+from samebits.store.log.settling import open_settled, refresh_settled
+from samebits.store.log.steps import committed
+
+_POLL_SECONDS = 0.5
+
+
+def committed_steps(
+    run: Run, first: int | None = None, *, last: int | None = None, parents: bool = False
+) -> list[StepRecord]:
+    """Each committed step once, in order: from step `first` on, and at most the `last` so many.
+
+    A fork's steps go on from its parent's. With `parents`, those before the fork are listed too.
+    """
+    return steps_of(open_settled(open_store(run)), first, last, parents)
+
+
+def steps_of(log: RunLog, first: int | None, last: int | None, parents: bool) -> list[StepRecord]:
+    if any(number is not None and number < 1 for number in (first, last)):
+        raise Refused(f"first and last must be 1 or more, not {first} and {last}.")
+    first = max(first or 1, log.state.step - last + 1 if last else 1)
+    steps: list[StepRecord] = []
+    try:
+        stretches = list(stretches_of(log, [], first, log.state.first_step, ())) if parents else []
+    except NoParent as error:
+        raise Refused(f"{error.problem} If it has moved, use `samebits log PARENT`.") from None
+    for stretch in stretches:
+        steps += (step for n, step in stretch.steps.items() if stretch.first <= n <= stretch.last)
+    return steps + [step for step in committed(log.history(first - 1)) if step.step >= first]
+
+
+def step_record(log: RunLog, step: int) -> StepRecord | None:
+    """One committed step, found without reading the steps after it."""
+    if step > log.state.step:
+        return None
+    # Any record from before the last generation that began short of it has been voided.
+    elections = log.generations()
+    floor = next((each.index for each in elections if each.state and each.state.step < step), 0)
+    # A generation's entry, or a rewind's, may be among the lost ones.
+    if log.state.lost or _was_passed_over(log, step, floor):
+        return next((record for record in log.steps() if record.step == step), None)
+    for each in log.records(range(log.slot_before(step - 1, floor), log.state.entries)):
+        if isinstance(each.entry, Steps) and each.entry.records[-1].step >= step:
+            return next((record for record in each.entry.records if record.step == step), None)
+    return None
+
+
+def _was_passed_over(log: RunLog, step: int, floor: int) -> bool:
+    """Whether a restored log took up a checkpoint from short of `step`, after slot `floor`."""
+    elections = takewhile(lambda slot: slot > floor, election_slots(log.store, log.state))
+    for end in (log.state.entries, *elections):
+        for record in log.records(range(end - 1, floor, -1)):
+            if isinstance(record.entry, Rewound) and record.entry.step < step:
+                return True
+            if not isinstance(record.entry, Rewound | Retired | Amended):
+                break
+    return False
+
+
+def follow(log: RunLog) -> Iterator[StepRecord | Rewound | Amended]:
+    """What is committed, voided and amended after what `log` has seen, until the run finishes."""
+    shown = log.state.step
+    first = log.spec_after(()).train.steps
+    while not (has_finished(log.state, first) and _is_over(log)):
+        time.sleep(_POLL_SECONDS)
+        for entry in refresh_settled(log):
+            if isinstance(entry, Steps):
+                yield from (record for record in entry.records if record.step > shown)
+                shown = max(shown, entry.records[-1].step)
+            elif isinstance(entry, Rewound):
+                shown = entry.records[-1].step if entry.records else entry.step
+                yield entry
+                yield from entry.records or ()
+            elif isinstance(entry, Amended):
+                yield entry
+
+
+def _is_over(log: RunLog) -> bool:
+    return condition_of(log, read_lease(log.store), 0.0, time.time())[0] == "finished"

@@ -1,0 +1,1 @@
+"""The commands that change a stored run, or make a new one from it."""

@@ -1,0 +1,102 @@
+"""The master weights in a checkpoint, by rows, for as long as a reader needs them."""
+
+import math
+import os
+import tempfile
+import weakref
+from bisect import bisect_left, bisect_right
+from functools import partial
+from itertools import accumulate
+
+import numpy as np
+
+from samebits.errors import Damaged, Refused, Unavailable
+from samebits.graph.blocks import Block, blocks_of
+from samebits.optim.optimizer import Floats
+from samebits.spec import Spec
+from samebits.store.backends.files import in_threads
+from samebits.store.checkpoints.contents import CheckpointReader
+from samebits.store.checkpoints.reading import was_retired
+from samebits.store.checkpoints.retention import kept_for_good
+from samebits.store.checkpoints.shards import Shard
+from samebits.store.log.entries import Checkpoint
+from samebits.store.log.run_log import RunLog
+from samebits.system import local_disk
+
+
+def open_masters(log: RunLog, spec: Spec, checkpoint: Checkpoint) -> "StoredMasters | MastersCopy":
+    """Read in place, unless the run may delete the checkpoint before the reader is done.
+
+    An increment's weights have to be computed, so they are copied too.
+    """
+    reader = CheckpointReader(log.store, spec, checkpoint)
+    state = log.state
+    may_go = state.live and not (state.retention and checkpoint in kept_for_good(state))
+    if may_go or checkpoint.is_increment:
+        return MastersCopy(reader, spec)
+    return StoredMasters(reader, spec, checkpoint)
+
+
+class StoredMasters:
+    def __init__(self, reader: CheckpointReader, spec: Spec, checkpoint: Checkpoint) -> None:
+        self._reader, self._checkpoint = reader, checkpoint
+        self._blocks = blocks_of(spec.graph)
+
+    def read(self, name: str, start: int, stop: int) -> Floats:
+        blocks = self._blocks[name]
+        first = bisect_right(blocks, start, key=lambda block: block.stop)
+        blocks = blocks[first : bisect_left(blocks, stop, key=lambda block: block.start)]
+        try:
+            rows = np.concatenate([arrays[0] for arrays in self._reader.read(blocks)])
+        except Damaged:
+            if not was_retired(store := self._reader.store, self._checkpoint):
+                raise
+            raise Unavailable(
+                f"The run in {store.url} was resumed or pruned, and deleted the checkpoint of step "
+                f"{self._checkpoint.step} while it was being read. Nothing is damaged. Try again."
+            ) from None
+        return rows[start - blocks[0].start : stop - blocks[0].start]
+
+
+class MastersCopy:
+    """A copy in a temporary file with no name, so that a killed reader leaves nothing behind."""
+
+    def __init__(self, reader: CheckpointReader, spec: Spec) -> None:
+        self._shapes = {info.name: info.shape for info in spec.graph.parameters}
+        ends = list(accumulate(4 * math.prod(shape) for shape in self._shapes.values()))
+        self._starts = dict(zip(self._shapes, [0, *ends], strict=False))
+        folder = local_disk.folder() or tempfile.gettempdir()  # /tmp may be in memory
+        try:
+            with tempfile.TemporaryFile(prefix="samebits-", dir=folder) as file:
+                descriptor = os.dup(file.fileno())
+            weakref.finalize(self, os.close, descriptor)
+            self._path = f"/proc/{os.getpid()}/fd/{descriptor}"  # Ranks can open it by this name.
+            if reader.manifest.chain:  # Only the digest shows that going forward went right.
+                reader.check(lambda _, flat: self._write({reader.blocks[x]: flat[x] for x in flat}))
+            else:
+                in_threads(partial(self._copy_shard, reader), reader.manifest.shards)
+        except OSError as error:
+            raise Refused(
+                f"Can't copy the run's weights, {ends[-1]:,} bytes, to "
+                f"{folder}: {error.strerror}. Set TMPDIR to a folder with room."
+            ) from None
+
+    def read(self, name: str, start: int, stop: int) -> Floats:
+        shape = stop - start, *self._shapes[name][1:]
+        offset = self._offset(name, start)
+        return np.fromfile(self._path, np.float32, math.prod(shape), offset=offset).reshape(shape)
+
+    def _copy_shard(self, reader: CheckpointReader, shard: Shard) -> None:
+        blocks = [reader.blocks[each.id] for each in shard.blocks]
+        masters = (arrays[0].reshape(-1) for arrays in reader.read(blocks))
+        self._write(dict(zip(blocks, masters, strict=True)))
+
+    def _write(self, blocks: dict[Block, Floats]) -> None:
+        with open(self._path, "r+b") as file:
+            for block, flat in blocks.items():
+                start, stop = (self._offset(block.parameter, x) for x in (block.start, block.stop))
+                file.seek(start)
+                file.write(flat[: (stop - start) // 4].data)
+
+    def _offset(self, name: str, row: int) -> int:
+        return self._starts[name] + 4 * row * math.prod(self._shapes[name][1:])

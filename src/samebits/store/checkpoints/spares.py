@@ -1,0 +1,86 @@
+"""What a run can go on from once a checkpoint that its log keeps has turned out damaged."""
+
+from collections.abc import Iterable
+from contextlib import suppress
+
+from msgspec import Struct
+
+from samebits.errors import Damaged
+from samebits.store.checkpoints.folders import checkpoint_in, unkept_folders
+from samebits.store.checkpoints.soundness import Depth, FileCheck
+from samebits.store.log.entries import Checkpoint, RunState
+from samebits.store.log.run_log import RunLog
+from samebits.store.restores.marks import is_voided
+
+
+class Spares(Struct, frozen=True):
+    """Checkpoints that the log doesn't keep, but that have their files and their step's digest.
+
+    `too_late` is the step of the first that leaves the job no step to take. It is not `proven`.
+    """
+
+    proven: tuple[Checkpoint, ...] = ()
+    too_late: int = 0
+
+
+def find_spares(log: RunLog, before: int = 2**48) -> Spares:
+    """The spare checkpoints, which the log doesn't keep, but which a job could resume from.
+
+    Only one `before` a job's last step leaves it a step to take and to save.
+    """
+    store, state = log.store, log.state
+    found = list(state.damaged) if state.lost else []  # Skipping entries set them aside unread.
+    for folder in unkept_folders(store, state):
+        with suppress(Damaged):
+            found.append(checkpoint_in(store, folder.name)[0])
+    found = [c for c in found if not c.is_increment]  # The log wouldn't keep what it is built on.
+    found = sorted(
+        (c for c in found if state.first_step < c.step <= state.step), key=lambda c: c.step
+    )
+    logged = log.steps_after(found[0].step - 1) if found else {}
+    same = (c for c in found if c.step in logged and logged[c.step].digest == c.digest)
+    files = FileCheck(store, Depth.HEADERS)
+    proven = [c for c in same if not is_voided(store, state, c) and files.is_whole(c)]
+    return Spares(
+        tuple(c for c in proven if c.step < before),
+        next((c.step for c in proven if before <= c.step < state.step), 0),
+    )
+
+
+def set_aside_for_rechecks(log: RunLog) -> tuple[Checkpoint, ...]:
+    """The run's own full checkpoints that were set aside as damaged. A user may have mended one."""
+    found = [c for c in log.state.damaged if not c.is_increment and c.step <= log.state.step]
+    logged = log.steps_after(min(c.step for c in found) - 1) if found else {}
+    return tuple(c for c in found if c.step in logged and logged[c.step].digest == c.digest)
+
+
+def has_lost_all(state: RunState) -> bool:
+    """Whether skipping damaged entries has left the log no checkpoint. A spare then saves time."""
+    return bool(state.damaged and state.step and not state.checkpoints)
+
+
+def best_first(state: RunState, spares: Spares) -> list[Checkpoint]:
+    """The checkpoints to resume from. A spare comes before the kept ones of earlier steps."""
+    order = list(reversed(state.checkpoints))
+    for spare in spares.proven:
+        if spare not in state.checkpoints and spare.step <= state.step:
+            place = next((i for i, c in enumerate(order) if c.step < spare.step), len(order))
+            order.insert(place, spare)
+    return order
+
+
+def none_whole(problems: Iterable[str], state: RunState, spares: Spares) -> Damaged:
+    if step := spares.too_late:
+        return Damaged(
+            f"No checkpoint that the log keeps is whole. {' '.join(problems)} The run can go on "
+            f"from an earlier one, of step {step}: train with --until {step + 1} or later."
+        )
+    again = (
+        "fork its parent again" if state.origin else "start over with `samebits rewind RUN --to 0`"
+    )
+    return Damaged(
+        f"No whole checkpoint is left among those that the log keeps. {' '.join(problems)} A host "
+        "may misread, so first run `samebits verify RUN` on another machine, and go on there if "
+        f"that passes. If not, the files are damaged. Restore one from a copy, or {again}. "
+        "After a restore, `samebits recover RUN` finds any other."
+    )

@@ -1,0 +1,1 @@
+"""What keeps a run's log and checkpoints in agreement after either is restored."""

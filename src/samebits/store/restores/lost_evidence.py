@@ -1,0 +1,72 @@
+"""Failed self-tests and disputed steps that a restored log lacks.
+
+Their entries have no note. Instead each keeps its intent until the run has no unproven step, and
+none of its machines is in doubt. A run that began from another keeps them for good, since they also
+bear on that one's steps.
+"""
+
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from samebits.store.backends.files import Store
+from samebits.store.log.description import read_sources
+from samebits.store.log.entries import Retired, RunState
+from samebits.store.restores.intents import (
+    Intent,
+    Outcome,
+    delete_intent,
+    evidence_in,
+    read_intents,
+)
+from samebits.trust.unproven import why_unproven
+
+
+def evidence_intents(store: Store, *outcomes: Outcome) -> Iterator[tuple[Intent, Retired]]:
+    """The intents with these outcomes that hold evidence, each with its entry."""
+    for intent in read_intents(store, *outcomes):
+        if entry := evidence_in(intent.record.entry):
+            yield intent, entry
+
+
+def unlogged_evidence(store: Store, *outcomes: Outcome) -> str | None:
+    """What the first of those found, if there is one."""
+    return next((in_words(entry) for _, entry in evidence_intents(store, *outcomes)), None)
+
+
+def in_words(entry: Retired) -> str:
+    findings = []
+    if entry.failed:
+        findings.append(f"{entry.failed.host.hostname} failed a self-test")
+    if entry.disputed:
+        findings.append(f"step {entry.disputed.step} had two results")
+    return " and ".join(findings)
+
+
+def repetition_of(entry: Retired, state: RunState) -> Retired:
+    """The entry that gives a restored log this evidence. It voids nothing before a recheck."""
+    test, dispute = entry.failed, entry.disputed
+    if test:
+        generation = min(test.generation, state.generation)
+        test = replace(test, generation=generation, step=min(test.step, state.saved))
+    if dispute:
+        dispute = replace(dispute, places=(), idle=(), agreed=False, confirmed=False, repeated=True)
+    return Retired((), failed=test, disputed=dispute)
+
+
+def delete_settled_evidence(store: Store, state: RunState) -> None:
+    """Deletes the intents of the evidence in this state's log, once it casts no more doubt."""
+    for intent, entry in evidence_intents(store, Outcome.LOGGED):
+        hostnames = [entry.failed.host.hostname] if entry.failed else []
+        if dispute := entry.disputed:
+            hostnames += dispute.doubted + dispute.authors
+        if state.rechecks.doubted.intersection(hostnames):
+            continue
+        is_settled = intent.record.index < state.entries and not why_unproven(state, state.step)
+        if is_settled and not began_from_a_run(store, state):
+            delete_intent(store, intent)
+
+
+def began_from_a_run(store: Store, state: RunState) -> bool:
+    sources = read_sources(store, state.start) if state.start and not state.origin else {}
+    return bool(state.origin or sources.get("model", {}).get("weights_step"))

@@ -1,0 +1,70 @@
+"""Imports that are known to train, resume or export otherwise than they should."""
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits.interop.export.loss_terms import why_unclear
+from samebits.job.script import is_only_upgraded
+from tests.interop.pytorch.modules import VOCAB, small, torch
+from tests.interop.pytorch.published import WithLoss, job_of, trained
+from tests.interop.pytorch.test_penalties import Penalized
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+
+
+def is_refused(action):
+    try:
+        action()
+    except samebits.Refused:
+        return True
+    return False
+
+
+def test_a_forward_that_reads_a_mapped_file_is_refused(tmp_path):
+    weight = np.memmap(tmp_path / "weight", np.float32, "w+", shape=1)
+
+    class Weighted(torch.nn.Linear):
+        def forward(self, x):
+            return (1 + float(weight[0])) * super().forward(x).square().mean()
+
+    start = samebits.from_torch(Weighted(3, 2))
+    assert is_refused(lambda: trained(tmp_path / "run", *start, data={"x": np.eye(4, 3)}))
+
+
+def test_a_librarys_variable_that_no_argument_sets_is_told_from_an_upgrade(monkeypatch):
+    module, entropy = WithLoss(small("llama")), torch.nn.functional.cross_entropy
+    first = job_of(*samebits.from_torch(module)).sources
+    defaults = tuple(0 if x == -100 else x for x in entropy.__defaults__)
+    monkeypatch.setattr(entropy, "__defaults__", defaults)
+    monkeypatch.setattr(samebits, "__version__", "later")
+    assert not is_only_upgraded(first, job_of(*samebits.from_torch(module)).sources)
+
+
+class Mixed(WithLoss):
+    def forward(self, inputs, targets):
+        own = self.policy(input_ids=inputs).logits.softmax(-1)
+        return -(own.gather(-1, targets[..., None]) / 2 + 1 / (2 * VOCAB)).log().mean()
+
+
+def test_probabilities_that_change_after_their_softmax_are_not_the_logits():
+    assert why_unclear(job_of(*samebits.from_torch(Mixed(small("llama")))).graph)
+
+
+def test_a_very_small_edit_with_another_operation_is_no_stock_model(tmp_path):
+    module = small("llama")
+    module.lm_head.register_forward_hook(lambda _, x, logits: 1e3 * (logits / 1e3).tanh())
+    run = trained(tmp_path / "run", *samebits.from_torch(module))
+    assert is_refused(lambda: samebits.export(run, tmp_path / "out"))
+
+
+def test_a_late_batch_that_would_lose_its_penalty_is_refused():
+    def job(known):
+        model, weights = samebits.from_torch(Penalized("clamp"))
+        data = {"x": np.ones((len(known), 3)), "known": known}
+        train = samebits.Train(201, 100, leaf_rows=100, gradients="integer")
+        return samebits.Job(model, data, train, weights=weights)
+
+    first = job(np.ones(20_100, bool))
+    last = first.spec.order(first.data, first.spec.rows(201))
+    assert is_refused(job(~np.isin(np.arange(20_100), last)).require_fit_for_a_new_run)
