@@ -136,7 +136,10 @@ class History:
     def kill(self):
         """Its steps are committed, and its generation neither saves nor ends."""
         until, arguments = self.step + self.random.randint(1, 3), self.kind.job(self.links[-1][1])
-        with suppress(Killed), patch("samebits.reference.trainer.write_shards", side_effect=Killed):
+        with (
+            suppress(Killed),
+            patch("samebits.api.reference_generation.write_shards", side_effect=Killed),
+        ):
             samebits.train_reference(run="run", until=until, **arguments)
 
     def rewind(self):
