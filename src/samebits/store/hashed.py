@@ -14,7 +14,7 @@ from samebits.errors import Damaged, Refused
 
 # Log entries have the latest format. Every writer reads the last entry before it changes anything,
 # so raising this number stops the earlier releases, which would misread what a run keeps.
-FORMAT = 5
+FORMAT = 6
 CHECKPOINT_FORMAT = 4  # of manifests and shards
 _OPENING_BYTES = len('{"hash":"",') + 64
 
