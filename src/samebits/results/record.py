@@ -28,6 +28,7 @@ class StepRecord(msgspec.Struct, frozen=True):
     `worst` has the places in the batch, and the mean losses, of the rows whose loss was highest.
     `times` says where the run's time has gone so far, in steps that a job's leader logged.
     `fed` is the hash of the step's stored rows. Only a run with a `Feed` has it.
+    `row_hash` is the hash of the rows that it read, if a class only states their fingerprint.
     """
 
     step: int
@@ -47,6 +48,7 @@ class StepRecord(msgspec.Struct, frozen=True):
     times: Times | None = None
     fed: str | msgspec.UnsetType = msgspec.UNSET
     kept_rows: int | msgspec.UnsetType = msgspec.UNSET
+    row_hash: str | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         if not self.tokens and self.loss == 0:  # as release 0.1.0 logged a step without targets
@@ -87,6 +89,19 @@ def is_old(logged: StepRecord) -> bool:
     return not (logged.rows or logged.worst)
 
 
+def same_rows(redone: StepRecord, logged: StepRecord) -> bool:
+    """Whether a step that this release has redone is known to have read the logged one's rows.
+
+    Where it has no hash, each read was checked against the spec's fingerprint.
+    """
+    return (redone.row_hash, redone.fed) == (logged.row_hash, logged.fed)
+
+
+def has_other_rows(redone: StepRecord, logged: StepRecord) -> bool:
+    """Whether the rows are known to differ. Releases up to 0.6.0 logged no hash of them."""
+    return bool(logged.row_hash) and redone.row_hash != logged.row_hash
+
+
 def redo_difference(redone: StepRecord, logged: StepRecord) -> str | None:
     """How a redone step differs from its first try, if it does. A skipped one's digest can't."""
     values: list[tuple[str, object, object]] = [
@@ -94,6 +109,8 @@ def redo_difference(redone: StepRecord, logged: StepRecord) -> str | None:
         ("grad_norm", redone.grad_norm, logged.grad_norm),
     ]
     start = f"Step {redone.step} was redone with"
+    if has_other_rows(redone, logged):
+        start = f"Step {redone.step} got other rows from the dataset's class, and was redone with"
     if redone.digest != logged.digest:
         return f"{start} digest {redone.digest[:16]}, but the log has {logged.digest[:16]}."
     for name, ours, theirs in values:
