@@ -1,21 +1,25 @@
 """How long a job that has enough hosts waits for more, on a simulated clock."""
 
 import pytest
+from msgspec.structs import replace
 
+from samebits.cluster.protocol.agent import Agent
 from samebits.cluster.protocol.membership import Membership
 from samebits.config import Checkpoints, Cluster
+from samebits.errors import NoMemory, Refused
 from tests.cluster.simulation import schedules
 from tests.cluster.simulation.ranks import Ranks
 from tests.cluster.simulation.scenes import (
     ENDLESS,
     TIMEOUT,
+    errors,
     goes_on_undisturbed,
     last_hosts,
     members,
     recovery_time,
     training,
 )
-from tests.cluster.simulation.world import Host, World
+from tests.cluster.simulation.world import Host, World, place
 
 
 def started(arrivals, min_hosts):
@@ -113,3 +117,39 @@ def test_one_that_waits_joins_at_the_next_change_or_once_the_job_is_calm(is_calm
         members(world)[0].terminate()
     assert world.run(8 * 10 if is_calm else 3, lambda: joiner.name in last_hosts(world))
     assert len(world.promises.generations) == 6
+
+
+def with_memories(memories, place):
+    world = World(steps=ENDLESS, cluster=Cluster(min_hosts=2), place=place)
+    world.excuses.add(Refused)
+    for host, memory in zip(world.launch(len(memories)), memories, strict=True):
+        setup = host.agent._context.setup
+        host.agent = Agent(replace(setup, me=replace(setup.me, memory=memory)))
+    world.run(TIMEOUT)
+    return world
+
+
+def in_pairs(hosts, resize):
+    if len(hosts) % 2:
+        raise Refused("The ranks can't form groups of 2.")
+    if any(host.memory < 10 for host in hosts):
+        raise NoMemory("The job doesn't fit in memory.")
+    return place(hosts, resize)
+
+
+@pytest.mark.parametrize(
+    ("memories", "text"),
+    [
+        ([11, 12, 13, 14, 15], "The ranks can't form groups of 2."),
+        ([1, 12, 13], "The ranks can't form groups of 2."),
+        ([1, 12, 13, 14], "The job doesn't fit in memory."),
+    ],
+)
+def test_no_host_is_left_out_to_make_a_degree_divide(memories, text):
+    world = with_memories(memories, in_pairs)
+    assert not world.promises.entries and errors(world.hosts) == {(Refused, text)}
+
+
+def test_hosts_are_left_out_if_their_memory_is_too_small():
+    world = with_memories([1, 1, 13, 14], in_pairs)
+    assert last_hosts(world) == {host.name for host in world.hosts[2:]}

@@ -7,7 +7,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.actions import MoreMemory, Terminate
 from samebits.cluster.protocol.plans import Peer
 from samebits.config import Checkpoints, Cluster
-from samebits.errors import Refused, SamebitsError, Unavailable
+from samebits.errors import NoMemory, SamebitsError, Unavailable
 from tests.cluster.simulation import schedules
 from tests.cluster.simulation.ranks import Ranks
 from tests.cluster.simulation.scenes import (
@@ -169,7 +169,7 @@ def test_the_only_host_with_a_feed_trains_even_in_quarantine():
 
 def needs_100(hosts, resizing):
     if min(host.memory for host in hosts) < 100 or len({x.computer for x in hosts}) < len(hosts):
-        raise Refused("The job doesn't fit in memory.")
+        raise NoMemory("The job doesn't fit in memory.")
     return place(hosts, resizing)
 
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.agent import Agent
 from samebits.config import Cluster
-from samebits.errors import Damaged, NonFinite, Refused, SamebitsError, Unavailable
+from samebits.errors import Damaged, NoMemory, NonFinite, Refused, SamebitsError, Unavailable
 from samebits.store.log.entries import Ended, Retired
 from samebits.store.log.run_log import RunLog
 from samebits.trust.unproven import unproven_steps
@@ -206,7 +206,7 @@ def test_a_host_that_was_away_when_the_only_other_one_failed_does_not_share_its_
 def test_a_joiner_whose_memory_is_too_small_for_any_layout_is_left_out():
     def needs_memory(hosts, resizing):
         if min(host.memory for host in hosts) < 2**30:
-            raise Refused("The job doesn't fit in memory.")
+            raise NoMemory("The job doesn't fit in memory.")
         return place(hosts, resizing)
 
     def start(memory):

@@ -44,11 +44,11 @@ from samebits.cluster.protocol.colocation import host_shapes
 from samebits.cluster.protocol.context import STORE_PATIENCE, Resize
 from samebits.cluster.protocol.plans import GenerationPlan, Orders, Peer
 from samebits.config import Settings
-from samebits.errors import Damaged, Refused, SamebitsError, Unavailable
+from samebits.errors import Damaged, NoMemory, Refused, SamebitsError, Unavailable
 from samebits.graph.blocks import blocks_of
 from samebits.job import Job
 from samebits.job.amended import Change, change_for, held_out_record, needs_change
-from samebits.job.feeding import require_a_whole_model
+from samebits.job.feeding import NO_WHOLE_MODEL, require_a_whole_model
 from samebits.layout.layout import Layout
 from samebits.planning.choose import choose_layout
 from samebits.planning.costs import checkpoint_bytes
@@ -302,6 +302,8 @@ class Host:
             # A running job goes on with whichever hosts are left, and a feed needs a whole model.
             wishes = msgspec.structs.replace(wishes, tp=1)
             layout = choose_layout(spec, shapes, wishes, resizing=True)
+            if not any(map(layout.holds_whole_model, range(len(hosts)))):
+                raise NoMemory(NO_WHOLE_MODEL)
         require_a_whole_model(self._launch.job, map(layout.holds_whole_model, range(len(hosts))))
         return msgspec.to_builtins(layout), layout.ranks
 

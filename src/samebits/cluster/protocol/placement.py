@@ -15,7 +15,7 @@ from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.cluster.protocol.search import Recheck, require_a_judge
 from samebits.cluster.protocol.terms import not_default
 from samebits.cluster.protocol.wrong_hosts import JUDGES, doubt_among, has_worked_before, in_doubt
-from samebits.errors import Diverged, Refused
+from samebits.errors import Diverged, NoMemory, Refused
 from samebits.layout.layout import NO_SEAT, StageLayout
 from samebits.store.checkpoints.chains import shortest_chain
 from samebits.store.checkpoints.retention import (
@@ -44,9 +44,16 @@ def choose(
     lineups: Sequence[tuple[Peer, ...]],
     resizing: bool,
 ) -> Placement | m.Failure:
-    """The first of `lineups` that can hold the job, or why the largest can't."""
+    """The first of `lineups` that can hold the job, or why the largest can't.
+
+    Only a lack of memory is a reason to try a part of a lineup, or a doubt to try it without the
+    hosts in doubt. Otherwise sound hosts would be left out until the rest happened to suit.
+    """
     failures = {}
+    undivided: list[set[Peer]] = []
     for hosts in lineups:
+        if any(set(hosts) < whole for whole in undivided):
+            continue
         try:
             resize = resize_of(state.current, hosts) if resizing else None
             placed = Placement(hosts, *setup.place(hosts, resize))
@@ -62,6 +69,9 @@ def choose(
             return _seated(placed, resize)
         except (Refused, Diverged) as error:
             failures[len(hosts)] = m.Failure.of(error)
+            if not isinstance(error, NoMemory):
+                doubted = in_doubt(hosts, state) if isinstance(error, Diverged) else ()
+                undivided.append(set(hosts).difference(doubted))
     return failures[max(failures)]
 
 
@@ -75,7 +85,10 @@ def choose_jury(
 ) -> Placement | m.Failure:
     """`choose` for a recheck: the first jury that can hold the job, or why none can."""
     failures = {}
+    undivided: list[set[Peer]] = []
     for hosts in lineups:
+        if any(set(hosts) < whole for whole in undivided):
+            continue
         hostnames = [host.hostname for host in hosts]
         try:
             juries = recheck.juries(hostnames, state, turns)
@@ -91,6 +104,8 @@ def choose_jury(
                     lack = recheck.lack_of_a_jury(present, state)
                     text = f"{lack} The job doesn't fit on fewer of these machines. {error}"
                     failures[len(hosts)] = m.Failure(text, Diverged.exit_code)
+                elif not isinstance(error, NoMemory):
+                    undivided.append(set(hosts))
     return failures[max(failures)]
 
 
