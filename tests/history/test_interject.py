@@ -1,6 +1,5 @@
 """Writing to, and opening, the log of a run whose leader is much nearer the store."""
 
-import itertools
 from functools import partial
 from types import SimpleNamespace
 
@@ -12,11 +11,10 @@ from samebits.cluster.protocol.terms import PROTOCOL
 from samebits.errors import Refused
 from samebits.store import Store
 from samebits.store.hashed import encode_hashed
-from samebits.store.log.entries import Steps
 from samebits.store.log.lease import Lease, read_lease, write_lease
 from samebits.store.log.run_log import RunLog
 from tests.jobs import small_job
-from tests.store.writer import Writer, record_of
+from tests.store.writer import Writer
 
 
 @pytest.fixture
@@ -70,33 +68,32 @@ def test_nothing_is_written_under_a_live_job_of_another_release(tmp_path, monkey
     assert RunLog(store).state.step == 10
 
 
-ALIKE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It looks dead.")
-
-
-@pytest.mark.parametrize("sign", ["none", "heartbeat", "step", pytest.param("paused", marks=ALIKE)])
-def test_nor_under_its_reference(tmp_path, monkeypatch, sign):
-    def beat(at):
-        store.replace("cluster/heartbeats/2", b'{"time": %d, "seconds": 0.1}' % at)
-
-    def live_on(_):
-        if sign == "heartbeat":
-            beat(2)
-        if sign == "step":
-            writer.append(Steps(2, (record_of(11),)))
-
-    writer = Writer(store := Store(str(tmp_path / "run"))).save(5, 10)
-    as_then = partial(encode_hashed, format=4)
-    monkeypatch.setattr("samebits.store.log.appending.encode_hashed", as_then)
+@pytest.fixture(params=["reference", "start"])
+def silent(tmp_path, monkeypatch, request):
+    """A run whose job, of an earlier release, may be dead or only paused."""
+    writer = Writer(Store(str(tmp_path / "run"))).save(5, 10)
     state = writer.log.state
-    writer.append(replace(state.current, number=2, checkpoint=state.latest, cause="reference"))
-    beat(1)
-    clock = SimpleNamespace(monotonic=partial(next, itertools.count(0, 0.01)), sleep=live_on)
-    monkeypatch.setattr("samebits.store.log.lease.time", clock)
-    if sign == "none":
-        assert samebits.prune(store.url, [5]) == 1
-    else:
-        with pytest.raises(Refused, match="Another release"):
-            samebits.prune(store.url, [5])
+    with monkeypatch.context() as then:
+        then.setattr("samebits.store.log.appending.encode_hashed", partial(encode_hashed, format=5))
+        writer.append(
+            replace(state.current, number=2, checkpoint=state.latest, cause=request.param)
+        )
+    return writer
+
+
+def test_nor_under_a_silent_one_until_this_release_has_started_the_run(silent):
+    with pytest.raises(Refused, match="An earlier release"):
+        samebits.prune(silent.store.url, [5])
+    assert RunLog(silent.store).head == silent.log.head
+    silent.append(replace(silent.log.state.current, number=3))
+    assert samebits.prune(silent.store.url, [5]) == 1
+
+
+def test_or_until_the_rewind_that_the_refusal_names_has_ended_it(silent):
+    with pytest.raises(Refused, match=r"samebits rewind \S+ --to 10`"):
+        samebits.prune(silent.store.url, [5])
+    assert samebits.rewind(silent.store.url, 10) == 10
+    assert samebits.prune(silent.store.url, [5]) == 1
 
 
 def test_a_leader_that_has_just_begun_is_not_taken_for_one(tmp_path, monkeypatch):

@@ -15,7 +15,13 @@ from samebits.errors import Unavailable
 from samebits.store import Store
 from samebits.store.evidence.children import Notes
 from samebits.store.log.entries import Entry, Rewound, RunState
-from samebits.store.log.lease import Lease, read_lease, require_no_other_release, write_lease
+from samebits.store.log.lease import (
+    Lease,
+    read_lease,
+    require_no_earlier_generation,
+    require_no_other_release,
+    write_lease,
+)
 from samebits.store.log.run_log import RunLog
 from samebits.store.restores.incoming import finish_incoming
 
@@ -25,13 +31,18 @@ _RACES = 3  # that may be lost before the job is made to pause
 _ATTEMPTS = 100
 
 
-def interject(store: Store, entry_for: Callable[[RunLog], Written]) -> tuple[RunState, Written]:
+def interject(
+    store: Store, entry_for: Callable[[RunLog], Written], *, can_wait: bool = True
+) -> tuple[RunState, Written]:
     """Returns the state after the entry, and the entry. `store`, unused so far, takes the time-out
     of the job's hosts.
 
     A leader near the store takes every next slot before a writer far from it can. So such a writer
     borrows the lease. The job trains on, and its leader leaves the log alone until the lease is
     handed back or lapses. After a rewind it is released instead, since that leader is fenced.
+
+    An entry that `can_wait` is refused under an earlier release's generation, which it would end.
+    A rewind ends any generation.
     """
     finish_incoming(copy.copy(store))  # The run may be a backup that was cut off.
     take_jobs_timeout(store)
@@ -42,7 +53,10 @@ def interject(store: Store, entry_for: Callable[[RunLog], Written]) -> tuple[Run
         for attempt in range(_ATTEMPTS):
             log = RunLog(store)
             evidence = log.state.rechecks
-            if is_logged := _append(log, entry := entry_for(log)):
+            entry = entry_for(log)
+            if can_wait and not isinstance(entry, Rewound):
+                require_no_earlier_generation(log)
+            if is_logged := _append(log, entry):
                 fenced = isinstance(entry, Rewound)
                 break
             if attempt + 1 >= _RACES:

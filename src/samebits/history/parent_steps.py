@@ -102,7 +102,8 @@ def _replay(
             redo = mismatch.redo if is_trusted else None
             return _after_a_difference(parent, objection, step, redo, here.machines)
         agreed = replace(here, first=span.first, last=span.last, proven=span.last)
-        interject(open_store(log.store.url), partial(_entry, objection.digest, agreed))
+        entry = partial(_entry, objection.digest, agreed)
+        interject(open_store(log.store.url), entry, can_wait=False)
         log.refresh()
     return None
 
@@ -131,7 +132,7 @@ def _after_a_difference(
     text = f"Step {step} has another result on this machine."
     with suppress(SamebitsError):  # It may be another user's.
         require_current(parent.store)
-        interject(open_store(parent.store.url), dispute)
+        interject(open_store(parent.store.url), dispute, can_wait=False)
         return f"{text} So the parent is unproven too. Train it on other machines, which decide."
     return (
         f"{text} Try on a third. If it differs there too, `samebits replay "

@@ -10,7 +10,7 @@ from samebits.store.checkpoints.deletion import collect_garbage
 from samebits.store.checkpoints.folders import list_folders
 from samebits.store.checkpoints.retention import is_garbage, kept_for_good
 from samebits.store.log.entries import Checkpoint, Retired
-from samebits.store.log.lease import require_no_other_release
+from samebits.store.log.lease import require_no_earlier_generation, require_no_other_release
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.settling import durable_log
 
@@ -66,6 +66,7 @@ def pin(store: Store, step: int, protocol: str | None = None) -> None:
             return
         if protocol:
             require_no_other_release(store, protocol)
+            require_no_earlier_generation(log)
         if log.append(Retired((), pinned=(step,))):
             return
     raise Unavailable(

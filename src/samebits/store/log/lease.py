@@ -1,15 +1,15 @@
 """The lease's files: the one with the highest number says which host leads."""
 
+import shlex
 import time
 from contextlib import suppress
 
 import msgspec
 from msgspec import Struct
 
-from samebits.errors import Damaged, Refused
+from samebits.errors import Refused
 from samebits.store.backends.files import Store
 from samebits.store.hashed import FORMAT, format_of
-from samebits.store.log.heartbeat import last_beat
 from samebits.store.log.records import entry_name
 from samebits.store.log.run_log import RunLog
 
@@ -113,28 +113,23 @@ def require_no_other_release(store: Store, protocol: str) -> None:
     """
     is_ours = read_lease(store).protocol == protocol
     lease = None if is_ours else renewed_lease(store, store.timeout)  # It may have a new holder.
-    if (lease and lease.protocol != protocol) or _has_an_older_reference(store):
+    if lease and lease.protocol != protocol:
         raise Refused(
             f"Another release of samebits is training the run in {store.url}, so nothing was "
             "changed. Give the command with the hosts' release, or stop the job first."
         )
 
 
-def _has_an_older_reference(store: Store) -> bool:
-    """A `reference` holds no lease. It logs its steps, and since 0.4.0 it has a heartbeat."""
-    try:
-        state = RunLog(store).state
-    except Damaged:  # That ends a `reference` too.
-        return False
-    if not (state.live and state.current and state.current.cause.startswith("reference")):
-        return False
-    if format_of(store.read(entry_name(state.entries - 1)) or b"") == FORMAT:
-        return False
-    beat = last_beat(store, state.generation)
-    timeout = beat.seconds if beat else store.timeout
-    deadline = time.monotonic() + timeout
-    while time.monotonic() < deadline:
-        time.sleep(timeout / 60)
-        if store.appeared(entry_name(state.entries)) or last_beat(store, state.generation) != beat:
-            return True
-    return False
+def require_no_earlier_generation(log: RunLog) -> None:
+    """Refuses an entry that a job outlives, while an earlier release's generation is live.
+
+    No silence tells a dead job from a paused one, and a `reference` holds no lease at all.
+    """
+    store, state = log.store, log.state
+    if state.live and format_of(store.read(entry_name(state.entries - 1)) or b"") != FORMAT:
+        raise Refused(
+            f"An earlier release of samebits may still be training the run in {store.url}, and "
+            "would lose its unsaved steps, so nothing was changed. Give the command with that "
+            "release, or start the run with this one first. If that job is dead, `samebits rewind "
+            f"{shlex.quote(store.url)} --to {state.step}` says so, and voids nothing."
+        )
