@@ -1,12 +1,9 @@
 """Which hosts a generation runs on, in what layout, and how its ranks and the log are told."""
 
-from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
 from itertools import compress, count
 from typing import Any, NamedTuple
-
-import msgspec
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import Resize, Setup
@@ -14,9 +11,10 @@ from samebits.cluster.protocol.juries import Jury, Turns, machines_in
 from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.cluster.protocol.search import Recheck, require_a_judge
 from samebits.cluster.protocol.terms import not_default
-from samebits.cluster.protocol.wrong_hosts import JUDGES, doubt_among, has_worked_before, in_doubt
+from samebits.cluster.protocol.thinning import with_thinning
+from samebits.cluster.protocol.wrong_hosts import JUDGES, doubt_among, in_doubt
 from samebits.errors import Diverged, NoMemory, Refused
-from samebits.layout.layout import NO_SEAT, StageLayout
+from samebits.layout.layout import NO_SEAT
 from samebits.store.checkpoints.chains import shortest_chain
 from samebits.store.checkpoints.retention import (
     in_force,
@@ -264,29 +262,6 @@ def next_generation(
         Host(h.name, len(h.ports), h.address, h.machine, h.hostname if h.name in checked else "")
         for h in hosts
     )
-    cores = _cores([host for host in hosts if host.name in checked])
-    earlier = state.current.cores if state.current else {}
-    earlier = {name: ids for name, ids in earlier.items() if name in state.checks.machines}
-    moved = (name for name, ids in cores.items() if Counter(earlier.get(name, ())) - Counter(ids))
-    unknown = state.checks.machines.keys() - earlier  # Releases up to 0.3.0 recorded no cores.
-    thinned = {*_thinned(state.current.hosts if state.current else (), named), *moved, *unknown}
-    mended = state.checks.machines.keys() if _failed_to_start(state) else miscomputed
-    thinned.update(mended)  # Their next sweeps say nothing of how they computed before.
-    # One that never started had no part in the steps after the checkpoint, which are redone.
-    blameless = {name for name in mended if not has_worked_before(name, step, state)}
-    if state.current:  # Other kernels use other parts of a core.
-        changed = state.checks.machines.keys() & _with_other_stages(state.current, named, layout)
-        seats = zip(named, layout.get("seats", ()), strict=False)
-        unseated = {
-            host.hostname for host, seat in seats if seat == NO_SEAT
-        }  # They update nothing.
-        changed |= state.checks.machines.keys() & unseated
-        if state.current.layout.get("isa") != layout.get("isa"):
-            changed = set(state.checks.machines)
-        blameless.update(changed - thinned)
-        thinned.update(changed)
-    marks = state.checks.marks_before(state.step)
-    marks = {name: mark for name, mark in marks.items() if name not in blameless}
     entry = Generation(
         number,
         setup.me.name,
@@ -301,49 +276,6 @@ def next_generation(
         not_default(setup.unamended or settings),
         skipped,
         revived=checkpoint is not None and checkpoint not in state.checkpoints,
-        thinned=tuple(sorted(thinned)),
-        marks={name: mark for name, mark in marks.items() if name in thinned or not checked},
-        cores=earlier | cores,
         workers=tuple(dict.fromkeys(workers)),
     )
-    return plan, with_authors(entry, state)
-
-
-def _failed_to_start(state: RunState) -> bool:
-    """Whether a wrong result ended the last generation before its first step, on whichever host."""
-    ended, checkpoint = state.ended, state.current.checkpoint if state.current else None
-    if not ended or ended.exit_code != Diverged.exit_code or ended.differed:
-        return False
-    return state.position == (checkpoint.step if checkpoint else 0)
-
-
-def _cores(hosts: Sequence[Peer]) -> dict[str, tuple[str, ...]]:
-    """Each machine's cores in use. A scheduler may put its next host on other cores."""
-    cores: dict[str, tuple[str, ...]] = {}
-    for host in hosts:
-        cores[host.hostname] = (*cores.get(host.hostname, ()), host.computer)
-    return cores
-
-
-def _with_other_stages(last: Generation, hosts: Sequence[Host], layout: dict[str, Any]) -> set[str]:
-    """The machines that no longer compute some part of the model which they did."""
-    before, after = (
-        msgspec.convert(each.get("stages", ()), tuple[StageLayout, ...])
-        for each in (last.layout, layout)
-    )
-
-    def computing(node: int, stages: Sequence[StageLayout], named: Sequence[Host]) -> set[str]:
-        begun = [stage.hosts for stage in stages if stage.first_node <= node]
-        return {host.hostname for at, host in enumerate(named) if not begun or at in begun[-1]}
-
-    moved: set[str] = set()
-    for node in {stage.first_node for stage in (*before, *after)}:
-        moved |= computing(node, before, last.hosts) - computing(node, after, hosts)
-    return moved & {host.hostname for host in hosts}
-
-
-def _thinned(before: Sequence[Host], after: Sequence[Host]) -> tuple[str, ...]:
-    """A machine's name says which cores are checked only if it has all of its hosts back."""
-    had = Counter(host.hostname for host in before if host.hostname)
-    has = Counter(host.hostname for host in after)
-    return tuple(name for name, count in had.items() if count > 1 and has[name] < count)
+    return plan, with_authors(with_thinning(entry, hosts, state, miscomputed), state)

@@ -11,7 +11,7 @@ from samebits.errors import Diverged
 from samebits.results.record import StepRecord
 from samebits.store.log.loading import Loading
 from samebits.trust.early_authors import OldAuthors
-from samebits.trust.faults import Checks, Fault, Gap, Passed
+from samebits.trust.faults import Checks, Fault, Gap, Passed, Span
 from samebits.trust.rechecks import Agreement, Dispute, Rechecks
 from samebits.trust.self_tests import FailedTest, SelfTests
 
@@ -153,9 +153,9 @@ class Generation(Struct, frozen=True, tag="generation"):
     After a restore, folders may have numbers that the log doesn't know, which are `skipped`. If no
     kept checkpoint is whole, the log keeps a `revived` one again, which has its step's digest.
 
-    `cores` says which ones each machine's hosts have, or last had. The `thinned` machines had
-    several hosts in the last generation and have fewer now, or are back on other cores. It
-    hands on their `marks`, and if it has no spot checks, those of all machines before it.
+    `cores` and `nodes` say which ones each machine's hosts have, or last had. The `thinned`
+    machines have lost some. It hands on their `marks`, and if it has no spot checks, those of all
+    machines before it.
     """
 
     number: Number
@@ -175,6 +175,7 @@ class Generation(Struct, frozen=True, tag="generation"):
     held_out: Hash | None = None  # of a file, if its hosts brought other than the run's first
     marks: dict[str, Number] = {}
     cores: dict[str, tuple[str, ...]] = {}
+    nodes: dict[str, tuple[Span, ...]] = {}  # of the graph, unless a machine computes them all
     workers: tuple[str, ...] = ()  # the hostnames of those with ranks, spot-checked or not
     authors: tuple[Gap, ...] = ()  # the steps that each machine committed before it
     old_authors: OldAuthors | UnsetType = UNSET  # those that no longer fit in `authors`
