@@ -17,7 +17,7 @@ from msgspec.structs import asdict, replace
 
 from samebits.arithmetic.tree import Span
 from samebits.config import Optimizer, Schedule, Section, Table, Train, Whole
-from samebits.data.dataset import Dataset, Indices, sample_order
+from samebits.data.dataset import SHARED_SHUFFLE, Dataset, Indices, sample_order
 from samebits.data.shares import MixturePhase, Share, whole_weights
 from samebits.errors import Damaged, Refused
 from samebits.graph.graph import Graph
@@ -61,6 +61,7 @@ class Place(Section, frozen=True):
     their counts in `taken` too.
     `tokens` corrects the count of tokens seen, for rows of another length. A fork that begins a
     new phase has the one that it `left`, so that it can still go on with that before its next step.
+    The datasets in `kept_shuffles` began under the other value of `separate_shuffles`, and keep it.
     """
 
     step: Whole = 0
@@ -70,6 +71,7 @@ class Place(Section, frozen=True):
     tokens: int = 0
     left: LastPhase | None = None
     owed: tuple[tuple[str, int], ...] = ()
+    kept_shuffles: tuple[str, ...] = ()
 
 
 class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
@@ -95,6 +97,7 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     unbiased_sums: bool = False  # whether each step draws their offsets, and zeros keep quanta
     fed: dict[str, Field] = {}  # the fields of a feed, whose rows the log names step by step
     carried_shares: bool = False  # whether a mixture's next phase makes up for the last's rounding
+    separate_shuffles: bool = False  # whether a dataset's fingerprint is part of its shuffle's key
 
     def __post_init__(self) -> None:
         if self.train.delay and self.optimizer.kind != "muon":
@@ -130,19 +133,25 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         a_row = graph.types[graph.loss].size // graph.batch
         return self.start.tokens + self.rows(step + 1).lo * a_row
 
+    def shuffle(self, data: str) -> str:
+        """The name of the permutation that orders the dataset with this fingerprint."""
+        is_separate = self.separate_shuffles != (data in self.start.kept_shuffles)
+        return f"{SHARED_SHUFFLE} {data}" if is_separate else SHARED_SHUFFLE
+
     def order(self, data: Dataset, positions: Span) -> Indices:
         """The rows of `data` at these positions of the sample order."""
         if self.fed:
             return np.arange(*positions)
         if not self.mixture:
-            return sample_order(len(data), self.train.seed, positions)
+            return sample_order(len(data), self.train.seed, positions, self.shuffle(self.data))
         sizes = [share.rows for share in self.mixture]
+        shuffles = [self.shuffle(share.data) for share in self.mixture]
         parts = []
         at = positions.hi
         while at > positions.lo:
             phase = self._phase_at(at - 1)
             span = Span(max(phase.first, positions.lo), at)
-            parts.append(phase.rows(sizes, self.train.seed, span))
+            parts.append(phase.rows(sizes, shuffles, self.train.seed, span))
             at = span.lo
         return np.concatenate(parts[::-1])
 
@@ -187,9 +196,11 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         else:
             others = sorted((data, count) for data, count in used.items() if data != self.data)
             place = Place(step, used.get(self.data, 0), taken=tuple(others))
-        placed = replace(self, start=place)
         plain = replace(self, start=Place())
-        if plain.rows(step + 1).lo != place.rows or plain.rows_used(step) != used:
+        # Another shuffle in the middle of an epoch would repeat some rows, and leave others out.
+        kept = tuple(sorted(data for data in used if parent.shuffle(data) != plain.shuffle(data)))
+        placed = replace(self, start=replace(place, kept_shuffles=kept))
+        if kept or plain.rows(step + 1).lo != place.rows or plain.rows_used(step) != used:
             return placed
         if self.mixture and plain._phase_at(place.rows) != placed._phase_at(place.rows):
             return placed

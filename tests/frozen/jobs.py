@@ -149,7 +149,8 @@ def mixture():
     a, b, c = ({"x": part, "label": part[:, :3].argmax(-1)} for part in np.split(x, [13, 200]))
     data = Mixture(c=(c, 0.7), a=(a, [(1, 0.1), (200, 0)]), b=(b, [(50, 1 / 3), (120, 2)]))
     job = Job(Numbers(), data, Train(STEPS, 6, seed=7, leaf_rows=2), Optimizer(lr=5e-3))
-    return job.with_spec(replace(job.spec, carried_shares=False))  # as up to release 0.5.0
+    earlier = replace(job.spec, carried_shares=False, separate_shuffles=False)  # as up to 0.5.0
+    return job.with_spec(earlier)
 
 
 def muon():

@@ -22,6 +22,7 @@ Batch = dict[str, NDArray[Any]]
 Indices = NDArray[np.int64]
 # In a run's sources: the fingerprints of the datasets that are still read `as_the_callers`.
 CALLERS_ROWS = "callers_rows"
+SHARED_SHUFFLE = "data"
 _WINDOW = 2048
 
 
@@ -146,19 +147,20 @@ def split_off(dataset: Dataset, rows: int) -> tuple[Dataset, Dataset]:
     return Rows(dataset, Span(0, total - rows)), Rows(dataset, Span(total - rows, total))
 
 
-def sample_order(rows: int, seed: int, positions: Span) -> Indices:
+def sample_order(rows: int, seed: int, positions: Span, shuffle: str = SHARED_SHUFFLE) -> Indices:
     """Which of `rows` rows stand at these positions of the endless, shuffled sample sequence."""
     parts, at = [], positions.lo
     while at < positions.hi:
         epoch, place = divmod(at, rows)
         window, skip = divmod(place, _WINDOW)
-        parts.append(_permuted(rows, seed, epoch, window)[skip : skip + positions.hi - at])
+        order = _permuted(rows, seed, shuffle, epoch, window)
+        parts.append(order[skip : skip + positions.hi - at])
         at += len(parts[-1])
     return np.concatenate(parts)
 
 
 @lru_cache(maxsize=256)
-def _permuted(rows: int, seed: int, epoch: int, window: int) -> Indices:
+def _permuted(rows: int, seed: int, shuffle: str, epoch: int, window: int) -> Indices:
     """One window of an epoch's order. A whole window costs little more than one place."""
     places = np.arange(window * _WINDOW, min((window + 1) * _WINDOW, rows))
-    return random.permute(seed, "data", epoch, rows, places)
+    return random.permute(seed, shuffle, epoch, rows, places)

@@ -65,13 +65,16 @@ class MixturePhase(NamedTuple):
             for owed, weight, before, now in sources
         )
 
-    def rows(self, sizes: Sequence[int], seed: int, positions: Span) -> Indices:
+    def rows(
+        self, sizes: Sequence[int], shuffles: Sequence[str], seed: int, positions: Span
+    ) -> Indices:
         """The rows at these positions, numbered through sources of these sizes, end to end."""
         found, starts = np.empty(positions.size, np.int64), [0, *accumulate(sizes)]
         for source, first, places in self._assign(positions):
             if places:
                 own = Span(self.taken[source] + first, self.taken[source] + first + len(places))
-                found[places] = starts[source] + sample_order(sizes[source], seed, own)
+                order = sample_order(sizes[source], seed, own, shuffles[source])
+                found[places] = starts[source] + order
         return found
 
     def _assign(self, positions: Span) -> Iterator[tuple[int, int, list[int]]]:
