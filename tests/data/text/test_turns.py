@@ -276,3 +276,33 @@ def test_no_header_is_trained_between_two_answers_in_a_row(tmp_path, first):
     )
     messages = chat("a", first) + chat("b", "2")[1:]
     assert prepared(tmp_path, {"messages": messages})[1] == [f"{first}<done>", "2<last>"]
+
+
+ONLY_TAGS = '<weather city="Oslo"/>'
+
+
+@pytest.mark.parametrize(
+    ("role", "text", "condition"),
+    [
+        ("tool", ONLY_TAGS, "m.role != 'tool'"),
+        ("tool", [{"type": "text", "text": ONLY_TAGS}], "m.role != 'tool'"),
+        ("tool", "", "m.role != 'tool'"),
+        ("system", "<a><b>", "m.role != 'system'"),
+        ("user", ONLY_TAGS, "not m.content.endswith('/>')"),
+        ("assistant", ONLY_TAGS, "loop.index != 3"),
+    ],
+)
+def test_a_dropped_message_without_words_is_a_bad_line(tmp_path, role, text, condition):
+    messages = chat("Warm?", "Wait.")
+    messages += [{"role": role, "content": text}, {"role": "assistant", "content": "It is."}]
+    save(tmp_path, PLAIN)
+    assert (ONLY_TAGS in prepared(tmp_path, {"messages": messages})[0]) == ("Oslo" in str(text))
+    save(tmp_path, PLAIN.replace(BODY, "{% if " + condition + " %}" + BODY + "{% endif %}"))
+    with pytest.raises(Refused, match="drops the text of message 3"):
+        prepared(tmp_path, {"messages": messages})
+
+
+def test_so_is_one_whose_tags_the_template_strips(tmp_path):
+    save(tmp_path, PLAIN.replace("m.content", "m.content | striptags"))
+    with pytest.raises(Refused, match="drops the text of message 1"):
+        prepared(tmp_path, {"messages": chat(ONLY_TAGS, "Warm.")})

@@ -37,6 +37,7 @@ Span = tuple[int, int]
 _REST_OF_LINE = re.compile(r".*\n+|")
 _SYMBOL = re.compile(r"<[^<>]*>|\[[^\[\]]*\]|.", re.DOTALL)
 _WORD = re.compile(r"<[^<>\s]*>|\[[^\[\]\s]*\]|(\w+)")  # Templates may rewrite tags.
+_THINKING = re.compile("</?think>")  # Templates write these themselves.
 _FEW = 8  # messages, whose whole prompt takes no longer to render than its end
 
 
@@ -330,7 +331,35 @@ def _laid_out(messages: Messages, render: Render, render_end: Render) -> tuple[M
         layout = _Layout(render(marked, False))
     if layout.text != text:
         raise Refused("The chat template rewrites the messages, so the answers can't be found.")
+    _require_tags(messages, layout)
     return marked, layout
+
+
+def _says_nothing(text: str) -> bool:
+    return not _THINKING.sub("", text).strip()
+
+
+def _require_tags(messages: Messages, layout: _Layout) -> None:
+    """Marks go inside a text's tags, so they don't show whether a text of only tags is written."""
+    for index, message in enumerate(messages):
+        given = message["content"] or ""
+        text = "\n".join(strings_in(given.value)) if isinstance(given, Structured) else given
+        if core_of(text)[1] or _says_nothing(text):
+            continue
+        stop = max(layout.places(index), default=len(layout.text))
+        # Some templates move the system's text.
+        at = 0 if message["role"] == "system" else layout.neighbours(index, stop)[0]
+        for word in re.findall(r"\w+", _THINKING.sub("", text), re.ASCII):
+            if (at := layout.text.find(word, at, stop)) < 0:
+                raise _dropped("text", index, message, "Move or remove it")
+            at += len(word)
+
+
+def _dropped(name: str, index: int, message: Mapping[str, Any], way: str) -> Refused:
+    return Refused(
+        f"The chat template drops the {name} of message {index + 1}, whose role is "
+        f"{message['role']!r}. {way}, or use a template that writes it."
+    )
 
 
 def _require_rendered(
@@ -344,7 +373,9 @@ def _require_rendered(
             given = message.get(key) or ""
             # Only an answer must have all its words. Templates take switches out of other texts.
             wanted = index, name, given if is_trained(message) else ""
-            if not core_of(given)[1] or layout.has(*wanted):
+            # An empty text has marks too, unless it is an answer's. A system's is no message.
+            is_absent = message["role"] in ("assistant", "system") or key != "content"
+            if (is_absent and _says_nothing(given)) or layout.has(*wanted):
                 continue
             shown = layout.places(index) or "tool_calls" in message
             if message["role"] == "assistant" and shown:
@@ -360,10 +391,7 @@ def _require_rendered(
             way = "Move or remove it"
             if name == "reasoning" and any(each["role"] == "user" for each in messages[last:]):
                 way = "End the chat with its last answer"
-            raise Refused(
-                f"The chat template drops the {name} of message {index + 1}, whose role is "
-                f"{message['role']!r}. {way}, or use a template that writes it."
-            )
+            raise _dropped(name, index, message, way)
 
 
 def _next_marker(messages: Messages, render: Render, ending: re.Pattern[str]) -> str:
