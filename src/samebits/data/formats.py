@@ -16,6 +16,7 @@ import numpy as np
 from numpy.lib import format as npy
 
 from samebits.data import bucket
+from samebits.data.bare import is_printable, require_only_tokens
 from samebits.data.bucket import File, Remote, opened, size_of
 from samebits.data.chunks import Extent
 from samebits.data.patterns import matching_on_disk
@@ -32,12 +33,11 @@ _LLMC = {20240520: (1, "<u2"), 20240801: (7, "<u4")}
 _LLMC_HEADER = 1024
 _MEGATRON_MAGIC = b"MMIDIDX\0\0"
 _MEGATRON_HEADER = struct.Struct("<9sQBQQ")
-_MEGATRON_TYPES = {1: "u1", 2: "i1", 3: "<i2", 4: "<i4", 5: "<i8", 8: "<u2"}
+_MEGATRON_TYPES = {1: "u1", 2: "i1", 3: "<i2", 4: "<i4", 5: "<i8", 8: "<u2", 9: "<u4", 10: "<u8"}
 _NOT_TOKEN_SUFFIXES = (".pkl", ".pickle", ".pt", ".safetensors", ".tar", ".tfrecord")
 _HEAD = 1024
 PAIR_NOTE = b"# masked %s\n"  # a comment that ends the header of a .npy file
 _PAIR = re.compile(PAIR_NOTE % rb"(\w+)")
-_CONTROLS = re.compile(r"[\x00-\x08\x0e-\x1f\ufffd]")
 
 
 class ArrayFile(NamedTuple):
@@ -107,21 +107,6 @@ def require_apart(training: Iterable[File], held_out: Iterable[File]) -> None:
             )
 
 
-def require_bare_tokens(array: ArrayFile) -> None:
-    """A file with no header doesn't say how long it should be, or that it holds tokens at all."""
-    path = array.extent.path
-    with opened(path) as file:
-        head = file.read(_HEAD)
-    if not head:
-        raise Refused(f"{path} has no bytes. Write or copy it again, or leave it out.")
-    text = head.decode(errors="replace")[: -1 if len(head) == _HEAD else None]
-    if array.dtype.itemsize > 1 and not _CONTROLS.search(text):
-        raise Refused(
-            f"{path} holds the text {text[:40]!r}, as a failed download may. Copy it again, or "
-            "leave it out. If those bytes are tokens, save them with numpy.save."
-        )
-
-
 def mask_beside(path: SomeFile) -> SomeFile:
     """Where `prepare` puts the mask of a token file."""
     return path.with_name(f"{path.stem}.mask.npy")
@@ -165,6 +150,7 @@ def open_tokens(path: File, bare: str | None) -> ArrayFile:
     if is_text(path) or (bare != "uint8" and _reads_as_text(head)):
         raise Refused(f'{path} is text. Set data.kind = "text", or run samebits prepare on it.')
     if bare is None:
+        require_only_tokens(path, None)
         raise Refused(
             f"{path} has no header, so its token type must be given. "
             'Set data.dtype: "uint16" for nanoGPT files, or "uint32" for a larger vocabulary.'
@@ -181,7 +167,7 @@ def open_tokens(path: File, bare: str | None) -> ArrayFile:
 def _reads_as_text(head: bytes) -> bool:
     """Whether these bytes are words in UTF-8, as tokens of two bytes or more never are for long."""
     text = head.decode(errors="replace")[:-1]  # the last character may be cut
-    return len(text) >= 64 and len(text.split()) > 1 and not _CONTROLS.search(text)
+    return len(text) >= 64 and len(text.split()) > 1 and is_printable(text)
 
 
 def open_npy(path: File) -> ArrayFile:
@@ -229,7 +215,7 @@ def _megatron(index: File, path: File) -> ArrayFile:
         if version != 1:
             raise Refused(f"{index} is a Megatron index of version {version}. Only 1 is known.")
         if code not in _MEGATRON_TYPES:
-            raise Refused(f"{index} has the type code {code}, which is not an integer type.")
+            raise Refused(f"{index} has the type code {code}, which is no known integer type.")
         lengths = _MEGATRON_HEADER.size
         offsets = lengths + 4 * sequences
         if size_of(file) < offsets + 8 * (sequences + documents):

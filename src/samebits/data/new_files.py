@@ -8,6 +8,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from samebits.data.bare import require_only_tokens
 from samebits.data.bucket import File
 from samebits.data.dataset import Dataset
 from samebits.data.document_starts import has_start_tokens
@@ -17,7 +18,6 @@ from samebits.data.formats import (
     found_beside,
     mask_beside,
     pairs_once,
-    require_bare_tokens,
 )
 from samebits.data.held_out_leaks import ranges_of
 from samebits.data.masks import require_own_masks
@@ -44,7 +44,7 @@ def _require_sound(tokens: Tokens) -> None:
         )
     for array in tokens.arrays:
         if array.is_bare:
-            require_bare_tokens(array)
+            require_only_tokens(array.extent.path, array.dtype)
         if not tokens.masks:
             _require_no_mask(array)
     if tokens.masks:
