@@ -98,6 +98,8 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     fed: dict[str, Field] = {}  # the fields of a feed, whose rows the log names step by step
     carried_shares: bool = False  # whether a mixture's next phase makes up for the last's rounding
     separate_shuffles: bool = False  # whether a dataset's fingerprint is part of its shuffle's key
+    uncapped_sums: bool = False  # whether a step whose integer sums saturate is computed again
+    needs_weight: bool = False  # whether a batch without weight would lose the loss's penalty
 
     def __post_init__(self) -> None:
         if self.train.delay and self.optimizer.kind != "muon":
