@@ -19,7 +19,7 @@ JOBS = runpy.run_path(str(SCRIPT))["JOBS"]
 
 
 def run_script(folder, until):
-    """In a process of its own, since a run hashes each file of the user's that is loaded."""
+    """In its own process, since those releases hashed each file of the user's that was loaded."""
     main = "import runpy, socket, sys; socket.gethostname = lambda: 'host'; "
     main += "runpy.run_path(sys.argv.pop(1), run_name='__main__')"
     subprocess.run([sys.executable, "-c", main, SCRIPT, folder, str(until), *JOBS], check=True)

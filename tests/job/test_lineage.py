@@ -14,7 +14,6 @@ from samebits.data.text.tokenizer import load_tokenizer
 from samebits.errors import Unavailable
 from samebits.inference.lengths import context_length
 from samebits.job.resuming import by_the_first_rules
-from samebits.job.script import is_only_upgraded
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.store.log.run_log import RunLog
 from tests.data.tokenizers import byte_level
@@ -137,16 +136,6 @@ def test_a_loaded_model_evaluates_after_its_run_has_moved(home):
     model, loss = samebits.load(home / "tuned"), samebits.load(home / "tuned").evaluate().loss
     (home / "tuned").rename(home / "archived")
     assert model.evaluate().loss == loss
-
-
-def test_a_script_with_other_arguments_is_not_only_upgraded(monkeypatch):
-    def sources(version, *arguments):
-        monkeypatch.setattr(samebits, "__version__", version)
-        monkeypatch.setattr("sys.argv", ["train.py", *arguments])
-        return Job(Policy(), ROWS, Train(1, 4)).sources
-
-    assert is_only_upgraded(sources("1", "run"), sources("2", "run"))
-    assert not is_only_upgraded(sources("1", "run"), sources("2", "run", "--ignore-padding"))
 
 
 def with_a_template(home, name):

@@ -1,7 +1,6 @@
-"""After an upgrade that traces a model differently, only its unedited script resumes its run."""
+"""After an upgrade that traces a model differently, a script's run goes on by `stored_job`."""
 
 import os
-import subprocess
 import sys
 from functools import partial
 from pathlib import Path
@@ -13,8 +12,6 @@ import pytest
 import samebits
 from samebits import Job, Refused, Train, nn
 from samebits.data import Zipf
-from samebits.job.script import SCRIPT
-from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
 from tests import jobs, needs
 
@@ -81,14 +78,15 @@ def run(tmp_path):
 
 
 @pytest.mark.parametrize("train", [samebits.train_reference, partial(samebits.train, ranks=1)])
-def test_it_goes_on_with_the_stored_graph(run, monkeypatch, train):
-    before, events = job_of().graph, []
+def test_the_script_is_refused_and_the_stored_job_goes_on(run, monkeypatch, train):
+    before = job_of().graph
     upgrade(monkeypatch)
     assert job_of().graph != before
-    train(job_of(), run, on_event=events.append)
+    with pytest.raises(Refused, match="stored_job"):
+        train(job_of(), run)
+    train(samebits.stored_job(run, DATA), run)
     assert digests(run) == digests(run.with_name("whole"))
-    assert "stored graph" in events[0].text
-    assert samebits.replay(run, job=job_of(), plain=True).equal == 2
+    assert samebits.replay(run, data=DATA, plain=True).equal == 2
 
 
 @pytest.mark.parametrize("precision", ["bf16", "int8"])
@@ -105,17 +103,12 @@ def test_in_any_precision_and_with_adapters(tmp_path, monkeypatch, precision):
     monkeypatch.setattr(llama.TokenEmbedding, "forward", as_its_own(llama, forward))
     monkeypatch.setattr(samebits, "__version__", "99.0")
     assert job().graph != begun.graph
-    assert samebits.train_reference(job(), tmp_path).step == 2
-
-
-def test_unless_the_graphs_are_too_large_to_compare(run, monkeypatch):
-    upgrade(monkeypatch)
-    monkeypatch.setattr(samebits.system.machine, "available_memory", lambda: 100)
     with pytest.raises(Refused, match="stored_job"):
-        samebits.train_reference(job_of(), run)
+        samebits.train_reference(job(), tmp_path)
+    assert samebits.train_reference(samebits.stored_job(tmp_path, begun.data), tmp_path).step == 2
 
 
-def test_or_if_the_upgrade_changes_what_the_script_computes(run, monkeypatch):
+def test_also_if_the_upgrade_changes_what_the_script_computes(run, monkeypatch):
     mending_upgrade(monkeypatch)
     with pytest.raises(Refused, match="stored_job"):
         samebits.train_reference(job_of(), run)
@@ -181,14 +174,10 @@ def test_nor_a_librarys_global_that_the_script_sets(tmp_path, monkeypatch, name)
         monkeypatch.setattr(nn, "chosen_loss", getattr(nn, loss), raising=False)
         return Job(WithAChosenLoss(), DATA, Train(2, 4))
 
-    samebits.train_reference(begun := job("mse_loss"), tmp_path, until=1)
+    samebits.train_reference(job("mse_loss"), tmp_path, until=1)
     upgrade(monkeypatch)
-    assert job(name).sources[SCRIPT]["hash"] == begun.sources[SCRIPT]["hash"]
-    if name == "mse_loss":
-        assert samebits.train_reference(job(name), tmp_path).step == 2
-    else:
-        with pytest.raises(Refused, match="stored_job"):
-            samebits.train_reference(job(name), tmp_path)
+    with pytest.raises(Refused, match="stored_job"):
+        samebits.train_reference(job(name), tmp_path)
 
 
 class WithAChosenLoss(nn.Module):
@@ -228,29 +217,14 @@ def test_nor_one_in_transformers_or_pytorch(tmp_path, monkeypatch, request, edit
         request.addfinalizer(hook.remove)
     again = job()
     assert again.graph != begun.graph
-    assert again.sources[SCRIPT]["hash"] == begun.sources[SCRIPT]["hash"]
-    if edit == "none":
-        assert samebits.train_reference(again, tmp_path).step == 2
-    else:
-        with pytest.raises(Refused, match="stored_job"):
-            samebits.train_reference(again, tmp_path)
+    with pytest.raises(Refused, match="stored_job"):
+        samebits.train_reference(again, tmp_path)
 
 
 def test_nothing_excuses_another_graph_without_an_upgrade(run, monkeypatch):
     upgrade(monkeypatch, samebits.__version__)
     with pytest.raises(Refused, match="stored_job"):
         samebits.train_reference(job_of(), run)
-
-
-def test_nor_in_a_run_that_recorded_no_script(tmp_path, monkeypatch):
-    begun = job_of()
-    del begun.sources[SCRIPT]
-    samebits.train_reference(begun, tmp_path, until=1)
-    upgrade(monkeypatch)
-    with pytest.raises(Refused, match="stored_job"):
-        samebits.train_reference(job_of(), tmp_path)
-    samebits.train_reference(samebits.stored_job(tmp_path, DATA), tmp_path)
-    assert len(digests(tmp_path)) == 2
 
 
 def imports_its_setting(h):
@@ -315,88 +289,3 @@ def test_nor_for_a_setting_that_is_easy_to_miss(tmp_path, monkeypatch, holder):
     upgrade(monkeypatch)
     with pytest.raises(Refused, match="stored_job"):
         samebits.train_reference(job(3), tmp_path / "run")
-    assert samebits.train_reference(job(2), tmp_path / "run").step == 2
-
-
-def test_a_setting_that_an_upgrade_adds_counts_unless_it_has_its_default(run, monkeypatch):
-    upgrade(monkeypatch)
-    monkeypatch.setattr(nn.Dropout, "in_place", False, raising=False)
-
-    def job(in_place):
-        model = Model(scaled(2.0), 0.1, np.zeros(4, np.float32))
-        model.dropout.in_place = in_place
-        return Job(model, DATA, Train(2, 4))
-
-    with pytest.raises(Refused, match="stored_job"):
-        samebits.train_reference(job(True), run)
-    samebits.train_reference(job(False), run)
-    assert digests(run) == digests(run.with_name("whole"))
-
-
-@pytest.mark.parametrize(
-    ("model", "wanted"),
-    [
-        (Llama(LlamaConfig(8, 1, 2, 8, 11)), "95e074316c236ff6"),
-        (GPT2(GPT2Config(dim=8, layers=1, heads=2, vocab=11, positions=5)), "69a6fc1341b3becc"),
-    ],
-)
-def test_a_built_in_model_keeps_its_hash(model, wanted):
-    """A layer's new attribute doesn't count while it is None, or has a default of its class."""
-    job = Job(model, Zipf(seq=5, vocab=11), Train(1, 2), sources={"data": {}})
-    assert job.sources[SCRIPT]["hash"][:16] == wanted
-
-
-SCRIPT_FILE = """
-import sys, numpy as np, torch, transformers, samebits
-import settings
-
-class Scaled(torch.nn.Linear):
-    def forward(self, x):
-        return super().forward(x) * settings.SCALE
-
-torch.manual_seed(0)
-sizes = {"hidden_size": 4, "intermediate_size": 4, "num_attention_heads": 1, "vocab_size": 7}
-module = transformers.LlamaForCausalLM(transformers.LlamaConfig(**sizes, num_hidden_layers=1))
-module.model.layers[0].mlp.up_proj = Scaled(4, 4, bias=False)
-model, weights = samebits.from_torch(module)
-job = samebits.Job(model, samebits.data.Zipf(seq=3, vocab=7), samebits.Train(2, 2), weights=weights)
-print(job.sources["script"]["hash"])
-"""
-
-
-def test_each_process_finds_one_hash_until_a_file_is_edited(tmp_path):
-    needs.module("torch")
-
-    def hash_in(folder, seed, settings):
-        folder.mkdir()
-        (folder / "train.py").write_text(SCRIPT_FILE)
-        (folder / "settings.py").write_text(settings)
-        environment = os.environ | {"PYTHONHASHSEED": seed}
-        return subprocess.check_output([sys.executable, folder / "train.py"], env=environment)
-
-    first = hash_in(tmp_path / "first", "1", "SCALE = 2")
-    assert len(first.strip()) == 64
-    assert hash_in(tmp_path / "moved", "2", "SCALE = 2") == first
-    patching = "SCALE = 2; __import__('torch').nn.functional.silu = __import__('torch').relu"
-    assert hash_in(tmp_path / "edited", "1", patching) != first
-
-
-OWN_SCRIPT = """
-import sys, samebits
-from samebits.models.llama import Llama, LlamaConfig
-
-data = samebits.data.Zipf(seq=3, vocab=7)
-job = samebits.Job(Llama(LlamaConfig(4, 1, 1, 4, 7)), data, samebits.Train(1, 2))
-print(job.sources["script"]["hash"], flush=True)
-if __name__ == "__main__":
-    samebits.train_reference(job, sys.argv[1])
-"""
-
-
-def test_a_replay_of_a_script_finds_the_hash_that_the_script_found(tmp_path):
-    (script := tmp_path / "train.py").write_text(OWN_SCRIPT)
-    (found,) = subprocess.check_output(
-        [sys.executable, script, tmp_path / "run"], text=True
-    ).split()
-    replayed = jobs.samebits("replay", tmp_path / "run", "--script", script, "--plain")
-    assert len(found) == 64 and replayed.stdout.startswith(found)

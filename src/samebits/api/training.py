@@ -34,6 +34,7 @@ from samebits.job.amended import HostJob, for_the_run, has_spec
 from samebits.job.data_finder import eras_of, memo_of
 from samebits.job.feeding import require_a_function, require_a_whole_model
 from samebits.job.infinities import require_no_nan_from_infinities
+from samebits.job.inheriting import as_it_was_forked
 from samebits.job.padding import require_plain_rows
 from samebits.job.resuming import has_only_newer_rules, kept_flaws, require_same_model, resuming
 from samebits.models import Weights
@@ -58,9 +59,8 @@ OnStep = Callable[[StepRecord], object]
 OnEvent = Callable[[Event], object]
 
 _RETRACED = (
-    "The model traces to other operations than when the run began, and a library has been "
-    "upgraded. The run goes on with its stored graph, and keeps its bits. If you have also changed "
-    "something inside a library, that change is not in the stored graph: fork the run to use it."
+    "This release traces the model to other operations than the one that began the run. The run "
+    "goes on with its stored graph, and keeps its bits. A fork gets the new graph."
 )
 _NO_SETTINGS = (
     "An earlier release didn't record this run's settings, such as [eval] and [checkpoint], so "
@@ -276,7 +276,7 @@ def job_for(
     The caller refuses any difference that is left. It is `alone` if it starts no ranks.
     """
     log = read_for_a_start(store, partial(RunLog, store))
-    job = with_a_feeder(with_the_runs_rows(job, [log]))
+    job = with_a_feeder(with_the_runs_rows(as_it_was_forked(job, log), [log]))
     _seal(job, log)
     log = RunLog(store)  # Hashing takes long, and another host may have begun the run.
     if log.state.start is None:

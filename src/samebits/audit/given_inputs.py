@@ -21,6 +21,7 @@ from samebits.data.table import tokenizes
 from samebits.errors import Damaged, Refused
 from samebits.job.amended import has_spec
 from samebits.job.data_finder import Era, eras_of
+from samebits.job.inheriting import as_it_was_forked
 from samebits.job.resuming import resuming
 from samebits.job.row_samples import OnFewRows, refuse
 from samebits.models import Weights
@@ -153,8 +154,8 @@ def _resolve(
         return spec, stored_weights(log.store, spec.weights, log.sources())
 
     with suppress(Refused):
-        return jobs.resolve(job, keys, log.sources)[0]
-    return jobs.resolve(job, keys, log.sources, own_copy)[0]
+        return as_it_was_forked(jobs.resolve(job, keys, log.sources)[0], log)
+    return as_it_was_forked(jobs.resolve(job, keys, log.sources, own_copy)[0], log)
 
 
 def _job_and_files(

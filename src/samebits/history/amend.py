@@ -21,6 +21,7 @@ from samebits.job.batches import graph_for
 from samebits.job.checks import check_recipe
 from samebits.job.data_finder import Era, era_after
 from samebits.job.feeding import NO_WHOLE_MODEL
+from samebits.job.inheriting import RECIPE
 from samebits.optim.quanta import too_many_terms
 from samebits.planning.pipelines import check_stages
 from samebits.spec import Spec, differences
@@ -32,13 +33,8 @@ from samebits.store.log.run_log import RunLog
 from samebits.store.restores.agreement import require_consistent
 from samebits.text import printable
 
-_RECIPE: dict[str, type[config.Section]] = {
-    "train": config.Train,
-    "optimizer": config.Optimizer,
-    "schedule": config.Schedule,
-}
 # The other keys of [train] decide the graph, or what a checkpoint holds.
-_TRAIN_KEYS = ("steps", "batch", "ramp", "skip", "seed", "non_finite")
+TRAIN_KEYS = ("steps", "batch", "ramp", "skip", "seed", "non_finite")
 # New data takes long to read, so a command that loses its slot reuses it. All else is checked anew.
 _CheckedData = dict[bytes, tuple[Spec, Table]]
 
@@ -123,10 +119,10 @@ def _draft(
     for section, table in tables.items():
         if not isinstance(table, dict):
             raise Refused(f"Can't set {section}. Name a key in a section, as in optimizer.lr.")
-    recipe = {name: tables.pop(name) for name in (*_RECIPE, "data") if name in tables}
+    recipe = {name: tables.pop(name) for name in (*RECIPE, "data") if name in tables}
     was = era.amendments[-1].settings if era.amendments else {}
     settings = _retention_before(log, dropped) | _with_settings(era, was, tables)
-    new = _with_recipe(era, recipe, after)
+    new = with_recipe(era, recipe, after)
     if recipe or tables:  # A withdrawal alone may leave no step to come.
         _require_steps(old, new, after, log.state)
     lines = differences(old, new, "{} to {}")
@@ -250,19 +246,19 @@ def _require_kernels(isa: str | None, threads: int | None) -> None:
         raise Refused(f"{problem}{way}") from None
 
 
-def _with_recipe(era: Era, recipe: Table, after: int) -> Spec:
+def with_recipe(era: Era, recipe: Table, after: int) -> Spec:
     old = era.spec
-    tables = {name: msgspec.to_builtins(getattr(old, name)) for name in _RECIPE}
+    tables = {name: msgspec.to_builtins(getattr(old, name)) for name in RECIPE}
     if recipe.get("schedule", {}).get("kind", old.schedule.kind) != old.schedule.kind:
         tables["schedule"] |= {"decay": None, "points": ()}  # Each belongs to one kind.
     sections = {
         name: config.convert(tables[name] | recipe.get(name, {}), kind, name)
-        for name, kind in _RECIPE.items()
+        for name, kind in RECIPE.items()
     }
     new = replace(old, **sections)
     train = new.train
     for key in recipe.get("train", {}):
-        if key not in _TRAIN_KEYS and getattr(train, key) != getattr(old.train, key):
+        if key not in TRAIN_KEYS and getattr(train, key) != getattr(old.train, key):
             quanta = key == "gradients" and "integer" in (train.gradients, old.train.gradients)
             way = "Start a new run from its weights" if quanta or key == "delay" else "Fork the run"
             raise Refused(f"An amendment can't change train.{key}. {way}.")

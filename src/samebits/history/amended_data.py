@@ -55,7 +55,7 @@ def with_data(
             "amended. Fork the run."
         )
     measured = held_out_for(era.log, sources, era.log.state.current)
-    table = _table(sources, measured, keys)
+    table = amended_table(sources, measured, keys)
     data, held_out = datasets.from_table(table, Path.cwd(), vocab_of(new))
     _require_read(new, data)
     _require_sets_cut_alike(measured, sources["data"].get("documents"), table.get("documents"))
@@ -130,7 +130,7 @@ def _require_targets(era: Era, spec: Spec, after: int) -> None:
     Job.stored(spec, data).require_targets(after)
 
 
-def _table(sources: Table, measured: HeldOut, keys: Table) -> Table:
+def amended_table(sources: Table, measured: HeldOut, keys: Table) -> Table:
     """The recorded one with `keys` set, and with the held-out files that the hosts last had."""
     table = copy.deepcopy(sources["data"])
     if measured.own and any(key in _HELD_OUT for key in keys):

@@ -3,7 +3,6 @@
 import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager
-from os import PathLike
 from typing import cast
 
 from msgspec.structs import replace
@@ -15,12 +14,13 @@ from samebits.audit.step_history import step_record
 from samebits.cluster.protocol.terms import not_default
 from samebits.compat.callers_rows import with_the_runs_rows
 from samebits.compat.old_rows import require_the_parents_rows
-from samebits.data.table import files_of, has_earlier_rules
 from samebits.errors import Damaged, Refused, Unavailable
+from samebits.history.forked_job import Given, eras_in_force, forked_job
 from samebits.history.forked_model import require_the_parents_tensors
 from samebits.history.interject import interject
 from samebits.history.new_spec import misfits, rate_jumps
 from samebits.history.overlap import checked_sources, with_ancestors
+from samebits.job.inheriting import as_it_was_forked, kept_amendments
 from samebits.job.padding import require_plain_rows
 from samebits.job.resuming import forking, resuming
 from samebits.models.trained import lineage
@@ -68,7 +68,7 @@ _FIRST_SHARD_OF_AN_INCREMENT = 50_000
 
 def fork(
     parent: Run,
-    job: jobs.Job | str | PathLike[str],
+    job: Given,
     run: Run,
     *,
     step: int | None = None,
@@ -76,12 +76,14 @@ def fork(
     reshuffle: bool = False,
     supersede: bool = False,
 ) -> tuple[Parent, list[str]]:
-    """Starts `run` from a copy of `parent`'s checkpoint of `step`, or of its last, with a new job.
+    """Starts `run` from a copy of `parent`'s checkpoint of `step`, or of its last.
 
+    The fork has the job that is in force there, with what `job` and `overrides` change in it.
     Training `job` in `run` then goes on from the next step. Returns the recorded parentage and the
     fields of the spec that changed. `reshuffle` accepts data that repeats rows of the parent's.
     `supersede` ends the parent at that step, so that no host goes on training it.
     """
+    overrides = list(overrides) if isinstance(overrides, Iterator) else overrides
     source, voided = open_named(parent, step)
     if supersede and not voided:  # It writes to the parent, whose log may be outdated.
         require_consistent(source.store)
@@ -99,7 +101,8 @@ def fork(
     head, state = when_kept(source, voided) if voided else (source.head, source.state)
     amendments = state.amendments_before(checkpoint.step)
     old = source.spec_after(amendments)
-    job, settings = _resolved(job, overrides, old, source.sources(amendments))
+    eras = eras_in_force(source, state, checkpoint.step)
+    job, settings = forked_job(job, overrides, eras, checkpoint.step)
     job = forking(with_the_runs_rows(job, [source]), old)
     new = job.spec
     if misfit := next(misfits(old, new), None):
@@ -161,28 +164,17 @@ def fork(
         _supersede(source, target, manifest.step)
     if jump := next(rate_jumps(old, new, manifest.step), None):
         warnings.warn(jump, stacklevel=2)
-    return parentage, differences(old, replace(new, start=old.start))
+    if kept := kept_amendments(sources):
+        warnings.warn(
+            f"The fork keeps the run's amendments of {', '.join(kept)}. To go back to the values "
+            "in your job, name them with --set, or amend the fork.",
+            stacklevel=2,
+        )
+    return parentage, _changes(eras[-1].spec, new)
 
 
-def _resolved(
-    given: jobs.Job | str | PathLike[str],
-    overrides: config.Overrides,
-    old: Spec,
-    sources: config.Table,
-) -> tuple[jobs.Job, config.Settings]:
-    """The fork's job. It keeps earlier tokenizer rules only to go on with its parent's text."""
-    overrides = list(overrides) if isinstance(overrides, Iterator) else overrides
-    job, settings = jobs.resolve(given, overrides, lambda: sources)
-    table, parents = job.sources.get("data", {}), sources.get("data", {})
-    if not has_earlier_rules(table) or {*files_of(table)} & {*files_of(parents)}:
-        return job, settings
-    ours, theirs = ({x.data, *(share.data for share in x.mixture)} for x in (job.spec, old))
-    if ours & theirs:
-        return job, settings
-    unpinned = {
-        key: parents[key] for key in parents.keys() - {"tokenizer_rules", "tokenizer_built"}
-    }
-    return jobs.resolve(given, overrides, lambda: sources | {"data": unpinned})
+def _changes(old: Spec, new: Spec) -> list[str]:
+    return differences(old, replace(new, start=old.start, amends=old.amends))
 
 
 def _require_rows_known(store: Store, state: RunState, origin: Checkpoint) -> None:
@@ -200,7 +192,7 @@ def _forked_already(
     target: RunLog,
     voided: Checkpoint | None,
     step: int | None,
-    job: jobs.Job | str | PathLike[str],
+    job: Given,
     overrides: config.Overrides,
 ) -> tuple[Parent, list[str]] | None:
     """What `fork` returned, if `target` is this same fork, which may have been cut off."""
@@ -212,7 +204,12 @@ def _forked_already(
     if not _has_the_same_state(source, target.state.origin, voided, step):
         return None
     stored = target.spec_after(())
-    given = with_the_runs_rows(jobs.resolve(job, overrides, target.sources)[0], [target])
+    eras = eras_in_force(source, source.state, parentage.step)
+    if job is None:
+        given = forked_job(None, overrides, eras, parentage.step)[0]
+    else:
+        given = as_it_was_forked(jobs.resolve(job, overrides, target.sources)[0], target)
+    given = with_the_runs_rows(given, [target])
     if differences(stored, resuming(given, stored, target).spec):
         return None
     saved = source.state.saved
@@ -223,8 +220,7 @@ def _forked_already(
             f"Its parent has saved step {saved}. Fork into a new place, or end the "
             f"parent at the earlier step with --step {parentage.step}."
         )
-    old = source.spec_after(source.state.amendments_before(parentage.step))
-    return parentage, differences(old, replace(stored, start=old.start))
+    return parentage, _changes(eras[-1].spec, stored)
 
 
 def _has_the_same_state(

@@ -32,7 +32,6 @@ from samebits.job.batches import OtherBatches
 from samebits.job.checks import check_parameters
 from samebits.job.kept_rows import rows_to_keep
 from samebits.job.penalties import require_weight_in_every_batch
-from samebits.job.script import SCRIPT, script_record
 from samebits.job.starting import as_weights, flaw_of, inherited, meant_for, parts_and_ties
 from samebits.models.arrays import FromArrays
 from samebits.models.lora import unclear_teacher, with_adapters
@@ -104,7 +103,6 @@ class Job:
         train = config.convert(train, Train, "train")
         fields = self.data.fields
         recorded = {"edition": _SOURCES_EDITION, _MENDED: 1}
-        script = script_record(model, fields, from_a_config="data" in (sources or {}))
         if isinstance(model, Imported):
             model = model.for_a_job(fields, train, weights, adapted=lora is not None)
             recorded = model.sources | recorded
@@ -113,7 +111,7 @@ class Job:
         self.other_batches = OtherBatches(model, fields, train, graph, thawed=())
         weights = weights and meant_for(model, weights, train.seed)
         sources = sources or ({"model": weights.origin} if weights else {})
-        self.sources: dict[str, Any] = sources | recorded | {SCRIPT: script, OUTPUT: choice}
+        self.sources: dict[str, Any] = sources | recorded | {OUTPUT: choice}
         self._spec = Spec(
             ARITHMETIC,
             train,
@@ -242,6 +240,16 @@ class Job:
         """The same data and starting weights under another spec."""
         job = copy.copy(self)
         job._spec = spec
+        return job
+
+    def with_data(self, data: datasets.Dataset, held_out: datasets.Dataset | None) -> "Job":
+        """The same model and starting weights on other data, which has the same fields."""
+        job = self.with_spec(msgspec.structs.replace(self._spec, mixture=data.shares))
+        job.data, job.held_out, job.held_out_fingerprint = data, held_out, None
+        job.sources = {key: value for key, value in self.sources.items() if key != "held_out"}
+        job._sealed = False
+        job.hold_out(self.held_out_sets)
+        job._require_sound_inputs()
         return job
 
     @property

@@ -10,15 +10,12 @@ from msgspec.structs import replace
 from samebits import models
 from samebits.config import Table
 from samebits.errors import Refused
-from samebits.interop.pytorch.earlier_rope import restore_rope
 from samebits.job.definition import Job, Recorded
-from samebits.job.script import SCRIPT
 from samebits.models.arrays import FromArrays, kept_in_the_run
 
 
 def at_the_runs_commit(job: Job, recorded: Recorded) -> Job:
     """`job`, with its published weights found as the run first found them."""
-    job = _with_the_runs_rope(job, recorded)
     if job.weights is None or "pretrained" not in (own := job.weights.origin):
         return job
     if "weights" in own or not (earlier := recorded().get("model")):
@@ -34,20 +31,6 @@ def at_the_runs_commit(job: Job, recorded: Recorded) -> Job:
         weights = models.from_table(origin, Path())[1]
         job.weights = weights and weights.fitted(job.graph.parameters)
         job.sources, job._sealed = job.sources | {"model": origin}, False
-    return job
-
-
-def _with_the_runs_rope(job: Job, recorded: Recorded) -> Job:
-    model, spec = copy.copy(job.unchecked.model), job.draft
-    if not (model and restore_rope(model.module, job.sources, recorded())):
-        return job
-    with warnings.catch_warnings(action="ignore"):
-        again = Job(
-            model, job.data, spec.train, spec.optimizer, weights=job.weights, lora=spec.lora
-        )
-    job = job.with_spec(replace(spec, graph=again.graph))
-    job.other_batches, job.unchecked = again.other_batches, again.unchecked
-    job.sources = job.sources | model.sources | {SCRIPT: again.sources[SCRIPT]}
     return job
 
 

@@ -1,38 +1,22 @@
 """A job as a stored run, or a fork of one, would have it."""
 
-from collections.abc import Mapping
-
-import numpy as np
 from msgspec.structs import replace
 
-from samebits.arithmetic.floats import Array
-from samebits.arithmetic.machine import using_threads
-from samebits.arithmetic.tree import Span
 from samebits.config import Table
 from samebits.data.table import has_earlier_rules
 from samebits.errors import Refused
 from samebits.graph.graph import NEWEST_RULES, Graph
-from samebits.job import comparison
 from samebits.job.definition import Job
-from samebits.job.script import SCRIPT, is_only_upgraded
-from samebits.models.arrays import FromArrays
 from samebits.models.lora import adapted, with_adapters
-from samebits.models.trained.model import Trained
-from samebits.runtime.weights import copy_bytes
 from samebits.spec import Spec, differences
 from samebits.store.log.run_log import RunLog
-from samebits.store.starting import stored_weights
-from samebits.system import machine
 
-_TOLERANCE = 3e-3  # of each gradient
 # The keys of a spec that a new run gets by default.
 _RULES = ("use_offsets", "median_quanta", "unbiased_sums", "carried_shares")
 _FEW_CHANGES = 4  # of a mixture's weights, which leave each source within a few rows of its share
-_BALANCED = "train/balancing_loss"
-_LOADS = {_BALANCED, "train/busiest_expert", "train/idle_experts"}
 _WAY_ON = (
     "If you edited the model, undo that, or fork the run. After an upgrade, the same code may be "
-    "traced differently, and samebits can't tell that from an edit here. The run keeps its bits if "
+    "traced differently, and samebits can't tell that from an edit. The run keeps its bits if "
     "you go on from the run alone: leave the config out of the command, or in Python train "
     "samebits.stored_job(run, data)."
 )
@@ -41,21 +25,27 @@ _WAY_ON = (
 def resuming(job: Job, stored: Spec, log: RunLog) -> Job:
     """`job` at the run's place in the data, with its rules. The caller compares the specs.
 
-    It takes the `stored` graph if only an upgrade has given it another. A config's hash proves
-    that. A script can also change a library, so its two graphs must compute the same too.
+    Another graph is taken for the `stored` one only where no code of the user's can be the cause.
     """
-    if has_only_newer_rules(job, stored.graph):
+    if has_only_newer_rules(job, stored.graph) or _is_the_same_built_in(job, stored, log):
         job = job.with_spec(replace(job.spec, graph=stored.graph))
-    job = _with_earlier_weights(job, stored)
-    if not _has_the_model(job.spec, stored) and is_only_upgraded(log.sources(), job.sources):
-        as_stored = _with_the_stored_graph(job, stored, log)
-        is_fifth = log.sources()[SCRIPT]["versions"].get("samebits") == "0.5.0"
-        if "data" in job.sources or _compute_the_same(job, as_stored, is_fifth):
-            job = as_stored
     if job.moved_branch and not _has_the_model(job.spec, stored) and job.spec.train == stored.train:
         raise Refused(job.moved_branch)
-    rules = {key: getattr(stored, key) for key in _RULES}
-    return job.with_spec(replace(job.spec, start=stored.start, amends=stored.amends, **rules))
+    placed = replace(job.spec, start=stored.start, amends=stored.amends)
+    return job.with_spec(with_the_rules_of(stored, placed))
+
+
+def with_the_rules_of(stored: Spec, spec: Spec) -> Spec:
+    return replace(spec, **{key: getattr(stored, key) for key in _RULES})
+
+
+def _is_the_same_built_in(job: Job, stored: Spec, log: RunLog) -> bool:
+    """Whether two configs, the job's and the run's, ask for the same trace of a built-in model."""
+    own = job.spec
+    if own.graph == stored.graph or "data" not in job.sources or own.model is None:
+        return False
+    is_same = (own.model, own.train, own.lora) == (stored.model, stored.train, stored.lora)
+    return is_same and own.data == stored.data and "data" in log.sources()
 
 
 def has_only_newer_rules(job: Job, stored: Graph) -> bool:
@@ -81,78 +71,8 @@ def by_the_first_rules(job: Job, stored: Graph | None = None) -> Job:
     return job.with_spec(replace(job.spec, graph=graph))
 
 
-def _with_earlier_weights(job: Job, stored: Spec) -> Job:
-    """Up to 0.5.0, an import's new layers had the seed 0, and its module supplied no buffers."""
-    weights = job.weights
-    if job.spec.weights == stored.weights or not isinstance(weights, FromArrays):
-        return job
-    if not (weights.seed or weights.supplied):
-        return job
-    if (earlier := weights.with_seed(0).without(weights.supplied)).seal() != stored.weights:
-        return job
-    job = job.with_spec(replace(job.spec, weights=stored.weights))
-    job.weights = earlier
-    return job
-
-
 def _has_the_model(own: Spec, stored: Spec) -> bool:
     return (own.weights, own.model, own.graph) == (stored.weights, stored.model, stored.graph)
-
-
-def _with_the_stored_graph(job: Job, stored: Spec, log: RunLog) -> Job:
-    """The starting weights stay the job's own, but are laid out as that graph has them."""
-    spec, weights = replace(job.spec, graph=stored.graph, model=stored.model), job.weights
-    if isinstance(weights, FromArrays) and spec.weights != stored.weights:
-        kept = stored_weights(log.store, stored.weights)
-        if kept and kept.index.shapes == weights.index.shapes:
-            weights = weights.placed_at(kept.index.places).fitted(stored.graph.parameters)
-            spec = replace(spec, weights=weights.seal())
-    job = job.with_spec(spec)
-    job.weights = weights
-    return job
-
-
-def _compute_the_same(own: Job, stored: Job, is_fifth: bool) -> bool:
-    """Whether a few rows give one loss, output and gradient, within rounding, before step 1."""
-    if own.graph == stored.graph:
-        return True
-    if 2 * copy_bytes(comparison.in_float32(own.graph).parameters) > machine.available_memory():
-        return False
-    rows = comparison.most_rows(own.graph)
-    order = own.spec.order(own.data, Span(0, comparison.ROWS_SEARCHED + rows))
-    batch = comparison.rows_with_a_target(own.graph, own.data.read, order, rows)
-    first, second = (_results(job, batch) for job in (own, stored))
-    if is_fifth:
-        names = _as_in_the_fifth_release(own.spec, first, second)
-        first, second = ({x: each[x] for x in each if x in names} for each in (first, second))
-    shapes = [{name: x.shape for name, x in each.items()} for each in (first, second)]
-    if shapes[0] != shapes[1] or not np.isfinite(first["loss"]):
-        return False
-    return comparison.difference(_TOLERANCE, first, second, first) is None
-
-
-def _as_in_the_fifth_release(
-    spec: Spec, first: comparison.Results, second: comparison.Results
-) -> set[str]:
-    """The results that can be compared. 0.5.0 balanced other tokens, and adapted other layers."""
-    names = first.keys() | second.keys()
-    gradients = {name for name in names if name.startswith(comparison.GRADIENT)}
-    if any(node.op == "add_gradient" for node in spec.graph.nodes) or _BALANCED in names:
-        return names - gradients - _LOADS
-    unshared = gradients & (first.keys() ^ second.keys()) if spec.lora else set()
-    return names - unshared - _LOADS
-
-
-def _results(job: Job, batch: Mapping[str, Array]) -> comparison.Results:
-    weights = Trained.at_start("", job.spec, job.sources, job.weights).weights
-    graph = comparison.in_float32(job.graph)
-    with using_threads(machine.core_count()):
-        found = comparison.results_of(graph, lambda x: weights.read(x.name, 0, x.rows), batch, True)
-    for name in found:
-        if name.startswith(comparison.GRADIENT):  # An upgrade may store a weight transposed.
-            both_sides = comparison.sketch(found[name].T)
-            found[name] = both_sides + both_sides.T
-    return {name: x for name, x in found.items() if not name.startswith(comparison.CHOICES)}
 
 
 def forking(job: Job, parent: Spec) -> Job:

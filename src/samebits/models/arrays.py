@@ -134,7 +134,6 @@ class FromArrays:
         self.loaded_config: Table = {}  # that of their published module, before any edit
         self.deviations: dict[str, float] = {}  # of the matrices that `drawn` gave
         self.seed = 0  # of those
-        self.supplied: set[str] = set()  # the tensors that a module gave, since the source didn't
 
     def __contains__(self, name: str) -> bool:
         return name in self._rows
@@ -161,7 +160,6 @@ class FromArrays:
         """With these tensors too, which the source lacks."""
         twin = self._copy()
         twin._arrays = self._arrays | {name: _copy_of(x) for name, x in arrays.items()}
-        twin.supplied = self.supplied | arrays.keys()
         return twin
 
     def with_seed(self, seed: int) -> Self:
@@ -175,22 +173,12 @@ class FromArrays:
             twin._arrays[name] = values.reshape(shape)
         return twin
 
-    def without(self, names: Collection[str]) -> Self:
-        twin = self._copy()
-        twin._arrays = {name: x for name, x in self._arrays.items() if name not in names}
-        return twin
-
     def converted(self, arrays: Mapping[str, Any]) -> Self:
         """With these tensors, which were made of the source's, in their place."""
         twin = self._copy()
         twin._arrays = {name: _copy_of(x) for name, x in arrays.items()}
         if self._quantized:
             twin.flaw = self.flaw or QUANTIZED.format(f"{min(self._quantized)} has 8 bits")
-        return twin
-
-    def placed_at(self, places: Mapping[str, SourceRows]) -> Self:
-        twin = self._copy()
-        twin._places = dict(places)
         return twin
 
     def meant_for(self, model: nn.Module) -> "FromArrays":

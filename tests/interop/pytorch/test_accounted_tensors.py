@@ -208,20 +208,16 @@ def scaled_job(folder, keys, wrapped=False):
 
 
 @pytest.mark.parametrize("wrapped", [False, True])
-def test_a_script_resumes_the_run_in_which_it_lost_the_published_base(
-    tmp_path, monkeypatch, wrapped
-):
+def test_the_stored_job_resumes_a_run_that_lost_the_published_base(tmp_path, monkeypatch, wrapped):
     saved(small("olmo2", rope_parameters={"rope_theta": 5e5}), tmp_path)
     with monkeypatch.context() as earlier:
         earlier.setattr(samebits, "__version__", "0.5.0")
         _, job = scaled_job(tmp_path, LINEAR | {"rope_theta": 1e4}, wrapped)
     samebits.train_reference(job, tmp_path / "run", until=1)
-    model, job = scaled_job(tmp_path, LINEAR, wrapped)
-    samebits.train_reference(job, tmp_path / "run")
+    with pytest.raises(Refused, match="stored_job"):
+        samebits.train_reference(scaled_job(tmp_path, LINEAR, wrapped)[1], tmp_path / "run")
+    samebits.train_reference(samebits.stored_job(tmp_path / "run", job.data), tmp_path / "run")
     assert len(list(samebits.committed_steps(tmp_path / "run"))) == 2
-    assert model.module.config.rope_parameters["rope_theta"] == 1e4
-    with pytest.raises(Refused, match="the whole table"):
-        trained(tmp_path / "new", *samebits.from_torch(model.module))
 
 
 @pytest.mark.parametrize(("version", "base"), [("0.5.0", 9.0), ("0.6.0", 1e4)])

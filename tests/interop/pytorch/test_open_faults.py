@@ -5,7 +5,6 @@ import pytest
 
 import samebits
 from samebits.interop.export.loss_terms import why_unclear
-from samebits.job.script import is_only_upgraded
 from tests.interop.pytorch.modules import VOCAB, small, torch
 from tests.interop.pytorch.published import WithLoss, job_of, trained
 from tests.interop.pytorch.test_penalties import Penalized
@@ -30,15 +29,6 @@ def test_a_forward_that_reads_a_mapped_file_is_refused(tmp_path):
 
     start = samebits.from_torch(Weighted(3, 2))
     assert is_refused(lambda: trained(tmp_path / "run", *start, data={"x": np.eye(4, 3)}))
-
-
-def test_a_librarys_variable_that_no_argument_sets_is_told_from_an_upgrade(monkeypatch):
-    module, entropy = WithLoss(small("llama")), torch.nn.functional.cross_entropy
-    first = job_of(*samebits.from_torch(module)).sources
-    defaults = tuple(0 if x == -100 else x for x in entropy.__defaults__)
-    monkeypatch.setattr(entropy, "__defaults__", defaults)
-    monkeypatch.setattr(samebits, "__version__", "later")
-    assert not is_only_upgraded(first, job_of(*samebits.from_torch(module)).sources)
 
 
 class Mixed(WithLoss):

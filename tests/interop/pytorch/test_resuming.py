@@ -1,4 +1,4 @@
-"""After an upgrade, an unedited module resumes and replays, and an edited one doesn't."""
+"""After an upgrade, a module with another graph is refused, and its stored job resumes."""
 
 import sys
 from functools import partialmethod
@@ -10,8 +10,8 @@ import samebits
 from samebits.errors import Refused
 from samebits.interop.pytorch import splits
 from samebits.interop.pytorch.model import OWN_LINES
-from samebits.job.script import SCRIPT
 from tests.interop.pytorch.modules import VOCAB, small, torch
+from tests.interop.pytorch.published import WithLoss
 from tests.interop.pytorch.test_check import F, Net, job_of
 from tests.interop.pytorch.test_runs import digests
 from tests.job.test_upgraded_script import as_its_own
@@ -54,12 +54,32 @@ def upgraded_run(request, tmp_path, monkeypatch):
     return tmp_path / "run"
 
 
-def test_an_unedited_module_keeps_the_runs_bits(upgraded_run):
-    job, events = job_of(module(), steps=2), []
-    samebits.train_reference(job, upgraded_run, on_event=events.append)
+def test_the_stored_job_keeps_the_runs_bits(upgraded_run):
+    job = job_of(module(), steps=2)
+    goes_on_only_as_stored(job, upgraded_run)
     assert digests(upgraded_run) == digests(upgraded_run.with_name("whole"))
-    assert "stored graph" in events[0].text
-    assert samebits.replay(upgraded_run, job=job, ranks=1).equal == 2
+    assert samebits.replay(upgraded_run, data=job.data, ranks=1).equal == 2
+
+
+def goes_on_only_as_stored(job, run):
+    with pytest.raises(Refused, match="stored_job"):
+        samebits.train_reference(job, run)
+    assert samebits.train_reference(samebits.stored_job(run, job.data), run).step == 2
+
+
+def test_a_librarys_variable_is_not_taken_for_an_upgrade(tmp_path, monkeypatch):
+    """No row has the label that the loss now ignores, so only the graph shows the change."""
+    ids = np.random.default_rng(0).integers(3, VOCAB, (8, 6))
+
+    def job():
+        data = {"inputs": ids, "targets": ids}
+        return job_of(WithLoss(small("llama")), data, steps=2)
+
+    samebits.train_reference(job(), tmp_path, until=1)
+    defaults = tuple(0 if x == -100 else x for x in F.cross_entropy.__defaults__)
+    monkeypatch.setattr(F.cross_entropy, "__defaults__", defaults)
+    monkeypatch.setattr(samebits, "__version__", "99.0")
+    goes_on_only_as_stored(job(), tmp_path)
 
 
 @pytest.mark.parametrize("edit", EDITS)
@@ -78,7 +98,7 @@ def test_nor_another_type_that_the_module_holds(tmp_path, monkeypatch):
     upgrade(monkeypatch)
     with pytest.raises(Refused, match="stored_job"):
         samebits.train_reference(job(torch.bool), tmp_path)
-    assert samebits.train_reference(job(torch.float32), tmp_path).step == 2
+    goes_on_only_as_stored(job(torch.float32), tmp_path)
 
 
 def clamping(self, x, limit):
@@ -125,8 +145,7 @@ def test_nor_a_patch_that_the_model_does_not_hold(tmp_path, monkeypatch, place):
             patch.setitem(F.SINES, "plain", unreached)
         with pytest.raises(Refused, match="stored_job"):
             samebits.train_reference(job(), tmp_path)
-    with pytest.warns(UserWarning, match=r"stored graph.*fork the run"):
-        assert samebits.train_reference(job(), tmp_path).step == 2
+    goes_on_only_as_stored(job(), tmp_path)
 
 
 class Unsplit:
@@ -146,11 +165,11 @@ def test_parameters_that_an_upgrade_would_store_otherwise_stay_as_they_are(tmp_p
     other.up.bias.data += 1
     with pytest.raises(Refused, match="starting weights"):
         samebits.train_reference(job_of(other, steps=2), tmp_path / "run")
-    samebits.train_reference(job_of(module(), steps=2), tmp_path / "run")
+    goes_on_only_as_stored(job_of(module(), steps=2), tmp_path / "run")
     assert digests(tmp_path / "run") == digests(tmp_path / "whole")
 
 
-def test_a_model_of_transformers_resumes_unless_its_config_has_changed(tmp_path, monkeypatch):
+def test_a_model_of_transformers_is_refused_with_any_config(tmp_path, monkeypatch):
     ids = np.random.default_rng(0).integers(3, VOCAB, (8, 6))
 
     def job(window):
@@ -162,7 +181,7 @@ def test_a_model_of_transformers_resumes_unless_its_config_has_changed(tmp_path,
     assert job(8).graph != begun.graph
     with pytest.raises(Refused, match="stored_job"):
         samebits.train_reference(job(9), tmp_path)
-    assert samebits.train_reference(job(8), tmp_path).step == 2
+    goes_on_only_as_stored(job(8), tmp_path)
 
 
 @pytest.mark.parametrize(
@@ -197,9 +216,8 @@ def test_an_edit_that_changes_no_number_and_none_of_the_first_rows_is_refused(tm
 
     first = job(lambda y: y * y)
     first.sources["captured_with"] |= {"torch": "1.0"}
-    first.sources[SCRIPT]["versions"] |= {"torch": "1.0"}
     if not recorded:  # as in a run of release 0.3.0
-        del first.sources[OWN_LINES], first.sources[SCRIPT]
+        del first.sources[OWN_LINES]
     samebits.train_reference(first, tmp_path, until=1)
     with pytest.raises(Refused, match="stored_job"):
         samebits.train_reference(job(lambda y: y), tmp_path)

@@ -16,9 +16,8 @@ from samebits.errors import Refused
 from samebits.interop.hf.common import require_no_own_class
 from samebits.interop.hf.folder import CONFIG
 from samebits.interop.hf.load import INDEX, WEIGHTS, adapter_beside, link_outside, weight_files
-from samebits.interop.hf.settings import ROPE, TIED, text_settings
+from samebits.interop.hf.settings import TIED, text_settings
 from samebits.interop.hf.tensors import TYPES, read_header
-from samebits.interop.pytorch.earlier_rope import GIVEN_ROPE
 from samebits.interop.pytorch.model import NEW_RUN_FLAW, Imported, from_torch
 from samebits.interop.pytorch.published_config import with_keys
 from samebits.interop.pytorch.transformers_models import config_of
@@ -85,9 +84,6 @@ def _load(
     if flaw := quantized or ignored:
         for part in module.modules():  # A wrapper may take only one.
             setattr(part, NEW_RUN_FLAW, flaw)
-    if rope := text_settings(keys).get(ROPE):
-        for part in module.modules():
-            setattr(part, GIVEN_ROPE, rope)
     if untied := _tie_as_asked(module, origin):
         setattr(module, NEW_RUN_FLAW, untied)
     config = module.config
