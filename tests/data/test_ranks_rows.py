@@ -1,20 +1,37 @@
-"""Every rank reads the rows that the script would, or is refused before it uses others."""
+"""Every rank computes on the script's rows, and hosts whose scripts differ commit nothing."""
 
+import copy
 import mmap
-import tempfile
-from functools import partial
-from multiprocessing.sharedctypes import RawArray
+import os
+import pickle
+import sqlite3
+import subprocess
+import sys
+from collections import Counter
+from contextlib import closing
 
 import numpy as np
 import pytest
 
 import samebits
+from samebits import nn
 from samebits.data import as_dataset
-from samebits.system import processes, shared
-from samebits.system.shared_maps import make_private, shared_maps
+from samebits.job.step_rows import step_rows
+from samebits.training.spawn import run_ranks
 from tests.frozen.callers_rows import Line, digests
+from tests.jobs import ROOT
 
 BUFFER = mmap.mmap(-1, 8)
+
+
+class Layers(nn.Sequential):
+    """It has a hidden matrix for Muon, which a delay needs."""
+
+    def __init__(self):
+        super().__init__(nn.Linear(2, 8), nn.Linear(8, 8), nn.Linear(8, 1))
+
+    def forward(self, batch):
+        return nn.mse_loss(super().forward(batch["x"]), batch["y"])
 
 
 class Stated:
@@ -47,36 +64,139 @@ class Buffered(Stated):
         return super().__getitem__(index)
 
 
-def in_a_fork(work):
-    def main(parent):
-        try:
-            work()
-            parent.sendall(b"done")
-        except samebits.Refused as refusal:
-            parent.sendall(str(refusal).encode())
-
-    child = processes.fork("test", main)
-    with child.sock:
-        said = child.sock.recv(4096).decode()
-    child.end()
-    return said
+def records(run):
+    return [(each.digest, each.row_hash) for each in samebits.committed_steps(run)]
 
 
-UNSAMPLED = partial(pytest.mark.xfail, strict=True, reason="only 16 rows are compared")
+def read_by_ranks(dataset, *rows):
+    return run_ranks([2], int, lambda *_: dataset.read(np.array(rows))["x"].tolist())
 
 
+@pytest.fixture(params=["fork", "spawn"])
+def either_start(request, monkeypatch):
+    monkeypatch.setattr("samebits.transport.pipes._may_fork", lambda: request.param == "fork")
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize(
-    ("rows", "changed"),
-    [
-        (16, [3]),
-        (10**6, range(10**6)),
-        pytest.param(100, [3], marks=UNSAMPLED(raises=AssertionError)),
-    ],
+    "recipe", [{}, {"gradients": "integer"}, {"gradients": "integer", "delay": 1}]
 )
-def test_a_fork_that_has_lost_a_setting_is_refused(rows, changed):
-    dataset = as_dataset(Forgetful(rows, changed))
+def test_a_row_that_a_copy_would_lose_is_trained_on(tmp_path, recipe):
+    """No sample has row 3."""
+    train = samebits.Train(5, 20, leaf_rows=2, **recipe)
+    job = samebits.Job(Layers(), Forgetful(100, [3]), train, samebits.Optimizer(kind="muon"))
+    samebits.train_reference(job, tmp_path / "one")
+    samebits.train(job, tmp_path / "run", ranks=3, hosts=2, tp=1)
+    assert digests(tmp_path / "run") == digests(tmp_path / "one")
+    hashes = [step_rows(job, step).hash for step in range(1, 6)]
+    assert [hash for _, hash in records(tmp_path / "run")] == hashes and len(set(hashes)) == 5
+
+
+@pytest.mark.usefixtures("either_start")
+def test_only_the_scripts_own_thread_reads_a_class():
+    class FromDatabase(Stated):
+        """It can't be pickled, and its connection refuses every other thread."""
+
+        def __getitem__(self, index):
+            (value,) = database.execute("select ?", [index]).fetchone()
+            return {"x": [value, os.getpid()]}
+
+    with closing(sqlite3.connect(":memory:")) as database:
+        assert read_by_ranks(as_dataset(FromDatabase(9)), 7) == [[[7, os.getpid()]]] * 2
+
+
+@pytest.mark.usefixtures("either_start")
+@pytest.mark.parametrize("error", [ZeroDivisionError, SystemExit])
+def test_an_error_of_the_class_reaches_the_rank_with_its_traceback(error):
+    class Failing(Stated):
+        def __getitem__(self, index):
+            if index == 3:
+                raise error
+            return super().__getitem__(index)
+
+    with pytest.raises(samebits.SamebitsError, match=rf"(?s)in __getitem__.*{error.__name__}"):
+        read_by_ranks(as_dataset(Failing(100)), 3)
+
+
+def test_no_row_gets_the_answer_that_a_failed_read_left_unread():
+    answers, failures = [], [TimeoutError]
+
+    class Asking(Stated):
+        def __getitem__(self, index):
+            answers.append(index)
+            if index == 3 and failures:
+                raise failures.pop()
+            return super().__getitem__(answers.pop(0))
+
+    dataset = as_dataset(Asking(100))
     dataset.seal()
-    assert "__getstate__" in in_a_fork(lambda: dataset.read(np.array([3])))
+    with pytest.raises(TimeoutError):
+        dataset.read(np.array([3]))
+    with pytest.raises(samebits.Refused, match="has changed"):
+        dataset.read(np.array([4]))
+
+
+@pytest.mark.parametrize("copied", [copy.deepcopy, lambda x: pickle.loads(pickle.dumps(x))])
+def test_a_users_copy_of_a_dataset_has_its_own_object(copied):
+    items = Stated(4)
+    other = copied(as_dataset(items))
+    items.changed = [2]
+    assert read_by_ranks(other, 2) == [[[0.5, 0.0]]] * 2
+
+
+@pytest.mark.slow
+def test_a_host_reads_each_row_once_for_all_its_ranks(tmp_path):
+    reads = Counter()
+
+    class Counted(Stated):
+        def __getitem__(self, index):
+            reads[index] += 1
+            return super().__getitem__(index)
+
+    job = samebits.Job(Line(), Counted(10**6), samebits.Train(4, 8, leaf_rows=1))
+    samebits.train(job, tmp_path, ranks=3, tp=1)
+    last = [row.number for row in samebits.rows(tmp_path, 4, job=job)]
+    assert {reads[row] for row in last} == {2}  # The listing has read them again.
+
+
+HANGS = """
+import os, signal, sys, threading
+from tests.data.test_ranks_rows import Line, Stated, samebits
+class Hangs(Stated):
+    is_armed = False
+    def __getitem__(self, index):
+        if self.is_armed:
+            {first}
+            threading.Event().wait()
+        return super().__getitem__(index)
+items = Hangs(1000)
+def arm(record):
+    items.is_armed |= record.step == 3
+job = samebits.Job(Line(), items, samebits.Train(10**6, 2))
+overrides = {{"cluster.watchdog": {watchdog}}}
+try:
+    samebits.train(job, sys.argv[1], ranks=1, on_step=arm, overrides=overrides)
+except samebits.SamebitsError as error:
+    sys.exit(str(error))
+"""
+
+
+def hanging(run, first, watchdog):
+    line = [sys.executable, "-c", HANGS.format(first=first, watchdog=watchdog), run]
+    return subprocess.run(line, cwd=ROOT, capture_output=True, text=True, check=False)
+
+
+@pytest.mark.slow
+def test_a_read_that_hangs_ends_the_job_and_the_call(tmp_path):
+    done = hanging(tmp_path, "pass", watchdog=5)
+    assert done.returncode == 1 and "stuck" in done.stderr, done.stderr
+
+
+@pytest.mark.slow
+def test_a_stop_during_a_read_that_hangs_saves_and_returns(tmp_path):
+    done = hanging(tmp_path, "os.kill(os.getpid(), signal.SIGTERM)", watchdog=600)
+    assert done.returncode == 75, done.stderr
+    assert samebits.status(tmp_path).saved >= 3
 
 
 def test_rows_of_a_large_class_are_compared_now_and_then():
@@ -87,12 +207,9 @@ def test_rows_of_a_large_class_are_compared_now_and_then():
         dataset.read(np.arange(1, 17))
 
 
-@pytest.mark.parametrize(
-    "rows", [16, pytest.param(1000, marks=UNSAMPLED(raises=pytest.fail.Exception))]
-)
-def test_a_restart_finds_one_changed_row(tmp_path, rows):
+def test_a_restart_finds_a_changed_row_of_the_sample(tmp_path):
     def job(*changed):
-        return samebits.Job(Line(), Stated(rows, changed), samebits.Train(2, 2))
+        return samebits.Job(Line(), Stated(16, changed), samebits.Train(2, 2))
 
     samebits.train_reference(job(), tmp_path, until=1)
     with pytest.raises(samebits.Refused, match="other rows"):
@@ -138,21 +255,3 @@ def test_ranks_do_not_share_a_datasets_buffer(tmp_path):
     samebits.train(job, tmp_path / "run", ranks=2, tp=1)
     assert digests(tmp_path / "run") == digests(tmp_path / "one")
     assert samebits.replay(tmp_path / "run", job=job, ranks=2, tp=1).ok
-
-
-def test_a_fork_gets_its_own_copy_of_each_map_but_for_those_of_samebits():
-    with tempfile.TemporaryFile() as file:
-        file.truncate(8)
-        maps = mmap.mmap(-1, 8), mmap.mmap(file.fileno(), 8), RawArray("B", 8)
-    arrays = [*(np.frombuffer(each, np.uint8) for each in maps), shared.array(8, np.uint8)]
-    for each in arrays:
-        each[0] = 1
-
-    def write():
-        make_private(shared_maps())
-        total = sum(each[0] for each in arrays)
-        for each in arrays:
-            each[0] = total
-
-    assert in_a_fork(write) == "done"
-    assert [each[0] for each in arrays] == [1, 1, 1, 4]

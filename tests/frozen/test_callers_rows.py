@@ -43,11 +43,9 @@ def test_ranks_go_on_with_what_ranks_began(tmp_path):
     assert digests(run) == wanted("ranks")
 
 
-def test_ranks_dont_go_on_with_other_rows(tmp_path):
+def test_ranks_go_on_with_the_rows_of_the_scripts_threads(tmp_path):
     run = shutil.copytree(STORED / "stated", tmp_path / "run")
-    with pytest.raises(samebits.Refused, match="go on with train_reference"):
-        samebits.train(job("stated"), run, ranks=1)
-    samebits.train_reference(job("stated"), run)
+    samebits.train(job("stated"), run, ranks=1)
     assert digests(run) == wanted("stated")
 
 

@@ -1,4 +1,5 @@
 import os
+import socket
 
 from samebits.system.inherited import Inherited
 from samebits.system.processes import fork, spawn
@@ -12,18 +13,23 @@ def test_it_works_on_a_python_without_memfd_create(monkeypatch):
     child.end()
 
 
-def test_files_may_be_closed_just_before_a_fork():
+def test_connections_may_be_closed_just_before_a_fork():
     """The collector can do that, and the child's pipe then takes some of their numbers."""
-
-    class Collected(Inherited):
-        def offsets(self):
-            found = super().offsets()
-            for number in numbers:
-                os.close(number)
-            return found
-
-    numbers = [os.open(__file__, os.O_RDONLY) for _ in range(4)]
-    child = fork("test", lambda sock: sock.sendall(b"!"), Collected())
+    sockets = [*socket.socketpair(), *socket.socketpair()]
+    inherited = Inherited()
+    for each in sockets:
+        each.close()
+    child = fork("test", lambda sock: sock.sendall(b"!"), inherited)
     with child.sock:
         assert child.sock.recv(1) == b"!"
+    child.end()
+
+
+def test_a_fork_holds_no_connection_open():
+    ours, theirs = socket.socketpair()
+    child = fork("test", lambda sock: (sock.sendall(b"!"), sock.recv(1)))
+    with child.sock, theirs:
+        child.sock.recv(1)
+        ours.close()
+        assert theirs.recv(1, socket.MSG_DONTWAIT) == b""
     child.end()

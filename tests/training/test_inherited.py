@@ -208,7 +208,7 @@ def wanted(tmp_path_factory):
 
 
 @pytest.mark.parametrize("kind", [FromFile, FromServer, RoundsUpward])
-def test_a_dataset_that_is_pickled_gives_the_bits_of_one_rank(kind, path, port, tmp_path, wanted):
+def test_a_script_with_threads_gives_the_bits_of_one_rank(kind, path, port, tmp_path, wanted):
     data = kind(*{FromFile: [path], FromServer: [port]}.get(kind, []))
     with a_thread():
         assert results(data, tmp_path / "run", ranks=3) == wanted
@@ -222,11 +222,13 @@ class Shifted(Rows):
         return super().read(index - self.by)
 
 
-def test_a_setting_that_the_ranks_would_lose_is_refused(tmp_path, monkeypatch):
+def test_ranks_have_a_setting_that_the_script_made_on_a_class(tmp_path, monkeypatch, wanted):
     monkeypatch.setattr(Shifted, "by", 1)
-    with a_thread(), pytest.raises(samebits.Refused, match="Keep such settings in the object"):
-        samebits.train(job_on(Shifted()), tmp_path, ranks=2)
-    assert not samebits.committed_steps(tmp_path)
+    with a_thread():
+        samebits.train(job_on(Shifted()), tmp_path / "run", ranks=2)
+    samebits.train_reference(job_on(Shifted()), tmp_path / "one")
+    many, one = (samebits.committed_steps(tmp_path / name)[-1].digest for name in ("run", "one"))
+    assert many == one != wanted[0][-1][0]
 
 
 FORKED = """
@@ -251,22 +253,15 @@ def forked(data, *arguments):
     [
         "FromFile(path)",
         "FromServer(int(port))",
+        "FromServer(int(port)); del FromServer.__getstate__",
         "Staged(); data[1]",
         "Wrapped(Rows())",
         "Wrapped(ctypes.pointer(ctypes.c_int()))",
     ],
 )
-def test_a_dataset_that_is_only_forked_gives_the_bits_of_one_rank(
-    data, path, port, tmp_path, wanted
-):
+def test_a_script_that_forks_gives_the_bits_of_one_rank(data, path, port, tmp_path, wanted):
     done = forked(data, tmp_path / "run", path, port)
     assert done.stdout == f"{wanted}\n", done.stderr
-
-
-def test_a_connection_that_a_rank_cant_make_again_is_an_error(path, port, tmp_path):
-    data = "FromServer(int(port)); del FromServer.__getstate__"
-    assert "Ranks don't share connections" in forked(data, tmp_path / "run", path, port).stderr
-    assert not samebits.committed_steps(tmp_path / "run")
 
 
 @pytest.mark.usefixtures("path")

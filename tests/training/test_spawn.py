@@ -85,7 +85,7 @@ class Delegating:
 def test_and_so_is_one_that_cant_be_unpickled(monkeypatch):
     monkeypatch.setattr("samebits.transport.pipes._may_fork", lambda: False)
     wrapper = Delegating()
-    with pytest.raises(Refused, match=r"(?s)can't be handed.*AttributeError.*RecursionError"):
+    with pytest.raises(Refused, match=r"(?s)can't be handed.*unpickle.*RecursionError"):
         run_ranks([1], int, lambda *_: wrapper)
 
 

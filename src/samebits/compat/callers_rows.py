@@ -6,6 +6,7 @@ Those releases read it with the threads and the floating-point mode of whichever
 import copy
 import socket
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import partial
 
 import numpy as np
@@ -23,6 +24,8 @@ from samebits.job.row_samples import ROW_SAMPLES, OnFewRows, checked_row_samples
 from samebits.store.log.entries import Generation, Steps
 from samebits.store.log.run_log import RunLog
 from samebits.system import processes
+
+_COMPARED = 16  # rows
 
 
 def callers_rows(job: Job) -> Table:
@@ -78,7 +81,7 @@ def as_the_runs_read(
 def as_the_runs_scored(held_out: Dataset, logs: Sequence[RunLog]) -> Dataset:
     """`held_out`, read as these runs would have read it.
 
-    No bit depends on it, so it needn't be a run's own, but it must have the same rows in a rank.
+    No bit depends on it, so it needn't be a run's own, but a rank must have had the same rows.
     """
     for log in dict.fromkeys(logs):
         held_out = with_the_runs_documents(held_out, log.sources())
@@ -165,9 +168,12 @@ def _began_in_the_reference(log: RunLog) -> bool:
 
 
 def _is_the_same_in_a_rank(dataset: Dataset) -> bool:
-    """Asks a new process whether it reads the same rows, since a module may set its threads."""
+    """Whether a new process reads the same rows, as a rank of that release had to.
+
+    The dataset's module may set its threads.
+    """
     try:
-        child = processes.spawn("samebits", partial(_compare, dataset))
+        child = processes.spawn("samebits", partial(_compare, dataset, _some_rows(dataset)))
     except Refused:  # It can't be pickled, so no rank has ever read it.
         return True
     with child.sock:
@@ -177,12 +183,16 @@ def _is_the_same_in_a_rank(dataset: Dataset) -> bool:
             child.end()
 
 
-def _compare(dataset: Dataset, parent: socket.socket) -> None:
-    """Tells the parent if the dataset's first read here finds other rows than the script's."""
-    try:
-        dataset.read(np.arange(1))
-    except Refused:
-        parent.sendall(b"n")
+def _compare(dataset: Dataset, in_the_script: list[bytes], parent: socket.socket) -> None:
+    with suppress(Refused):
+        if _some_rows(dataset) == in_the_script:
+            return
+    parent.sendall(b"n")
+
+
+def _some_rows(dataset: Dataset) -> list[bytes]:
+    spread = [(len(dataset) - 1) * place // (_COMPARED - 1) for place in range(_COMPARED)]
+    return [values.tobytes() for values in dataset.read(np.array(spread)).values()]
 
 
 def with_the_runs_documents(data: Dataset, sources: Table) -> Dataset:

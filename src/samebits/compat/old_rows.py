@@ -21,7 +21,6 @@ from samebits.job.data_finder import eras_of, memo_of
 from samebits.job.row_samples import OTHER_ROWS_ADVICE, ROW_SAMPLES
 from samebits.store.log.run_log import RunLog
 from samebits.store.once import check_once
-from samebits.system.processes import Unpicklable
 
 Tell = Callable[[Notice], None]
 _UNCHECKED = "The dataset's rows stay unchecked."
@@ -87,12 +86,12 @@ def _redo_steps(log: RunLog, job: Job, last: int, alone: bool, tell: Tell) -> No
 
 
 def _recompute(stretch: Stretch, inputs: Inputs, plain: bool, tell: Tell) -> None:
-    """Redoes the steps in a rank, or in this process if that fails or can't get the dataset."""
+    """Redoes the steps in a rank, or in this process if that fails."""
     computers = Computers((), 1, None, None, 1, None, None, None, None, plain=plain)
     try:
         Recomputer(inputs, computers.compute, lambda _: None, tell).recompute(stretch)
     except SamebitsError as problem:
-        if plain or type(problem) not in (SamebitsError, Unpicklable):
+        if plain or type(problem) is not SamebitsError:
             raise
         _recompute(stretch, inputs, True, tell)
 

@@ -8,7 +8,7 @@ from contextlib import AbstractContextManager
 from functools import cached_property
 from itertools import islice, product
 from pathlib import Path
-from typing import Any
+from typing import Any, Protocol
 
 import numpy as np
 from blake3 import blake3
@@ -19,33 +19,31 @@ from samebits.arithmetic.float_mode import OwnMode, is_standard
 from samebits.data.chunks import CheckedFiles, Memo, fingerprint_of, memo_for, sealed_as_a_file
 from samebits.data.dataset import Batch, Dataset, Indices, split_off
 from samebits.data.formats import open_npy
+from samebits.data.in_script import InScript
 from samebits.data.memo import confirmed
-from samebits.data.own_items import Indexable, OwnItems
 from samebits.data.threads import callers_threads, one_thread
 from samebits.errors import Refused
 from samebits.graph.nodes import DTYPES, Field
 from samebits.userfiles import expanded
 
+
+class Indexable(Protocol):
+    """A dataset as PyTorch has them. A row is a dict of arrays, or a pair (inputs, targets)."""
+
+    def __len__(self) -> int: ...
+
+    def __getitem__(self, index: int, /) -> Any: ...
+
+
 Source = Dataset | Mapping[str, ArrayLike] | Indexable
 ONLY_SAMPLED = " Only some rows are compared, so the last steps may have read changed ones."
-_SAMPLED = 16  # rows that each process compares before its first read
+_SAMPLED = 16  # rows with a hash, of a class that states its fingerprint
 _BETWEEN_PROBES = 16  # rows with no hash, after which one with a hash is read again
 _VALUES_AT_ONCE = 1 << 22
 _MOST_FORMS = 1024  # choices of which arrays were mapped
 _MASKED = (
     "has masked values, which would be read as if they were not. Replace them with its filled "
     "method, and give the mask as a field of its own."
-)
-_KEPT_VALUES = (
-    "If its module keeps a value that it computed with PyTorch or NumPy, that depends on the "
-    "count of threads, and ranks have one. Keep the value in the object, or run the script with "
-    "OMP_NUM_THREADS=1 and OPENBLAS_NUM_THREADS=1."
-)
-_OTHER_THREADS = (
-    "This run also reads it with the script's threads, since an earlier release began it, and "
-    "ranks have one. If it computes with PyTorch or NumPy, go on with train_reference, and replay "
-    "with plain=True. If ranks took the last steps, run the script with OMP_NUM_THREADS=1 and "
-    "OPENBLAS_NUM_THREADS=1."
 )
 
 
@@ -66,7 +64,7 @@ def as_dataset(source: Source, may_be_fed: bool = False) -> Dataset:
             f"A {type(source).__name__} is not a dataset. Pass Tokens, Arrays, or an object with "
             "__len__ and __getitem__."
         )
-    return _MapStyle(OwnItems(source), type(source).__name__)
+    return InScript(_MapStyle(source, OwnMode()))
 
 
 def hold_out(source: Source, rows: int) -> tuple[Dataset, Dataset]:
@@ -207,12 +205,12 @@ class _MapStyle(Dataset):
     """A user's class. Every row is read once to be hashed, and checked when it is read again.
 
     A class with a `fingerprint` string answers for its own content, and only a sample of its
-    rows has hashes. A class may be another in any other process, so each first compares a few.
+    rows has hashes. It runs in a floating-point `mode` of its own.
     """
 
-    def __init__(self, items: OwnItems, name: str, is_callers: bool = False) -> None:
-        self._items, self._name, self.is_callers = items, name, is_callers
-        self._rows = self._items.rows
+    def __init__(self, items: Indexable, mode: OwnMode, is_callers: bool = False) -> None:
+        self._items, self._mode, self.is_callers = items, mode, is_callers
+        self._name, self._rows = type(items).__name__, mode.call(len, items)
         if not self._rows:
             raise Refused(f"The dataset {self._name} has no rows.")
         with one_thread():  # Or a thread that is new to PyTorch could keep another read's limit.
@@ -222,46 +220,34 @@ class _MapStyle(Dataset):
         self._some_hashes: dict[int, int] = {}  # by row, for the `_stated` fingerprint
         self._stated: str | None = None
         self._unchecked = 0  # rows that were read since the last probe
-        self._in_the_script: str | None = None  # a `_sample`
-        self._compared_in: int | None = os.getpid()
-
-    def __getstate__(self) -> dict[str, Any]:
-        sample = self._in_the_script or self._sample()
-        return vars(self) | {"_in_the_script": sample, "_compared_in": None}
+        self._has_failed = False  # in its last read
 
     def __len__(self) -> int:
         return self._rows
 
     def read(self, indices: Indices) -> Batch:
-        is_new = self._in_the_script and self._compared_in != os.getpid()
-        if is_new and self._sample() != self._in_the_script:
-            raise Refused(
-                f"The dataset {self._name} has other rows or another fingerprint in a rank than in "
-                "your script. Ranks import its module afresh, without what the script set on a "
-                "class or a module. Keep such settings in the object, as arguments of __init__, "
-                "and in what its __getstate__ or __reduce__ returns. "
-                "A row must depend on nothing else but its index. "
-                + (_OTHER_THREADS if self.is_callers else _KEPT_VALUES)
-            )
-        self._compared_in = os.getpid()
         with self._threads():
+            # A read that failed may have left an answer unread, which the next one would get.
+            doubted, self._has_failed = self._some_hashes if self._has_failed else {}, True
+            for index in doubted:
+                self._checked_row(index)
             rows = [self._checked_row(index) for index in indices.tolist()]
             self._probe(indices)
+            self._has_failed = False
         return {name: np.stack([row[name] for row in rows]) for name in self.fields}
 
     def as_the_callers(self) -> Dataset:
-        return self if self.is_callers else _MapStyle(self._items, self._name, is_callers=True)
+        return self if self.is_callers else _MapStyle(self._items, self._mode, is_callers=True)
 
     def sample_of_stated(self) -> str | None:
-        if not isinstance(self._items.fingerprint(), str):
+        if (stated := self._fingerprint()) is None:
             return None
-        hashes = self._sampled_hashes()
-        tags = (f"{each % 65536:04x}" for each in hashes.values())
-        return " ".join([self._sample(hashes), *tags])
+        hashes = self._sampled_hashes().values()
+        return " ".join([fingerprint_of(stated, *hashes), *(f"{x % 65536:04x}" for x in hashes)])
 
     def seal(self, memo: Memo | None = None) -> str:
-        stated = self._items.fingerprint()
-        if not isinstance(stated, str):
+        stated = self._fingerprint()
+        if stated is None:
             if self._hashes is None:
                 hashes = (_hash_row(self._checked_row(index)) for index in range(self._rows))
                 with self._threads():
@@ -269,12 +255,11 @@ class _MapStyle(Dataset):
             stated = blake3(self._hashes.view(np.uint8).data).hexdigest()
         elif stated != self._stated:
             self._some_hashes = self._sampled_hashes()
-            self._in_the_script = self._sample(self._some_hashes)
             self._stated = stated
         return fingerprint_of("items", self._rows, describe_fields(self.fields), stated)
 
     def _probe(self, read: Indices) -> None:
-        """Now and then reads a row with a hash, in case this process has come to have others."""
+        """Now and then reads a row with a hash, in case the class has come to have others."""
         hashed = self._some_hashes
         for index in read.tolist() if hashed else ():
             self._unchecked += index not in hashed
@@ -285,11 +270,9 @@ class _MapStyle(Dataset):
     def _threads(self) -> AbstractContextManager[object]:
         return callers_threads() if self.is_callers else one_thread()
 
-    def _sample(self, hashes: Mapping[int, int] | None = None) -> str:
-        """A fingerprint of the stated one, and of rows from the first to the last."""
-        stated = self._items.fingerprint()
-        hashes = hashes or self._sampled_hashes()
-        return fingerprint_of(stated if isinstance(stated, str) else "", *hashes.values())
+    def _fingerprint(self) -> str | None:
+        stated = self._mode.call(getattr, self._items, "fingerprint", None)
+        return stated if isinstance(stated, str) else None
 
     def _sampled_hashes(self) -> dict[int, int]:
         spread = {(self._rows - 1) * place // (_SAMPLED - 1) for place in range(_SAMPLED)}
@@ -297,7 +280,7 @@ class _MapStyle(Dataset):
             return {index: _hash_row(self._row(index)) for index in sorted(spread)}
 
     def _row(self, index: int, checked: bool = True) -> Batch:
-        row = self._items.get(index)
+        row = self._mode.call(self._items.__getitem__, index)
         if isinstance(row, tuple | list) and len(row) == 2:
             row = {"inputs": row[0], "targets": row[1]}
         if not isinstance(row, Mapping):
@@ -322,8 +305,7 @@ class _MapStyle(Dataset):
             is_sampled = self._hashes is None and len(self._some_hashes) < self._rows
             raise Refused(
                 f"{self._name}[{index}] has changed since it was first read. A row must depend "
-                "on its index alone: seed any random augmentation with the index, and keep every "
-                "setting in the object, and in what its __getstate__ or __reduce__ returns."
+                "on its index alone: seed any random augmentation with the index."
                 + (ONLY_SAMPLED if is_sampled else "")
             )
         return row

@@ -28,7 +28,7 @@ _READS = _Reads()
 
 @contextmanager
 def one_thread() -> Iterator[None]:
-    """In every pool of this process, as a rank starts with, unless within `callers_threads`."""
+    """In every pool of this process, unless within `callers_threads`."""
     with _turn(), ExitStack() as stack:
         with _READS.lock:
             if not _READS.unlimited:

@@ -22,7 +22,7 @@ import cloudpickle
 from samebits.arithmetic import float_mode
 from samebits.errors import Refused, SamebitsError
 from samebits.system import machine, signal_relay
-from samebits.system.inherited import Inherited, separate
+from samebits.system.inherited import Inherited
 from samebits.system.limits import out_of_files, raise_file_limit
 from samebits.system.loop import Callback, Loop
 from samebits.system.signals import (
@@ -223,16 +223,16 @@ def fork(
     """Run `main` in a child, with its end of the pipe. `name` is what `ps` and `top` show.
 
     The child has the standard floating-point mode. Of what is `inherited`, by default all that is
-    open now, it shares no file's offset and no connection.
+    open now, it shares no connection.
 
     The child starts with the stop signals blocked. Terminals and schedulers send them to every
     process of a job, and they are meant for the one that knows how to stop it well.
     """
-    parent, offsets = os.getpid(), (inherited or Inherited()).offsets()
+    parent, connections = os.getpid(), inherited or Inherited()
 
     def run() -> None:
         float_mode.reset()
-        separate(offsets)
+        connections.drop()
         main(theirs)
 
     ours, theirs = socket.socketpair()
@@ -248,10 +248,6 @@ def fork(
             ours.close()
             _be_child(name, parent, run)
     return Child(pid, ours)
-
-
-class Unpicklable(Refused):
-    """Work that a new interpreter can't get."""
 
 
 def spawn(
@@ -271,10 +267,7 @@ def spawn(
             cloudpickle.dump(main, work)
         except (pickle.PicklingError, TypeError, RuntimeError, ValueError) as error:
             ours.close()
-            raise Unpicklable(
-                f"The job can't be handed to its processes: {error}. "
-                "Open files and connections for each read, or leave them out in __getstate__."
-            ) from None
+            raise Refused(f"The job can't be handed to its processes: {error}.") from None
         work.seek(0)
         fds = [theirs.fileno(), work.fileno()]
         pid = os.posix_spawn(

@@ -34,7 +34,6 @@ _WORD = 2**32
 _FIXED, _NO_RESERVE, _COLLAPSE = 0x10, 0x4000, 25
 _ANONYMOUS = mmap.MAP_SHARED | mmap.MAP_ANONYMOUS | _NO_RESERVE
 _RECORDED: ContextVar[list[NDArray[np.uint8]] | None] = ContextVar("mappings", default=None)
-_MAPPED: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()  # by address
 
 
 def array(shape: int | tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
@@ -76,15 +75,8 @@ def _map(size: int, file: int = -1) -> NDArray[np.uint8]:
             f"Can't map {text.size(size)} of shared memory: {error}. "
             "Raise `ulimit -v` and `ulimit -f`, or use more hosts."
         ) from None
-    room: Any = memory.base
-    _MAPPED[room.ctypes.data] = room
     record(memory)
     return memory
-
-
-def is_own(address: int) -> bool:
-    """Whether this module mapped the memory there."""
-    return any(0 <= address - start < len(room) for start, room in _MAPPED.copy().items())
 
 
 def record(memory: NDArray[np.uint8]) -> None:

@@ -11,13 +11,13 @@ from contextlib import ExitStack, closing
 from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
+from samebits.data.in_script import RowServer
 from samebits.errors import SamebitsError
 from samebits.system import machine, processes
 from samebits.system.inherited import Inherited
 from samebits.system.limits import require_files
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, Tell
-from samebits.system.shared_maps import make_private, shared_maps
 from samebits.system.stacks import busy_stacks
 from samebits.transport.addresses import LOOPBACK, Address, address_of, listen
 from samebits.transport.mesh import Mesh, PeerLost
@@ -108,7 +108,9 @@ def run_ranks(
     `process.tell(message)` calls `on_message(message)` in the caller.
     """
     run = partial(_run_ranks, ranks_per_host, prepare, work, threads)
-    return run_clean(run, on_message)
+    with closing(RowServer()) as rows:
+        here = partial(run, on_loop=rows.serve_in)
+        return run_clean(run, on_message, on_loop=rows.serve_in, here=here)
 
 
 def _run_ranks(
@@ -117,10 +119,10 @@ def _run_ranks(
     work: Callable[[int, int, Memory, RankProcess], Result],
     threads: int,
     tell: Tell,
+    on_loop: Callable[[Loop], None] = lambda _: None,
 ) -> list[Result]:
     require_files(sum(ranks_per_host))
     hosts = [host for host, count in enumerate(ranks_per_host) for _ in range(count)]
-    scripts_maps = shared_maps()
     inherited = Inherited()
     memories = {host: prepare(host) for host in dict.fromkeys(hosts)}
     secret = os.urandom(32)
@@ -137,7 +139,6 @@ def _run_ranks(
             return Mesh(loop, rank, listeners[rank], addresses, secret, on_failure=on_failure)
 
         def run(process: RankProcess) -> None:
-            make_private(scripts_maps)
             process.tell(_Returned(work(hosts[rank], rank, memories[hosts[rank]], process)))
 
         def report_of(error: BaseException) -> _Raised:
@@ -167,6 +168,7 @@ def _run_ranks(
             children.append(start(rank))
             stack.enter_context(children[-1].sock)
         loop = stack.enter_context(closing(Loop()))
+        on_loop(loop)
         for rank, child in enumerate(children):
             Pipe(loop, child.sock, partial(receive, rank), partial(died, rank))
         loop.run(lambda: len(results) == len(hosts))

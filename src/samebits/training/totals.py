@@ -26,7 +26,7 @@ NamedSums = dict[str, tuple[str | None, int]]
 
 # Room for a rank's totals: a partial digest, its losses, times for each host, and an assignment.
 ROOM = 8192
-ROOM_A_HOST = 72
+ROOM_A_HOST = 112
 ROOM_A_REPLICA = 512
 ROOM_A_NAME = 128  # and the name's own
 ROOM_A_LEAF = 32  # for integer sums, whose losses come one by one
@@ -87,6 +87,7 @@ class Totals(msgspec.Struct, frozen=True, array_like=True):
     # The rows that each host computed in earlier generations, and its seconds for them.
     kept_rows: dict[int, int] = {}
     kept_compute: dict[int, float] = {}
+    readers: dict[str, frozenset[int]] = {}  # the hosts that read each `row_hash` for the step
 
     @property
     def exact_sum(self) -> int | None:
@@ -163,7 +164,15 @@ def merge(root: Span, parts: Sequence[Totals]) -> Totals:
         whole_copies=frozenset(host for part in parts for host in part.whole_copies),
         kept_rows=_added(part.kept_rows for part in parts),
         kept_compute=_largest(part.kept_compute for part in parts),
+        readers=_united(part.readers for part in parts),
     )
+
+
+def _united(parts: Iterable[dict[str, frozenset[int]]]) -> dict[str, frozenset[int]]:
+    total: dict[str, frozenset[int]] = {}
+    for part in parts:
+        total |= {key: hosts.union(total.get(key, ())) for key, hosts in part.items()}
+    return total
 
 
 def _added(parts: Iterable[dict[int, int]]) -> dict[int, int]:

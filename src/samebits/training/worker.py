@@ -6,6 +6,7 @@ update's change. Odd and even steps then each have a working copy, and a `turn` 
 """
 
 import math
+import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -19,7 +20,7 @@ from samebits.arithmetic import float_mode, kernels, selftest
 from samebits.arithmetic.kernels import Array
 from samebits.arithmetic.tree import Span
 from samebits.data import Dataset
-from samebits.errors import Damaged, SamebitsError
+from samebits.errors import Damaged, Refused, SamebitsError
 from samebits.graph.nodes import ParameterInfo
 from samebits.job import Job
 from samebits.job.definition import MakeRows
@@ -161,8 +162,11 @@ class Worker:
         return bool(self.kept_weights.early_readers)
 
     def take_kept_leaves(self) -> None:
-        """Before the first pass, agree on the sums that hosts have kept of the next steps."""
-        if isinstance(self.compute, IntegerCompute):
+        """Before the first pass, agree on the sums that hosts have kept of the next steps.
+
+        No sum is taken if nothing shows which rows it was computed on.
+        """
+        if isinstance(self.compute, IntegerCompute) and not self._replica.rows.is_stated:
             with self._span("kept leaves"):
                 blocks = self.kept_weights.vouched_for(self._spec.graph)
                 self._checks.answer_for(self.compute.take_kept_leaves(self._step, blocks))
@@ -218,10 +222,14 @@ class Worker:
         ours = replace(ours, named=ours.named | named(self.optimizer.loads()))
         if norms:
             ours = replace(ours, named=ours.named | named(self.optimizer.layer_squares(not_finite)))
+        if row_hash := self._replica.rows.hash_of(step):
+            ours = replace(ours, readers={row_hash: frozenset([self._memory.host])})
         ours = replace(ours, flags=flags(), seconds=time.perf_counter() - began)
         self._totals.root = Span(0, self._spec.leaves(step))
         with self._span("totals"):
             total = compute.all_reduce(step, ours)
+        if row_hash and len(total.readers) > 1:
+            self._refuse_other_rows(step, row_hash, total.readers)
         checked = self._checks.conclude(step, total.checks, self._third_opinion)
         if total.flags & ABANDON and not (checked and checked.difference):
             raise StepAbandoned
@@ -371,6 +379,19 @@ class Worker:
         self._all_gather_for(step).check_received(self._all_gathers[0])
         self.optimizer.check_frozen()
 
+    def _refuse_other_rows(
+        self, step: int, ours: str, readers: Mapping[str, frozenset[int]]
+    ) -> None:
+        """No host goes on. A majority waits, so that the leader leaves out only the others."""
+        hosts = sum(map(len, readers.values()))
+        if 2 * len(readers[ours]) > hosts:
+            threading.Event().wait()
+        raise Refused(
+            f"The dataset's class gave this host other rows for step {step} than it gave "
+            f"{hosts - len(readers[ours])} more, though all state one fingerprint. Give every host "
+            "the same data. A row must depend on its index alone."
+        )
+
     def _decide(self, step: int, total: Totals) -> optimizer.Decision:
         spec = self._spec
         if total.flags & TRIAL:  # Nothing is committed, and spot checks need more steps.
@@ -444,6 +465,7 @@ class Worker:
             compute=tuple(round(each, 4) for each in compute),
             rows=tuple(total.rows.get(x, 0) + total.kept_rows.get(x, 0) for x in hosts),
             kept_rows=sum(total.kept_rows.values()) // len(self.layout.pipeline) or UNSET,
+            row_hash=next(iter(total.readers), UNSET),
             worst=total.worst,
             metrics=found | metrics.of_saturation(total.saturated, decision.grad_norm),
         )

@@ -18,12 +18,11 @@ from typing import Any, TypeVar
 
 import cloudpickle
 
-from samebits.errors import SamebitsError, Unavailable
+from samebits.errors import Refused, SamebitsError, Unavailable
 from samebits.system.loop import Callback, Loop
 from samebits.system.processes import (
     Guard,
     Tell,
-    Unpicklable,
     ask_to_stop,
     portable,
     signals_passed_on,
@@ -131,11 +130,9 @@ def _refuse_job(error: Exception, sock: socket.socket) -> None:
     def refuse(_: Tell) -> None:
         if isinstance(error, SamebitsError | OSError | MemoryError):
             raise error
-        raise Unpicklable(
+        raise Refused(
             "The job can't be handed to its processes, which fail to unpickle it. They must be "
-            "able to import its modules. A function with lru_cache must be in one of those, not in "
-            "the script, and a __getattr__ must raise AttributeError for names "
-            f"that begin with two underscores.\n{portable(error)}"
+            f"able to import its modules.\n{portable(error)}"
         )
 
     _call_for_parent(refuse, sock)

@@ -49,7 +49,6 @@ from samebits.system.cpu_rotation import CpuRotation
 from samebits.system.inherited import Inherited
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, ChildMonitor
-from samebits.system.shared_maps import make_private, shared_maps
 from samebits.system.stacks import SILENT
 from samebits.training.host_memory import HostMemory
 from samebits.training.kept_memory import KeptMemory
@@ -80,7 +79,6 @@ def serve(
     job: Job, store: Store, cluster: Cluster, listeners: Sequence[int], sock: socket.socket
 ) -> None:
     """`listeners` are descriptors, one for each rank, that outlast generations."""
-    make_private(shared_maps())
     loop = Loop()
     server = ForkServer(loop, job, store, cluster, listeners, sock)
     with loop.signals({signal.SIGCHLD: server.check}):

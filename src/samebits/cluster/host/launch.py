@@ -20,6 +20,7 @@ from samebits.cluster.protocol.messages import Committed, Failure, Notice, Outco
 from samebits.cluster.protocol.plans import GenerationPlan
 from samebits.cluster.protocol.terms import PROTOCOL
 from samebits.config import Settings
+from samebits.data.in_script import RowServer
 from samebits.errors import Refused, SamebitsError, Unavailable
 from samebits.job import Job
 from samebits.layout.layout import Layout
@@ -107,7 +108,7 @@ def run_hosts(
 
     `address` is where they listen, and None is this machine's address on its network. `on_event`
     is called in the caller's thread. If it raises, the job saves and stops, and the error goes on.
-    A `feed` is served in that thread too.
+    A `feed` is served in that thread too, and so are the rows of a dataset's class.
     """
     processes.require_ranks(sum(ranks_per_host))
     if min(ranks_per_host) < 1:
@@ -135,18 +136,21 @@ def run_hosts(
 
     def on_signal(number: int) -> None:
         signals.add(number)
+        rows.on_signal()
         if feed:
             feed.on_signal(number)
 
     def on_loop(loop: Loop) -> None:
+        rows.serve_in(loop)
         if feed:
             feed.serve_in(loop)
 
     run_agents = partial(_run_agents, launch, repeats_notices)
     here = partial(run_agents, on_signal=on_signal, on_loop=on_loop)
-    end = run_clean(
-        run_agents, on_event, pass_signals=True, on_signal=on_signal, on_loop=on_loop, here=here
-    )
+    with closing(RowServer(settings.cluster.watchdog)) as rows:
+        end = run_clean(
+            run_agents, on_event, pass_signals=True, on_signal=on_signal, on_loop=on_loop, here=here
+        )
     outcome = _as_logged(store, end if isinstance(end, Outcome) else end.outcome)
     if isinstance(end, Interrupted):
         raise Interrupted(outcome)

@@ -16,6 +16,7 @@ from samebits.graph.graph import Graph
 from samebits.graph.padding import skippable
 from samebits.graph.shortening import Extent
 from samebits.job import Job
+from samebits.job.step_rows import RowReader
 from samebits.layout.layout import Layout
 from samebits.results import held_out, metrics, worst_rows
 from samebits.runtime.padding import MOST_SHORTENED, Extents, shortest_covering
@@ -62,6 +63,7 @@ class Replica:
         mesh = process.mesh
         self._job, self._layout, self._memory, self._rank = job, layout, memory, mesh.rank
         self._all_gathers, self._checks, self._span = all_gathers, checks, mesh.timeline.span
+        self.rows = RowReader(job)
         self._note_move = mesh.timeline.note_move
         self.clock, self.group = Stopwatch(mesh.timeline), _group_of(layout, memory, process)
         self._steals = process.load <= _MOST_STEALING_LOAD and layout.ranks[memory.host] > 1
@@ -114,7 +116,7 @@ class Replica:
         self, step: int, leaves: Span, crossing: Crossing = UNCUT, slot: int = 0
     ) -> Program:
         """Runs the first half of the shortest program that suits these leaves, and returns it."""
-        batch, first_row = self._job.batch(step, leaves), leaves.lo * self._job.spec.graph.leaf_rows
+        batch, first_row = self.rows.batch(step, leaves), leaves.lo * self._job.spec.graph.leaf_rows
         float_mode.require_standard()
         self._checks.work_on(step)
         self._checks.enter("forward")
