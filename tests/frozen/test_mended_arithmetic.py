@@ -30,7 +30,7 @@ def test_an_earlier_run_opens_whole_replays_and_resumes_on_ranks(name, tmp_path)
 @pytest.mark.parametrize("name", JOBS)
 def test_the_unedited_script_resumes_them_unless_it_balances_routers(name, tmp_path):
     job, run = JOBS[name](), shutil.copytree(STORED / "before" / name, tmp_path / name)
-    if name in ("balanced", "adapters"):
+    if name == "balanced":
         with pytest.raises(samebits.Refused, match="stored_job"):
             samebits.train_reference(job, run)
         job = samebits.stored_job(run, job.data)
