@@ -9,6 +9,7 @@ from samebits.results.times import Times, against_median
 from samebits.results.worst_rows import Worst
 
 RATE_STEPS = 20  # the last steps that a run's current rate is taken over
+_OTHER_ROWS = "got other rows from the dataset's class"  # in a redone step's difference
 
 
 class StepRecord(msgspec.Struct, frozen=True):
@@ -89,17 +90,13 @@ def is_old(logged: StepRecord) -> bool:
     return not (logged.rows or logged.worst)
 
 
-def same_rows(redone: StepRecord, logged: StepRecord) -> bool:
-    """Whether a step that this release has redone is known to have read the logged one's rows.
-
-    Where it has no hash, each read was checked against the spec's fingerprint.
-    """
-    return (redone.row_hash, redone.fed) == (logged.row_hash, logged.fed)
-
-
 def has_other_rows(redone: StepRecord, logged: StepRecord) -> bool:
     """Whether the rows are known to differ. Releases up to 0.6.0 logged no hash of them."""
-    return bool(logged.row_hash) and redone.row_hash != logged.row_hash
+    return bool(logged.row_hash and redone.row_hash) and redone.row_hash != logged.row_hash
+
+
+def names_other_rows(difference: str) -> bool:
+    return _OTHER_ROWS in difference
 
 
 def redo_difference(redone: StepRecord, logged: StepRecord) -> str | None:
@@ -110,7 +107,7 @@ def redo_difference(redone: StepRecord, logged: StepRecord) -> str | None:
     ]
     start = f"Step {redone.step} was redone with"
     if has_other_rows(redone, logged):
-        start = f"Step {redone.step} got other rows from the dataset's class, and was redone with"
+        start = f"Step {redone.step} {_OTHER_ROWS}, and was redone with"
     if redone.digest != logged.digest:
         return f"{start} digest {redone.digest[:16]}, but the log has {logged.digest[:16]}."
     for name, ours, theirs in values:

@@ -1,10 +1,11 @@
-"""Which machines had a part in each committed step. No I/O."""
+"""Which machines, and which release, had a part in each committed step. No I/O."""
 
 from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from samebits.store.log.entries import Generation, RunState
+import samebits
+from samebits.store.log.entries import Generation, Release, RunState
 from samebits.trust.early_authors import NO_OLD_AUTHORS, OldAuthors
 from samebits.trust.faults import STEPS_REMEMBERED, Gap, share_cores
 from samebits.trust.rechecks import ANY_MACHINE
@@ -33,6 +34,8 @@ def with_authors(entry: Generation, state: RunState) -> Generation:
     A spot fleet has thousands of machines in a week. A stay since a doubt arose is always named,
     since its steps count towards lifting that doubt.
     """
+    release = Release(samebits.__version__, last_of_other_releases(state))
+    entry = replace(entry, release=release)
     stays, old = authors(state), _old_authors(state)
     ends = sorted(stay.last for stay in stays)[:-MOST_STAYS]
     limit = min([state.step - STEPS_REMEMBERED, *(each.after for each in state.rechecks.doubts)])
@@ -42,6 +45,14 @@ def with_authors(entry: Generation, state: RunState) -> Generation:
     named = tuple(stay for stay in stays if stay.last > last or not stay.machine)
     hostnames = (stay.machine for stay in stays if stay.last <= last)
     return replace(entry, authors=named, old_authors=old.plus(hostnames, last))
+
+
+def last_of_other_releases(state: RunState) -> int:
+    """The step after which this release has committed all of them."""
+    release = state.current and state.current.release
+    if release and release.version == samebits.__version__:
+        return min(release.after, state.step)
+    return state.step
 
 
 def steps_of(state: RunState, hostnames: Iterable[str]) -> tuple[Gap, ...]:

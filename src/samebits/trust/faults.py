@@ -1,8 +1,4 @@
-"""What the log knows of spot checks: how far they have got, and the wrong results they found.
-
-All of it rides on entries that samebits 0.1.0 knows, in keys that it ignores. So that release too
-honours a void, which to it is a rewind.
-"""
+"""What the log knows of spot checks: how far they have got, and the wrong results they found."""
 
 import re
 import shlex
@@ -99,7 +95,8 @@ class Fault(Struct, frozen=True):
 
     It voided the steps after `kept` up to `last`, and the `checkpoints`, as (step, generation).
     It `ended` that generation, and with `stops` the job too. The files of those that the user had
-    chosen to keep, or that only a later step casts doubt on, are `set_aside`. Others are deleted.
+    chosen to keep, or that only a later step casts doubt on, are `set_aside`, and so is the newest
+    if it has no `hosts`. Others are deleted.
     A restored log may repeat one that was found `apart` from it, in steps that it never led to.
     """
 
@@ -197,11 +194,6 @@ class Checks(Struct, frozen=True, omit_defaults=True):
     def marks_before(self, last: int) -> dict[str, int]:
         """The marks of the machines that answer for any of the steps up to `last`."""
         return {name: mark for name, mark in self.marks().items() if mark < last}
-
-    def awaiting_sweep(self, after: int, last: int) -> tuple[Span, ...]:
-        """The `unchecked` steps that a known machine still answers for."""
-        known = tuple(gap for gap in self.gaps if gap.machine)
-        return replace(self, gaps=known).unchecked(after, last)
 
     def is_checked(self, step: int) -> bool:
         return not self.unchecked(step - 1, step)

@@ -104,7 +104,6 @@ def test_two_suspects_that_err_alike_do_not_prove_each_others_steps():
     assert not world.run(4 * TIMEOUT, lambda: wrong_steps_that_pass(world))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Changed data looks the same.")
 def test_sound_machines_void_old_steps_of_a_machine_that_no_check_named():
     preempted_at(70, world := misreading(range(6, 71), "bad"), "bad/0 bad/1")
     start(world, "a b c")

@@ -1,6 +1,7 @@
 """The search for a bad host's first wrong step keeps its rules, whatever else happens."""
 
 from collections import Counter
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -10,6 +11,8 @@ from samebits.cluster.protocol.colocation import machines_of
 from samebits.cluster.protocol.plans import Peer
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged, Refused
+from samebits.results.record import StepRecord
+from samebits.store.checkpoints.retention import is_garbage
 from samebits.store.log.entries import Amended, Generation, Retired, Rewound
 from samebits.store.log.run_log import RunLog
 from samebits.trust import unproven
@@ -393,12 +396,11 @@ def test_the_search_lasts_though_the_leader_dies_at_each_entry_about_a_redo():
     assert not world.promises.wrong_steps and goes_on_undisturbed(world, TIMEOUT)
 
 
-@pytest.mark.parametrize("is_lasting", [False, True])
-def test_a_redo_that_is_wrong_once_costs_nothing_and_one_that_always_is_voids_little(is_lasting):
-    """The second is as if the data had changed. No host is to blame for either."""
+def redone_otherwise(is_wrong, change=lambda: None):
+    """All hosts give other bits in the generations that are wrong. No host is to blame."""
 
     def err(ranks, step):
-        if ranks.plan.generation == 2 or (is_lasting and ranks.plan.generation > 2):
+        if is_wrong(ranks.plan.generation):
             ranks.blocks = {id: value ^ 4 for id, value in ranks.blocks.items()}
             ranks.erred[step] = None
 
@@ -406,9 +408,34 @@ def test_a_redo_that_is_wrong_once_costs_nothing_and_one_that_always_is_voids_li
     world.sabotage, world.wrong["nowhere"] = err, 0
     world.excuses.add(Diverged)
     run_to(world, 170)
+    change()
     schedules.kill_rank(world, world.leader)
     world.run(10 * TIMEOUT)
-    assert not world.promises.wrong_steps
-    assert [fault.kept for fault in world.promises.faults] == [150] * is_lasting
-    assert bool(world.listening) != is_lasting
-    assert is_lasting or goes_on_undisturbed(world, TIMEOUT)
+    return world
+
+
+def test_a_redo_that_is_wrong_once_costs_nothing():
+    world = redone_otherwise(lambda generation: generation == 2)
+    assert not (world.promises.wrong_steps or world.promises.faults)
+    assert goes_on_undisturbed(world, TIMEOUT)
+
+
+@pytest.mark.parametrize("other", ["rows", "release"])
+def test_redos_with_other_rows_or_another_release_void_nothing(monkeypatch, other):
+    def read(rows):
+        record = partial(StepRecord, row_hash=rows)
+        monkeypatch.setattr("tests.cluster.simulation.ranks.StepRecord", record)
+
+    def change():
+        read("changed") if other == "rows" else monkeypatch.setattr("samebits.__version__", "99")
+
+    read("first")
+    world = redone_otherwise(lambda generation: generation > 1, change)
+    assert not (world.promises.wrong_steps or world.promises.faults or world.listening)
+
+
+def test_a_void_by_vote_keeps_the_files_of_its_newest_checkpoint():
+    world = redone_otherwise(lambda generation: generation > 1)
+    state = RunLog(world.store).state
+    newest = max((each for each in state.voided if each.generation == 1), key=lambda x: x.step)
+    assert newest.step == 150 and not is_garbage(state, *newest.place)

@@ -8,8 +8,8 @@ its rules:
 1. No step is committed on top of one that a barred host spoiled, if it spoiled all from there on.
 2. A step is proven only once a recheck without each of its suspects has given the log's result.
 3. A step is voided for a difference only once redos with no machine in common have given the same
-   other result. With no suspect at all, the data or code may have changed, so only the latest steps
-   can go. Among four machines or more, no two may decide a dispute against the others.
+   other result. With no suspect at all, they must also have had the logged step's release and
+   rows. Among four machines or more, no two may decide a dispute against the others.
 4. If nothing can decide, the job ends and voids nothing. After a void, no step then stays cleared.
 5. A wrong result that names no machine leaves all that had a part in it in doubt (`store.doubts`).
    None of them trains alone, and their new steps are unproven until a recheck has agreed.
@@ -39,10 +39,10 @@ from samebits.compat.old_rechecks import ended_by_a_self_test
 from samebits.data.arrays import ONLY_SAMPLED
 from samebits.errors import Diverged
 from samebits.results.non_finite import names_bad_data
-from samebits.results.record import StepRecord, redo_difference
+from samebits.results.record import StepRecord, names_other_rows, redo_difference
 from samebits.store.log.entries import Amended, Checkpoint, Retired, RunState
 from samebits.text import first_few, step_range
-from samebits.trust.authors import authors_of
+from samebits.trust.authors import authors_of, last_of_other_releases
 from samebits.trust.evidence import accused_authors, all_stored, state_after
 from samebits.trust.faults import Gap, machine_of
 from samebits.trust.rechecks import ANY_MACHINE, LOGGED, Agreement, Dispute, EarlierTry, Suspicion
@@ -284,7 +284,7 @@ def judge(
     is_finite = redo.difference != not_finite(redo.step)
     is_confirmed = redo.difference and _is_confirmed(after, redo)
     is_unexplained = is_confirmed or (redo.difference and not counts)
-    if is_finite and is_unexplained and not _may_void(state, redo.step):
+    if is_finite and is_unexplained and not _may_void(state, redo):
         return _stop(after, entry, _NO_SUSPECT)
     if is_confirmed:
         # Different faults can all make a step not finite, so those redos confirm nothing.
@@ -369,17 +369,20 @@ def _is_still_open(state: RunState, redo: Dispute, present: Jury) -> bool:
     return is_a_tie or bool(further_juries(state, redo.step, LOGGED, present))
 
 
-def _may_void(state: RunState, step: int) -> bool:
-    """With no suspect, it takes spot checks, and steps that are unsaved or still await them."""
+def _may_void(state: RunState, redo: Dispute) -> bool:
+    """With no suspect, it takes spot checks, and that only the machines can have differed.
+
+    Every read of this release is checked against the spec, or else has its hash in the record.
+    """
     if _suspected_machines(state) or state.self_tests.failed:
         return True
     # A suspicion with no suspects has the steps that were trained in doubt.
     in_doubt = [gap for each in suspicions(state) if not each.suspects for gap in each.steps]
     in_doubt += [stay for doubt in state.rechecks.doubts for stay in stays_in_doubt(state, doubt)]
-    if between(in_doubt, step, step):
+    if between(in_doubt, redo.step, redo.step):
         return True
-    is_latest = state.checks.awaiting_sweep(step - 1, state.step) == ((step, state.step),)
-    return state.checks.passed > 0 and (is_latest or step > state.saved)
+    is_same_release = redo.step > last_of_other_releases(state)
+    return state.checks.passed > 0 and is_same_release and not names_other_rows(redo.difference)
 
 
 def _stop(state: RunState, entry: Retired, why: str) -> Ruling:

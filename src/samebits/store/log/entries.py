@@ -144,6 +144,13 @@ class Retention(Struct, frozen=True):
     unamended: tuple[Number, Number] | UnsetType = UNSET
 
 
+class Release(Struct, frozen=True):
+    """The `version` of samebits that has committed all of a run's steps `after` one."""
+
+    version: str
+    after: Number
+
+
 class Generation(Struct, frozen=True, tag="generation"):
     """An election and a fence: from here on, no earlier generation can commit anything.
 
@@ -179,6 +186,7 @@ class Generation(Struct, frozen=True, tag="generation"):
     workers: tuple[str, ...] = ()  # the hostnames of those with ranks, spot-checked or not
     authors: tuple[Gap, ...] = ()  # the steps that each machine committed before it
     old_authors: OldAuthors | UnsetType = UNSET  # those that no longer fit in `authors`
+    release: Release | UnsetType = UNSET
 
     @property
     def hostnames(self) -> dict[str, None]:
