@@ -138,14 +138,14 @@ def _has_records(file: BinaryIO, size: int, width: int) -> bool:
     # The length's width, the bytes that it counts in, and those of any checksums.
     forms = [(field, unit, 0) for field in (4, 8) for unit in (1, width) if field > width]
     for field, unit, checksums in (*forms, (8, 1, 8)):
-        at, lengths = 0, []
-        while at < size and len(lengths) < _RECORDS:
+        at = count = 0
+        while at < size and count < _RECORDS:
             length = _number(_read(file, at, field), 0, field)
             if not 0 < length < 1 << 8 * width:
                 break
-            lengths.append(length)
+            count += 1
             at += field + length * unit + checksums
-        if lengths and (at == size or (at < size and len(lengths) == _RECORDS)):
+        if count and (at == size or (at < size and count == _RECORDS)):
             return True
     return False
 

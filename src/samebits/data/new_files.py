@@ -8,6 +8,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from samebits.config import Table
 from samebits.data.bare import require_only_tokens
 from samebits.data.bucket import File
 from samebits.data.dataset import Dataset
@@ -21,6 +22,7 @@ from samebits.data.formats import (
 )
 from samebits.data.held_out_leaks import ranges_of
 from samebits.data.masks import require_own_masks
+from samebits.data.separators import require_end_tokens
 from samebits.data.tokens import Tokens, head_of
 from samebits.errors import Refused
 
@@ -28,12 +30,34 @@ _MOST_FILES = 16  # of a dataset, evenly spread, whose first documents are looke
 _OWN_BOUNDARIES = "Prepare it with --pack, and set documents = true for it."
 
 
-def require_sound_files(datasets: Iterable[Dataset], but: Iterable[Dataset] = ()) -> None:
-    """Refuses token files that would be read in another way than was meant, `but` for some."""
+def require_sound_files(
+    datasets: Iterable[Dataset], but: Iterable[Dataset] = (), sources: Table | None = None
+) -> None:
+    """Refuses token files that would be read in another way than was meant, `but` for some.
+
+    `sources` are those of the job that names them, if one does.
+    """
     spared = {whole for dataset in but for whole, _ in ranges_of(dataset)}
-    for whole in dict.fromkeys(whole for dataset in datasets for whole, _ in ranges_of(dataset)):
-        if isinstance(whole, Tokens) and whole not in spared:
+    wholes = dict.fromkeys(whole for dataset in datasets for whole, _ in ranges_of(dataset))
+    new = [whole for whole in wholes if whole not in spared]
+    files = [each for each in (*wholes, *spared) if isinstance(each, Tokens)]
+    for whole in new:
+        if isinstance(whole, Tokens):
             _require_sound(whole)
+            _require_stated_type(whole, files)
+    if sources is not None:
+        require_end_tokens(new, sources)
+
+
+def _require_stated_type(tokens: Tokens, every: Iterable[Tokens]) -> None:
+    """One `dtype` may serve several datasets, and must be the type of a file in one."""
+    stated, first = tokens.stated_type, tokens.arrays[0]
+    arrays = (array for each in every if each.stated_type == stated for array in each.arrays)
+    if stated is not None and all(array.dtype.name != np.dtype(stated).name for array in arrays):
+        raise Refused(
+            f"dtype = {stated!r} has no effect, since the header of {first.extent.path} says "
+            f"{first.dtype.name}. Leave dtype out, or set it to that type."
+        )
 
 
 def _require_sound(tokens: Tokens) -> None:

@@ -39,11 +39,15 @@ _MASK_NEEDS_FILES = "data.held_out_mask needs data.held_out to name token files.
 _MASK_KEYS = {"files": "mask", "held_out": "held_out_mask"}
 
 
-_INHERITED = ("seq", "dtype", "documents", "tokenizer", *TokenizerKeys.__struct_fields__)
+_INHERITED = (
+    *("seq", "dtype", "documents", "allow_overlap", "tokenizer"),
+    *TokenizerKeys.__struct_fields__,
+)
 _FOR_ALL_SOURCES = {
     "seq",
     "sources",
     "held_out_mask",
+    "allow_overlap",
     "tokenizer",
     *TokenizerKeys.__struct_fields__,
 }
@@ -182,8 +186,8 @@ def _held_out_files(files: Patterns, data: MixtureTable, vocab: int, new: bool) 
     return _tokens(files, data, seq=data.seq, vocab=vocab, **keys)
 
 
-def _tokens(files: Patterns, data: TokenizerKeys, **keys: Any) -> Tokens:
-    tokens = Tokens(files, **keys)
+def _tokens(files: Patterns, data: TokensTable | MixtureTable, **keys: Any) -> Tokens:
+    tokens = Tokens(files, allow_overlap=data.allow_overlap, **keys)
     return tokens if data.tokenizer_starts else tokens.as_the_callers()
 
 
@@ -402,10 +406,13 @@ def _text(patterns: Patterns, data: TextTable, vocab: int, new: bool) -> Dataset
             raise Refused(f"{path} has its text in a column of JSON. Run samebits prepare on it.")
         files.append(Targets(path, 0, count - before, data.field or "text"))
     tokens, firsts = np.concatenate(parts), None
+    has_starts = False
     if (end := end_token(data.documents, vocab)) is not None:
         firsts = np.append(False, tokens[:-1] == end)
-        if data.tokenizer_starts and document_starts.has_start_tokens(tokens, end):
+        if has_starts := data.tokenizer_starts and document_starts.has_start_tokens(tokens, end):
             firsts[1:] &= ~document_starts.starts_in(tokens[None], end)[0]
     elif data.documents:
         firsts = np.isin(np.arange(count), starts)
-    return InMemoryTokens(tokens, name, seq=data.seq, vocab=vocab, firsts=firsts, files=files)
+    dataset = InMemoryTokens(tokens, name, seq=data.seq, vocab=vocab, firsts=firsts, files=files)
+    dataset.end, dataset.has_starts, dataset.allow_overlap = end, has_starts, data.allow_overlap
+    return dataset

@@ -51,6 +51,7 @@ class TextTable(TokenizerKeys, frozen=True):
     held_out: Whole | Patterns = 0
     tokenizer: str = BYTES
     documents: bool | Whole = False
+    allow_overlap: bool = False
 
 
 class TokensTable(TokenizerKeys, frozen=True):
@@ -63,6 +64,7 @@ class TokensTable(TokenizerKeys, frozen=True):
     held_out_mask: Patterns | None = None
     tokenizer: str | None = None
     documents: bool | Whole = False
+    allow_overlap: bool = False
 
 
 class MixtureTable(TokenizerKeys, frozen=True):
@@ -76,6 +78,7 @@ class MixtureTable(TokenizerKeys, frozen=True):
     held_out: Whole | Patterns = 0
     held_out_mask: Patterns | None = None
     tokenizer: str | None = None
+    allow_overlap: bool = False
 
 
 DataTable = PydocTable | ZipfTable | TextTable | TokensTable | MixtureTable

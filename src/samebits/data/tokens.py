@@ -57,6 +57,8 @@ class Tokens(Dataset):
 
     `documents` keeps attention within each document of a row. It is the token that ends one, or
     True for the boundaries that `prepare(pack=True)` wrote beside the tokens.
+
+    With `allow_overlap`, it may be held out even if the training files have much of its text.
     """
 
     def __init__(
@@ -68,7 +70,9 @@ class Tokens(Dataset):
         dtype: str | None = None,
         mask: Paths | None = None,
         documents: bool | int = False,
+        allow_overlap: bool = False,
     ) -> None:
+        self.stated_type, self.allow_overlap = dtype, allow_overlap
         self.fields = token_fields(seq, documents is not False)
         self.end = end_token(documents, vocab)
         self._seq = seq
@@ -148,6 +152,12 @@ class Tokens(Dataset):
             return np.ones(width, np.bool_)
         return np.asarray(self._mask.rows(_located(self._offsets, [place]), width)[0], np.bool_)
 
+    def are_firsts(self, place: Place, width: int) -> NDArray[np.bool_]:
+        """Which of these tokens begin a document, by the boundaries beside the files."""
+        if self._firsts is None:
+            return np.zeros(width, np.bool_)
+        return np.asarray(self._firsts.rows(_located(self._offsets, [place]), width)[0], np.bool_)
+
     def seal(self, memo: Memo | None = None) -> str:
         streams = [self._tokens.seal(memo)]
         if self._mask:
@@ -165,8 +175,12 @@ class InMemoryTokens(Dataset):
     """A stream of tokens in memory. `name` is what messages call it.
 
     `firsts` marks the tokens that begin a document, if attention is to stay within each.
-    `files` are those that the tokens were made of, in order.
+    `files` are those that the tokens were made of, in order. The rest is as in `Tokens`.
     """
+
+    end: int | None = None
+    has_starts = False
+    allow_overlap = False
 
     def __init__(
         self,
@@ -210,6 +224,11 @@ class InMemoryTokens(Dataset):
 
     def are_targets(self, place: Place, width: int) -> NDArray[np.bool_]:
         return np.ones(width, np.bool_)
+
+    def are_firsts(self, place: Place, width: int) -> NDArray[np.bool_]:
+        if self._firsts is None:
+            return np.zeros(width, np.bool_)
+        return self._firsts[_located(self._offsets, [place])[0] :][:width]
 
     def seal(self, memo: Memo | None = None) -> str:
         arrays = [each for each in (self.tokens, self._firsts) if each is not None]

@@ -36,6 +36,7 @@ from samebits.data.held_out_leaks import (
     trained_held_out_rows,
     trained_part,
 )
+from samebits.data.idle_keys import require_keys_read
 from samebits.data.memo import Memo
 from samebits.data.new_files import require_boundaries_read, require_sound_files
 from samebits.data.recorded import RecordedSource, sources_of
@@ -57,19 +58,24 @@ _KEY = "trained_before"  # in a fork's sources
 _TOKENS_OF = "the tokens of "
 
 
-def with_samples(job: Job, inherited: Container[str] = (), memo: Memo | None = None) -> Table:
+def with_samples(
+    job: Job, inherited: Container[str] = (), memo: Memo | None = None, earlier: Table | None = None
+) -> Table:
     """The sources to record, by which `job`'s files are known wherever they are later.
 
     They also say which batches an amendment may set, when the model's code is no longer at hand.
     Refused if they show that held-out rows are in a training file, or if a file fails the
-    checks of new ones, unless its dataset's fingerprint is `inherited` from a run.
+    checks of new ones, unless its dataset's fingerprint is `inherited` from a run, which had the
+    `earlier` sources.
     """
     corpora = list(_corpora(job.spec, job.sources))
     files = [file for corpus in corpora for file in corpus.files]
     held_out = _held_out_sets_but(job, inherited)
     sources = sources_of(job.data).values()
     old = [each for each in sources if each.seal() in inherited]
-    require_sound_files([*sources, *held_out], but=old)
+    require_keys_read(job.sources, earlier or {})
+    old_sets = [each for each in _held_out_sets(job) if each not in held_out]
+    require_sound_files([*sources, *held_out], [*old, *old_sets], job.sources)
     require_boundaries_read(job.data, held_out)
     batches = {BATCHES: job.other_batches.span} if job.other_batches else {}
     samples = samples_of(files)
@@ -85,7 +91,7 @@ def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: b
     lineage.require_no_other_tokens(job.sources, lineage.of_sources(sources))
     used = old.rows_used(step)
     inherited = {old.data, *(share.data for share in old.mixture), *used}
-    recorded = with_samples(job, inherited | _held_out_fingerprints(sources))
+    recorded = with_samples(job, inherited | _held_out_fingerprints(sources), earlier=sources)
     in_use = [each for each in _sampled(old, sources) if each.data in used]
     trained = _trained(old, sources, step)
     if job.spec.data != old.data:
@@ -195,7 +201,7 @@ def require_untrained(job: Job, eras: Sequence[Era]) -> None:
             raise Refused(
                 f"{min(seen)} is among the training files of later steps. Hold out other data."
             )
-    require_sound_files(new, but=[job.data])
+    require_sound_files(new, [job.data], job.sources)
     require_boundaries_read(job.data, new)
     if flaw := trained_held_out_rows(job.data, new):
         raise Refused(flaw)
