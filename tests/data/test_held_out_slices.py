@@ -1,5 +1,7 @@
 """Held-out data may be no slice of a training file, wherever it was cut."""
 
+from contextlib import nullcontext
+
 import numpy as np
 import pytest
 
@@ -84,9 +86,6 @@ def test_scattered_short_rows_of_a_table_are_refused(tmp_path):
         check(tmp_path, [rows], rows[::7], seq=19)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="Most passages span two texts."
-)
 def test_scattered_short_texts_in_a_stream_are_refused(tmp_path):
     with pytest.raises(samebits.Refused, match="would be trained on"):
         check(tmp_path, [ALL], ALL.reshape(-1, 40)[::7].ravel())
@@ -106,17 +105,18 @@ def test_other_answers_about_the_same_texts_pass(tmp_path, seq):
 def test_the_index_finds_just_what_a_plain_search_does(seed):
     random = np.random.default_rng(seed)
     trained = ALL[:9000].astype(np.int32)
-    files = []
+    files, window, expected = [], 8 << seed % 3, []
     for _ in range(3):
         tokens = trained[random.integers(8000) :][: random.integers(64, 3000)].copy()
-        tokens[random.integers(len(tokens), size=9)] = 0
+        tokens[cuts := random.integers(len(tokens), size=30)] = 0
         targets = random.random(len(tokens)) < 0.9
-        files.append(Passages(tokens, targets, random.integers(5, 400), 8 << seed % 3))
+        files.append(Passages(tokens, targets, 10**6, window, np.empty(0, int)))
+        parts = np.isin(np.arange(len(tokens)), cuts).cumsum()
+        is_shared = targets & (tokens > 0)
+        is_long = np.bincount(parts, is_shared)[parts] >= 2 * window
+        expected += (is_long & is_shared)[targets].tolist()
     index = PassageIndex(files)
-    passages = np.split(index.tokens, index.starts[1:])
-    places = [trained.tobytes().find(each.tobytes()) // 4 for each in passages]
-    expected = {(number, place) for number, place in enumerate(places) if place >= 0}
-    assert set(zip(*index.find(trained), strict=True)) == expected
+    assert index.covered(index.find(trained)).tolist() == expected
 
 
 def test_another_host_takes_the_results_from_the_store(tmp_path, monkeypatch):
@@ -129,3 +129,49 @@ def test_another_host_takes_the_results_from_the_store(tmp_path, monkeypatch):
         with pytest.raises(samebits.Refused, match=r"train0\.npy holds"):
             check(tmp_path, *LEAKS["scattered rows"], memo=memo)
         monkeypatch.setattr(PassageIndex, "find", None)
+
+
+def texts(count, shortest, longest, vocab=2000):
+    random = np.random.default_rng(4)
+    sizes = random.integers(shortest, longest, count)
+    return [np.append(random.integers(11, vocab, size), 10) for size in sizes]
+
+
+@pytest.mark.parametrize(
+    "every", [texts(3000, 4, 12), texts(3000, 8, 60, vocab=256), texts(900, 4, 90)]
+)
+def test_short_documents_are_compared_whole(tmp_path, every):
+    trained = np.concatenate(every[:-100])
+    check(tmp_path, [trained], np.concatenate(every[-100:] + every[:60:2]))
+    with pytest.raises(samebits.Refused, match="would be trained on"):
+        check(tmp_path, [trained], np.concatenate(every[-30:] + every[700:0:-7]))
+
+
+def test_an_end_token_marks_them_in_files_that_are_cut_anywhere(tmp_path):
+    every = texts(3000, 4, 12)
+    np.save(tmp_path / "t.npy", np.concatenate(every)[:-2])
+    np.save(tmp_path / "v.npy", np.concatenate(every[::-7])[:-2])
+    keys = {"seq": 64, "vocab": 2000, "documents": 10}
+    training, valid = (samebits.Tokens(tmp_path / x, **keys) for x in ("t.npy", "v.npy"))
+    with pytest.raises(samebits.Refused, match="allow_overlap"):
+        require_other_tokens(training, [valid])
+    require_other_tokens(training, [samebits.Tokens(valid.paths[0], allow_overlap=True, **keys)])
+
+
+@pytest.mark.parametrize("asked_before", [False, True])
+def test_a_packed_answer_counts_only_with_its_own_question(tmp_path, asked_before):
+    questions = texts(2000, 30, 40)
+    chats = [np.r_[each, 5, 6, 7, 20 + at % 50, 10] for at, each in enumerate(questions)]
+    sets = []
+    for name, own in {
+        "t": chats[:1900],
+        "v": chats[::19] if asked_before else chats[1900:],
+    }.items():
+        places = np.concatenate([np.arange(len(each)) for each in own])
+        np.save(tmp_path / f"{name}.npy", np.concatenate(own))
+        np.save(tmp_path / f"{name}.documents.npy", places == 0)
+        np.save(mask := tmp_path / f"{name}.mask.npy", np.roll(places, -2) < 2)
+        keys = {"seq": 256, "vocab": 2000, "documents": True, "mask": mask}
+        sets.append(samebits.Tokens(tmp_path / f"{name}.npy", **keys))
+    with pytest.raises(samebits.Refused) if asked_before else nullcontext():
+        require_other_tokens(sets[0], sets[1:])

@@ -2,7 +2,7 @@
 
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise, product
 from typing import NamedTuple
@@ -15,11 +15,11 @@ from samebits.arithmetic.tree import Span
 from samebits.data.bucket import REQUESTS, File
 from samebits.data.chunks import fingerprint_of
 from samebits.data.corpus import Corpus, Samples, samples_of
-from samebits.data.dataset import Dataset, Indices, Rows, Targets
+from samebits.data.dataset import Dataset, Rows, Targets
 from samebits.data.formats import identity
 from samebits.data.memo import Memo, work_together
 from samebits.data.mixture import Joined, Mixture
-from samebits.data.passages import PassageIndex, Passages, window_for
+from samebits.data.passages import Matches, PassageIndex, Passages, window_for
 from samebits.data.shares import with_a_weight
 from samebits.data.tokens import InMemoryTokens, Tokens
 from samebits.errors import Refused
@@ -189,7 +189,7 @@ def _compared_files(held_out: Iterable[Dataset], backwards: bool) -> list[list["
     """The first and the longest files of each source."""
     compared = []
     for part in (each for dataset in held_out for each in ranges_of(dataset)):
-        files = list(_files(*part, backwards))
+        files = [each for each in _files(*part, backwards) if not each.dataset.allow_overlap]
         longest = sorted(files, key=lambda file: -file.span.size)[:_MOST_FILES]
         compared.append(list(dict.fromkeys([*files[:_MOST_FILES], *longest])))
     return compared
@@ -205,11 +205,12 @@ def _inner_counts(
     if not sources:
         return {}
     most = max(_INDEXED // len(files), _COMPARED)
-    by_window: dict[int, dict[_File, Passages]] = defaultdict(dict)
+    lasts = {each[-1].last for each in sources}
+    alike: dict[object, dict[_File, Passages]] = defaultdict(dict)
     for file in files:
-        passages = file.passages(min(file.span.size, most))
-        by_window[passages.window][file] = passages
-    found = (_found_in(sources, each, most, memo) for each in by_window.values())
+        passages = file.passages(min(file.span.size, most), lasts)
+        alike[passages.window, passages.end][file] = passages
+    found = (_found_in(sources, each, most, memo) for each in alike.values())
     return {file: counts for each in found for file, counts in each.items()}
 
 
@@ -221,20 +222,19 @@ def _found_in(
 ) -> "_Counts":
     """The `wanted` passages are those of at `most` so many tokens of each file."""
     files, index = list(wanted), PassageIndex(list(wanted.values()))
-    found = np.zeros(len(index.files), np.bool_)
+    found = np.zeros(len(index.probes), np.bool_)
     matches: dict[int, Counter[tuple[_File, int]]] = defaultdict(Counter)
     for trained in sources:
         for result in _Search(index, files, trained).results(memo):
             found |= np.unpackbits(result["found"], count=len(found)).view(np.bool_)
-            for number, (passages, other, shift) in enumerate(result["best"].tolist()):
-                if passages:
-                    matches[number][trained[other], shift] += passages
+            for number, (probes, other, shift) in enumerate(result["best"].tolist()):
+                if probes:
+                    matches[number][trained[other], shift] += probes
     counts = {}
     for number, places in matches.items():
         file, best = files[number], dict(places.most_common(_MOST_MATCHES))
         counts[file] = _counted(file, best, backwards=False)
-        if not (own := found[(index.files == number) & index.are_scored]).any():
-            continue
+        own = found[index.files == number]
         is_scattered = 2 * (own.sum() - max(best.values())) > len(own)  # One may be a licence.
         size = min(file.span.size, most)
         is_long = own.mean() * size > max(_MOST_SHARED, size / 2)
@@ -246,7 +246,7 @@ def _found_in(
 class _Search:
     """Looks for the passages of held-out `files` in one source's `trained` files.
 
-    The result of a part has a bit for each passage. For each file, it also has the most passages
+    The result of a part has a bit for each probe. For each file, it also has the most probes
     that one training file holds at one shift, that file's number, and the shift.
     """
 
@@ -255,11 +255,10 @@ class _Search:
     ) -> None:
         self._index, self._trained = index, trained
         numbers = {file.name: number for number, file in enumerate(trained)}
-        self._itself = np.array([numbers.get(file.name, -1) for file in files])[index.files]
-        self._origins = index.origins + np.array([file.first for file in files])[index.files]
-        found = "found", "u1", (-(-len(index.files) // 8),)
+        self._itself = np.array([numbers.get(file.name, -1) for file in files])
+        self._origins = np.array([file.first for file in files]) - index.offsets[:-1]
+        found = "found", "u1", (len(index.probes) // 8 + 1,)
         self._result = np.dtype([found, ("best", "<i8", (len(files), 3))])
-        self._overlap = int(index.sizes.max()) + 2 * index.window
 
     def results(self, memo: Memo | None) -> NDArray[np.void]:
         index, trained = self._index, self._trained
@@ -271,7 +270,7 @@ class _Search:
         parts = min(sum(file.span.size for file in trained) // _LEAST_PART, _MOST_PARTS)
         if memo is None or parts < 2:
             return np.frombuffer(self._search(places), self._result)
-        arrays = index.tokens, index.starts, index.files, self._origins, self._itself
+        arrays = index.tokens, index.probes, *index.limits, self._origins, self._itself
         wanted = (blake3(each.tobytes()).hexdigest() for each in arrays)
         key = fingerprint_of(trained[0].dataset.seal(), *(x.span for x in trained), *wanted)[:32]
         sizes = [self._result.itemsize] * parts
@@ -279,24 +278,33 @@ class _Search:
         return np.frombuffer(joined, self._result)
 
     def _search(self, places: Sequence[tuple[int, int]]) -> bytes:
-        found, result = np.zeros(len(self._origins), np.bool_), np.zeros((), self._result)
+        index, result = self._index, np.zeros((), self._result)
+        found = np.zeros(len(index.probes), np.bool_)
+        stretches: dict[tuple[int, int, int], set[int]] = defaultdict(set)
         with ThreadPoolExecutor(REQUESTS if self._trained[0].dataset.remote else _THREADS) as pool:
-            for other, passages, begins in pool.map(self._find, places):
-                found[passages] = True
-                files, shifts = self._index.files[passages], begins - self._origins[passages]
-                for (file, shift), count in Counter(zip(files, shifts, strict=True)).items():
-                    if count > result["best"][file, 0]:
-                        result["best"][file] = count, other, shift
-        result["found"] = np.packbits(found)
+            for other, matches in pool.map(self._find, places):
+                found |= index.covered(matches)
+                files = index.file_of(matches.starts)
+                lows, highs = np.searchsorted(index.probes, [matches.starts, matches.stops])
+                shifts = matches.shifts - self._origins[files]
+                by_length = np.argsort(lows - highs)
+                for each in by_length[np.unique(files[by_length], return_index=True)[1]]:
+                    stretches[files[each], other, shifts[each]].update(
+                        range(lows[each], highs[each])
+                    )
+        for (file, other, shift), probes in stretches.items():
+            if len(probes) > result["best"][file, 0]:
+                result["best"][file] = len(probes), other, shift
+        result["found"] = np.packbits(np.append(found, False))
         return result.tobytes()
 
-    def _find(self, place: tuple[int, int]) -> tuple[int, Indices, Indices]:
+    def _find(self, place: tuple[int, int]) -> tuple[int, Matches]:
         number, start = place
         file = self._trained[number]
-        stop = min(start + _SEARCHED + self._overlap, file.span.hi)
-        passages, begins = self._index.find(file.read(start, stop, backwards=False)[0])
-        is_another = self._itself[passages] != number
-        return number, passages[is_another], start + begins[is_another]
+        stop = min(start + _SEARCHED + 2 * self._index.reach, file.span.hi)
+        matches = self._index.find(file.read(start, stop, backwards=False)[0])
+        matches = matches.where(self._itself[self._index.file_of(matches.starts)] != number)
+        return number, matches._replace(shifts=matches.shifts + start)
 
 
 def _counted(
@@ -324,7 +332,7 @@ def _require_few_shared(by_file: "_Counts", how: str) -> None:
             raise Refused(
                 f"The held-out rows of {name} would be trained on, since the training file "
                 f"{source} {how} the same tokens. Take them out of that file, or hold out other "
-                "data."
+                "data. If it is meant, set allow_overlap = true for the held-out data."
             )
 
 
@@ -342,12 +350,24 @@ class _File(NamedTuple):
         """The first input, which comes before the first target."""
         return max(self.span.lo - 1, 0)
 
-    def passages(self, size: int) -> Passages:
+    @property
+    def last(self) -> int:
+        return int(self.read(0, 1, backwards=True)[0, 0])
+
+    def passages(self, size: int, lasts: Container[int]) -> Passages:
+        """A token that ends both this file and training data, as `lasts` do, ends documents."""
         tokens = self.read(self.first, self.span.lo + size, backwards=False)[0]
         targets = self.dataset.are_targets((self.name, self.first), len(tokens))
         width = self.dataset.stride
         is_table = width > self.dataset.fields["inputs"].shape[0]
-        return Passages(tokens, targets, width, window_for(tokens, width if is_table else None))
+        window = window_for(tokens, width if is_table else None)
+        firsts = self.dataset.are_firsts((self.name, self.first), len(tokens))
+        end = self.dataset.end
+        if end is None and not self.dataset.masks and self.last in lasts:  # A chat's ends a turn.
+            end = self.last
+        if end is not None:
+            firsts = np.append(self.first == 0, tokens == end)
+        return Passages(tokens, targets, width, window, np.flatnonzero(firsts), end)
 
     def read(self, start: int, stop: int, backwards: bool) -> NDArray[np.int32]:
         first = self.length - stop if backwards else start

@@ -1,12 +1,12 @@
-"""Cuts held-out rows into passages, and finds each one wherever it occurs in other tokens.
+"""Finds which held-out tokens also occur in other tokens, as part of a passage that is no accident.
 
-Every window of the rows is indexed. So a search need only look up windows that lie end to end,
-since a passage that occurs holds one of those.
+Every window of the held-out tokens is indexed. So a search need only look up windows that lie end
+to end, and extend each match both ways. Documents too short to hold one are looked up whole.
 """
 
 from collections.abc import Sequence
 from itertools import accumulate
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,10 +14,22 @@ from numpy.typing import NDArray
 from samebits.data.dataset import Indices
 
 _OF_BYTES, _OF_WORDS, _SHORTEST = 32, 16, 8  # windows, in tokens
-_WORDS = 1024  # tokens, from which a vocabulary is taken to have words
+_WORDS = 300  # tokens, from which a vocabulary is taken to have more than bytes
 _MOST_REPEATS = 4  # of a window that is indexed
+_PROBES = 1 << 12  # tokens of a file, which stand for all of it
 _FACTOR = 0x9E3779B97F4A7C15
 _FILTER_BITS = 4  # The filter of hashes has 2**4 times as many places as there are windows.
+
+
+class Matches(NamedTuple):
+    """Held-out tokens from `starts` to `stops`, which lie `shifts` places later in the others."""
+
+    starts: Indices
+    stops: Indices
+    shifts: Indices
+
+    def where(self, chosen: NDArray[Any]) -> "Matches":
+        return Matches(*(each[chosen] for each in self))
 
 
 def window_for(tokens: NDArray[np.int32], example: int | None) -> int:
@@ -29,87 +41,165 @@ def window_for(tokens: NDArray[np.int32], example: int | None) -> int:
 
 
 class Passages:
-    """The distinct rows of `width` in some `tokens`, each cut into as many passages as it can be.
+    """A file's `tokens`, in rows of `width`, and in documents that begin at `firsts`.
 
-    A passage is a whole row, or has two windows of tokens that tell it from others: `targets` that
-    are in no window that repeats, as those of padding or of a common prompt do.
+    A token `tells` if it is among the `targets`, and in no window that often repeats, as those of
+    padding or of a common prompt do. With an `end` token, short documents are looked up by it.
     """
 
     def __init__(
-        self, tokens: NDArray[np.int32], targets: NDArray[np.bool_], width: int, window: int
+        self,
+        tokens: NDArray[np.int32],
+        targets: NDArray[np.bool_],
+        width: int,
+        window: int,
+        firsts: Indices,
+        end: int | None = None,
     ) -> None:
-        self.window, least = window, 2 * window
-        width *= -(-least // width)
-        firsts = range(0, len(tokens) - least + 1, width)
-        rows = {tokens[at : at + width].tobytes(): slice(at, at + width) for at in firsts}.values()
-        self.tokens = np.concatenate([tokens[row] for row in rows])
-        hashes = _hashes(self.tokens, window)
+        self.tokens, self.window, self.end = tokens, window, end
+        hashes = _hashes(tokens, window)
         _, kinds, counts = np.unique(hashes, return_inverse=True, return_counts=True)
-        self.places = np.flatnonzero(counts[kinds] <= _MOST_REPEATS)
+        is_common = counts[kinds] > _MOST_REPEATS
+        self.places = np.flatnonzero(~is_common)
         self.hashes = hashes[self.places]
-        targets = np.concatenate([targets[row] for row in rows])
-        tells = targets & ~np.convolve(counts[kinds] > 1, np.ones(window, np.bool_))
-        starts = []
-        for first in range(0, len(self.tokens), width):
-            telling = first + np.flatnonzero(tells[first : first + width])
-            starts += [first, *telling[least : 1 - least : least]]
-        self.starts = np.array(starts)
-        self.are_scored = np.logical_or.reduceat(targets, self.starts)
-        row, within = np.divmod(self.starts, width)
-        self.origins = np.array([each.start for each in rows])[row] + within  # in `tokens`
+        self.tells = targets & ~np.convolve(is_common, np.ones(window, np.bool_))
+        telling = np.flatnonzero(self.tells)
+        spread = np.arange(min(len(telling), _PROBES)) * max(len(telling) / _PROBES, 1)
+        self.probes = telling[spread.astype(np.int64)]
+        self.width = width * -(-2 * window // width)
+        self.rows, self.firsts = np.arange(0, len(tokens) + 1, self.width), firsts
 
 
 class PassageIndex:
-    """The passages of files with one window, numbered in order. `files` has each one's file."""
+    """Files with one window and one end token, end to end. `files` has each probe's file."""
 
     def __init__(self, files: Sequence[Passages]) -> None:
-        self.window = files[0].window
-        offsets = list(accumulate((len(each.tokens) for each in files), initial=0))
-        placed = list(zip(files, offsets, strict=False))
+        self.window, self._end = files[0].window, files[0].end
+        self.offsets = np.array([0, *accumulate(len(each.tokens) for each in files)])
+        self.reach = max(each.width for each in files) + self.window
+
+        def joined(name: str) -> Indices:
+            placed = zip(files, self.offsets, strict=False)
+            return np.concatenate([getattr(each, name) + offset for each, offset in placed])
+
         self.tokens = np.concatenate([each.tokens for each in files])
-        self.starts = np.concatenate([each.starts + offset for each, offset in placed])
-        self.origins = np.concatenate([each.origins for each in files])
-        self.are_scored = np.concatenate([each.are_scored for each in files])
-        self.sizes = np.diff(self.starts, append=len(self.tokens))
-        self.files = np.searchsorted(offsets, self.starts, "right") - 1
-        hashes = np.concatenate([each.hashes for each in files])
+        self.probes = joined("probes")
+        self.files = self.file_of(self.probes)
+        self._told = np.append(0, np.concatenate([each.tells for each in files]).cumsum())
+        self.limits = [joined("rows"), joined("firsts")]
+        self._windows = _Lookup(np.concatenate([each.hashes for each in files]), joined("places"))
+        starts, stops, hashes = self._short_documents(self.tokens)
+        self._documents = _Lookup(hashes, np.arange(len(hashes)))
+        self._spans = starts, stops
+
+    def file_of(self, places: Indices) -> Indices:
+        return np.searchsorted(self.offsets, places, "right") - 1
+
+    def find(self, tokens: NDArray[np.int32]) -> Matches:
+        """What `tokens` share: two windows of telling tokens, or whole rows or documents."""
+        matches = self._extended(tokens, self._equal_windows(tokens))
+        is_long = self._told[matches.stops] - self._told[matches.starts] >= 2 * self.window
+        short = matches.where(~is_long)
+        found = [matches.where(is_long), *(_whole(short, each) for each in self.limits)]
+        theirs, _, hashes = self._short_documents(tokens)
+        ours, numbers = self._documents.find(hashes)
+        starts, stops = (each[ours] for each in self._spans)
+        found.append(Matches(starts, stops, theirs[numbers] - starts))
+        return Matches(*map(np.concatenate, zip(*found, strict=True)))
+
+    def covered(self, matches: Matches) -> NDArray[np.bool_]:
+        """Which probes lie in one of these."""
+        begun, ended = (
+            np.bincount(np.searchsorted(self.probes, each), minlength=len(self.probes) + 1)
+            for each in (matches.starts, matches.stops)
+        )
+        return (begun - ended).cumsum()[:-1] > 0
+
+    def _equal_windows(self, tokens: NDArray[np.int32]) -> Matches:
+        """Each run of windows, end to end, that have equal hashes in the index and in `tokens`."""
+        window = self.window
+        hashes = _hashed(tokens[: len(tokens) // window * window].reshape(-1, window))
+        ours, numbers = self._windows.find(hashes)
+        shifts = numbers * window - ours
+        order = np.lexsort((ours, shifts))
+        ours, shifts = ours[order], shifts[order]
+        is_first = np.ones(len(ours), np.bool_)
+        is_first[1:] = (np.diff(ours) != window) | (np.diff(shifts) != 0)
+        is_first[1:] |= np.diff(self.file_of(ours)) != 0
+        return Matches(ours[is_first], ours[np.roll(is_first, -1)] + window, shifts[is_first])
+
+    def _extended(self, tokens: NDArray[np.int32], matches: Matches) -> Matches:
+        starts, stops, shifts = matches
+        files = self.file_of(starts)
+        before = starts - np.maximum(self.offsets[files], -shifts)
+        after = np.minimum(self.offsets[files + 1], len(tokens) - shifts) - stops
+        return Matches(
+            starts - self._agreeing(tokens, starts - 1, shifts, -1, before),
+            stops + self._agreeing(tokens, stops, shifts, 1, after),
+            shifts,
+        )
+
+    def _agreeing(
+        self, tokens: NDArray[np.int32], places: Indices, shifts: Indices, way: int, most: Indices
+    ) -> Indices:
+        """How many tokens agree from each place on, going one `way`. A row's worth is enough."""
+        counts, most = np.zeros_like(places), np.minimum(most, self.reach)
+        left = np.flatnonzero(most)
+        while len(left):
+            steps = np.minimum(counts[left, None] + np.arange(self.window), most[left, None] - 1)
+            at = places[left, None] + way * steps
+            equal = self.tokens[at] == tokens[at + shifts[left, None]]
+            agreeing = np.logical_and.accumulate(equal, axis=1).sum(1)
+            counts[left] = np.minimum(counts[left] + agreeing, most[left])
+            left = left[(agreeing == self.window) & (counts[left] < most[left])]
+        return counts
+
+    def _short_documents(
+        self, tokens: NDArray[np.int32]
+    ) -> tuple[Indices, Indices, NDArray[np.uint64]]:
+        """The starts, stops and hashes of those under two windows, but for the very shortest."""
+        stops = np.flatnonzero(self._end is not None and tokens == self._end) + 1
+        sizes = np.diff(stops, prepend=0)
+        is_short = (sizes >= self.window // 4) & (sizes < 2 * self.window)
+        stops, sizes = stops[is_short], sizes[is_short]
+        back = np.arange(2 * self.window)
+        padded = (tokens[np.maximum(stops[:, None] - 1 - back, 0)] + 1) * (back < sizes[:, None])
+        return stops - sizes, stops, _hashed(padded)
+
+
+class _Lookup:
+    """Values by their hashes. A hash that often repeats finds nothing."""
+
+    def __init__(self, hashes: NDArray[np.uint64], values: Indices) -> None:
         order = np.argsort(hashes, kind="stable")
-        self._hashes = hashes[order]
-        self._places = np.concatenate([each.places + offset for each, offset in placed])[order]
+        self._hashes, self._values = hashes[order], values[order]
         bits = len(hashes).bit_length() + _FILTER_BITS
         self._filter, self._shift = np.zeros(1 << bits, np.bool_), np.uint64(64 - bits)
         self._filter[hashes >> self._shift] = True
 
-    def find(self, tokens: NDArray[np.int32]) -> tuple[Indices, Indices]:
-        """The passages that occur in `tokens`, and where each begins there."""
-        ours, theirs = self._equal_windows(tokens)
-        ends = np.concatenate([ours, ours + self.window - 1])
-        numbers = np.searchsorted(self.starts, ends, "right") - 1
-        begins = self.starts[numbers] + np.tile(theirs - ours, 2)
-        is_equal = (begins >= 0) & (begins + self.sizes[numbers] <= len(tokens))
-        left, done = np.flatnonzero(is_equal), 0
-        while len(left):
-            sizes, starts = self.sizes[numbers[left]], self.starts[numbers[left]]
-            at = np.minimum(done + np.arange(self.window), sizes[:, None] - 1)
-            equal = tokens[begins[left, None] + at] == self.tokens[starts[:, None] + at]
-            is_equal[left] = equal.all(axis=1)
-            done += self.window
-            left = left[is_equal[left] & (sizes > done)]
-        return np.divmod(np.unique((numbers * len(tokens) + begins)[is_equal]), len(tokens))
-
-    def _equal_windows(self, tokens: NDArray[np.int32]) -> tuple[Indices, Indices]:
-        """The places of windows with equal hashes: in the passages, and in `tokens`."""
-        windows = (
-            tokens[: len(tokens) // self.window * self.window]
-            .view(np.uint32)
-            .reshape(-1, self.window)
-        )
-        hashes = np.einsum("ij,j->i", windows, _hashes(np.eye(self.window), self.window)[:, 0])
+    def find(self, hashes: NDArray[np.uint64]) -> tuple[Indices, Indices]:
+        """Each value that has one of `hashes`, and the number of that hash."""
         likely = np.flatnonzero(self._filter[hashes >> self._shift])
         first = np.searchsorted(self._hashes, hashes[likely])
         counts = np.searchsorted(self._hashes, hashes[likely], "right") - first
+        counts[counts > 16 * _MOST_REPEATS] = 0
         entries = np.repeat(first + counts - counts.cumsum(), counts) + np.arange(counts.sum())
-        return self._places[entries], np.repeat(likely * self.window, counts)
+        return self._values[entries], np.repeat(likely, counts)
+
+
+def _whole(matches: Matches, limits: Indices) -> Matches:
+    """The parts of `matches` that reach from one of the sorted `limits` to another."""
+    first = np.searchsorted(limits, matches.starts)
+    last = np.searchsorted(limits, matches.stops, "right") - 1
+    holds = first < last
+    return Matches(limits[first[holds]], limits[last[holds]], matches.shifts[holds])
+
+
+def _hashed(windows: NDArray[np.int32]) -> NDArray[np.uint64]:
+    """`_hashes` of windows that don't overlap, in less time."""
+    window = windows.shape[1]
+    factors = _hashes(np.eye(window), window)[:, 0]
+    return np.asarray(np.einsum("ij,j->i", windows.view(np.uint32), factors))
 
 
 def _hashes(tokens: NDArray[Any], window: int) -> NDArray[np.uint64]:
