@@ -230,3 +230,16 @@ def test_a_part_of_mapped_arrays_is_known_in_memory():
     kept = samebits.hold_out({key: saved(f"{key}.npy", arrays[key]) for key in arrays}, 4)[1]
     with pytest.raises(Refused, match="rows of the same dataset"):
         samebits.train_reference(job(arrays, held_out=kept), "run")
+
+
+@pytest.mark.parametrize(("name", "cause"), [("s2.npy", None), ("s00.npy", r"some of .*s1\.npy")])
+def test_the_last_rows_of_an_added_shard_may_be_held_out(name, cause):
+    for seed in 0, 1:
+        saved(f"s{seed}.npy", drawn(seed, 4000))
+    samebits.train_reference(config('files = "s*.npy", held_out = 8'), "run", until=1)
+    saved(name, drawn(2, 4000))
+    with pytest.raises(Refused, match=cause or "shuffles it anew"):
+        samebits.amend("run", {"data.files": "s*.npy"})
+    if not cause:
+        samebits.amend("run", {"data.files": "s*.npy"}, reshuffle=True)
+        assert samebits.train_reference(None, "run", until=2).step == 2

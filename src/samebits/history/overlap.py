@@ -5,7 +5,7 @@ at its first row, which is right only if it is new. The same files with one more
 rows, are shuffled anew, and no order can then leave out just what was seen.
 """
 
-from collections.abc import Container, Iterable, Iterator, Sequence
+from collections.abc import Collection, Container, Iterable, Iterator, Sequence
 from contextlib import suppress
 from os.path import isfile
 from pathlib import Path
@@ -110,7 +110,8 @@ def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: b
         if any(corpus.data == each.data for each in in_use):  # It only goes on.
             continue
         may_repeat = reshuffle or corpus.data in used
-        _require_unseen(corpus, samples_of(corpus.files, retyped=True), trained, may_repeat)
+        by_file = samples_of(corpus.files, retyped=True)
+        _require_unseen(corpus, by_file, trained, may_repeat, _last_files(job, corpus))
         unmatched = list(filter(_is_of_token_files, trained))
         for each in _as_tokens([corpus], of_texts):
             by_file = dict(zip(each.files, each.samples, strict=True))
@@ -118,12 +119,23 @@ def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: b
     return recorded | {_KEY: msgspec.to_builtins(trained)}
 
 
+def _last_files(job: Job, corpus: Corpus) -> set[str]:
+    """The files that have the rows which are held out of one of a job's corpora."""
+    sources = (each for each in sources_of(job.data).values() if each.seal() == corpus.data)
+    kept = [rows for rows in map(held_out_rows, sources) if rows is not None]
+    return {str(each.file) for rows in kept for each in rows.targets(0, len(rows))}
+
+
 def _require_unseen(
-    corpus: Corpus, by_file: dict[str, Samples], trained: Iterable[Corpus], may_repeat: bool
+    corpus: Corpus,
+    by_file: dict[str, Samples],
+    trained: Iterable[Corpus],
+    may_repeat: bool,
+    last: Collection[str] = (),
 ) -> list[Corpus]:
     """Refuses a `corpus` that repeats trained rows, and returns the `trained` that it lacks.
 
-    A text counts in its first form that matches.
+    A text counts in its first form that matches. The `last` files have its held-out rows.
     """
     marks, matched, unmatched = marks_of(by_file), set(), []
     for earlier in trained:
@@ -133,9 +145,12 @@ def _require_unseen(
             unmatched.append(earlier)
             continue
         matched.add(earlier.data)
-        if corpus.held_out > (most := _most_held_out(corpus, earlier, by_file)):
+        held = _shared(earlier, last, marks_of({x: by_file[x] for x in last if x in by_file}))
+        # With all trained files still there, the search for leaks compares the new ones with them.
+        is_added = last and not held and len(shared) == len(earlier.files)
+        if not is_added and corpus.held_out > (most := _most_held_out(corpus, earlier, by_file)):
             raise Refused(
-                f"Holding out {corpus.held_out} rows could take some of {min(shared)} that "
+                f"Holding out {corpus.held_out} rows could take some of {max(held or shared)} that "
                 f"the run has trained on. Hold out at most {most}, or other files."
             )
         if not may_repeat:
