@@ -135,6 +135,11 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         a_row = graph.types[graph.loss].size // graph.batch
         return self.start.tokens + self.rows(step + 1).lo * a_row
 
+    def with_the_newest_order(self) -> "Spec":
+        """This spec with the rules by which a new run draws from a mixture, if it has one."""
+        is_mixed = bool(self.mixture)
+        return replace(self, carried_shares=is_mixed, separate_shuffles=is_mixed)
+
     def shuffle(self, data: str) -> str:
         """The name of the permutation that orders the dataset with this fingerprint."""
         is_separate = self.separate_shuffles != (data in self.start.kept_shuffles)

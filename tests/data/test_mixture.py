@@ -39,15 +39,16 @@ def drawn(job, first, last, spec=None):
     return [job.data.origin(row) for row in rows]
 
 
-def nth(name, count):
+def nth(name, count, shared=()):
     epoch, place = divmod(count, SIZES[name])
-    return name, int(random.permute(3, "data", epoch, SIZES[name], [place])[0])
+    shuffle = "data" if name in shared else f"data {SOURCES[name].seal()}"
+    return name, int(random.permute(3, shuffle, epoch, SIZES[name], [place])[0])
 
 
-def require_no_gap_or_repeat(rows):
+def require_no_gap_or_repeat(rows, shared=()):
     counts = Counter()
     for name, row in rows:
-        assert (name, row) == nth(name, counts[name])
+        assert (name, row) == nth(name, counts[name], shared)
         counts[name] += 1
 
 
@@ -138,8 +139,34 @@ def test_each_source_goes_on_where_it_was_through_any_forks():
         spec = current.spec.after(spec, step)
         rows += drawn(current, step + 1, until, spec)
         step = until
-    require_no_gap_or_repeat(rows)
+    require_no_gap_or_repeat(rows, shared="b")
     assert "b" not in dict(drawn(current, 20, 30, spec)) and "b" in dict(rows[-24:])
+
+
+def test_sources_of_like_sizes_draw_other_row_numbers():
+    sources = {name: (Arrays(x=np.zeros((n, 1))), 1) for name, n in [("a", 10_000), ("b", 9_900)]}
+    rows = drawn(Job(Line(), Mixture(**sources), Train(100, 20)), 1, 100)
+    a, b = ({row for name, row in rows if name == own} for own in "ab")
+    assert len(a & b) < 150  # Chance gives 100.
+
+
+def test_a_source_keeps_its_shuffle_alone_and_under_another_name():
+    alone = Job(Line(), SOURCES["d"], Train(30, 5, seed=3))
+    renamed = Job(Line(), Mixture(z=(SOURCES["d"], 1)), Train(30, 5, seed=3))
+    second = alone.spec.after(job().spec, 5)
+    third = renamed.spec.after(second, 9)
+    later = drawn(alone, 6, 9, second) + drawn(renamed, 10, 30, third)
+    require_no_gap_or_repeat(drawn(job(), 1, 5) + [("d", row) for _, row in later])
+
+
+def test_only_the_unread_sources_of_an_earlier_mixture_get_their_own_shuffles():
+    earlier = replace(job().spec, separate_shuffles=False)
+    assert earlier.after(earlier, 5) == earlier
+    fork = job().spec.forked_from(earlier, 5)
+    again = job(batch=4).spec.forked_from(fork, 15)
+    rows = drawn(job(), 1, 5, earlier) + drawn(job(), 6, 15, fork) + drawn(job(), 16, 30, again)
+    require_no_gap_or_repeat(rows, shared="abd")
+    assert "c" in dict(rows)
 
 
 @pytest.mark.parametrize(

@@ -117,7 +117,7 @@ def _with_weights(new: Spec, sources: Table, keys: Table) -> tuple[Spec, Table]:
 
 def _with_carried_shares(new: Spec, old: Spec) -> Spec:
     """Another mixture has other rows anyway, so it gets the order of a new run."""
-    return new if new.mixture == old.mixture else replace(new, carried_shares=bool(new.mixture))
+    return new if new.mixture == old.mixture else new.with_the_newest_order()
 
 
 def _require_targets(era: Era, spec: Spec, after: int) -> None:

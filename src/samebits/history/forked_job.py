@@ -95,7 +95,7 @@ def _from_the_run(era: Era, tables: Table, step: int) -> tuple[Job, Settings]:
     table = amended_table(sources, held_out, keys) if keys else sources["data"]
     job = with_data_table(job, table)
     if job.draft.mixture != spec.mixture:
-        job = job.with_spec(replace(job.draft, carried_shares=bool(job.draft.mixture)))
+        job = job.with_spec(job.draft.with_the_newest_order())
     tables_of_sets = held_out.tables
     job.hold_out(named_sets(tables_of_sets, table, Path(), vocab_of(spec), kept=tables_of_sets)[0])
     return job, config.convert(tables, Settings)

@@ -121,9 +121,8 @@ class Job:
             data="",
             model=model_table(model),
             mixture=self.data.shares,
-            carried_shares=bool(self.data.shares),
             fed=dict(fields) if self.data.is_fed else {},
-        )
+        ).with_the_newest_order()
         self.weights = weights and weights.fitted(self.graph.parameters)
         self.unchecked = Unchecked(model if isinstance(model, Imported) else None)
         self._sealed = False
@@ -318,9 +317,8 @@ class Job:
         taken, due = (spec.rows_used(step) for step in (after, train.steps))
         for share in spec.mixture:
             if due.get(share.data, 0) > taken.get(share.data, 0):
-                rows = sample_order(
-                    share.rows, train.seed, Span(0, min(share.rows, _ROWS_SEARCHED))
-                )
+                firsts = Span(0, min(share.rows, _ROWS_SEARCHED))
+                rows = sample_order(share.rows, train.seed, firsts, spec.shuffle(share.data))
                 searched[f"source {share.name}"] = sources_of(self.data)[share.name], rows
         if evaluation:
             for name, each in self._held_out().items():

@@ -12,7 +12,7 @@ from samebits.spec import Spec, differences
 from samebits.store.log.run_log import RunLog
 
 # The keys of a spec that a new run gets by default.
-_RULES = ("use_offsets", "median_quanta", "unbiased_sums", "carried_shares")
+_RULES = ("use_offsets", "median_quanta", "unbiased_sums", "carried_shares", "separate_shuffles")
 _FEW_CHANGES = 4  # of a mixture's weights, which leave each source within a few rows of its share
 _WAY_ON = (
     "If you edited the model, undo that, or fork the run. After an upgrade, the same code may be "
