@@ -45,9 +45,7 @@ def failed_feeds_forgotten():
     """A process refuses a feed that has failed in it, and later tests share the process."""
     yield
     if feed := sys.modules.get("samebits.data.feed"):
-        feed.FeedInterrupted.was_raised = False
-    if feeder := sys.modules.get("samebits.inference.feeder"):
-        feeder.FAILED.clear()
+        feed.FeedCalls.has_failed = False
 
 
 def pytest_collectreport(report):

@@ -11,6 +11,7 @@ import pytest
 import samebits
 from samebits import Refused, SamebitsError
 from samebits.arithmetic.tree import Span
+from samebits.data.feed import FeedCalls
 from tests import feeds, needs
 from tests.feeds import EXAMPLE, history, never, sampled, unrepeatable
 
@@ -140,7 +141,6 @@ def test_a_function_that_has_raised_is_refused_to_a_later_job(tmp_path, train):
         train(job(), tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a mended function.")
 def test_another_function_gets_no_answer_that_a_failed_one_left_unread(tmp_path):
     answers, shifted = [], []
 
@@ -156,7 +156,22 @@ def test_another_function_gets_no_answer_that_a_failed_one_left_unread(tmp_path)
     for function in fails, edited:
         with suppress(SamebitsError):
             samebits.train_reference(feeds.job(function, steps=1), tmp_path)
-    assert not any(shifted)
+    assert not shifted
+
+
+def test_nor_does_a_job_that_is_under_way(tmp_path):
+    def fails(model, step, count):
+        raise TimeoutError
+
+    def on_step(record):
+        with pytest.raises(SamebitsError, match="TimeoutError"):
+            samebits.train_reference(feeds.job(fails), tmp_path / "other")
+
+    with pytest.raises(Refused, match="has raised"):
+        samebits.train_reference(
+            feeds.job(), tmp_path / "run", on_step=on_step, overrides={"checkpoint.every": 1}
+        )
+    assert len(history(tmp_path / "run")) == 1
 
 
 def spoiled(rows, flaw):
@@ -206,6 +221,8 @@ def test_a_bad_call_commits_nothing_and_a_mended_function_goes_on(tmp_path, flaw
     with pytest.raises(SamebitsError, match=message) as raised:
         samebits.train(feeds.job(flawed), tmp_path / "run", ranks=2, hosts=2)
     assert raised.value.exit_code == code and len(history(tmp_path / "run")) == 2
+    assert FeedCalls.has_failed == (code == 1)
+    FeedCalls.has_failed = False  # as in a new process
     samebits.train_reference(feeds.job(), tmp_path / "run")
     samebits.train_reference(feeds.job(), tmp_path / "sound")
     assert history(tmp_path / "run") == history(tmp_path / "sound")

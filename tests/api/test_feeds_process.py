@@ -17,7 +17,7 @@ SCRIPT = """
 import os, signal, subprocess, sys
 from pathlib import Path
 import samebits
-from samebits.store import RunLog
+from samebits.store.log.run_log import RunLog
 from tests import feeds
 folder = Path(sys.argv[2])
 recipe, train = dict(), getattr(samebits, sys.argv[1])
@@ -222,7 +222,8 @@ def train(*arguments, **options):
     assert feeds.history(tmp_path / "run") == undisturbed
 
 
-def test_a_stop_ends_a_call_whose_clean_up_hangs(tmp_path):
+@pytest.mark.parametrize(("command", "code"), [("train", 75), ("train_reference", -15)])
+def test_a_stop_ends_a_call_whose_clean_up_hangs(tmp_path, command, code):
     setup = """
 def reward(step):
     try:
@@ -231,10 +232,9 @@ def reward(step):
     finally:
         threading.Event().wait()
 """
-    assert run_script(tmp_path, setup).returncode == 75
+    assert run_script(tmp_path, setup, command).returncode == code
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its process may train again.")
 def test_a_stop_ends_the_references_call_too_and_saves_the_steps_before(tmp_path):
     setup = """
 def reward(step):
@@ -249,6 +249,7 @@ def reward(step):
 
 TRAINS_AGAIN = """
 signal.signal(signal.SIGINT, signal.default_int_handler)
+signal.signal(signal.SIGTERM, print)
 answers, stops = [], [signal.{name}]
 def reward(step):
     answers.append(step)
@@ -257,20 +258,22 @@ def reward(step):
     return answers.pop(0) == step
 def train(*arguments, **options):
     try:
-        samebits.train(*arguments, **options)
+        getattr(samebits, sys.argv[1])(*arguments, **options)
     except (KeyboardInterrupt, SystemExit):
-        samebits.train(*arguments, **options)
+        getattr(samebits, sys.argv[1])(*arguments, **options)
 """
 
 
-def test_ctrl_c_lets_a_call_end_so_that_its_process_can_train_again(tmp_path, undisturbed):
-    done = run_script(tmp_path, TRAINS_AGAIN.format(name="SIGINT"))
+@pytest.mark.parametrize("command", ["train", "train_reference"])
+def test_ctrl_c_lets_a_call_end_so_that_its_process_can_train_again(tmp_path, undisturbed, command):
+    done = run_script(tmp_path, TRAINS_AGAIN.format(name="SIGINT"), command)
     assert done.returncode == 0, done.stderr
     assert feeds.history(tmp_path / "run") == undisturbed
 
 
-def test_a_process_whose_call_was_interrupted_trains_no_more(tmp_path):
-    done = run_script(tmp_path, TRAINS_AGAIN.format(name="SIGTERM"))
+@pytest.mark.parametrize("command", ["train", "train_reference"])
+def test_a_process_whose_call_was_interrupted_trains_no_more(tmp_path, command):
+    done = run_script(tmp_path, TRAINS_AGAIN.format(name="SIGTERM"), command)
     assert "was interrupted in this process" in done.stderr and not feeds.history(tmp_path / "run")
 
 
@@ -278,13 +281,46 @@ def test_a_callback_may_outlast_the_watchdog(tmp_path):
     setup = """
 import time
 options["overrides"] = {"cluster.watchdog": 6}
-options["on_step"] = lambda record: time.sleep(45 * (record.step == 1))
+options["on_step"] = lambda record: time.sleep(14 * (record.step == 1))
 options["overrides"]["checkpoint.every"] = 1
 def train(_, run, **options):
     samebits.train(feeds.job(steps=20), run, **options)
 """
     assert run_script(tmp_path, setup).returncode == 0
     assert RunLog.open(tmp_path / "run").state.generation == 1
+
+
+HUNG_CALLBACK = """
+def on_step(record):
+    if record.step == 2:
+        {hang}
+def train(_, run, **options):
+    overrides = {{"cluster.watchdog": 5, "checkpoint.every": 1}}
+    samebits.train(feeds.job(steps=1000), run, on_step=on_step, overrides=overrides, **options)
+"""
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("thread", ["import threading\n", THREAD], ids=["fork", "spawn"])
+def test_a_callback_that_hangs_is_interrupted_and_no_step_is_lost(tmp_path, thread):
+    done = run_script(
+        tmp_path, HUNG_CALLBACK.format(hang="threading.Event().wait()"), thread=thread
+    )
+    assert "A callback held up the feed's function for over 15 s" in done.stderr
+    state = RunLog.open(tmp_path / "run").state
+    assert (done.returncode, state.generation) == (1, 1) and state.saved == state.step >= 2
+
+
+@pytest.mark.slow
+def test_a_callback_that_cant_be_interrupted_ends_the_job_too(tmp_path):
+    hang = 'wait_for(lambda: RunLog.open(folder / "run").state.ended, "the end of the job")'
+    setup = f"""{HUNG_CALLBACK.format(hang=hang)}
+from concurrent.futures import ThreadPoolExecutor
+from tests.processes import wait_for
+def train(*arguments, train=train, **options):
+    ThreadPoolExecutor(1).submit(train, *arguments, **options).result()
+"""
+    assert "were alive, but stuck" in run_script(tmp_path, setup).stderr
 
 
 def test_a_callback_may_share_the_functions_checker_and_database(tmp_path, undisturbed):
@@ -344,7 +380,7 @@ def train(_, run, **options):
 def test_a_host_whose_function_failed_is_unavailable_for_a_later_step():
     """Another host has made the step between. The requests stand for its rank's."""
     sent = []
-    with closing(feeders.FeedServer(None, "", 60)) as server:
+    with closing(feeders.FeedServer(None, 60)) as server:
         server._call = lambda *_: 1 / 0
         for step in 2, 2, 3:
             server._hear(None, SimpleNamespace(send=sent.append), feeders._Request(step, 0))

@@ -20,8 +20,9 @@ from samebits.cluster.protocol.terms import (
     with_given,
 )
 from samebits.config import Checkpoints, Settings
-from samebits.data.feed import Signalled
-from samebits.errors import Damaged, Diverged, NonFinite, Refused
+from samebits.data.dataset import Batch
+from samebits.data.feed import FeedCalls, FeedInterrupted, Signalled
+from samebits.errors import Damaged, Diverged, NonFinite, Refused, SamebitsError
 from samebits.graph.blocks import blocks_of
 from samebits.job import Job
 from samebits.job.amended import change_for, held_out_record
@@ -69,6 +70,7 @@ from samebits.store.log.heartbeat import Heartbeat
 from samebits.store.log.held_out import with_held_out
 from samebits.store.log.run_log import RunLog
 from samebits.system import machine
+from samebits.system.interruption import call_until
 from samebits.system.signals import ECHO_SECONDS
 from samebits.training.loop import StepPart, take_steps
 from samebits.trust.authors import with_authors
@@ -93,6 +95,7 @@ class StopRequest:
         self.asked = False
         self.signal: int | None = None
         self._since = 0.0
+        self._is_calling = self._is_urgent = False
 
     def ask(self, number: int | None = None) -> None:
         if number == self.signal == signal.SIGINT and time.monotonic() > self._since + ECHO_SECONDS:
@@ -100,6 +103,29 @@ class StopRequest:
         self.asked = True
         if number and not self.signal:
             self.signal, self._since = number, time.monotonic()
+        self._is_urgent |= number not in (None, signal.SIGINT)
+        if self._is_calling and self._is_urgent:
+            raise FeedCalls.interruption()
+
+    def call_feed(self, function: Callable[[], Batch]) -> Batch:
+        """No rows count after a signal. Ctrl-C lets the call end, so a notebook can train again."""
+
+        def call() -> Batch:
+            try:
+                self._is_calling = True
+                return function()
+            finally:
+                self._is_calling = False
+
+        try:
+            if not self.signal:
+                rows = call_until(lambda: self._is_urgent, FeedCalls.interruption, call)
+                if not self.signal:
+                    return rows
+        except (FeedInterrupted, SamebitsError):
+            if not self.signal:
+                raise
+        raise Signalled
 
 
 class ReferenceGeneration:
@@ -143,7 +169,7 @@ class ReferenceGeneration:
         policy = self._begin(last, tell)
         logged_at = saved_at = time.monotonic()
 
-        provide_rows = rows_provider(reference, lambda: stop.signal)
+        provide_rows = rows_provider(reference, stop.call_feed)
         unsaved: StepRecord | None = None
 
         def take_step(step: int) -> StepPart:

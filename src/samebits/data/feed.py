@@ -21,12 +21,31 @@ class Signalled(Exception):
 
 
 class FeedInterrupted(BaseException):
-    """Raised inside a call of the function, once nobody wants its rows.
+    """Raised inside a call of the function, once nobody wants its rows."""
 
-    That may leave a checker's answer unread. So once it `was_raised`, the process calls no feed.
+
+class FeedCalls:
+    """This process's calls of feeds.
+
+    One that fails may leave a checker's answer unread, which any function could then get. So no
+    call follows it.
     """
 
-    was_raised = False
+    has_failed = False
+
+    @classmethod
+    def interruption(cls) -> FeedInterrupted:
+        """To be raised in the user's code. The call has failed even if that catches it."""
+        cls.has_failed = True
+        return FeedInterrupted()
+
+    @classmethod
+    def require_none_failed(cls) -> None:
+        if cls.has_failed:
+            raise Refused(
+                "A feed's function has raised or was interrupted in this process, so a checker may "
+                "now answer the wrong questions. Start the script, or the notebook's kernel, again."
+            )
 
 
 class Feed(Dataset):

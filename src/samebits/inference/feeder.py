@@ -10,14 +10,11 @@ from samebits.arithmetic.float_mode import OwnMode
 from samebits.arithmetic.floats import Array
 from samebits.data import Feed
 from samebits.data.dataset import Batch
-from samebits.data.feed import FeedFunction, FeedInterrupted
-from samebits.errors import Refused, SamebitsError
+from samebits.data.feed import FeedCalls, FeedFunction, FeedInterrupted
+from samebits.errors import SamebitsError
 from samebits.inference.loaded import LoadedModel
 from samebits.job import Job
 from samebits.models.trained.model import Trained
-
-# The code of the functions that have raised in this process, perhaps with an answer unread.
-FAILED: set[object] = set()
 
 
 class FeedCaller:
@@ -38,11 +35,12 @@ class FeedCaller:
         self._mode = OwnMode()
 
     def __call__(self, step: int) -> Batch:
+        FeedCalls.require_none_failed()
         model, count = self._model_for(step), self._spec.rows(step).size
         try:
             returned = self._mode.call(self._function, model, step, count)
         except BaseException as error:
-            FAILED.add(_code_of(self._function))
+            FeedCalls.has_failed = True
             if isinstance(error, KeyboardInterrupt | FeedInterrupted):
                 raise
             # Always this kind, or an error of the user's could be taken for a fault of the host.
@@ -65,20 +63,7 @@ def with_a_feeder(job: Job) -> Job:
     """`job` as trainers get it, since they can't import inference themselves."""
     if not isinstance(feed := job.data, Feed) or feed.function is None:
         return job
-    if FeedInterrupted.was_raised or _code_of(feed.function) in FAILED:
-        raise Refused(
-            "A feed's function has raised or was interrupted in this process, so a checker may now "
-            "answer the wrong questions. Start the script, or the notebook's kernel, again."
-        )
+    FeedCalls.require_none_failed()
     job = copy.copy(job)
     job.feeder = partial(FeedCaller, feed, feed.function)
     return job
-
-
-def _code_of(function: object) -> object:
-    """It is equal for a function that is defined again, and differs for one that is mended."""
-    if isinstance(function, partial):
-        return _code_of(function.func)
-    if wrapped := getattr(function, "__wrapped__", None):
-        return _code_of(wrapped)
-    return getattr(function, "__code__", type(function))

@@ -9,7 +9,6 @@ import gc
 import math
 import mmap
 import os
-import select
 import signal
 import socket
 import struct
@@ -19,6 +18,7 @@ from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
+from itertools import count
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -28,17 +28,18 @@ from samebits.arithmetic import machine
 from samebits.config import Table
 from samebits.data import Feed
 from samebits.data.dataset import Batch
-from samebits.data.feed import FeedInterrupted, Signalled
+from samebits.data.feed import FeedCalls, FeedInterrupted, Signalled
 from samebits.errors import SamebitsError, Unavailable
 from samebits.job import Job
 from samebits.job.definition import MakeRows
 from samebits.results.scripts import Script
 from samebits.spec import Spec
 from samebits.system import processes
+from samebits.system.interruption import TICK_SECONDS, call_until
 from samebits.system.loop import Loop
-from samebits.system.signal_relay import CREDENTIALS
-from samebits.system.signals import ECHO_SECONDS, STOP_SIGNALS, handled
+from samebits.system.signals import ECHO_SECONDS, STOP_SIGNALS
 from samebits.training.host_memory import HostMemory
+from samebits.transport.local_sockets import has_hung_up, is_same_user, is_waiting, listen_locally
 from samebits.transport.pipes import Pipe
 
 BEAT_SECONDS = 0.25
@@ -73,7 +74,7 @@ class _Request(NamedTuple):
 class Served:
     """Stands for a job's `feeder` in the processes that only have the feed server's address."""
 
-    address: str
+    address: bytes
     beat_file: Path
     watchdog: float
 
@@ -83,6 +84,8 @@ class Served:
         except OSError:  # Some systems hide the file. The watchdog then counts callbacks too.
             return Script.READY
         silence = time.monotonic() - seen_at
+        if overdue == Script.LONG_CALLBACK and silence > (_TRIES + 1) * self.watchdog:
+            return Script.LONG_CALL  # No interruption has ended it, so the watchdog ends the job.
         if overdue == Script.FAILED or silence > self.watchdog:
             return Script(overdue)
         is_in_callback = overdue == Script.LONG_CALLBACK and silence > _POLL_SECONDS
@@ -99,11 +102,10 @@ def feed_server(job: Job, watchdog: float) -> Iterator[tuple[Job, "FeedServer | 
         yield job, None
         return
     served = copy.copy(job)
-    address = f"\0samebits-feed-{os.urandom(16).hex()}"
     served.data = job.data.example_only()
-    with closing(FeedServer(job, address, watchdog)) as server:
+    with closing(FeedServer(job, watchdog)) as server:
         beat_file = Path(f"/proc/{os.getpid()}/fd/{server.beat_file}")
-        served.feeder = Served(address, beat_file, watchdog)
+        served.feeder = Served(server.address, beat_file, watchdog)
         yield served, server
 
 
@@ -183,11 +185,10 @@ class FeedServer:
     server then hangs up, and the ranks save the step before.
     """
 
-    def __init__(self, job: Job, address: str, watchdog: float) -> None:
+    def __init__(self, job: Job, watchdog: float) -> None:
         self._job, self._watchdog = job, watchdog
-        self._listener = socket.socket(socket.AF_UNIX)
-        self._listener.bind(address)
-        self._listener.listen()
+        self._listener = listen_locally()
+        self.address: bytes = self._listener.getsockname()
         self._ranks: set[socket.socket] = set()
         self._weights: dict[socket.socket, mmap.mmap] = {}
         self._feeds: dict[socket.socket, _HostsFeed] = {}
@@ -215,7 +216,24 @@ class FeedServer:
         for rank in list(self._ranks):
             with suppress(OSError):  # It is being closed.
                 rank.shutdown(socket.SHUT_RDWR)
-        self._interrupt()
+        if self._is_calling and self._is_call_given_up:
+            raise FeedCalls.interruption()
+
+    def call_back(self, callback: Callable[[Any], None], event: object) -> None:
+        """A callback is interrupted once a rank has waited for it as long as a call may take."""
+        most, seconds = _TRIES * self._watchdog, count(TICK_SECONDS, TICK_SECONDS)
+
+        def is_given_up() -> bool:
+            return any(map(is_waiting, [self._listener, *self._ranks])) and next(seconds) > most
+
+        try:
+            call_until(is_given_up, FeedCalls.interruption, partial(callback, event))
+        except FeedInterrupted as interruption:
+            self.on_signal(signal.SIGTERM)
+            raise SamebitsError(
+                f"A callback held up the feed's function for over {most:g} s, and was interrupted. "
+                "If it needs longer, raise cluster.watchdog."
+            ) from interruption
 
     def close(self) -> None:
         self._listener.close()
@@ -227,11 +245,6 @@ class FeedServer:
     def _is_call_given_up(self) -> bool:
         return bool(self._failure) or (self._is_stopped and time.monotonic() > self._spared_until)
 
-    def _interrupt(self) -> None:
-        if self._is_calling and self._is_call_given_up:
-            FeedInterrupted.was_raised = True
-            raise FeedInterrupted
-
     def _beat(self, overdue: Script) -> None:
         state = Script.FAILED if self._failure else overdue
         os.pwrite(self.beat_file, _BEAT.pack(time.monotonic(), state), 0)
@@ -242,9 +255,8 @@ class FeedServer:
 
     def _accept(self, loop: Loop) -> None:
         rank = self._listener.accept()[0]
-        peer = rank.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, CREDENTIALS.size)
         self._ranks.add(rank)
-        if self._is_stopped or CREDENTIALS.unpack(peer)[1] != os.geteuid():
+        if self._is_stopped or not is_same_user(rank):
             self._forget(rank)
         else:
             loop.watch(rank, lambda _: self._take_weights(loop, rank))
@@ -284,10 +296,10 @@ class FeedServer:
         """A call that fails may have left a checker's answer unread, so it is the last."""
         self._beat(Script.LONG_CALL)
         pipe.send(None)
-        began = time.monotonic()
+        began, call = time.monotonic(), partial(self._call, rank, request)
+        is_given_up = partial(self._has_run_out, count(TICK_SECONDS, TICK_SECONDS))
         try:
-            with self._watched():
-                rows = self._call(rank, request)
+            rows = call_until(is_given_up, FeedCalls.interruption, call)
         except FeedInterrupted:
             self._is_calling = False
         except Exception as error:
@@ -303,48 +315,18 @@ class FeedServer:
         mask = signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
         try:
             self._is_calling = True
-            if _has_hung_up(rank):
+            if has_hung_up(rank):
                 raise FeedInterrupted
             return self._feeds[rank](request)
         finally:
             self._is_calling = False
             signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
-    @contextmanager
-    def _watched(self) -> Iterator[None]:
-        """Interrupts a call after a stop signal, or once it has outlasted all of the job's tries.
-
-        That is done again and again, since its clean-up may wait for a dead worker.
-        """
-        if threading.current_thread() is not threading.main_thread():
-            yield
-            return
-        done, caller = threading.Event(), threading.get_ident()
-
-        def watch() -> None:
-            waited = 0.0  # in ticks, which don't pass while this process is paused
-            while not done.wait(_POLL_SECONDS):
-                waited += _POLL_SECONDS
-                if waited > _TRIES * self._watchdog:
-                    self._failure = SamebitsError(
-                        f"The feed's function took over {_TRIES * self._watchdog:g} s for step "
-                        f"{self._step}, and was interrupted. If it needs longer, raise "
-                        "cluster.watchdog."
-                    )
-                if self._is_call_given_up and not done.wait(_POLL_SECONDS):
-                    signal.pthread_kill(caller, signal.SIGRTMIN)
-
-        watcher = threading.Thread(target=watch, daemon=True)
-        with handled({signal.Signals.SIGRTMIN: self._interrupt}):
-            watcher.start()
-            try:
-                yield
-            finally:
-                done.set()
-                watcher.join()
-
-
-def _has_hung_up(sock: socket.socket) -> bool:
-    poll = select.poll()
-    poll.register(sock, select.POLLHUP)
-    return bool(poll.poll(0))
+    def _has_run_out(self, seconds: Iterator[float]) -> bool:
+        """Whether a stop signal has come, or the call has outlasted all of the job's tries."""
+        if next(seconds) > _TRIES * self._watchdog:
+            self._failure = SamebitsError(
+                f"The feed's function took over {_TRIES * self._watchdog:g} s for step "
+                f"{self._step}, and was interrupted. If it needs longer, raise cluster.watchdog."
+            )
+        return self._is_call_given_up

@@ -145,6 +145,8 @@ def run_hosts(
         if feed:
             feed.serve_in(loop)
 
+    if feed:
+        on_event = partial(feed.call_back, on_event)
     run_agents = partial(_run_agents, launch, repeats_notices)
     here = partial(run_agents, on_signal=on_signal, on_loop=on_loop)
     with closing(RowServer(settings.cluster.watchdog)) as rows:
