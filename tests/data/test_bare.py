@@ -10,6 +10,7 @@ import pytest
 
 from samebits import Refused, Tokens
 from samebits.data.new_files import require_sound_files
+from tests.data.writers import megatron, patch
 
 TOKENS = np.random.default_rng(0).integers(3, 32000, 8196).astype("<u2")
 BYTES, COUNT = TOKENS.tobytes(), len(TOKENS)
@@ -104,3 +105,11 @@ def test_a_stored_runs_file_still_opens_as_it_did(tmp_path):
     (tmp_path / "a.bin").write_bytes(CONTAINERS["lit-gpt"])
     tokens = Tokens(tmp_path / "a.bin", seq=20, vocab=32000, dtype="uint16")
     assert tokens.read(np.arange(1))["inputs"][0, 12:].tolist() == TOKENS[:8].tolist()
+
+
+def test_a_megatron_index_must_cover_its_tokens(tmp_path):
+    path = megatron(tmp_path, TOKENS)
+    require_sound_files([Tokens(path, seq=8, vocab=32000)])
+    patch(path.with_suffix(".idx"), 34, struct.pack("<i", 100))  # the first sequence's length
+    with pytest.raises(Refused, match=r"don't lie end to end.*number 1"):
+        require_sound_files([Tokens(path, seq=8, vocab=32000)])

@@ -90,3 +90,13 @@ def test_a_config_can_allow_an_overlap():
     with pytest.raises(Refused, match="allow_overlap"):
         checked('files = "t.npy", held_out = "v.npy"')
     checked('files = "t.npy", held_out = "v.npy", allow_overlap = true')
+
+
+def test_short_texts_need_no_key_to_be_found_in_the_training_data():
+    lines = [json.dumps({"text": f"{n} times 7 is {n * 7}"}) for n in range(3000)]
+    Path("t.jsonl").write_text("\n".join(lines[:2800]))
+    Path("other.jsonl").write_text("\n".join(lines[2800:]))
+    Path("leaked.jsonl").write_text("\n".join(lines[::-17]))
+    checked('kind = "text", files = "t.jsonl", held_out = "other.jsonl"')
+    with pytest.raises(Refused, match="would be trained on"):
+        checked('kind = "text", files = "t.jsonl", held_out = "leaked.jsonl"')

@@ -21,9 +21,10 @@ _CONTROLS = re.compile(r"[\x00-\x08\x0e-\x1f\ufffd]")
 _CONTAINERS = {
     rb"LITPKDS": "a packed chunk of lit-gpt or TinyLlama, with a header of 24 bytes",
     rb".{4}\x00{4}\{\s*\"": "a safetensors file",
+    rb"\x04\x22\x4d\x18|7z\xbc\xaf\x27\x1c": "compressed with LZ4 or 7-Zip",
     rb".{257}ustar": "a tar archive",
     rb"\x80[\x04\x05]\x95.{4}\x00{4}|\x80[\x02\x03](c[a-z_]{5}|[\]}]q\x00|\x8a\nl)": "a pickle",
-    rb"..\x34\x01.{508}\x00{512}(?!\x00{1024})": "an llm.c file of another kind than token shards",
+    rb"..\x34\x01.{124}\x00{896}(?!\x00{1024})": "an llm.c file of another kind than token shards",
 }
 # Capitals, or a word and a small version number.
 _NAME = re.compile(rb"[A-Z][A-Z0-9_]{5,}|[A-Za-z]\w{3,15}(?=.{0,4}\x00{3})", re.DOTALL)

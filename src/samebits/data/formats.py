@@ -36,6 +36,7 @@ _MEGATRON_HEADER = struct.Struct("<9sQBQQ")
 _MEGATRON_TYPES = {1: "u1", 2: "i1", 3: "<i2", 4: "<i4", 5: "<i8", 8: "<u2", 9: "<u4", 10: "<u8"}
 _NOT_TOKEN_SUFFIXES = (".pkl", ".pickle", ".pt", ".safetensors", ".tar", ".tfrecord")
 _HEAD = 1024
+_SEQUENCES_CHECKED = 1 << 14
 PAIR_NOTE = b"# masked %s\n"  # a comment that ends the header of a .npy file
 _PAIR = re.compile(PAIR_NOTE % rb"(\w+)")
 
@@ -48,6 +49,7 @@ class ArrayFile(NamedTuple):
     shape: tuple[int, ...]
     pair: bytes | None = None
     is_bare: bool = False
+    index_file: File | None = None  # Megatron's
 
 
 def find(patterns: Paths, base: Path = Path()) -> list[Path]:
@@ -229,7 +231,22 @@ def _megatron(index: File, path: File) -> ArrayFile:
             (start,) = struct.unpack("<Q", file.read(8))
             end = start // dtype.itemsize + length
     with opened(path) as file:
-        return _array(path, 0, size_of(file), dtype, (end,))
+        return _array(path, 0, size_of(file), dtype, (end,))._replace(index_file=index)
+
+
+def require_end_to_end(index: File, width: int) -> None:
+    """Refuses a Megatron index whose first sequences leave bytes of the .bin out, or share some."""
+    with opened(index) as file:
+        sequences = _MEGATRON_HEADER.unpack(file.read(_MEGATRON_HEADER.size))[3]
+        count = min(sequences, _SEQUENCES_CHECKED)
+        sizes = np.frombuffer(file.read(4 * count), "<i4").astype(np.int64) * width
+        file.seek(_MEGATRON_HEADER.size + 4 * sequences)
+        starts = np.frombuffer(file.read(8 * count), "<i8")
+    if len(apart := np.flatnonzero(starts != sizes.cumsum() - sizes)):
+        raise Refused(
+            f"The sequences of {index} don't lie end to end in its .bin, from number {apart[0]} "
+            "on. Read them with the tool that wrote them, and save them with numpy.save."
+        )
 
 
 def _array(

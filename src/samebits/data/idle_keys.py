@@ -41,7 +41,7 @@ def _idle(table: Table, sources: Table) -> Iterator[tuple[str, str]]:
     if name is None and not any(map(tokenizes, (table, *named))):
         yield "tokenizer_rules", "the data has no tokenizer"
     if name in (None, BYTES):
-        for key in "tokenizer_revision", "tokenizer_built":
+        for key in "tokenizer_revision", "tokenizer_built", "commits":
             yield key, "data.tokenizer names none on the hub"
     elif hub.is_local(name, revision) and revision != sources.get("model", {}).get("revision"):
         yield "tokenizer_revision", f"the tokenizer is in the folder {name}"

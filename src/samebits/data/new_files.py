@@ -19,6 +19,7 @@ from samebits.data.formats import (
     found_beside,
     mask_beside,
     pairs_once,
+    require_end_to_end,
 )
 from samebits.data.held_out_leaks import ranges_of
 from samebits.data.masks import require_own_masks
@@ -69,6 +70,8 @@ def _require_sound(tokens: Tokens) -> None:
     for array in tokens.arrays:
         if array.is_bare:
             require_only_tokens(array.extent.path, array.dtype)
+        if array.index_file:
+            require_end_to_end(array.index_file, array.dtype.itemsize)
         if not tokens.masks:
             _require_no_mask(array)
     if tokens.masks:
