@@ -194,6 +194,9 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Preparing corpora and chats](corpora-and-chats.md)
 - [A second look at chats, tokenizers, adapters and forks, by a model](data-sweep.md)
 - [The order of a mixture](mixtures.md)
+- [A mixture's sources have separate shuffles](separate-shuffles.md)
+- [Files that only look bare, and keys that do nothing](only-tokens.md)
+- [Leaks are measured by the tokens that matches cover](leaks-by-coverage.md)
 - [Token files in a bucket](data-in-a-bucket.md)
 - [Output that can't stop training](output-and-tensorboard.md)
 - [Inspecting a step, and a model that stays loaded](using-a-model.md)
