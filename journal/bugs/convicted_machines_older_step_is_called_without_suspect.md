@@ -1,11 +1,13 @@
-# Sound machines don't void the old steps of one that no check named (open)
+# Sound machines didn't void the old steps of one that no check named
 
 **Found by:** a model tester of faults, with the script `convicted_machines_older_step_is_called_without_suspect`.
 
-**How it shows:** A machine errs from step 6 on, where spot checks can't see it. Three sound ones void its last step, find an older one wrong too, and end with code 4. The run stays unproven, so nothing wrong passes.
+**How it showed:** A machine errs from step 6 on, where spot checks can't see it. Three sound ones voided its last step, found an older one wrong too, and ended with code 4.
 
-**Cause:** `_may_void` lets only the latest steps go, unless a check has pointed at a machine.
+**Cause:** Changed rows or code give the same log as a bad machine, and voiding for those [deletes a sound run](disputed_old_run_refuses_sound_machines.md). `_may_void` guessed by the step's age which it was.
 
-**Why it stays:** Rows that have changed on every machine give the same log. Voiding on would then delete every checkpoint of a sound run, as [another fix did](disputed_old_run_refuses_sound_machines.md) before it was undone. The ending names the replay and the rewind.
+**Fix:** The log knows. A generation's entry has the step after which its release committed all of them, and that release checks each read against the spec or logs its hash. A vote voids a step of any age if release and rows are the same, and otherwise none.
 
-**Test:** `test_sound_machines_void_old_steps_of_a_machine_that_no_check_named` in `tests/cluster/protocol/test_juries.py`, an expected failure.
+**Limit:** If every machine errs alike, as with a bug on one kind of processor, the vote goes against a sound run, back to its start. So a void by vote keeps the files of its newest checkpoint. A row that a class gave wrongly only once looks like changed data, and ends the job with code 4.
+
+**Test:** `test_sound_machines_void_old_steps_of_a_machine_that_no_check_named` in `tests/cluster/protocol/test_juries.py`, and the last three of `test_search.py` there. Those replace a test that stood for changed data by making all hosts err, which is now the limit above.

@@ -6,10 +6,11 @@
 
 **Cause:** The hosts can't read an entry of format 3.
 
-**Fix:** These commands refuse a run whose lease is being renewed under another protocol. An earlier release's `reference` has no lease (K56),
-so they watch for its heartbeat or its next entry. One of 0.3.0 or earlier has no heartbeat, so in a step that outlasts the time-out nothing tells it from a dead one.
-Neither does anything if one of any earlier release is paused past the time-out. When it wakes, it ends with code 2 and no save, so its unsaved steps are redone.
+**Fix:** These commands refuse a run whose lease is being renewed under another protocol.
+An earlier release's `reference` has no lease (K56), so at first they watched for its heartbeat or its next entry. But a paused job looks dead, and so does a long step of 0.3.0. When it woke, it ended with code 2 and no save.
 
-**Test:** `tests/audit/test_interject.py`: `test_nothing_is_written_under_a_live_job_of_another_release` and the next.
+So the watch is gone. `prune`, `amend`, `readmit` and a pin are refused as long as an earlier release's generation is live in the log. A rewind is not, since it ends a generation of any release. That also keeps a killed job's run from being stuck, where its start is refused until a rewind.
 
-**Cost:** After such a job was killed, they wait one time-out.
+**Test:** `tests/audit/test_interject.py`: `test_nothing_is_written_under_a_live_job_of_another_release` and the next two.
+
+**Cost:** After such a job was killed, the run needs a start, or a rewind to its last step, before those commands.

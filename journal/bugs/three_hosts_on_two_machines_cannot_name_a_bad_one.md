@@ -10,5 +10,5 @@
 
 **Limit:** A fault that repeats on the piece and passes the self-test still ends the job, since nothing tells it from its mirror image.
 
-**Test:** `test_a_bad_host_that_is_alone_on_one_of_two_machines_is_named` in `tests/training/spot_checks/test_judges.py`, on real ranks. An expected failure in `tests/cluster/protocol/test_juries.py` shows the limit.
+**Test:** `test_a_bad_host_that_is_alone_on_one_of_two_machines_is_named` in `tests/training/spot_checks/test_judges.py`, on real ranks. A test in `tests/cluster/protocol/test_juries.py` shows the limit.
 That file's bad hosts were meant to err alike, but didn't when ranks started in a new interpreter. Now the fault itself says so.

@@ -17,4 +17,4 @@ A new machine with the suspect's very error proves its steps too, and the log ha
 One bad machine among four then costs up to three more generations. A limit of three mended none of the five scenes that fail on three machines.
 The test of five machines then needed one more redo after its first bar, and ran out of time. So juries with no part in the result are now heard first, which cut ten such scenes from 1,175 to 904 simulated seconds.
 
-**Test:** `test_two_machines_that_err_alike_do_not_outvote_three` and `test_nor_do_they_decide_against_two` in `tests/cluster/protocol/test_juries.py`. `test_two_suspects_that_err_alike_do_not_prove_each_others_steps` beside them is expected to fail.
+**Test:** `test_two_machines_that_err_alike_do_not_outvote_three` and `test_nor_do_they_decide_against_two` in `tests/cluster/protocol/test_juries.py`. `test_two_suspects_that_err_alike_prove_each_others_steps_as_sound_ones_would` beside them shows the limit.

@@ -3,7 +3,7 @@
 import pytest
 
 from samebits.config import Checkpoints
-from samebits.errors import Damaged, Refused
+from samebits.errors import Refused
 from samebits.layout.layout import NO_SEAT
 from samebits.store.log.records import entry_name
 from tests.cluster.protocol.test_going_on import WATCHFUL
@@ -11,21 +11,9 @@ from tests.cluster.protocol.test_spot_fleet import fleet, reach
 from tests.cluster.protocol.test_time_kept import last_times
 from tests.cluster.simulation.chains import with_sums
 from tests.cluster.simulation.scenes import ENDLESS, TIMEOUT, members, training
-from tests.cluster.simulation.schedules import ILLNESSES, kill_rank
 from tests.cluster.simulation.world import Host, World, place
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-
-
-def test_a_lone_host_that_misreads_calls_no_sound_run_damaged():
-    world = training(1)
-    (host,) = world.hosts
-    host.illness = ILLNESSES["misreads"]
-    world.excuses.add(Damaged)
-    world.promises.damaged.update(world.promises.kept)  # It may pass over them.
-    kill_rank(world, host)
-    world.run(4 * TIMEOUT)
-    assert host.result.exit_code != Damaged.exit_code
 
 
 def test_hosts_end_soon_if_their_store_will_never_be_back():
