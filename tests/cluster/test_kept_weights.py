@@ -3,7 +3,7 @@
 import pytest
 
 from samebits.store.log.entries import Generation
-from tests.cluster.real import agent_of, session
+from tests.cluster.real import agent_of, kill, session
 from tests.cluster.test_increments import SUMS, with_increments
 from tests.cluster.test_kept_leaves import logged, notes
 from tests.cluster.test_kept_state import LARGER, RECIPES, join_one_by_one, last_load
@@ -75,4 +75,28 @@ def test_weights_that_changed_in_memory_reach_no_commit(run, recipe, flipped):
     assert len(run.causes) == 2 + flipped
     left_out = {agent_of(host.name) for host in run.state.current.quarantined}
     assert bool(left_out) == (flipped == 2) and left_out.isdisjoint(session(joiner.pid))
+    run.stop()
+
+
+@pytest.mark.parametrize("recipe", ["adamw in fp32", "adamw in bf16"])
+def test_copies_that_another_hosts_update_has_reached_are_not_taken_for_whole(run, recipe):
+    """The survivors never begin the update, so both have the same mix of old and new rows."""
+    run.overrides = (*RECIPES["adamw in fp32"], f"train.precision={recipe[-4:]}", "layout.tp=1")
+    run.trap("save every step").touch()
+    lost, *survivors = join_one_by_one(run, 1, 1, 1)
+    run.trap("notes").touch()
+    run.arm("step")
+    run.caught("step")
+    run.wait(lambda: len(notes(run, "Step", run.state.saved + 1)) == 3, "all to begin one step")
+    step = run.state.saved + 1
+    for launcher in survivors:
+        run.arm(f"vote.{launcher.pid}", "hang")
+    run.release("step")
+    run.wait(lambda: notes(run, "Step", step + 1), "one host's update")
+    kill(*session(lost.pid))
+    for launcher in survivors:
+        run.trap(f"vote.{launcher.pid}").unlink()
+    run.goes_on(2)
+    assert not any("kept copy" in cause for cause in run.causes)
+    assert not any(each.quarantined for each in run.entries(Generation))
     run.stop()

@@ -64,13 +64,14 @@ def sent_by(rank: int, what: str) -> Iterator[None]:
 class Transfer:
     """One send or receive. Its buffers belong to the mesh until it is done."""
 
-    __slots__ = ("_failure", "_gate", "began", "data", "done", "label", "parts", "then")
+    __slots__ = ("_failure", "_gate", "before", "began", "data", "done", "label", "parts", "then")
 
     def __init__(
         self, label: tuple[str, str], parts: list[memoryview] | None, then: Callback | None = None
     ) -> None:
         self.label, self.began = label, 0.0  # for the timeline: the direction and the operation
         self.parts, self.then = parts, then
+        self.before: Callback | None = None
         self.data = bytearray()
         self.done = False
         self._failure: BaseException | None = None
@@ -176,9 +177,13 @@ class Mesh:
         op: str,
         buffers: Sequence[object] | None = None,
         then: Callback | None = None,
+        before: Callback | None = None,
     ) -> Transfer:
-        """`then` runs once the bytes are in place: in the loop's thread, unless they came early."""
+        """`before` runs when the frame has begun to come and no buffer has changed, and must not
+        use the mesh. `then` runs once the bytes are in place. Both run in the loop's thread, unless
+        the frame came early."""
         transfer = Transfer(("receive", op), None if buffers is None else views(buffers), then)
+        transfer.before = before
         key = peer, self._tag(step, op)
         with self._lock:
             if not self._admit(transfer):
@@ -253,7 +258,10 @@ class Mesh:
             self.received_bytes += size
             parts = self._posted[key][0].parts if key in self._posted else None
             if parts is not None and sum(map(len, parts)) == size:
-                return parts, partial(self._finish, _take(self._posted, key))
+                transfer = _take(self._posted, key)
+                if transfer.before:
+                    transfer.before()
+                return parts, partial(self._finish, transfer)
         if listener := self._listeners.get(key[1].operation):
             buffers, arrived = listener[1](size)
             parts = views(buffers)
@@ -297,6 +305,8 @@ class Mesh:
         self._deliver(key[0], transfer, data)
 
     def _deliver(self, peer: int, transfer: Transfer, data: bytearray) -> None:
+        if transfer.before:
+            transfer.before()
         parts = transfer.parts
         if parts is None:
             transfer.data = data

@@ -19,6 +19,7 @@ from xxhash import xxh3_64_intdigest
 from samebits.arithmetic.kernels import Array
 from samebits.graph.nodes import ParameterInfo
 from samebits.layout.layout import Layout
+from samebits.system.loop import Callback
 from samebits.transport.mesh import Mesh, Transfer, sent_by
 from samebits.zero.differences import Decoder, Encoder
 from samebits.zero.memory import ZeroMemory
@@ -159,10 +160,10 @@ class _Decoding:
         self._arriving: dict[Message, Transfer] = {}
         self._queued = self._decoded = 0  # bytes; each has one thread that writes it
 
-    def expect(self, owner: int, step: int, message: Message) -> None:
+    def expect(self, owner: int, step: int, message: Message, before: Callback) -> None:
         """Before the message can have been sent."""
         then = partial(self._arrived, owner, message)
-        self._arriving[message] = self._mesh.receive(owner, step, message.op, then=then)
+        self._arriving[message] = self._mesh.receive(owner, step, message.op, None, then, before)
 
     def _arrived(self, owner: int, message: Message) -> None:
         data = self._arriving.pop(message).data
@@ -274,6 +275,7 @@ class WeightAllGather:
             buckets.insert(0, len(self.own) - 1)
         self._rounds += 1
         self._awaited = set(buckets)
+        touch = partial(self._copy.touch, self._rounds)
         for bucket in buckets:
             for _, message in (*self._sends[bucket], *self._receives[bucket]):
                 message.is_first = is_first or bucket == len(self.own) - 1
@@ -281,10 +283,10 @@ class WeightAllGather:
                 self._old[message] = list(_held_elsewhere(message))
             for owner, message in self._receives[bucket]:
                 if message.words or (at_first and self._has_offered):
-                    self._decoding.expect(owner, step, message)
+                    self._decoding.expect(owner, step, message, touch)
                 else:
                     arrive = partial(message.arrive, self._copy)
-                    self._mesh.receive(owner, step, message.op, message.plain, arrive)
+                    self._mesh.receive(owner, step, message.op, message.plain, arrive, touch)
         return buckets
 
     def send(self, bucket: int, step: int) -> None:

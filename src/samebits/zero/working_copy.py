@@ -24,7 +24,7 @@ class WorkingCopy:
     Each rank sets that for itself.
     """
 
-    _STEP, _ROUNDS = range(2)
+    _STEP, _ROUNDS, _TOUCHED = range(3)
 
     def __init__(
         self, weights: dict[str, Array], quanta: dict[str, Array], owners: list[int], ranks: int
@@ -33,12 +33,20 @@ class WorkingCopy:
         self.arrived, self.used = Barriers(owners), Barriers([ranks])
         self.is_read_early = False
         self._trainable = range(len(owners) - 1)  # buckets
-        self._label = Counters(2)
+        self._label = Counters(3)
 
     def label(self, step: int, rounds: int = 0) -> None:
         """Say that it has what `step` reads, once so many all-gathers have arrived."""
         self._label.set(self._ROUNDS, rounds)
         self._label.set(self._STEP, step)
+
+    def touch(self, rounds: int) -> None:
+        """Say that another host's rows of that all-gather are about to enter it.
+
+        Hosts learn one by one that an update is due, so those may come before its `label`.
+        """
+        if not self.is_read_early:
+            self._label.set(self._TOUCHED, rounds)
 
     @property
     def rounds(self) -> int:
@@ -51,7 +59,8 @@ class WorkingCopy:
     @property
     def whole_for(self) -> int:
         """The step whose weights have all arrived, or 0. It is a hint, and proves nothing."""
-        return self._label.get(self._STEP) if self.has_all_of(self.rounds) else 0
+        is_whole = self._label.get(self._TOUCHED) <= self.rounds and self.has_all_of(self.rounds)
+        return self._label.get(self._STEP) if is_whole else 0
 
     def reject(self, what: str) -> Diverged:
         """Keep later generations from reading it early, and return the error that ends this one."""
