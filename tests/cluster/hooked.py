@@ -8,6 +8,7 @@ named PLACE.always stays, and is for every process. So is PLACE.ID, for the sess
 import errno
 import os
 import signal
+import socket
 import sys
 import threading
 import time
@@ -42,6 +43,17 @@ from tests.training.speeds import even_claims
 PAUSE = 0.01  # in each batch: steps then take time, but hardly any CPU
 
 
+def trickle(seconds):
+    """As a store's client does in one long request."""
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        client = socket.create_connection(server.getsockname())
+        with client, server.accept()[0] as served:
+            for _ in range(int(10 * seconds)):
+                served.sendall(bytes(4096))
+                client.recv(4096, socket.MSG_WAITALL)
+                time.sleep(0.1)
+
+
 def fail(action, place):
     match action:
         case "raise":
@@ -57,6 +69,8 @@ def fail(action, place):
             os.kill(os.getpid(), signal.SIGKILL)
         case "hang":
             time.sleep(1e6)
+        case _ if action.startswith("trickle "):
+            trickle(float(action.split()[1]))
         case _ if action.startswith("sleep "):
             time.sleep(float(action.split()[1]))
 

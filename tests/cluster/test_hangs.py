@@ -78,6 +78,20 @@ def test_the_watchdog_halts_ranks_that_are_alive_but_stuck(run):
     run.stop()
 
 
+@pytest.mark.parametrize("place", ["read blocks", "batch", "shard"])
+def test_the_watchdog_leaves_ranks_whose_bytes_are_moving(run, place):
+    """An upload gets three watchdogs."""
+    run.train(1, 1)
+    run.goes_on()
+    run.stop()
+    run.arm(place, f"trickle {18 if place == 'shard' else 8}")
+    run.train(1, 1, cluster__watchdog=5)
+    run.caught(place)
+    run.release(place)  # once the trickle has ended
+    assert run.goes_on(after=1).generation == 2
+    run.stop()
+
+
 def test_a_step_or_a_store_call_longer_than_the_timeout_is_no_fault(run):
     run.train(2, 2, cluster__timeout=2)
     run.goes_on()

@@ -3,13 +3,18 @@
 import time
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
+from functools import partial
 
+from samebits.cluster.host.traffic import TrafficMeter
 from samebits.cluster.protocol.messages import Activity
+from samebits.system.loop import Loop
 from samebits.system.shared import Counters
 
 FULL_SAVE, INCREMENT = 0, 1  # the kinds of upload. One may hang while the other goes on.
 TICK = 0.25  # seconds between samples
-_MOVES, _HELD_UP, _OPEN, _WRITTEN = 0, 1, 2, 4  # The last two have a counter for each kind.
+LOOKS = 16  # at a rank's connections, in each watchdog
+_MOVES, _HELD_UP, _SENDING, _READING = range(4)
+_OPEN, _WRITTEN = 4, 6  # These have a counter for each kind.
 
 
 class ActivityCounters:
@@ -17,10 +22,23 @@ class ActivityCounters:
 
     def __init__(self, generation: int, part_bytes: int = 1) -> None:
         self._generation, self._part_bytes = generation, part_bytes
-        self._counters = Counters(6)
+        self._counters = Counters(8)
         self.held_up_seconds = 0.0  # of this process, until it resets them
         self._written = [0, 0]
         self._waited = [0.0, 0.0]
+        self._meter, self._is_sending = TrafficMeter(), False  # of this process
+
+    def watch_traffic(self, loop: Loop, watchdog: float) -> None:
+        """For each rank, in its loop's thread. Bytes on their way count as moves."""
+        traffic = self._meter.look()
+        if any(traffic):
+            self.note_move()
+        self._counters.add(_SENDING, traffic.is_sending - self._is_sending)
+        self._is_sending = traffic.is_sending
+        loop.later(watchdog / LOOKS, partial(self.watch_traffic, loop, watchdog))
+
+    def count_reads(self, change: int) -> None:
+        self._counters.add(_READING, change)
 
     def note_move(self) -> None:
         self._counters.add(_MOVES)
@@ -45,15 +63,26 @@ class ActivityCounters:
         self._counters.add(_HELD_UP, -1)
 
     def sample(self) -> Activity:
-        """Call it every `TICK`. Time in which the host is paused then doesn't count."""
+        """Call it every `TICK`. Time in which the host is paused then doesn't count.
+
+        Nor does time in which it is sending. That stops an upload's clock and doesn't reset it,
+        since the bytes may be another's.
+        """
         get = self._counters.get
         for kind in FULL_SAVE, INCREMENT:
             written = get(_WRITTEN + kind)
-            is_waiting = get(_OPEN + kind) and written == self._written[kind]
-            self._waited[kind] = self._waited[kind] + TICK if is_waiting else 0.0
+            if not get(_OPEN + kind) or written != self._written[kind]:
+                self._waited[kind] = 0.0
+            elif not (self._waited[kind] and get(_SENDING)):
+                self._waited[kind] += TICK
             self._written[kind] = written
         return Activity(
-            self._generation, get(_MOVES), max(self._waited), bool(get(_HELD_UP)), self._part_bytes
+            self._generation,
+            get(_MOVES),
+            max(self._waited),
+            bool(get(_HELD_UP)),
+            self._part_bytes,
+            bool(get(_READING)),
         )
 
 
@@ -65,7 +94,9 @@ class CountedSlots:
 
     def __enter__(self) -> None:
         self._slots.__enter__()
+        self._counters.count_reads(1)
 
     def __exit__(self, *_: object) -> None:
+        self._counters.count_reads(-1)
         self._slots.__exit__(None, None, None)
         self._counters.note_move()

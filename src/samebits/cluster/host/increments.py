@@ -46,10 +46,10 @@ class IncrementWriter:
     ) -> None:
         self._recorder, self._store, self._plan, self._rank = recorder, store, plan, rank
         self._slots, self._report, self._fail = slots, report, fail
-        self._began, self._cut_at = began, time.perf_counter()
-        self._stepped_at = self._cut_at
+        self._began, self._stepped_at = began, time.perf_counter()
         self._most_bytes, self._activity = share * SHARED_INCREMENT_BYTES, activity
         self._cuts = deque([plan.step] * MOST_OPEN, MOST_OPEN)  # where the last increments end
+        self._cut_at = deque([self._stepped_at] * MOST_OPEN, MOST_OPEN)  # and when
         self._writers: deque[threading.Thread] = deque(maxlen=MOST_OPEN)
         self._is_last: Future[bool] | None = None  # of an increment whose step has yet to end
         self._has_failed = False
@@ -59,21 +59,29 @@ class IncrementWriter:
         """The one that writes and reports the last increment."""
         return self._writers[-1] if self._writers else None
 
-    def wait_for_saves(self, wait_until_saved: Callable[[int], None]) -> None:
+    def wait_for_saves(self, step: int, wait_until_saved: Callable[[int], None]) -> None:
         """Before each update. A loss then costs one slow step, or two increments of fast ones."""
-        if time.perf_counter() - self._stepped_at >= SHORTEST_INTERVAL or self._is_full():
+        now = time.perf_counter()
+        if now - self._stepped_at >= SHORTEST_INTERVAL or self._is_full():
             with self._activity.held_up():
                 wait_until_saved(self._cuts[-1])
+        elif self._must_end_at(step) or now - self._cut_at[0] >= MOST_HELD_SECONDS:
+            with self._activity.held_up():
+                wait_until_saved(self._cuts[0])
         self._stepped_at = time.perf_counter()
 
+    def _must_end_at(self, step: int) -> bool:
+        """Whether the settings end an increment there. A held-out pass may take minutes."""
+        return (step + 1) % self._plan.evaluation.every == 0 or self._plan.saves_at(step)
+
     def _is_full(self) -> bool:
-        is_old = time.perf_counter() - self._cut_at >= MOST_HELD_SECONDS
+        is_old = time.perf_counter() - self._cut_at[-1] >= MOST_HELD_SECONDS
         return is_old or self._recorder.nbytes > self._most_bytes
 
     def flags(self, step: int, reached: int) -> int:
         """`reached` is the step of the last committed checkpoint."""
         now = time.perf_counter()
-        held = now - self._cut_at
+        held = now - self._cut_at[-1]
         if self._is_full():
             return FLUSH
         if now - self._began >= (step - self._plan.step) * SHORTEST_INTERVAL:
@@ -84,8 +92,7 @@ class IncrementWriter:
     def cut_if_due(self, step: int, flags: int, must: bool) -> None:
         """End an increment at this step, and begin to write it. The update need not have begun."""
         plan = self._plan
-        is_before_scores = (step + 1) % plan.evaluation.every == 0  # which may take minutes
-        is_held = flags & HOLD and not (flags & FLUSH or must or is_before_scores)
+        is_held = flags & HOLD and not (flags & FLUSH or must or self._must_end_at(step))
         if is_held or self._cuts[-1] == step:
             return
         blocks = self._recorder.take()
@@ -97,7 +104,7 @@ class IncrementWriter:
             write = partial(self._write, blocks, step, self._is_last, self.thread)
             self._writers.append(processes.in_background(write, self._on_error))
         self._cuts.append(step)
-        self._cut_at = time.perf_counter()
+        self._cut_at.append(time.perf_counter())
 
     def after_step(self, step: int, flags: int, in_full: bool, last: bool) -> None:
         """Later increments can be built on a save `in_full` only if one ends at its step."""

@@ -180,6 +180,7 @@ class Rank:
     def _connect(self, loop: Loop, on_failure: Callable[[BaseException], None]) -> Mesh:
         context, plan = self._context, self._context.plan
         self._fail = on_failure
+        loop.soon(partial(context.activity.watch_traffic, loop, context.cluster.watchdog))
         ranks = [
             (peer, port)
             for peer, used in zip(plan.hosts, plan.ranks, strict=True)
@@ -288,7 +289,7 @@ class Rank:
             if self._increments:
                 wait = partial(context.orders.wait_until_saved, self._last_saved)
                 with span("save wait"):
-                    self._increments.wait_for_saves(wait)
+                    self._increments.wait_for_saves(step, wait)
                 context.orders.wait_for(step)
                 flags = self._increments.flags(step, context.orders.reached())
             flags |= context.orders.flags(self._last_saved)

@@ -120,13 +120,18 @@ class ChainTracker(CommitTracker):
         return self._asked_for_interim and not is_due
 
     def whole_checkpoint(self) -> list[m.Written]:
-        """An increment goes before a full save, and so before its twin. It waits for its base."""
-        step = min(self._summed, default=0)
+        """An increment waits for its base, and goes before its twin.
+
+        An earlier full save goes first, or a slow store would never be free for it.
+        """
+        step, full = min(self._summed, default=0), super().whole_checkpoint()
+        if full and full[0].step < step:
+            return full
         parts = self._summed.get(step, {})
         has_base = self.chain and not (self._is_broken or self._gave_up)
         if has_base and step <= self.committed and self._is_whole(parts):
             return [parts[name] for name in self.workers]
-        return super().whole_checkpoint()
+        return full
 
     def _oldest_save(self) -> dict[str, m.Written]:
         return self._summed[min(self._summed)] if self._summed else super()._oldest_save()

@@ -150,7 +150,8 @@ class CommitTracker:
     @property
     def orders(self) -> Orders:
         limit = self.committed + (0 if self.halting or self.plan.only_hands_over else RUN_AHEAD)
-        if every := self.plan.saving.every:  # At most two checkpoints wait for their manifests.
+        # At most two checkpoints of each period wait for their manifests.
+        for every in filter(None, (self.plan.saving.every, self.plan.saving.keep_every)):
             limit = min(limit, (self.saved // every + 3) * every - 1)
         return Orders(
             limit,

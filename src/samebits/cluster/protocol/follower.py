@@ -27,6 +27,8 @@ class Follower:
         self._ping: m.Ping | None = None
         self._waited = 0.0
         self._running = 0
+        self._began = 0.0
+        self._ran = m.Ran()
         self._reports = 0
         self._has_ranks = False
         self._orders = Orders(0)
@@ -78,6 +80,8 @@ class Follower:
         """End the ranks, so that nothing half-applied can be seen or built on."""
         if self._has_ranks:
             self._context.actions.append(KillRanks())
+        if self._running:
+            self._ran = m.Ran(self._running, self._context.now - self._began)
         self._running, self._has_ranks = 0, False
 
     def tell(self, message: m.Message) -> None:
@@ -230,6 +234,7 @@ class Follower:
     def _begin(self, plan: GenerationPlan) -> None:
         self.halt()
         self._running = self._context.generation = plan.generation
+        self._began = self._context.now
         self._first_generation = self._first_generation or plan.generation
         self._plan, self._reports, self._trouble = plan, 0, None
         self._orders = Orders(plan.step, outages=self._outages)
@@ -270,5 +275,6 @@ class Follower:
                 activity=self._activity,
                 interrupted=self._interrupted,
                 script=self._context.script,
+                ran=self._ran,
             )
         )

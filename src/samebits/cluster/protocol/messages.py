@@ -104,8 +104,8 @@ class Summed(Written, frozen=True, tag=True):
 class Activity(Struct, frozen=True):
     """What the ranks do between reports. It travels in the host's heartbeats.
 
-    `moves` changes with each pass, frame, read or shard. A save has had no shard written for
-    `upload_wait` seconds. Ranks that are `held_up` can't train on until a save is done.
+    `moves` changes with each pass, frame, read or shard, and while a long transfer gets on. A save
+    has stood still for `upload_wait` seconds. Ranks that are `held_up` can't train on until a save is done.
     """
 
     generation: int = 0
@@ -113,6 +113,7 @@ class Activity(Struct, frozen=True):
     upload_wait: float = 0.0
     held_up: bool = False
     part_bytes: int = 1  # of a full checkpoint, that this host writes
+    is_reading: bool = False  # from the store
 
 
 class Stacks(Struct, frozen=True, tag=True):
@@ -208,6 +209,13 @@ class Ping(Struct, frozen=True, tag=True):
     silence_limit: float = 0.0
 
 
+class Ran(Struct, frozen=True):
+    """For how long a host was in the last generation that has ended there."""
+
+    generation: int = 0
+    seconds: float = 0.0
+
+
 class Pong(Struct, frozen=True, tag=True):
     """A member's whole state, as of ping `serial`.
 
@@ -235,6 +243,7 @@ class Pong(Struct, frozen=True, tag=True):
     activity: Activity = Activity()
     interrupted: bool = False  # if it is `leaving` for Ctrl-C, and so works through no notice
     script: Script = Script.ABSENT
+    ran: Ran = Ran()
 
 
 class Begin(Struct, frozen=True, tag=True):

@@ -280,7 +280,7 @@ class GenerationMonitor:
         return stall is not None
 
     def _save_early(self, leavers: list[str]) -> bool:
-        """For ranks that hang during a stop, or that keep failing before their next save."""
+        """For ranks that hang during a stop, or that keep ending before their next save."""
         tracker, members = self.tracker, self._membership.members
         if self._timing.hangs(any(members[name].pong.interrupted for name in leavers)):
             return tracker.rescue()

@@ -47,7 +47,8 @@ class Watchdog:
             return self._slow_store(waits)
         if context.now <= tracker.moved_at + watchdog:
             return None
-        if hanging := [name for name, pong in pongs.items() if pong.store_hangs]:
+        reading = [name for name, activity in tracker.activities.items() if activity.is_reading]
+        if hanging := [name for name, pong in pongs.items() if pong.store_hangs] or reading:
             text = f"the store didn't answer {some(hanging)}, and the ranks were stuck"
             return self._trouble("error", m.Failure(text, Unavailable.exit_code)), hanging
         if waits:
