@@ -58,11 +58,10 @@ ERRORS = {
     NonFinite.exit_code: "not finite",
     Unavailable.exit_code: "unavailable",
 }
-ABSENCES_ALLOWED = 2  # Pauses and cuts say nothing about the job, so they never end it.
+ABSENCES_ALLOWED = 2  # Pauses and cuts say nothing about the job, so they never count against it.
 # A host that the job can't spare ends alone once it has failed in every place, within these limits.
 FEWEST_PLACES, MOST_PLACES = 3, 8
-# After so many failed generations with no new checkpoint, the job saves early, and at last it ends.
-UNSAVED_BEFORE_EARLY_SAVES, MOST_UNSAVED = 3, 100
+MOST_UNSAVED = 100  # failed generations with no new checkpoint, after which the job ends
 IN_DOUBT = "it is in doubt, and too few hosts can judge it"
 
 
@@ -108,7 +107,7 @@ class FailurePolicy:
         self._link_ends: set[str] = set()
         self._turn = 0
         self._unsaved = 0  # generations whose ranks have failed since the last save
-        self._wasted = 0  # how many of them had trained
+        self.failed_generation = 0  # the last of those
         self.saves_early_until = 0  # a step that several generations have lost their work before
 
     def restore(self, savers: Iterable[str]) -> None:
@@ -119,7 +118,7 @@ class FailurePolicy:
         self._membership.note_first_save(set(workers) - self._proven)
         self._proven, self._link_ends = set(workers), set()
         self.spares = Spares()
-        self._unsaved = self._wasted = 0
+        self._unsaved = 0
         self._cases = {key: c for key, c in self._cases.items() if not RULES[key[0]].until_saved}
 
     def checkpoint(self, state: RunState) -> Checkpoint | None:
@@ -229,9 +228,7 @@ class FailurePolicy:
         if trouble.kind == "paused":
             return Verdict(cause + self.on_absence(alike, text))
         self._unsaved += 1
-        self._wasted += state.position > plan.step
-        if self._wasted >= UNSAVED_BEFORE_EARLY_SAVES:
-            self.saves_early_until = state.step
+        self.failed_generation = plan.generation
         if self._unsaved >= MOST_UNSAVED:
             text = f"{self._unsaved} generations failed without a save. The last time, {cause}."
             return Verdict(end=m.Failure(text, Unavailable.exit_code))

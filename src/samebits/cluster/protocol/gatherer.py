@@ -19,13 +19,14 @@ from samebits.cluster.protocol.placement import Placement, choose, choose_jury, 
 from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.cluster.protocol.referee import Referee
 from samebits.cluster.protocol.search import Recheck
+from samebits.cluster.protocol.setbacks import failure_after, needs_early_saves, setbacks_after
 from samebits.cluster.protocol.terms import amended_settings
 from samebits.errors import Diverged
 from samebits.results.record import StepRecord
 from samebits.results.scripts import Script
 from samebits.results.times import Times
 from samebits.store.checkpoints.spares import Spares, none_whole
-from samebits.store.log.entries import RunState
+from samebits.store.log.entries import RunState, Setbacks
 from samebits.trust.faults import hostname_of, machine_of
 
 
@@ -256,6 +257,13 @@ class Gatherer:
             self._log.start_run(partial(self._start, pongs, resizing, recheck, placed))
             return
         checkpoint = self._policy.checkpoint(state)
+        was_lost = self._policy.failed_generation != state.generation
+        setbacks = setbacks_after(state, checkpoint, pongs, was_lost)
+        if failure := failure_after(setbacks, self._setup.settings.cluster.watchdog, self.cause):
+            self._ending.fail(failure)
+            return
+        if needs_early_saves(setbacks):
+            self._policy.saves_early_until = state.step
         offered = [pong.host for pong in pongs]
         self._policy.on_placed(offered, placed.hosts, wrong_hosts.in_doubt(offered, state))
         until = min(pong.until for pong in pongs if pong.host in placed.hosts)
@@ -273,6 +281,8 @@ class Gatherer:
             self._miscomputed,
             self._policy.damaged,
         )
+        if setbacks != Setbacks():
+            entry = replace(entry, setbacks=setbacks)
         if recheck:  # It commits nothing, so its entry still names the run's own checkpoint.
             plan = self._referee.plan_for(recheck, plan)
             entry = replace(entry, cause=plan.cause)

@@ -105,7 +105,8 @@ class Activity(Struct, frozen=True):
     """What the ranks do between reports. It travels in the host's heartbeats.
 
     `moves` changes with each pass, frame, read or shard, and while a long transfer gets on. A save
-    has stood still for `upload_wait` seconds. Ranks that are `held_up` can't train on until a save is done.
+    has stood still for `upload_wait` seconds. Ranks that are `held_up` can't train on until a save
+    is done.
     """
 
     generation: int = 0

@@ -151,6 +151,18 @@ class Release(Struct, frozen=True):
     after: Number
 
 
+class Setbacks(Struct, frozen=True, omit_defaults=True):
+    """The generations so far that began at one checkpoint, and saved nothing.
+
+    The `unsaved` ones had committed steps. The `lost` ones ended with a host or a link before they
+    could save, and ran for so many `seconds` in all.
+    """
+
+    unsaved: Number = 0
+    lost: Number = 0
+    seconds: Annotated[float, Meta(ge=0, lt=2**37)] = 0.0
+
+
 class Generation(Struct, frozen=True, tag="generation"):
     """An election and a fence: from here on, no earlier generation can commit anything.
 
@@ -187,6 +199,7 @@ class Generation(Struct, frozen=True, tag="generation"):
     authors: tuple[Gap, ...] = ()  # the steps that each machine committed before it
     old_authors: OldAuthors | UnsetType = UNSET  # those that no longer fit in `authors`
     release: Release | UnsetType = UNSET
+    setbacks: Setbacks | UnsetType = UNSET
 
     @property
     def hostnames(self) -> dict[str, None]:
