@@ -6,8 +6,8 @@
 
 **Cause:** Rows were compared only after a real pickle, and a fork makes the dataset anew without one.
 
-**Fix:** Every process compares 16 rows with the script's before its first read. Up to 4,096 rows have hashes that each read checks, and one of them is read again for every 16 others.
+**Fix:** A comparison of 16 rows in each rank missed the others. Now [no rank has a copy](../who-reads-a-class.md).
 
-**Test:** `tests/data/test_ranks_rows.py`: `test_a_fork_that_has_lost_a_setting_is_refused`.
+**Test:** `tests/data/test_ranks_rows.py`: `test_a_row_that_a_copy_would_lose_is_trained_on`.
 
-**Cost:** Up to 4,096 more reads at each start, and one more in 16 for a larger class.
+**Cost:** A host reads one row at a time.

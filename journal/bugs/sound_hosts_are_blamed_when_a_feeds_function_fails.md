@@ -16,3 +16,5 @@
 The tests are `test_hosts_without_the_function_all_end_with_75_and_none_is_blamed` and the next, in `tests/cluster/protocol/test_feed_callers.py`.
 
 **The script still fails,** on its last condition: 30 more steps, though nobody starts the feed's script again. That takes another call in the process whose call had raised, which [gave wrong rewards](failed_feed_is_called_again_with_stale_answers.md). Release 0.5.0 made that call in a new copy, and went on. So a passing error now ends a job with only one script, with its traceback, even beside hosts that have none. Two models that had not written the code agreed, and one of them showed the shifted rewards again.
+
+**With more scripts** the job goes on. With three or four of the four hosts running the script, two calls that raised in a row left no sound host out, in one run each.

@@ -1,4 +1,4 @@
-# A stated fingerprint hides changed rows (open)
+# A stated fingerprint hides changed rows
 
 **Found by:** the project's own list of known issues (K24 and K25).
 
@@ -6,7 +6,7 @@
 
 **Cause:** The fingerprint exists to spare a read of every row.
 
-**Fix:** Only a setting that a rank loses: each rank compares the 16 rows with the script's, and one of them again now and then. **A change of only other rows is still open.**
+**Fix:** [Only the script reads the class](../who-reads-a-class.md), hosts compare a hash of each step's rows, and the log has it. An edit of unsampled rows between two starts is a stated limit.
 
 **Undone:** a hash of 4,096 rows, which covered a small class whole. It caused two bugs that 0.5.0 lacked. A class with rows of 0.3 s took 20 minutes to start, which is what a fingerprint is there to spare.
 And [a first machine that misread one of those rows](first_machine_misreads_a_hashed_row.md) locked the sound ones out. A limit in seconds would mend the first, but not the second:
@@ -26,6 +26,6 @@ A count of threads (K25) is one way to such a change. A class with no fingerprin
 The rows to come are those that the resumed run trains on, and the log knows nothing of them. Edits of trained rows cost nearly a whole read to find, and `replay` finds them already.
 Only a read of every row finds both, which is what a class gets that states no fingerprint. To ignore the fingerprint would keep a class of a billion such rows from starting for six hours.
 
-**Test:** `tests/data/test_ranks_rows.py`: `test_a_restart_finds_one_changed_row` and `test_a_fork_that_has_lost_a_setting_is_refused`. Their cases with an unsampled row are expected failures.
+**Test:** `tests/data/test_ranks_rows.py` and `tests/cluster/test_other_rows.py`.
 
-**Cost:** 16 more reads at each start, and one for every 16 rows that a rank reads.
+**Cost:** 16 more reads at each start, one for every 16 rows, and a host reads one row at a time.

@@ -216,6 +216,20 @@ def test_a_restart_finds_a_changed_row_of_the_sample(tmp_path):
         samebits.train_reference(job(3), tmp_path)
 
 
+@pytest.mark.slow
+def test_another_changed_row_passes_a_restart_and_a_replay_names_its_step(tmp_path):
+    """Only a read of every row would find it, which a fingerprint is there to spare."""
+
+    def job(*changed):
+        return samebits.Job(Line(), Stated(1000, changed), samebits.Train(3, 2))
+
+    samebits.train(job(), tmp_path, ranks=1, until=2)
+    other = job(samebits.rows(tmp_path, 2, job=job())[0].number)
+    samebits.train_reference(other, tmp_path)
+    found = samebits.replay(tmp_path, job=other, ranks=1).difference
+    assert (found.kind, found.step) == ("data", 2) and "other rows" in found.detail
+
+
 def test_a_replay_names_the_step_that_a_runs_first_machine_misread(tmp_path):
     def job(misread):
         return samebits.Job(Line(), Stated(4, misread), samebits.Train(2, 2))

@@ -195,13 +195,7 @@ def disputed_run(earlier_run, monkeypatch):
     return earlier_run
 
 
-@pytest.mark.xfail(strict=True, raises=samebits.Refused, reason="Changed rows look the same.")
-def test_a_disputed_run_of_an_earlier_release_is_rechecked(disputed_run):
-    with pytest.raises(samebits.Diverged, match="Step 1 was redone"):
-        samebits.train_reference(job(2), disputed_run)
-
-
-def test_it_is_refused_with_nothing_voided_and_goes_on_after_a_rewind(disputed_run):
+def test_a_disputed_run_is_refused_with_nothing_voided_and_goes_on_after_a_rewind(disputed_run):
     head = RunLog.open(disputed_run).head
     with pytest.raises(samebits.Refused, match="needs a rewind"):
         samebits.train_reference(job(2), disputed_run)

@@ -16,7 +16,7 @@ from samebits.job import Job
 from samebits.job.data_finder import Era, era_after
 from samebits.optim.optimizer import Floats
 from samebits.results import digest
-from samebits.results.record import StepRecord, redo_difference
+from samebits.results.record import StepRecord, has_other_rows, redo_difference
 from samebits.store import open_store
 from samebits.store.checkpoints.commit import write_manifest
 from samebits.store.checkpoints.contents import CheckpointReader
@@ -143,8 +143,15 @@ def _is_whole(stretch: Stretch, checkpoint: Checkpoint) -> bool:
 def compare_steps(logged: StepRecord, found: StepRecord) -> None:
     """Raises `Mismatch` if a recomputed step differs from the logged one.
 
-    Data and model are known to be the run's by now, so only the computed state can differ.
+    The model and the data's fingerprint are known to be the run's by now.
     """
+    if has_other_rows(found, logged) and (redo := redo_difference(found, logged)):
+        detail = (
+            "The dataset's class states the run's fingerprint, but gives this step other rows than "
+            "the log has a hash of. Either the data has changed, or this machine or the run's "
+            "misreads it."
+        )
+        raise Mismatch("data", detail, found.step, redo)
     for field, part in (
         ("tokens", "the batch"),
         ("loss", "the forward pass"),
