@@ -1,11 +1,13 @@
-# A joiner with a feed's function ends with the hosts that lack it (open)
+# A joiner with a feed's function ended with the hosts that lack it
 
 **Found by:** the last check of the promises, a model, once, in storm 41102.
 
 **How it showed:** The only script was lost, and the other hosts ended with 75 after three tries, which took 3 s. A new host with the script had called at least 4 s before. It ended too, and was told that no host had the function. No step was lost.
 
-**Cause:** It was taken into none of the three tries. We don't know why.
+**Cause:** A host that called during the last try was a member, but in no plan yet, and the job's end dismissed all members. An earlier test had let the script come before that try. In the simulator, 6 of 24 arrival times, a quarter of a second apart, showed it.
 
-**Test:** None. In the simulator, a script that starts during the third try trains on.
+**Fix:** A lack of the function ends no job while a member that has it is still untried.
 
-**Cost:** That host must be started again, as code 75 says.
+**Test:** `test_a_script_trains_whenever_it_comes` in `tests/cluster/protocol/test_feed_callers.py`.
+
+**Cost:** None.

@@ -114,6 +114,15 @@ def test_they_all_train_on_if_a_script_comes_first():
     assert gets_on(world, 30) and set(last_hosts(world)) == {x.name for x in (*others, script)}
 
 
+@pytest.mark.parametrize("seconds", [each / 4 for each in range(24)])
+def test_a_script_trains_whenever_it_comes(seconds):
+    """The others' last try ends after about five seconds."""
+    world, _ = job_that_lost_its_only_script()
+    world.run(seconds)
+    script = start(world, fed=True, has_feed=True)
+    assert gets_on(world, 30) and not script.result
+
+
 def test_a_signal_to_only_the_calling_rank_is_the_logged_cause():
     world, caller = fed_job(True)
     generations = len(world.promises.generations)

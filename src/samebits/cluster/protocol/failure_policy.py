@@ -240,7 +240,10 @@ class FailurePolicy:
             return Verdict(text)
         if trouble.shared or way[0] == "not finite" or (trouble.kind == "stuck" and not alike):
             return self._judge_shared(case, plan, trouble, state)
-        if not alike or self._lacked_rows(plan, trouble, state):
+        lacked_rows = self._lacked_rows(plan, trouble, state)
+        if lacked_rows and self._has_an_untried_script(plan):
+            return Verdict(failure.text)
+        if not alike or lacked_rows:
             return Verdict(failure.text, failure if case.tries >= RULES[way[0]].tries else None)
         self.move_round()
         if self._confirms(case, plan, alike, RULES[way[0]]) or self._has_spread(case, alike, way):
@@ -253,6 +256,13 @@ class FailurePolicy:
         is_new = state.step <= trouble.step < plan.until
         has_no_caller = self._context.setup.fed and not plan.caller
         return has_no_caller and is_new and _way(trouble)[0] == "unavailable"
+
+    def _has_an_untried_script(self, plan: GenerationPlan) -> bool:
+        """Whether a host with the feed's function has come since this plan was made."""
+        hosts = (member.pong.host for member in self._membership.members.values())
+        planned = {host.name for host in plan.hosts}
+        new = (x for x in hosts if x.name not in planned and x.name not in self.quarantine)
+        return any(host.has_feed for host in new)
 
     def _case(self, trouble: m.Trouble, plan: GenerationPlan, state: RunState) -> _Case:
         self._cases = {
