@@ -1,8 +1,9 @@
 PYTHON ?= python3
 BIN := .venv/bin
 SOURCES := pyproject.toml meson.build $(shell find src -type f -not -name '*.pyc' -not -name '*.so')
+PYTEST := $(BIN)/pytest --numprocesses=auto --maxprocesses=28 --dist=worksteal
 
-.PHONY: install demo test lint
+.PHONY: install demo test test-all lint
 
 install: .venv/installed
 
@@ -13,15 +14,18 @@ $(BIN)/pip:
 	$(BIN)/pip install --quiet .
 	touch $@
 
-.venv/installed-%: .venv/installed
+.venv/installed-%: $(SOURCES) | $(BIN)/pip
 	$(BIN)/pip install --quiet '.[$*]'
-	touch $@
+	touch .venv/installed $@
 
 demo: .venv/installed
 	$(BIN)/python examples/demo.py
 
 test: .venv/installed-test
-	$(BIN)/pytest --numprocesses=auto --maxprocesses=16 --dist=worksteal
+	$(PYTEST) -m 'not slow'
+
+test-all: .venv/installed-test
+	$(PYTEST)
 
 lint: .venv/installed-lint .venv/installed-test
 	$(BIN)/ruff check .

@@ -48,6 +48,25 @@ def failed_feeds_forgotten():
         feed.FeedCalls.has_failed = False
 
 
+def pytest_configure(config):
+    config.addinivalue_line("markers", "slow: left out of `make test`")
+    config.addinivalue_line("markers", "starts_first: takes minutes, so it mustn't come last")
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items):
+    """Each worker starts on an equal stretch of the list. The longest tests go at their heads."""
+    workers = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
+    longest = [item for item in items if item.get_closest_marker("starts_first")]
+    rest = [item for item in items if not item.get_closest_marker("starts_first")]
+    total, items[:] = len(items), []
+    for worker in range(workers):
+        own = longest[worker::workers]
+        others = max((total - len(items)) // (workers - worker) - len(own), 0)
+        items += own + rest[:others]
+        del rest[:others]
+
+
 def pytest_collectreport(report):
     """Forget a module that skipped halfway through its import, so that its importers skip too."""
     if report.skipped:

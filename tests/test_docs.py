@@ -30,6 +30,7 @@ def run(folder, *command):
     return done.stdout
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("page", [p for p in PAGES if blocks(p, "python")], ids=lambda p: p.name)
 def test_a_pages_python_runs(tmp_path, page):
     script = "\n".join(blocks(page, "python"))
@@ -41,6 +42,7 @@ def test_a_pages_python_runs(tmp_path, page):
     run(tmp_path, sys.executable, "page.py")
 
 
+@pytest.mark.slow
 def test_the_tours_commands_run(tmp_path):
     commands = blocks(ROOT / "docs" / "guides" / "tour.md", "sh")
     shown = run(tmp_path, "bash", "-euc", "\n".join(commands))
@@ -76,6 +78,7 @@ def test_the_reference_pages_have_every_key_command_and_public_name():
     assert [word for word in words if word not in page] == []
 
 
+@pytest.mark.slow
 def test_the_classifier_learns(tmp_path):
     shown = run(tmp_path, sys.executable, "examples/classifier.py", "run")
     assert float(shown.split()[-1]) < 0.05
@@ -84,11 +87,13 @@ def test_the_classifier_learns(tmp_path):
     assert jobs.samebits("replay", tmp_path / "run", "--to", 5, "--script", script).returncode == 0
 
 
+@pytest.mark.slow
 def test_the_changed_block_learns_its_sentence(tmp_path):
     shown = run(tmp_path, sys.executable, "examples/changed_block.py", "run")
     assert shown.startswith("The same bits, on any number")
 
 
+@pytest.mark.slow
 def test_dpo_starts_from_no_margin_and_learns_to_prefer_brief_answers(tmp_path):
     folders.stand_in(base := tmp_path / "HuggingFaceTB/SmolLM2-135M-Instruct")
     lines = run(tmp_path, sys.executable, "examples/dpo.py", "run", "brief").splitlines()

@@ -53,6 +53,7 @@ NAMES = {EXPERTS: "experts", BIASED: "biased"}
 NAMES |= {TIED: "tied", UNTIED: "untied", WIDE: "wide", INTEGER: "integer", LATE: "late"}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("text", "precision"),
     [

@@ -205,6 +205,7 @@ TARGETS = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("target", TARGETS)
 def test_a_parser_accepts_or_refuses(target, tmp_path):
     line = [

@@ -36,6 +36,8 @@ def repository(folder):
     return folder
 
 
+@pytest.mark.slow
+@pytest.mark.starts_first
 @pytest.mark.parametrize("way", ["wheel", "git"])
 def test_an_installed_copy_trains_and_names_the_extras_that_it_lacks(tmp_path, way):
     needs.package_index()

@@ -1,6 +1,8 @@
 import subprocess
 import sys
 
+import pytest
+
 from tests.jobs import small_job
 
 RACE = """
@@ -16,6 +18,7 @@ with ThreadPoolExecutor(8) as pool:
 """
 
 
+@pytest.mark.slow
 def test_threads_may_decode_a_type_for_the_first_time_together():
     raw = small_job().spec.encode()
     for _ in range(3):  # Only a process's first decoding can fail.

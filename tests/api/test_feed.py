@@ -26,6 +26,7 @@ RECIPES = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("recipe", RECIPES)
 def test_the_function_samples_with_the_weights_of_its_step_in_every_layout(tmp_path, recipe):
     job = feeds.job(held_out=EXAMPLE, **RECIPES[recipe])
@@ -41,6 +42,7 @@ def test_the_function_samples_with_the_weights_of_its_step_in_every_layout(tmp_p
     assert [record.eval_loss for record in records] == losses and losses[1] is not None
 
 
+@pytest.mark.slow
 def test_the_function_samples_through_trained_adapters(tmp_path):
     plain, adapters = feeds.job(precision="bf16"), samebits.LoRA(rank=2)
     job = samebits.Job(feeds.Policy(), plain.data, plain.spec.train, lora=adapters)
@@ -50,6 +52,7 @@ def test_the_function_samples_through_trained_adapters(tmp_path):
     assert [record.metrics["train/off_policy"] for record in records] == [0] * 6
 
 
+@pytest.mark.slow
 def test_the_model_scores_rows_as_the_step_does(tmp_path):
     def scored(model, step, count):
         rows = sampled(model, step, count)
@@ -69,6 +72,7 @@ def test_the_model_scores_rows_as_the_step_does(tmp_path):
     assert np.loadtxt(tmp_path / "losses") == pytest.approx(trained, rel=1e-6)
 
 
+@pytest.mark.slow
 def test_a_pytorch_model_learns_from_its_samples(tmp_path):
     torch, transformers = needs.module("torch"), needs.module("transformers")
     torch.manual_seed(0)
@@ -90,6 +94,7 @@ def test_a_pytorch_model_learns_from_its_samples(tmp_path):
     assert samebits.replay(tmp_path / "run", plain=True).equal == 3
 
 
+@pytest.mark.slow
 def test_the_function_gets_the_model_of_the_last_checkpoint(tmp_path):
     samebits.train(feeds.job(), tmp_path, ranks=2, until=3)
     with samebits.load(tmp_path) as model:
@@ -99,6 +104,7 @@ def test_the_function_gets_the_model_of_the_last_checkpoint(tmp_path):
     assert np.array_equal(tokens[:, 1:], expected["targets"])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("recipe", [{}, DELAYED])
 def test_one_process_is_asked_once_for_each_step(tmp_path, recipe):
     def noted(model, step, count):
@@ -111,6 +117,7 @@ def test_one_process_is_asked_once_for_each_step(tmp_path, recipe):
     assert list(steps) == [1, 2, 3, 4] and len(set(processes)) == 1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("recipe", [{}, DELAYED])
 @pytest.mark.parametrize("train", [samebits.train, samebits.train_reference])
 def test_committed_steps_are_redone_without_the_function(tmp_path, train, recipe):
@@ -198,6 +205,7 @@ def spoiled(rows, flaw):
             return rows | {"reward": rows["reward"] * np.nan}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("flaw", "code", "message"),
     [

@@ -140,6 +140,7 @@ def undisturbed(tmp_path_factory):
     return feeds.history(folder / "run")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", REWARDS_OF_ONE)
 def test_a_reward_can_use(tmp_path, undisturbed, name):
     if "import torch" in REWARDS_OF_ONE[name]:
@@ -149,6 +150,7 @@ def test_a_reward_can_use(tmp_path, undisturbed, name):
     assert feeds.history(tmp_path / "run") == undisturbed
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("mode", ["a+", "w+", "w"])
 def test_each_line_reaches_the_scripts_file_once(tmp_path, mode):
     setup = f"""
@@ -164,6 +166,7 @@ def reward(step):
     assert (tmp_path / "notes").read_text().split() == ["first", "1", "2", "3", "last"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("command", ["train", "train_reference"])
 def test_a_signal_that_kills_the_checker_spoils_no_reward(tmp_path, undisturbed, command):
     setup = """
@@ -189,6 +192,7 @@ def reward(step):
 """
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("step", "recipe", "thread"),
     [
@@ -210,6 +214,7 @@ def test_no_call_follows_a_signal_that_ends_the_scripts_checker(tmp_path, step, 
     assert feeds.history(tmp_path / "run") == feeds.history(tmp_path / "calm" / "run")
 
 
+@pytest.mark.slow
 def test_nor_does_that_signal_spoil_a_job_in_another_thread(tmp_path, undisturbed):
     setup = """
 from concurrent.futures import ThreadPoolExecutor
@@ -222,6 +227,7 @@ def train(*arguments, **options):
     assert feeds.history(tmp_path / "run") == undisturbed
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("command", "code"), [("train", 75), ("train_reference", -15)])
 def test_a_stop_ends_a_call_whose_clean_up_hangs(tmp_path, command, code):
     setup = """
@@ -264,6 +270,7 @@ def train(*arguments, **options):
 """
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("command", ["train", "train_reference"])
 def test_ctrl_c_lets_a_call_end_so_that_its_process_can_train_again(tmp_path, undisturbed, command):
     done = run_script(tmp_path, TRAINS_AGAIN.format(name="SIGINT"), command)
@@ -271,12 +278,14 @@ def test_ctrl_c_lets_a_call_end_so_that_its_process_can_train_again(tmp_path, un
     assert feeds.history(tmp_path / "run") == undisturbed
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("command", ["train", "train_reference"])
 def test_a_process_whose_call_was_interrupted_trains_no_more(tmp_path, command):
     done = run_script(tmp_path, TRAINS_AGAIN.format(name="SIGTERM"), command)
     assert "was interrupted in this process" in done.stderr and not feeds.history(tmp_path / "run")
 
 
+@pytest.mark.slow
 def test_a_callback_may_outlast_the_watchdog(tmp_path):
     setup = """
 import time
@@ -323,6 +332,7 @@ def train(*arguments, train=train, **options):
     assert "were alive, but stuck" in run_script(tmp_path, setup).stderr
 
 
+@pytest.mark.slow
 def test_a_callback_may_share_the_functions_checker_and_database(tmp_path, undisturbed):
     setup = """
 import sqlite3
@@ -335,6 +345,7 @@ options["on_event"] = reward
     assert feeds.history(tmp_path / "run") == undisturbed
 
 
+@pytest.mark.slow
 def test_a_call_that_outlasts_its_ranks_once_runs_to_its_end(tmp_path, undisturbed):
     setup = """
 import time
@@ -348,6 +359,7 @@ def reward(step):
     assert feeds.history(tmp_path / "run") == undisturbed
 
 
+@pytest.mark.slow
 def test_the_watchdog_doesnt_count_a_lost_ranks_call_against_the_next(tmp_path):
     setup = """
 import time
@@ -364,6 +376,7 @@ def reward(step):
     assert RunLog.open(tmp_path / "run").state.generation == 2
 
 
+@pytest.mark.slow
 def test_a_callback_that_hangs_is_noticed(tmp_path):
     setup = """
 import time
@@ -396,6 +409,7 @@ MISHAPS = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", MISHAPS)
 def test_only_a_new_process_goes_on_after_a_call_that(tmp_path, undisturbed, name):
     """`run_script` returns only once every process that shares its output has ended."""
@@ -412,6 +426,7 @@ def reward(step):
     assert feeds.history(tmp_path / "run") == undisturbed
 
 
+@pytest.mark.slow
 def test_a_reward_can_read_a_bucket_that_the_script_has_used(tmp_path, gateway):  # noqa: F811
     gateway.objects["a/key"] = b"1"
     setup = """

@@ -26,6 +26,7 @@ except samebits.Stopped as stopped:
 """
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("threads", ["1", "2"])  # With a second, the job runs in a new interpreter.
 @pytest.mark.parametrize(("call", "keys"), [("train", {"ranks": 1}), ("train_reference", {})])
 def test_a_signal_in_the_last_step_of_a_stage_stops_the_script(
@@ -55,6 +56,7 @@ main(["reference", sys.argv[1], "--run", sys.argv[2]])
 """
 
 
+@pytest.mark.slow
 def test_the_reference_takes_a_signal_between_two_generations(tmp_path):
     run = make_run(tmp_path)
     samebits.amend(run, ["optimizer.lr=0.01"], step=15)

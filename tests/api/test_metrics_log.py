@@ -82,6 +82,7 @@ def test_a_held_out_loss_that_is_not_finite_is_none_and_stops_nothing(train, tmp
     assert finite["eval/good/loss"] > 0 and not finite.keys() & {"eval/loss", "eval/bad/loss"}
 
 
+@pytest.mark.slow
 def test_a_run_that_is_resumed_at_another_size_and_rewound_logs_the_same(whole, tmp_path):
     heard = {}
     options = {"overrides": SETTINGS, "on_step": lambda r: heard.update({r.step: r.metrics})}
@@ -92,6 +93,7 @@ def test_a_run_that_is_resumed_at_another_size_and_rewound_logs_the_same(whole, 
     assert heard == {r.step: r.metrics for r in logged(whole)}
 
 
+@pytest.mark.slow
 def test_they_need_no_code_to_resume_and_a_replay_checks_them(whole, tmp_path, monkeypatch):
     samebits.train_reference(job(), tmp_path, until=2, overrides=SETTINGS)
     stored = samebits.stored_job(tmp_path, DATA, held_out=DATA, held_out_sets=job().held_out_sets)
@@ -166,6 +168,7 @@ def test_bad_sets_are_refused(config, change, message):
         jobs.load(config, change)
 
 
+@pytest.mark.slow
 def test_the_mlflow_example_stores_what_the_log_has(tmp_path, monkeypatch):
     monkeypatch.setenv("MLFLOW_DISABLE_TELEMETRY", "true")
     mlflow = needs.module("mlflow")

@@ -6,6 +6,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 import samebits
 from tests import needs
 
@@ -28,6 +30,7 @@ def test_importing_samebits_loads_nothing_else():
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "['samebits']\n"
 
 
+@pytest.mark.slow
 def test_a_type_checker_finds_a_wrong_argument_and_a_wrong_name(tmp_path):
     needs.module("mypy")
     (tmp_path / "mine.py").write_text(

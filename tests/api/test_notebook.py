@@ -1,5 +1,7 @@
 """The API from a real Jupyter kernel, which has threads, an event loop and no main file."""
 
+import pytest
+
 from tests import needs
 
 CELLS = [
@@ -27,6 +29,7 @@ job = samebits.Job(model, Rows(), samebits.Train(steps=3, batch=8))
 ]
 
 
+@pytest.mark.slow
 def test_a_notebook_that_has_used_pytorch_trains_as_the_reference_does(tmp_path):
     *_, formats, client = map(needs.module, ("torch", "ipykernel", "nbformat.v4", "nbclient"))
     notebook = formats.new_notebook(cells=list(map(formats.new_code_cell, CELLS)))

@@ -9,6 +9,7 @@ from tests.api.test_tracking import curves, record
 from tests.jobs import small_job
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("hosts", [False, True])
 def test_it_goes_on_after_another_has_redone_its_last_step(tmp_path, hosts):
     job, run, folder = small_job(), tmp_path / "run", tmp_path / "board"

@@ -52,6 +52,7 @@ def test_one_target_in_any_row_is_enough(loss, row):
     job_of(rows(row), loss, held_out=rows(row)).require_targets(0, samebits.config.Evaluation())
 
 
+@pytest.mark.slow
 def test_a_step_without_targets_has_no_loss(tmp_path):
     job = job_of(rows(4))
     samebits.train(job, tmp_path / "ranks", ranks=2)
@@ -63,6 +64,7 @@ def test_a_step_without_targets_has_no_loss(tmp_path):
     assert samebits.replay(tmp_path / "ranks", job=job, ranks=1).ok
 
 
+@pytest.mark.slow
 def test_the_command_line_shows_a_step_without_targets(tmp_path):
     np.save(tmp_path / "t.npy", np.arange(65) % 7)
     np.save(tmp_path / "m.npy", np.arange(65) < 4)

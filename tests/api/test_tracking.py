@@ -198,6 +198,7 @@ def test_a_folder_that_fails_is_a_warning_and_is_caught_up_later(tmp_path):
     assert curves(folder)["train/loss"] == [(1, 1), (2, 2)]
 
 
+@pytest.mark.slow
 def test_the_command_shows_the_logs_history_after_a_rewind(tmp_path):
     run, board = tmp_path / "run", tmp_path / "board"
     train = ["train", jobs.TINY, "--run", run, "--ranks", 2, "--tensorboard", board]

@@ -31,6 +31,7 @@ def test_every_public_name_exists():
     assert all(callable(getattr(samebits, name)) for name in samebits.__all__)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("precision", ["fp32", "bf16"])
 def test_the_commands_take_turns_on_one_run_and_equal_the_reference(tmp_path, precision):
     common = [TINY, *SETS, "--set", f"train.precision={precision}"]
@@ -48,6 +49,7 @@ def test_the_commands_take_turns_on_one_run_and_equal_the_reference(tmp_path, pr
     assert jobs.samebits("verify", tmp_path / "a run").returncode == 0
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("function", [samebits.train, samebits.train_reference])
 def test_callbacks_get_committed_steps_and_a_finished_run_stays_finished(tmp_path, function):
     seen = []
@@ -69,6 +71,7 @@ def test_callbacks_get_committed_steps_and_a_finished_run_stays_finished(tmp_pat
     assert names == [f"step-{step:09}" for step in (5, 8, 10, 12)]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("command", [["train", "--ranks=2"], ["reference"]], ids=" ".join)
 def test_damaged_checkpoints_are_named_and_passed_over_until_none_is_left(tmp_path, command):
     def resume(until):
@@ -92,6 +95,7 @@ def test_damaged_checkpoints_are_named_and_passed_over_until_none_is_left(tmp_pa
     assert len(names) == 2 and all(name in done.stderr for name in names)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("command", ["train", "reference"])
 @pytest.mark.parametrize(
     ("setting", "message"),

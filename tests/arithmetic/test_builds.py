@@ -73,6 +73,8 @@ def run_tests_on(module, folder, files, selection, **environment):
     subprocess.run([sys.executable, "-c", script, *files, *options], check=True, env=environment)
 
 
+@pytest.mark.slow
+@pytest.mark.starts_first
 def test_clang_gives_the_same_bits(tmp_path):
     build(tmp_path / "build", "_native.abi3.so", CC=needs.program("clang"))
     module = tmp_path / "build" / "_native.abi3.so"
@@ -88,6 +90,8 @@ def sanitized(folder, sanitizers, library, optimization):
     return folder / "_native.abi3.so", runtime
 
 
+@pytest.mark.slow
+@pytest.mark.starts_first
 @pytest.mark.parametrize(
     "files",
     [KERNEL_TESTS[:1], KERNEL_TESTS[1:] + POOL_TESTS, CODER_TESTS, RUN_TESTS[:1], RUN_TESTS[1:]],
@@ -106,6 +110,7 @@ def test_the_sanitizers_find_nothing(tmp_path, files):
     )
 
 
+@pytest.mark.slow
 def test_the_threads_have_no_data_race(tmp_path):
     module, runtime = sanitized(tmp_path / "build", "thread", "libtsan.so", 0)
     options = {"LD_PRELOAD": runtime, "TSAN_OPTIONS": "halt_on_error=1"}
@@ -155,6 +160,7 @@ def run_on(driver, call, arrays):
         ctypes.memmove(owner.ctypes.data, result[at : at + owner.nbytes], owner.nbytes)
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(platform.machine() == "aarch64", reason="the other tests run NEON itself")
 @pytest.mark.parametrize("isa", ["neon", "neondot", "neoni8mm"])
 def test_neon_gives_the_same_bits(tmp_path, monkeypatch, isa):

@@ -20,6 +20,7 @@ def check(name, seed, threads=(1,), **options):
             assert same, f"{name} differs with seed {seed} on {isa} with {count} threads"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", CASES)
 def test_equals_the_oracle(name):
     for seed in range(40 if "attention" in name else 100):
@@ -38,6 +39,7 @@ def test_threads_change_no_bit(name):
             assert same, f"seed {seed} on {isa} with {threads} threads"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("operands", Format)
 @pytest.mark.parametrize(
     ("m", "n", "leaves", "depths"),

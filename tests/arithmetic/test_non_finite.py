@@ -21,6 +21,7 @@ from tests.runtime.test_decoding import MODELS
 OVERFLOWING = [1e19, -1e19, 1e30, 1e37, -3e38]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("special", [NON_FINITE, OVERFLOWING], ids=["planted", "overflowing"])
 @pytest.mark.parametrize("name", CASES)
 def test_every_kernel_equals_the_oracle(name, special):
@@ -28,6 +29,7 @@ def test_every_kernel_equals_the_oracle(name, special):
         check(name, seed, (1, 3), special=special)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["attention", "attention_backward"])
 @pytest.mark.parametrize("with_sinks", [False, True])
 def test_masked_attention_equals_the_oracle(name, with_sinks):
@@ -80,6 +82,7 @@ def all_bits(graph, result):
     return bits(F32(result.loss)), gradients, finite
 
 
+@pytest.mark.slow
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 @pytest.mark.parametrize("seed", range(60))
 def test_random_models_equal_the_plain_interpreter_in_any_layout(seed):

@@ -28,6 +28,7 @@ def test_a_product_that_skips_the_tree_is_caught(monkeypatch):
         selftest.check()
 
 
+@pytest.mark.slow
 def test_a_library_that_flushes_subnormals_is_caught():
     needs.module("torch")
     script = (

@@ -44,6 +44,7 @@ def data(request, config):
     assert os.sched_getaffinity(0) == before
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("way", WAYS)
 def test_it_neither_accuses_a_run_nor_passes_it(run, data, tmp_path, way):
     events, steps = [], []
@@ -57,6 +58,7 @@ def test_it_neither_accuses_a_run_nor_passes_it(run, data, tmp_path, way):
     assert any("Step 10 differs" in getattr(event, "text", "") for event in events)
 
 
+@pytest.mark.slow
 def test_it_does_not_hide_a_later_step_that_is_wrong(run, data):
     rewrite(run, with_step(11, loss=1.0))
     assert samebits.replay(run, 9, data=data, ranks=1).difference.step == 11

@@ -1,6 +1,7 @@
 import json
 
 import numpy as np
+import pytest
 
 import samebits
 from samebits.reference.trainer import Reference
@@ -8,6 +9,7 @@ from tests.audit.runs import command
 from tests.jobs import small_job
 
 
+@pytest.mark.slow
 def test_a_shorter_run_in_another_layout_does_not_differ(run, config, tmp_path):
     samebits.train(config, tmp_path / "other", ranks=3, until=5)
     done = command("diff", run, tmp_path / "other")

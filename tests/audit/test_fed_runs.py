@@ -48,6 +48,7 @@ def test_the_files_are_as_the_formats_page_says(run):
     assert RunLog.open(run).state.fed == (6, previous)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("how", [{"plain": True}, {"ranks": 2, "tp": 2}, {"ranks": 2, "hosts": 2}])
 def test_a_replay_needs_only_the_store(run, how):
     assert samebits.replay(run, **how).equal == 6
@@ -58,11 +59,13 @@ def test_a_replay_checks_a_job_without_calling_its_function(run):
     assert samebits.replay(run, job=feeds.job(feeds.never), plain=True).equal == 6
 
 
+@pytest.mark.slow
 def test_a_replay_may_use_stages(tmp_path):
     samebits.train_reference(feeds.job(unrepeatable, gradients="integer"), tmp_path)
     assert samebits.replay(tmp_path, ranks=2, hosts=2, overrides={"layout.stages": 2}).equal == 6
 
 
+@pytest.mark.slow
 def test_rows_and_inspect_show_committed_steps_alone(tmp_path):
     run = train(tmp_path, until=3)
     assert [row.tokens[:3] for row in samebits.rows(run, 2)] == [(1, 2, 3)] * 8
@@ -72,6 +75,7 @@ def test_rows_and_inspect_show_committed_steps_alone(tmp_path):
             command(run, 4)
 
 
+@pytest.mark.slow
 def test_a_rewind_voids_rows_with_their_steps(run):
     before = history(run)
     samebits.rewind(run, 3)
@@ -82,6 +86,7 @@ def test_a_rewind_voids_rows_with_their_steps(run):
     assert samebits.verify(run).ok and samebits.replay(run, plain=True).equal == 6
 
 
+@pytest.mark.slow
 def test_an_amendment_may_change_the_batch_but_not_the_data(tmp_path):
     job = feeds.job(unrepeatable, gradients="integer")
     samebits.train_reference(job, tmp_path, until=2)
@@ -129,6 +134,7 @@ def test_a_backup_has_the_rows(tmp_path):
     assert samebits.verify(copy).ok and samebits.replay(copy, plain=True).equal == 6
 
 
+@pytest.mark.slow
 def test_a_bucket_holds_rows_as_a_directory_does(s3_url, tmp_path):  # noqa: F811
     samebits.train(feeds.job(), s3_url, ranks=2, hosts=2)
     assert history(s3_url) == history(train(tmp_path / "alone", feeds.sampled))
@@ -147,6 +153,7 @@ def test_prune_deletes_no_rows(run):
     assert samebits.replay(run, 5, 6, plain=True).equal == 6
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("harm", ["missing", "damaged"])
 def test_harmed_rows_are_named_and_never_replaced_by_others(run, harm):
     path, before = file_of(run, 3), history(run)
@@ -168,6 +175,7 @@ def test_harmed_rows_are_named_and_never_replaced_by_others(run, harm):
     assert samebits.verify(train(run)).ok
 
 
+@pytest.mark.slow
 def test_a_step_whose_record_was_lost_is_redone_with_its_own_rows(tmp_path):
     run = train(train(tmp_path, until=1), until=4)
     before = history(run)
@@ -209,6 +217,7 @@ def test_recover_keeps_only_the_records_whose_rows_led_to_its_checkpoint(tmp_pat
     assert samebits.verify(run).ok and samebits.replay(run, plain=True).result == "equal"
 
 
+@pytest.mark.slow
 def test_an_export_samples_as_the_run_does(run, tmp_path):
     samebits.export(run, tmp_path / "export")
     own, exported = (

@@ -39,6 +39,7 @@ def long(run, monkeypatch):
     return log
 
 
+@pytest.mark.slow
 def test_every_part_is_that_part_of_the_whole(long, run):
     whole = samebits.committed_steps(run)
     assert [step.seconds for step in whole[12:]] == [3] * 188 + [4] * 150

@@ -40,6 +40,7 @@ keep_every = 10
 """
 
 
+@pytest.mark.slow
 def test_a_planted_row_is_found_behind_a_spike_and_the_run_goes_on_past_it(tmp_path):
     table = np.resize(np.frombuffer(b"all is well. ", np.uint8), (240, 17))
     np.save(tmp_path / "books.npy", table[:120])
@@ -133,6 +134,7 @@ def test_activations_gradients_and_their_statistics_are_pytorchs(tmp_path):
         np.testing.assert_allclose(ours, theirs, rtol=1e-4, atol=1e-6)
 
 
+@pytest.mark.slow
 def test_the_step_at_which_a_run_stopped_names_its_first_bad_value(tmp_path):
     clean, x = net_job(), np.random.default_rng(0).normal(size=(60, 3))
     row = clean.spec.order(clean.data, clean.spec.rows(7))[3]
@@ -185,6 +187,7 @@ def test_bad_requests_are_refused(original):
             ask()
 
 
+@pytest.mark.slow
 def test_the_command_takes_moved_data_and_notices_a_log_that_differs(run, original, tmp_path):
     moved = shutil.copy(original.parent / "tokens.npy", tmp_path)
     facts = json.loads(command("inspect", run, "--step", 6, "--data", moved, "--json").stdout)
@@ -194,6 +197,7 @@ def test_the_command_takes_moved_data_and_notices_a_log_that_differs(run, origin
     assert done.returncode == samebits.Diverged.exit_code and "at step 6" in done.stderr
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("delay", [0, 1])
 @pytest.mark.parametrize(("step", "hosts"), [(1, 1), (2, 1), (5, 2), (7, 1), (7, 2)])
 def test_integer_sums_and_a_delay_give_the_steps_own_bits(config, tmp_path, delay, step, hosts):
@@ -218,6 +222,7 @@ def test_a_first_step_of_one_leaf_gets_the_runs_first_quanta(config, tmp_path):
     assert samebits.inspect(tmp_path, 1, ranks=1).logged
 
 
+@pytest.mark.slow
 def test_machines_that_meet_in_a_scratch_store_inspect_together(original, tmp_path):
     line = "inspect", original, "--step", 8, "--ranks", 1, "--json"
     meeting = "--scratch", tmp_path / "scratch", "--min-hosts", 2, "--address", "127.0.0.1"

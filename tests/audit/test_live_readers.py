@@ -72,6 +72,7 @@ def test_a_step_that_was_asked_for_and_has_gone_is_no_damage(live, monkeypatch, 
         samebits.export(live.url, tmp_path / "a", step=12)
 
 
+@pytest.mark.slow
 def test_eval_keeps_the_weights_that_it_opened_while_it_reads_its_data(live, monkeypatch):
     before = samebits.evaluate(live.url, ranks=1)
     live.overtake(monkeypatch, samebits.Tokens, "seal")
@@ -86,6 +87,7 @@ def test_a_fork_moves_on_and_names_the_step_that_it_took(live, monkeypatch, tmp_
     assert samebits.verify(tmp_path / "fork").checkpoints == (24,)
 
 
+@pytest.mark.slow
 def test_a_replay_goes_back_to_what_is_still_there(live, monkeypatch):
     live.overtake(monkeypatch, recomputing, "read_manifest")
     found = samebits.replay(live.url, 10, 12, ranks=1)
@@ -113,6 +115,7 @@ def test_verify_passes_a_run_whose_checkpoints_are_all_voided_under_it(live, mon
     assert found.ok and found.checkpoints == ()
 
 
+@pytest.mark.slow
 def test_a_checkpoint_that_was_set_aside_is_read_only_by_its_folder(live, tmp_path):
     samebits.export(live.url, tmp_path / "before")
     log = RunLog.open(live.url)

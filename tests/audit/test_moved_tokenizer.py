@@ -10,6 +10,7 @@ import samebits
 from tests.audit.test_moved_inputs import LATER, folder, train  # noqa: F401
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("first", ["other", "test"])
 def test_held_out_text_needs_no_tokenizer_that_an_amendment_has_replaced(first):
     shutil.copytree(LATER.with_name("fourth_rules") / "tokenizer", "first")

@@ -66,6 +66,7 @@ def test_log_advises_no_option_that_it_lacks(run, config, tmp_path):
     assert len(samebits.committed_steps(moved)) == 12
 
 
+@pytest.mark.slow
 def test_eval_says_how_to_score_a_held_out_file_that_has_moved(config, tmp_path):
     kept = tmp_path / "kept.npy"
     np.save(kept, np.load(config.parent / "tokens.npy")[::-1])
@@ -115,6 +116,7 @@ def test_a_replay_checks_the_parent_even_if_no_step_is_in_it(run, config, tmp_pa
             samebits.replay(fork, plain=True, parents=parents)
 
 
+@pytest.mark.slow
 def test_a_reference_is_down_after_a_time_out_only_if_it_was_killed(run, config, monkeypatch):
     def condition(now):
         return condition_of(RunLog.open(run), Lease(0, released=True), 0.5, now)[0]
@@ -126,7 +128,7 @@ def test_a_reference_is_down_after_a_time_out_only_if_it_was_killed(run, config,
             time.sleep(0.05)
         raise SystemExit
 
-    monkeypatch.setattr(samebits.store, "write_shards", save_slowly_and_die)
+    monkeypatch.setattr("samebits.api.reference_generation.write_shards", save_slowly_and_die)
     with pytest.raises(SystemExit):
         samebits.train_reference(config, run, overrides={"cluster.timeout": 2})
     assert condition(time.time() + 2.1) == "down"

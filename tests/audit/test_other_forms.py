@@ -70,6 +70,7 @@ def job(x, y, held_out=4, mixed=False):
     return samebits.Job(Line(), data, samebits.Train(4, 2), held_out=kept)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("mixed", [False, True])
 @pytest.mark.parametrize(
     ("old", "new"),

@@ -66,6 +66,7 @@ def test_a_sample_needs_a_size_and_a_seed(run, options):
         replay(run, **options)
 
 
+@pytest.mark.slow
 def test_a_printed_receipt_goes_into_the_report(run, tmp_path):
     done = command("replay", run, "--from", 6, "--to", 7, "--ranks", 2, "--json")
     receipt = json.loads(done.stdout)
@@ -107,6 +108,7 @@ def test_a_receipt_of_another_history_counts_for_nothing(run):
     assert "log was changed" in audits.receipts[0].foreign and not audits.recomputed
 
 
+@pytest.mark.slow
 def test_a_difference_disputes_the_run_until_the_step_is_redone(run, config, tmp_path):
     rewrite(run, with_step(6, digest="0" * 64))
     done = command("replay", run, "--plain", "--json")

@@ -13,6 +13,8 @@ from samebits.store.log.run_log import RunLog
 from tests.audit.runs import make_run, rewrite, with_step
 from tests.store.writer import flip
 
+pytestmark = pytest.mark.slow
+
 LAYOUTS = [{"ranks": 1}, {"ranks": 2, "tp": 2}, {"plain": True}, {"ranks": 2, "hosts": 2}]
 
 

@@ -56,6 +56,7 @@ def test_steps_that_the_run_lacks_are_refused(run, first, last):
         samebits.replay(run, first, last)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("field", "value", "stage"),
     [("digest", "0" * 64, "update"), ("loss", 1.0, "forward"), ("grad_norm", 1.0, "backward")],
@@ -73,6 +74,7 @@ def test_a_setting_that_would_do_nothing_is_refused(run, change):
         samebits.replay(run, overrides=[change])
 
 
+@pytest.mark.slow
 def test_a_copied_run_whose_data_moved(tmp_path):
     (tmp_path / "then").mkdir()
     make_run(tmp_path / "then")
@@ -96,6 +98,7 @@ def test_a_config_is_compared_with_the_spec(run, config, change, kind):
     assert samebits.replay(run, job=config, overrides=[change]).difference.kind == kind
 
 
+@pytest.mark.slow
 def test_a_users_own_model_needs_only_its_data(tmp_path):
     script, run = tmp_path / "mine.py", tmp_path / "run"
     script.write_text(SCRIPT)
@@ -137,6 +140,7 @@ def test_a_mask_that_moved_is_asked_for_by_its_own_option(tmp_path):
     assert samebits.replay(run, overrides={"data.mask": str(moved)}).ok
 
 
+@pytest.mark.slow
 def test_starting_weights_are_needed_only_from_the_start(run, config, tmp_path):
     needs.module("safetensors")
     samebits.export(run, tmp_path / "published")
@@ -156,6 +160,7 @@ def test_starting_weights_are_needed_only_from_the_start(run, config, tmp_path):
     assert found.difference.kind == "state" and "starting weights" in found.difference.detail
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("data", ['kind = "pydoc"', 'kind = "text"\nfiles = "text.txt"'])
 def test_text_is_read_again_with_the_runs_tokenizer_wherever_that_is(tmp_path, data):
     byte_level(tmp_path / "words")
@@ -181,6 +186,7 @@ def test_a_voided_checkpoint_that_the_user_deleted_is_not_missed(run, config):
     assert samebits.replay(run, last + 1, ranks=1).ok
 
 
+@pytest.mark.slow
 def test_across_a_rewind_and_two_forks_with_other_data(run, config, tmp_path):
     np.save(tmp_path / "other.npy", np.arange(900, dtype=np.uint16) % 50)
     child, grandchild = tmp_path / "child", tmp_path / "grandchild"
@@ -206,6 +212,7 @@ def test_across_a_rewind_and_two_forks_with_other_data(run, config, tmp_path):
     assert samebits.replay(grandchild, 8, parents=[moved]).equal == 10
 
 
+@pytest.mark.slow
 def test_a_replay_takes_the_layouts_settings(run):
     sets = "--set=layout.isa=plain", "--set=layout.recompute=true", "--set=layout.micro_batch=1"
     done = command("replay", run, "--ranks=2", *sets)

@@ -72,6 +72,7 @@ def test_hosts_on_one_machine_replay_and_leave_nothing(
     assert untouched(run) == before and not list(temporary.glob("samebits-*"))
 
 
+@pytest.mark.slow
 def test_hosts_stop_at_a_forged_step_also_on_the_way_round_a_damaged_checkpoint(run):
     rewrite(run, with_step(7, digest="0" * 64))
     result = samebits.replay(run, 5, ranks=2, hosts=2)
@@ -84,6 +85,7 @@ def test_hosts_stop_at_a_forged_step_also_on_the_way_round_a_damaged_checkpoint(
     assert untouched(run) == before
 
 
+@pytest.mark.slow
 def test_a_lost_host_costs_only_time(run, config, tmp_path):
     scratch, gate, script = tmp_path / "scratch", tmp_path / "gate", tmp_path / "gated.py"
     script.write_text(GATED.format(config=str(config), gate=str(gate)))
@@ -117,6 +119,7 @@ def test_a_lost_host_costs_only_time(run, config, tmp_path):
     assert untouched(run) == before
 
 
+@pytest.mark.slow
 def test_a_late_host_reads_the_run_as_the_first_did_and_compares_for_itself(run, config, tmp_path):
     how = {"scratch": tmp_path / "scratch", "sample": 2, "seed": "x", **ALONE}
     first = samebits.replay(run, **how)
@@ -132,6 +135,7 @@ def test_a_late_host_reads_the_run_as_the_first_did_and_compares_for_itself(run,
         samebits.replay(run, **how)
 
 
+@pytest.mark.slow
 def test_a_fork_and_its_parent_replay_on_hosts(run, config, tmp_path):
     samebits.fork(run, config, tmp_path / "fork", step=8, overrides={"train.batch": 4})
     samebits.train_reference(config, tmp_path / "fork", until=10, overrides={"train.batch": 4})
@@ -141,6 +145,7 @@ def test_a_fork_and_its_parent_replay_on_hosts(run, config, tmp_path):
         samebits.replay(tmp_path / "fork", scratch=run / "scratch", **ALONE)
 
 
+@pytest.mark.slow
 def test_a_bucket_is_only_read(config, s3_url, minio):
     samebits.train_reference(config, s3_url, until=12)
     stored = minio.folder / "data" / s3_url.removeprefix("s3://")
@@ -154,6 +159,7 @@ def test_a_bucket_is_only_read(config, s3_url, minio):
     ]
 
 
+@pytest.mark.slow
 def test_a_scratch_store_is_never_a_run_or_inside_this_one(run, tmp_path):
     (tmp_path / "link").symlink_to(run)
     other = shutil.copytree(run, tmp_path / "other")

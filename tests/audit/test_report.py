@@ -70,6 +70,7 @@ def test_a_resize_is_no_fault_but_a_crash_is(run):
     assert recovery.step == 12 and "1 step to redo" in recovery.text
 
 
+@pytest.mark.slow
 def test_a_damaged_run_gets_a_report_that_says_so(run, tmp_path):
     harmed = [max(run.glob("log/*/*.json")), *run.glob("specs/*")]
     for path in harmed:
@@ -96,6 +97,7 @@ def test_the_page_of_a_long_run_stays_small(run, tmp_path):
     assert (tmp_path / "report.html").stat().st_size < 150_000
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["chats.json", "chats.html"])
 def test_a_report_replaces_an_earlier_one_but_no_other_file_unasked(run, tmp_path, name):
     mine, page = tmp_path / name, tmp_path / "chats.html"

@@ -5,6 +5,7 @@ import samebits
 from tests.audit.runs import CONFIG, command, contents
 
 
+@pytest.mark.slow
 def test_each_row_is_at_its_offset_in_its_file_and_the_worst_are_inspects(tmp_path):
     tokens = np.random.default_rng(0).integers(0, 50, 800, np.uint16)
     np.save(tmp_path / "a.npy", tokens[:400])
@@ -30,6 +31,7 @@ def test_each_row_is_at_its_offset_in_its_file_and_the_worst_are_inspects(tmp_pa
         samebits.rows(run)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "keys",
     [

@@ -1,6 +1,7 @@
 import json
 import time
 
+import pytest
 from msgspec.structs import replace
 
 import samebits
@@ -13,6 +14,7 @@ from tests.audit.runs import command
 from tests.store.writer import Writer
 
 
+@pytest.mark.slow
 def test_status_shows_progress_and_each_recovery(run):
     log = RunLog.open(run)
     hosts = Host("ada", 2, "10.0.0.1:7"), Host("bo\x1b[2J", 1)
@@ -42,6 +44,7 @@ def test_status_shows_which_host_is_slow(run):
     assert "ada, 1 rank, computes 1.5 s a step" in shown and "bo, 1 rank, computes 2.5 s" in shown
 
 
+@pytest.mark.slow
 def test_status_fits_a_screen_and_names_the_slow_host_that_was_given_fewer_rows(run):
     log = RunLog.open(run)
     last, hosts = log.steps()[-1], tuple(Host(f"node{n}", 16) for n in range(64))
@@ -75,6 +78,7 @@ def test_times_account_for_the_steps_to_redo_and_the_gaps(run, monkeypatch):
     assert times_at(log, 12, 200) == expected and expected.shares()["kept"] == 12 / 54
 
 
+@pytest.mark.slow
 def test_a_run_with_no_step_has_a_status_and_a_report(run, tmp_path):
     for path in sorted(run.glob("log/*/*.json"))[1:]:
         path.unlink()

@@ -23,6 +23,7 @@ def run(tmp_path_factory):
     return run
 
 
+@pytest.mark.slow
 def test_tracing_moves_no_bit_and_nothing_is_stored_without_it(run, tmp_path):
     samebits.train(jobs.small_job(), tmp_path / "run", ranks=1, until=4)
     traced, plain = (
@@ -97,6 +98,7 @@ def test_a_range_that_ends_before_it_begins_is_refused(tmp_path):
         samebits.train(jobs.small_job(), tmp_path, overrides={"trace.first": 3, "trace.last": 2})
 
 
+@pytest.mark.slow
 def test_memory_does_not_grow_with_the_ranks(run, tmp_path, monkeypatch):
     """Half of them are on one host, and the others on a host each."""
     # pathlib interns names, and Python may rebuild its table of those, megabytes, at any one.

@@ -115,6 +115,7 @@ def test_a_changed_model_is_named_beside_a_changed_length(tmp_path):
     assert len(changes) == 2 and "traced operations" in changes[1]
 
 
+@pytest.mark.slow
 def test_every_committed_step_of_a_superseded_run_can_be_looked_at(line, tmp_path):
     run, config = line
     before = samebits.rows(run, 10)
@@ -154,6 +155,7 @@ def test_an_export_whose_checkpoint_goes_while_it_is_checked_is_unchecked(line, 
     assert not found.problems and "no checkpoint of step 8" in found.unchecked
 
 
+@pytest.mark.slow
 def test_inspect_gives_the_gradient_of_a_weighted_mean(tmp_path):
     torch = needs.module("torch")
 

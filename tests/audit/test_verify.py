@@ -20,6 +20,7 @@ def entry_files(run):
     return sorted(run.glob("log/*/*.json"))
 
 
+@pytest.mark.slow
 def test_log_prints_each_step_once_as_json(run, config):
     samebits.rewind(run, 10)
     samebits.train_reference(config, run, until=14)
@@ -93,6 +94,7 @@ def test_a_step_with_two_digests_is_found(run):
     assert "an earlier entry gave it 1111" in samebits.verify(run).problems[0]
 
 
+@pytest.mark.slow
 def test_a_kept_head_finds_an_edited_or_shortened_log_but_allows_a_longer_one(run, config):
     head = samebits.verify(run).head
     samebits.train_reference(config, run, until=13, overrides={"checkpoint.keep": 9})

@@ -35,6 +35,7 @@ def test_one_differing_digest_ends_a_benchmark():
         require_equal([["a", "b", "c"], ["a", "b"], ["a", "x"]], "three runs")
 
 
+@pytest.mark.slow
 def test_the_command_runs_both_sides(tmp_path):
     needs.module("torch")
     smaller = [f"--set={k}={v}" for k, v in jobs.SMALLER.items() if not k.startswith("schedule")]

@@ -2,6 +2,7 @@
 
 import math
 
+import pytest
 from click.testing import CliRunner
 
 import samebits
@@ -49,6 +50,7 @@ def test_sides_alternate_and_the_warm_up_is_not_counted(capsys):
     assert lines == [["fast", "100", "4.00", "100,", "100"], ["fast", "50", "2.50", "50,", "50"]]
 
 
+@pytest.mark.slow
 def test_both_sides_of_the_experts_run():
     needs.module("torch")
     needs.module("transformers")

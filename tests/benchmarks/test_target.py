@@ -15,6 +15,7 @@ from samebits.store.log.entries import Generation, Host, Steps
 from tests.jobs import ROOT, SMALLER, TINY
 
 
+@pytest.mark.slow
 def test_a_host_is_timed_alone_and_in_a_job_and_the_outputs_give_a_share(tmp_path):
     spec = ["--config", TINY, "--ranks=2", "--set=train.gradients=integer"]
     spec += [f"--set={key}={value}" for key, value in SMALLER.items()]

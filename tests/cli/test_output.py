@@ -68,6 +68,7 @@ def small_pipe():
     return open(reader, "rb", 0), open(writer, "wb", 0)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("command", [("train", "--ranks=2"), ("reference",)], ids=" ".join)
 @pytest.mark.parametrize("redirect", [">&-", "<&- >&- 2>&-", ">/dev/full", ">/dev/full 2>&1"])
 def test_training_finishes_with_a_closed_or_full_output(training, command, redirect):
@@ -77,6 +78,7 @@ def test_training_finishes_with_a_closed_or_full_output(training, command, redir
     assert training.state.latest.step == 12
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("command", [("train", "--ranks=2"), ("reference",)], ids=" ".join)
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP])
 def test_a_signal_that_ends_the_pipes_reader_too_saves(training, command, number):
@@ -89,6 +91,7 @@ def test_a_signal_that_ends_the_pipes_reader_too_saves(training, command, number
     assert training.saved_all()
 
 
+@pytest.mark.slow
 def test_a_reader_that_never_reads_holds_up_neither_steps_nor_the_end(training):
     reader, writer = small_pipe()
     with reader, writer:
@@ -99,6 +102,7 @@ def test_a_reader_that_never_reads_holds_up_neither_steps_nor_the_end(training):
     assert training.saved_all()
 
 
+@pytest.mark.slow
 def test_a_terminal_that_hangs_up_saves(training):
     ours, theirs = pty.openpty()
     process = training.start(
@@ -114,6 +118,7 @@ def test_a_terminal_that_hangs_up_saves(training):
     assert training.saved_all()
 
 
+@pytest.mark.slow
 def test_under_nohup_a_hangup_changes_nothing(training):
     process = training.start("--set=train.steps=300", prefix=["nohup"], stdout=subprocess.DEVNULL)
     training.reach(1)
@@ -139,6 +144,7 @@ except KeyError as error:
 """
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("caller", ["alone", "with threads"])
 def test_a_callback_that_raises_saves_first(training, caller):
     script = CALLER.format(action="raise KeyError(3)")
@@ -148,6 +154,7 @@ def test_a_callback_that_raises_saves_first(training, caller):
     assert training.saved_all() and training.state.step >= 3
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("caller", ["alone", "with threads"])
 def test_sigterm_saves_while_a_callback_is_stuck(training, caller):
     script = CALLER.format(action="sys.stdin.read()")
@@ -161,6 +168,7 @@ def test_sigterm_saves_while_a_callback_is_stuck(training, caller):
     assert (process.communicate()[0], process.returncode) == (b"", 75)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT, signal.SIGUSR1])
 @pytest.mark.parametrize("caller", ["alone", "with threads"])
 def test_a_signal_saves_while_a_callback_holds_the_interpreter(training, caller, number):
@@ -176,6 +184,7 @@ def test_a_signal_saves_while_a_callback_holds_the_interpreter(training, caller,
     assert training.saved_all()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("caller", ["alone", "with threads"])
 def test_a_signal_to_a_callbacks_fork_ends_only_that(training, caller):
     script = CALLER.format(
@@ -188,6 +197,7 @@ def test_a_signal_to_a_callbacks_fork_ends_only_that(training, caller):
     training.reach(training.state.step + 50)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
 @pytest.mark.parametrize("caller", ["alone", "with threads"])
 def test_a_signal_saves_after_a_callback_has_unset_the_wakeup_socket(training, caller, number):
@@ -233,6 +243,7 @@ def test_sigterm_ends_process_1_while_it_starts(training, tmp_path):
         assert process.wait(PATIENCE) == 128 + signal.SIGTERM
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("limit", [12, 16, 24, 36, 40, 44, 48, 56])
 def test_a_low_limit_on_open_files_is_named(training, limit):
     shell = "sh", "-c", f'ulimit -n {limit}; exec "$@"', "sh"

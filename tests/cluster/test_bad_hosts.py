@@ -11,6 +11,8 @@ from samebits.cli.status import command as status
 from samebits.store.log.entries import Retired
 from tests.cluster.real import kill, ranks_of
 
+pytestmark = pytest.mark.slow
+
 
 def left_out(run):
     current = run.state.current

@@ -66,6 +66,7 @@ def test_the_reference_refuses_a_job_whose_address_it_cannot_reach(tmp_path):
             leader.join()
 
 
+@pytest.mark.slow
 def test_machines_whose_names_end_in_a_slash_and_a_number_are_apart(tmp_path, monkeypatch):
     def hostnames(node, hosts, until):
         monkeypatch.setenv("NODE_NAME", node)

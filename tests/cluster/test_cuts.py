@@ -9,6 +9,8 @@ import pytest
 from samebits.transport.addresses import Address
 from tests.cluster.network import Network
 
+pytestmark = pytest.mark.slow
+
 # The packets that are lost, as (sender, receiver), and the hosts that may go on. Host 0 leads.
 CUTS = {
     "a member": ([(2, 0), (0, 2), (2, 1), (1, 2)], [{0, 1}]),

@@ -1,5 +1,7 @@
 """Neither a leader nor the store keeps something for every host that a run has ever had."""
 
+import pytest
+
 from samebits.cluster.host import writers
 from samebits.cluster.protocol import membership
 from samebits.store import open_store
@@ -7,6 +9,7 @@ from tests.cluster.simulation.scenes import last_hosts, members, training
 from tests.cluster.simulation.world import Host
 
 
+@pytest.mark.slow
 def test_a_leader_forgets_old_hosts_and_takes_one_that_returns_for_a_newcomer(monkeypatch):
     monkeypatch.setattr(membership, "HOSTS_REMEMBERED", 2)
     world = training(hosts=3)

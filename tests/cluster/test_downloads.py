@@ -3,12 +3,14 @@
 import subprocess
 import sys
 
+import pytest
+
 import samebits
 
 SCRIPT = """
 import os, sys, time
 import samebits
-from samebits.store import loading
+from samebits.store.log import loading
 from samebits.store.backends.directory import Directory
 
 loading.READS_A_JOB = 4
@@ -34,6 +36,7 @@ train = { steps = 6, batch = 4, gradients = "integer" }
 """
 
 
+@pytest.mark.slow
 def test_only_four_read_at_once(tmp_path):
     config, run, notes = tmp_path / "job.toml", tmp_path / "run", tmp_path / "notes"
     config.write_text(CONFIG)

@@ -16,6 +16,8 @@ from tests import feeds
 from tests.cluster.real import agent_of, kill, ranks_of, session
 from tests.processes import alive, wait_for
 
+pytestmark = pytest.mark.slow
+
 SETTINGS = {"checkpoint.every": 5, "checkpoint.keep": 2}
 RECIPES = {
     "tree": {},

@@ -1,8 +1,11 @@
 """A bit that flips in one host's optimizer state, on real processes."""
 
+import pytest
+
 from samebits.store.log.entries import Generation
 
 
+@pytest.mark.slow
 def test_a_flipped_moment_costs_a_generation_and_no_bit(run):
     run.join(1, "--min-hosts=2")
     bad = run.join(1, "--min-hosts=2")

@@ -12,6 +12,8 @@ from samebits.store.log.entries import Steps
 from tests.cluster.real import CONFIG, agent_of, kill, ranks_of, session
 from tests.cluster.test_increments import INTEGER, SUMS, verified, with_increments
 
+pytestmark = pytest.mark.slow
+
 LORA = ("lora.rank=1",)
 
 

@@ -28,6 +28,7 @@ def fill(filler):
     assert full.value.errno == errno.ENOSPC
 
 
+@pytest.mark.slow
 def test_a_full_disk_halts_the_job_with_the_cause_and_loses_nothing_saved(run, disk):
     run.url = str(disk / "run")
     launcher = run.train(2, 4, cluster__timeout=2)

@@ -10,6 +10,7 @@ from tests.cluster.test_stages import ADAMW, DELAYED
 STAGES = {"layout__stages": 2, "layout__tp": 1}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("overrides", "settings"),
     [((), {}), (ADAMW, {}), (ADAMW, STAGES), (DELAYED, STAGES)],

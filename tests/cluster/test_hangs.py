@@ -14,6 +14,8 @@ from tests.cluster.real import agent_of, kill, ranks_of, session
 from tests.cluster.test_increments import DELAYED, INTEGER
 from tests.processes import descendants, wait_for
 
+pytestmark = pytest.mark.slow
+
 
 def pause(*pids):
     kill(*pids, number=signal.SIGSTOP)

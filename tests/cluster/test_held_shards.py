@@ -46,6 +46,7 @@ def restart_in_a_save(run, meanwhile):
     return loading
 
 
+@pytest.mark.slow
 def test_restarted_ranks_need_no_shard_from_the_store(run):
     def delete_shards(checkpoint, _):
         for shard in Path(run.url, checkpoint.folder).glob("*.shard"):
@@ -54,6 +55,7 @@ def test_restarted_ranks_need_no_shard_from_the_store(run):
     assert restart_in_a_save(run, delete_shards).store.nbytes == 0
 
 
+@pytest.mark.slow
 def test_nor_when_two_later_saves_wait_for_their_commits(run):
     def wait_for_the_second(checkpoint, _):
         shards = f"checkpoints/step-{checkpoint.step + 200:09d}*/*.shard"
@@ -62,6 +64,7 @@ def test_nor_when_two_later_saves_wait_for_their_commits(run):
     assert restart_in_a_save(run, wait_for_the_second).store.nbytes == 0
 
 
+@pytest.mark.slow
 def test_a_copy_that_changed_in_memory_is_read_from_the_store(run):
     def flip(checkpoint, rank):
         flipped = 0
@@ -145,6 +148,7 @@ def test_the_loaded_checkpoint_outlasts_the_next_save(tmp_path, monkeypatch):
     assert host.steps == {1, 3}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("diskless", [False, True])
 def test_only_a_host_without_a_disk_sets_memory_aside_for_its_shards(diskless):
     job, settings = jobs.load(ROOT / "benchmarks/target.toml", ["train.batch=30"])

@@ -21,6 +21,8 @@ from tests.cluster.real import CONFIG, agent_of, reference_digest, session
 from tests.processes import alive, descendants, wait_for
 from tests.store.servers import environment_for
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
 @pytest.mark.parametrize("whom", ["launcher", "every process"])

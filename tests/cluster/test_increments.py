@@ -9,6 +9,8 @@ import samebits
 from samebits.store.log.entries import Generation, Retired, Saved
 from tests.cluster.real import agent_of, kill, ranks_of, session
 
+pytestmark = pytest.mark.slow
+
 INTEGER = ("train.gradients=integer",)
 DELAYED = (*INTEGER, "optimizer.kind=muon", "train.delay=1", "train.precision=int8")
 SUMS = {"checkpoint__sums": "true", "checkpoint__every": 1_000_000}

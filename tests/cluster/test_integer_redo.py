@@ -7,6 +7,7 @@ from tests.cluster.real import kill, ranks_of
 from tests.cluster.test_stages import ADAMW, DELAYED
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("overrides", "stages"), [(ADAMW, 1), (DELAYED, 1), (DELAYED, 2)])
 def test_the_steps_since_the_last_full_checkpoint_are_redone(run, overrides, stages):
     run.overrides = overrides

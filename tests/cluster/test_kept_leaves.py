@@ -17,6 +17,8 @@ from tests.cluster.real import CONFIG, kill, ranks_of, session
 from tests.cluster.test_increments import DELAYED, INTEGER, SUMS, with_increments
 from tests.processes import alive
 
+pytestmark = pytest.mark.slow
+
 BATCH = 12  # leaves, in job.toml
 TIED = (*INTEGER, "model.tied=true", "train.precision=bf16")
 STAGED = {"layout__stages": 2, "layout__tp": 1, "cluster__min_hosts": 2}

@@ -17,6 +17,8 @@ from tests.cluster.test_increments import DELAYED, INTEGER, SUMS, verified, with
 from tests.cluster.test_kept_leaves import kill_host_of, notes
 from tests.processes import descendants
 
+pytestmark = pytest.mark.slow
+
 LARGER = ("model.layers=4", "model.dim=64", "model.ffn=512", "model.vocab=2048")
 RECIPES = {
     "adamw in fp32": INTEGER,

@@ -8,6 +8,8 @@ from tests.cluster.test_increments import SUMS, with_increments
 from tests.cluster.test_kept_leaves import logged, notes
 from tests.cluster.test_kept_state import LARGER, RECIPES, join_one_by_one, last_load
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize("recipe", RECIPES)
 def test_only_a_joiner_is_sent_any_weights(run, recipe):

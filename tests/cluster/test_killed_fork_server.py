@@ -2,6 +2,8 @@ import os
 import subprocess
 import sys
 
+import pytest
+
 from tests.jobs import ROOT
 
 SCRIPT = """
@@ -25,6 +27,7 @@ except samebits.SamebitsError as error:
 """
 
 
+@pytest.mark.slow
 def test_a_job_that_cant_be_pickled_ends_with_the_code_for_another_try(tmp_path):
     line, environment = [sys.executable, "-c", SCRIPT, tmp_path], {"OPENBLAS_NUM_THREADS": "1"}
     said = subprocess.check_output(line, cwd=ROOT, env=os.environ | environment, text=True)

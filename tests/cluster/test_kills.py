@@ -11,6 +11,8 @@ import pytest
 from tests.cluster.real import agent_of, kill, ranks_of, session
 from tests.processes import descendants, wait_for
 
+pytestmark = pytest.mark.slow
+
 PLACES = ["batch", "vote", "update", "shard", "manifest", "log", "prune", "load"]
 
 

@@ -10,6 +10,8 @@ from samebits.system import machine
 from tests.cluster.test_increments import DELAYED
 from tests.cluster.test_voiding import MACHINES, OFTEN, bad_host, wrong_steps
 
+pytestmark = pytest.mark.slow
+
 RARE_SAVES = "--set=checkpoint.every=1000000"
 
 

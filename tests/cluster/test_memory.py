@@ -4,6 +4,8 @@ import re
 import sys
 from pathlib import Path
 
+import pytest
+
 import samebits
 from samebits.planning.overhead import AGENT_BYTES, INTERPRETER_BYTES
 from samebits.store.log.entries import Saved
@@ -22,6 +24,7 @@ def memory_of(pids):
     return 1024 * sum(map(int, re.findall(r"Pss_(?:Anon|Shmem): +(\d+)", text)))
 
 
+@pytest.mark.slow
 def test_a_leader_that_checks_its_chain_in_a_bucket_stays_within_the_plan(tmp_path, s3_url):
     run, config = Run(tmp_path, s3_url), tmp_path / "job.toml"
     config.write_text(CONFIG)

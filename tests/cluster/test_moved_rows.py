@@ -38,6 +38,7 @@ def install(traps):
     hooked.install(traps)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", ["host", "pause"])
 def test_a_fault_after_rows_have_moved_costs_no_bit_and_speeds_outlive_it(run, fault):
     command = [sys.executable, "-m", __name__, run._traps, "train", CONFIG, "--run", run.url]

@@ -8,6 +8,8 @@ from samebits.store.log.entries import Steps
 from tests.cluster.real import agent_of, kill, session
 from tests.cluster.test_increments import DELAYED, INTEGER, SUMS, with_increments
 
+pytestmark = pytest.mark.slow
+
 
 def start_long_pass(run, **settings):
     """The held-out pass of step 5 has 2,000 batches, each of which takes a while."""

@@ -11,6 +11,7 @@ from tests.store.servers import Minio
 TIMEOUT = 3
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("how", ["down", "silent"])
 def test_the_generation_outlasts_the_outage(tmp_path, monkeypatch, how):
     (tmp_path / "minio").mkdir()
@@ -31,6 +32,7 @@ def test_the_generation_outlasts_the_outage(tmp_path, monkeypatch, how):
         minio.stop()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("how", ["errs", "hangs"])
 def test_the_generation_outlasts_a_directorys_outage_and_the_watchdog(run, how):
     launcher = run.train(2, 2, cluster__timeout=TIMEOUT, cluster__watchdog=4 * TIMEOUT)

@@ -1,6 +1,7 @@
 """Hosts that leave out padding keep the reference's bits through a loss, a join and a restart."""
 
 import numpy as np
+import pytest
 
 from samebits import job as jobs
 from samebits.arithmetic.tree import Span
@@ -30,6 +31,7 @@ def padded_rows(folder):
     return "data.kind=tokens", f"data.seq={LENGTH}", *files
 
 
+@pytest.mark.slow
 def test_kept_sums_of_shortened_passes_keep_every_bit(run, tmp_path):
     overrides = (*TIED, *padded_rows(tmp_path))
     job = jobs.load(CONFIG, overrides)[0]

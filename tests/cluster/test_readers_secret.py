@@ -63,6 +63,7 @@ def anywhere(run, request):
     return run
 
 
+@pytest.mark.slow
 def test_a_reader_cant_end_a_job_and_a_writer_can(anywhere):
     run, launcher = anywhere, anywhere.join(1)
     run.goes_on()
@@ -77,6 +78,7 @@ def test_a_reader_cant_end_a_job_and_a_writer_can(anywhere):
         assert "The caller said so." in launcher.ends_with(2)
 
 
+@pytest.mark.slow
 def test_a_key_that_came_with_a_copy_of_the_run_is_no_way_in(anywhere, tmp_path):
     run, theirs = anywhere, open_store(tmp_path / "theirs")
     agree_on_secret(theirs, None)
@@ -111,6 +113,7 @@ def test_nor_is_one_that_was_merged_into_a_run_with_its_own_secret(anywhere, tmp
     assert writers.look_up(ours, own, [key]) == {own: True, key: False}
 
 
+@pytest.mark.slow
 def test_hosts_still_join_after_the_secrets_mode_was_set_under_the_job(run):
     run.join(1)
     run.goes_on()
@@ -120,6 +123,7 @@ def test_hosts_still_join_after_the_secrets_mode_was_set_under_the_job(run):
     run.stop()
 
 
+@pytest.mark.slow
 def test_a_readers_malformed_message_ends_only_its_link(run):
     """Some releases of msgspec raise a TypeError or a plain ValueError for these."""
     run.join(1)
@@ -135,6 +139,7 @@ def test_a_readers_malformed_message_ends_only_its_link(run):
     run.stop()
 
 
+@pytest.mark.slow
 def test_a_reader_cant_use_a_key_that_is_in_the_store(run):
     run.join(1)
     run.goes_on()
@@ -149,6 +154,7 @@ def test_a_reader_cant_use_a_key_that_is_in_the_store(run):
     run.stop()
 
 
+@pytest.mark.slow
 def test_hosts_that_have_met_need_no_keys_in_the_store_and_others_can_still_join(run):
     for _ in range(3):
         run.join(1)

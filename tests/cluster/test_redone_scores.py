@@ -13,6 +13,7 @@ EACH_TRAINER = pytest.mark.parametrize(
 )
 
 
+@pytest.mark.slow
 @EACH_TRAINER
 def test_amended_scoring_begins_at_the_amendment(train, tmp_path):
     job, scoring = jobs.small_job(data__held_out=32), {"eval.every": 1, "eval.batches": 1}
@@ -33,6 +34,7 @@ def losses(train, run, until, batches):
     return [record.eval_loss for record in records]
 
 
+@pytest.mark.slow
 @EACH_TRAINER
 @pytest.mark.parametrize(("old", "new"), [(1, 2), (1, None), (None, 1)])
 def test_it_begins_there_though_the_host_has_the_new_value_too(train, tmp_path, old, new):

@@ -52,6 +52,7 @@ def voided_back_to_a_checkpoint(run, is_wrong, is_amended, skipped, is_cleared=F
     return job, kept
 
 
+@pytest.mark.slow
 @trainers
 @cases
 def test_it_ends_with_code_4_if_a_step_differs(train, is_amended, skipped, tmp_path):
@@ -77,6 +78,7 @@ def test_even_if_spot_checks_have_cleared_that_step(train, skipped, tmp_path):
     assert RunLog.open(tmp_path).state.checks.unchecked(0, kept) == ((1, kept),)
 
 
+@pytest.mark.slow
 @trainers
 @cases
 def test_it_goes_on_if_they_agree(train, is_amended, skipped, tmp_path):
@@ -85,6 +87,7 @@ def test_it_goes_on_if_they_agree(train, is_amended, skipped, tmp_path):
     assert train(job, tmp_path).reason == "finished" and samebits.replay(tmp_path, plain=True).ok
 
 
+@pytest.mark.slow
 @trainers
 @pytest.mark.parametrize("spec", [{"train__gradients": "integer"}, DELAYED])
 def test_a_recheck_gives_the_same_bits_with_any_gradients(train, spec, tmp_path):

@@ -37,6 +37,7 @@ def on(url, run, start):
     return launcher
 
 
+@pytest.mark.slow
 def test_join_on_a_copy_of_a_live_run_is_refused_alone(run, tmp_path):
     original = run.join(1)
     run.goes_on()
@@ -48,6 +49,7 @@ def test_join_on_a_copy_of_a_live_run_is_refused_alone(run, tmp_path):
     assert not samebits.verify(run.url).problems
 
 
+@pytest.mark.slow
 def test_train_on_a_copy_of_a_live_run_trains_the_copy_alone(run, tmp_path):
     original = run.train(1, 1)
     run.goes_on()
@@ -69,6 +71,7 @@ def test_a_shard_that_is_not_in_the_directory_is_never_committed(tmp_path):
         write_manifest(open_store(tmp_path / "run"), Manifest("0" * 64, 1, 1, "0" * 64, shards), 1)
 
 
+@pytest.mark.slow
 def test_a_backup_that_is_restored_under_live_hosts_keeps_a_whole_log(run, tmp_path):
     launcher = run.train(2, 2)
     run.goes_on()
@@ -91,6 +94,7 @@ def test_a_backup_that_is_restored_under_live_hosts_keeps_a_whole_log(run, tmp_p
     assert not samebits.verify(run.url).problems
 
 
+@pytest.mark.slow
 def test_the_reference_refuses_a_run_that_is_training_but_resumes_a_killed_one(run):
     launcher = run.train(1, 1)
     leader = run.goes_on().current.leader
@@ -103,6 +107,7 @@ def test_the_reference_refuses_a_run_that_is_training_but_resumes_a_killed_one(r
     run.check()
 
 
+@pytest.mark.slow
 def test_train_resumes_a_reference_that_was_killed(run):
     reference = run.start("reference")
     run.goes_on()

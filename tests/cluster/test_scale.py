@@ -2,10 +2,13 @@
 
 import os
 
+import pytest
+
 from samebits.system import machine
 from tests.cluster.real import agent_of, kill, ranks_of
 
 
+@pytest.mark.slow
 def test_many_ranks_equal_the_reference_through_the_loss_of_their_leader(run):
     large = machine.core_count() >= 16 and machine.available_memory() > 40 << 30
     hosts, ranks = (64, 1024) if large else (8, 32)
@@ -18,6 +21,7 @@ def test_many_ranks_equal_the_reference_through_the_loss_of_their_leader(run):
     run.stop()
 
 
+@pytest.mark.slow
 def test_ranks_make_more_way_for_their_agents_the_more_share_a_core(run):
     launcher = run.train(2, 32, prefix=["taskset", "-c", machine.cores()[-1]])
     state = run.goes_on(2)

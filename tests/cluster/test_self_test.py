@@ -27,6 +27,7 @@ main(sys.argv[1:])
 """
 
 
+@pytest.mark.slow
 def test_they_are_kept_but_no_later_sweep_can_clear_them(tmp_path):
     samebits.train(jobs.small_job(), tmp_path, ranks=1, until=2)
     # With no threads, the ranks are forks, and inherit the wrong answer.
@@ -97,6 +98,7 @@ def test_nothing_hides_the_steps_to_recheck(case, tmp_path):
         samebits.train_reference(job, run)
 
 
+@pytest.mark.slow
 @trainers
 def test_nothing_builds_on_the_wrong_steps_of_a_reference_that_failed(train, tmp_path, monkeypatch):
     job = jobs.small_job()
@@ -112,6 +114,7 @@ def test_nothing_builds_on_the_wrong_steps_of_a_reference_that_failed(train, tmp
     assert "Steps 2 to 3 are voided" in str(events) and samebits.replay(tmp_path).ok
 
 
+@pytest.mark.slow
 @trainers
 @pytest.mark.parametrize("spec", [{}, DELAYED], ids=["plain", "delayed"])
 def test_a_bad_install_costs_the_reference_no_checkpoint(train, spec, tmp_path, monkeypatch):
@@ -146,6 +149,7 @@ def test_a_failure_before_the_run_has_begun_writes_nothing(tmp_path):
     assert not (tmp_path / "run").exists()
 
 
+@pytest.mark.slow
 def test_the_reference_keeps_the_progress_of_a_recheck_when_it_is_stopped(tmp_path):
     job, events = jobs.small_job(), []
     samebits.train_reference(job, tmp_path, until=3)

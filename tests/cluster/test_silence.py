@@ -10,6 +10,7 @@ from tests.cluster.test_increments import INTEGER, SUMS, with_increments
 from tests.processes import descendants
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("leads", [False, True])
 def test_a_frozen_host_is_left_out_and_comes_back_with_the_references_bits(run, leads):
     run.overrides = INTEGER

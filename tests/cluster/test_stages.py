@@ -8,6 +8,8 @@ from tests.cluster.real import CONFIG, agent_of, kill, ranks_of, reference_diges
 from tests.jobs import samebits as command
 from tests.processes import descendants
 
+pytestmark = pytest.mark.slow
+
 ADAMW = ("model.layers=3", "model.tied=true", "train.gradients=integer", "train.batch=6")
 DELAYED = (*ADAMW, "train.delay=1", "optimizer.kind=muon", "train.precision=bf16")
 

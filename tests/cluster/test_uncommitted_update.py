@@ -29,6 +29,7 @@ hooked.main(sys.argv[2:])
 MATRICES = 14  # of two layers
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(not local_disk.exists(), reason="there is no local disk")
 @pytest.mark.parametrize("stages", [1, 2])
 def test_only_the_lost_homes_matrices_are_orthogonalized_again(run, stages):

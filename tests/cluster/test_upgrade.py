@@ -25,6 +25,7 @@ def release(version, tmp_path):
     return ["env", f"PYTHONPATH={site}", sys.executable, "-m", "samebits"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("version", RELEASES)
 def test_an_upgrade_loses_no_step_and_the_old_release_can_change_nothing_after_it(
     run, version, tmp_path
@@ -63,6 +64,7 @@ def test_an_upgrade_loses_no_step_and_the_old_release_can_change_nothing_after_i
     assert run.redid_nothing() and not samebits.verify(run.url).problems
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("version", RELEASES)
 def test_a_run_that_an_old_release_lost_between_saves_resumes_and_replays(run, version, tmp_path):
     line = ["train", str(CONFIG), "--run", run.url, "--hosts=2", "--ranks=4", "--tp=2"]

@@ -3,6 +3,8 @@
 import subprocess
 import sys
 
+import pytest
+
 import samebits
 from tests.cluster.real import CONFIG, reference_digest
 
@@ -10,7 +12,7 @@ SCRIPT = """
 import os, sys, time
 import samebits
 from samebits.cluster.protocol import commit_tracker
-from samebits.store import snapshot
+from samebits.store.checkpoints import snapshot
 from samebits.store.backends.directory import Directory
 
 snapshot.SHARDS_A_JOB = commit_tracker.SHARDS_A_JOB = 2
@@ -32,6 +34,7 @@ samebits.train(config, run, hosts=4, ranks=4, threads=1, until=15)
 """
 
 
+@pytest.mark.slow
 def test_only_two_upload_at_once(tmp_path):
     run, notes = tmp_path / "run", tmp_path / "notes"
     subprocess.run([sys.executable, "-c", SCRIPT, CONFIG, run, notes], check=True, timeout=300)

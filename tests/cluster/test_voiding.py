@@ -14,6 +14,8 @@ from tests.cluster.real import CONFIG, agent_of, kill, reference_digest
 from tests.processes import descendants
 from tests.trust.test_voids import void
 
+pytestmark = pytest.mark.slow
+
 OFTEN = "--set=cluster.spot_checks=1"
 BAD_CORE = [sys.executable, "-m", "tests.training.spot_checks.bad_core", "backward"]
 ALONE = ["--ranks=1", "--address=127.0.0.1"]
@@ -56,7 +58,8 @@ NO_VOID_IS_LOGGED = """
 import os, runpy
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
 from samebits import Unavailable
-from samebits.store import Rewound, RunLog
+from samebits.store.log.entries import Rewound
+from samebits.store.log.run_log import RunLog
 
 def append(log, entry, *more, real=RunLog.append, **how):
     if isinstance(entry, Rewound):

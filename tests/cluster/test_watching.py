@@ -12,6 +12,8 @@ from tests import jobs
 from tests.cluster.real import agent_of, kill, session
 from tests.processes import wait_for
 
+pytestmark = pytest.mark.slow
+
 
 def becomes(run, condition):
     def status_if_so():

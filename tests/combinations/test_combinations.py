@@ -16,11 +16,13 @@ def require_passes(program, tmp_path, words):
     assert done.returncode == 0 and f"Seed {seed} passed." in done.stderr, done.stdout + done.stderr
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("words", [*SEEDS, *INTEGER])
 def test_combined_features_keep_their_bits_through_a_runs_life(tmp_path, words):
     require_passes("sweep", tmp_path, words)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", ["34", "83"], ids=["in stages", "fed"])
 def test_a_hybrid_with_experts_and_increments_keeps_its_bits_through_a_history(tmp_path, seed):
     require_passes("histories", tmp_path, seed)

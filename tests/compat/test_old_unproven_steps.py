@@ -64,6 +64,7 @@ def test_old_wrong_steps_do_not_pass(train_on, tmp_path):
     assert not samebits.verify(run).ok
 
 
+@pytest.mark.slow
 def test_old_sound_steps_pass_after_a_recheck(train_on):
     train_on("bad", 4)
     run = train_on("good")

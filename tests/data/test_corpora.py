@@ -110,6 +110,7 @@ def test_a_streams_documents_come_from_its_boundaries_or_its_end_token(tmp_path)
         samebits.Tokens(path, seq=64, vocab=256, documents=True)
 
 
+@pytest.mark.slow
 def test_packing_changes_no_documents_loss(tmp_path):
     (tmp_path / "a.jsonl").write_bytes(b"".join(LINES.splitlines(keepends=True)[:40]))
     packed = prepare(tmp_path / "a.jsonl", tmp_path / "packed.npy", seq=128, pack=True)

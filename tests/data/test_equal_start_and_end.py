@@ -54,6 +54,7 @@ def test_other_tokens_end_a_document_each_time(tmp_path, values):
     assert data.as_the_callers() is data
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("begun_by", ["config", "script"])
 @pytest.mark.parametrize("earlier", [False, True])
 def test_a_run_keeps_the_rule_that_it_began_with(tmp_path, monkeypatch, begun_by, earlier):

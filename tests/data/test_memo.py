@@ -21,6 +21,7 @@ def twins(tmp_path, monkeypatch):
     return tmp_path / "a.npy", tmp_path / "b.npy"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "dataset",
     [

@@ -87,6 +87,7 @@ def test_the_order_is_the_documented_one(carried):
     assert spec.epochs(job().data) == {n: names.count(n) / SIZES[n] for n in SIZES}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(8))
 @pytest.mark.parametrize("amended", [False, True])
 def test_each_source_gets_its_share_of_weights_that_change_at_every_step(seed, amended):
@@ -232,6 +233,7 @@ def test_plan_shows_each_sources_epochs(config):
     assert "1.64 of notes, 0.517 of web" in said
 
 
+@pytest.mark.slow
 def test_a_mixture_resumes_at_any_size_forks_and_replays(config, tmp_path):
     def steps(run):
         return [(record.digest, record.eval_loss) for record in samebits.committed_steps(run)]

@@ -102,6 +102,7 @@ def test_a_failed_download_is_not_tokens(text, held_out):
         samebits.train_reference(made, "run")
 
 
+@pytest.mark.slow
 def test_both_halves_of_a_megatron_pair_are_never_read_twice():
     drawn(0, 97).astype("<u2").tofile("m.bin")
     index = struct.pack("<9sQBQQiqqq", b"MMIDIDX\0\0", 1, 8, 1, 2, 97, 0, 0, 1)
@@ -137,6 +138,7 @@ def test_nor_in_a_later_file_whose_prompts_are_longer_than_a_row():
     require_only_new_runs_refused(made, r"prompts in .*t2\.npy")
 
 
+@pytest.mark.slow
 def test_an_answer_is_scored_with_its_question_by_a_run_that_cuts_at_a_token():
     tokenizers.byte_level(Path("tok"))
     Path("tok/chat_template.jinja").write_text(tokenizers.CHAT)
@@ -190,6 +192,7 @@ def test_each_source_of_a_mixture_needs_a_target():
     require_only_new_runs_refused(made, "source b has no targets")
 
 
+@pytest.mark.slow
 def test_held_out_text_is_read_from_the_field_that_the_run_trains_on():
     for name, first in ("train", 0), ("valid", 500):
         lines = [json.dumps({"short": f"item {first + n}", "text": "LONG"}) for n in range(9)]

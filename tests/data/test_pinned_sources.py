@@ -49,6 +49,7 @@ def digests(run):
 SCRATCH = 'kind = "llama"\ndim = 8\nlayers = 1\nheads = 2\nffn = 8\nvocab = 409\n'
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("model", "data"),
     [
@@ -116,6 +117,7 @@ def test_a_scripts_run_goes_on_too(tmp_path, hub):
     assert RunLog.open(tmp_path / "run").sources()["model"]["commits"] == {f"{NAME}@main": FIRST}
 
 
+@pytest.mark.slow
 def test_a_run_that_began_under_the_first_rules_keeps_its_tokens(tmp_path):
     needs.module("tokenizers")
     home = shutil.copytree(FIRST_RULES, tmp_path / "home")

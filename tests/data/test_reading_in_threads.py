@@ -59,6 +59,7 @@ class InThreads:
         return {name: np.maximum(first[name][0], second[name][0]) for name in first}
 
 
+@pytest.mark.slow
 def test_it_trains_as_the_inner_class_does(tmp_path):
     inner = FORMS["hold_out"](Hashed())
     with threadpool_limits(2, "blas"):

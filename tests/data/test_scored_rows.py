@@ -18,6 +18,7 @@ def test_a_scripts_held_out_mixture_takes_its_sources_in_turn():
         assert [held_out.origin(row) for row in range(3)] == [("b", 0), ("c", 0), ("b", 1)]
 
 
+@pytest.mark.slow
 def test_the_first_rows_that_evaluate_takes_are_of_all_sources():
     samebits.train_reference(job(tokens("a.npy")), "run", until=1)
     both = samebits.evaluate("run", mixture(), rows=2, ranks=1).loss

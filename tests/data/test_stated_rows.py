@@ -66,6 +66,7 @@ def test_other_rows_are_refused_by_a_restart_a_fork_and_a_replay(tmp_path, form)
     assert digests(run) == digests(tmp_path / "whole")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("stops", [[2], [1, 2]])
 @pytest.mark.parametrize("train", [samebits.train_reference, partial(samebits.train, ranks=1)])
 def test_so_they_are_in_a_run_of_an_earlier_release(tmp_path, monkeypatch, train, stops):
@@ -132,6 +133,7 @@ def test_an_earlier_releases_mixture_is_redone_up_to_a_step_that_has_the_source(
     assert samebits.train_reference(job(1, phased_in), tmp_path).step == 4
 
 
+@pytest.mark.slow
 def test_a_fork_of_an_earlier_releases_run_needs_its_rows_or_another_fingerprint(
     tmp_path, monkeypatch
 ):

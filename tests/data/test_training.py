@@ -17,6 +17,7 @@ train = { steps = 5, batch = 4 }
 """
 
 
+@pytest.mark.slow
 def test_a_changed_token_stops_a_resumed_run_before_its_step(tmp_path):
     config, tokens, run = (tmp_path / name for name in ("config.toml", "tokens.bin", "run"))
     config.write_text(CONFIG)

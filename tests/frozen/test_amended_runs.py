@@ -18,6 +18,7 @@ def test_it_opens_whole(name):
     assert {each.after for each in samebits.status(STORED / name).amendments} == {4}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", WITH_THEIR_FIRST_DATA)
 def test_it_resumes_and_replays(name, tmp_path):
     run = shutil.copytree(STORED / name, tmp_path / name)

@@ -38,6 +38,7 @@ def test_a_fork_has_its_parents_steps():
     assert wanted("stated").endswith(wanted("forked"))
 
 
+@pytest.mark.slow
 def test_ranks_go_on_with_what_ranks_began(tmp_path):
     samebits.train(job("ranks"), run := shutil.copytree(STORED / "ranks", tmp_path / "r"), ranks=2)
     assert digests(run) == wanted("ranks")
@@ -49,6 +50,7 @@ def test_ranks_go_on_with_the_rows_of_the_scripts_threads(tmp_path):
     assert digests(run) == wanted("stated")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["hashed", "stated"])
 def test_a_new_run_has_one_thread_in_the_reference_and_in_ranks(tmp_path, name):
     for until in 1, 2:

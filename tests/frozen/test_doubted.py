@@ -11,6 +11,7 @@ from tests.frozen.doubted import STORED
 from tests.frozen.later_runs import steps_of
 
 
+@pytest.mark.slow
 def test_it_resumes_on_that_machine_only_after_a_readmit(tmp_path, monkeypatch):
     run, job = shutil.copytree(STORED, tmp_path / "run"), disputed.STORED / "job.toml"
     assert samebits.verify(run).ok and samebits.status(run).doubted == ("b",)

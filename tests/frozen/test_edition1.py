@@ -30,6 +30,7 @@ def run(tmp_path):
     return shutil.copytree(STORED / "run", tmp_path / "run")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("hash", "expression"), TRACES, ids=[each for _, each in TRACES])
 def test_code_traces_as_in_the_second_release(hash, expression):
     assert by_the_first_rules(job_of(expression)).spec.hash[:16] == hash
@@ -41,6 +42,7 @@ def test_code_that_only_the_first_release_took_is_refused(expression):
         job_of(expression)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("train", TRAINERS.values(), ids=TRAINERS)
 @pytest.mark.parametrize(("name", "batch"), [("run", 4), ("fork", 3)])
 def test_a_run_that_traces_differently_now_goes_on_as_it_is_told(tmp_path, train, name, batch):

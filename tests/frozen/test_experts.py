@@ -23,6 +23,7 @@ def stored_steps(name, plain=False):
     return [line(reference.step()) for _ in range(STEPS)]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", NAMES)
 def test_a_stored_spec_gives_its_stored_steps(name, each_instruction_set):  # noqa: F811
     assert stored_steps(name) == stored_lines(name)
@@ -33,6 +34,7 @@ def test_so_does_the_plain_interpreter(name):
     assert stored_steps(name, plain=True) == stored_lines(name)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", NAMES)
 def test_the_same_code_still_trains_equally_on_ranks(name, tmp_path):
     samebits.train(with_fixed_offsets(job(name)), tmp_path, ranks=4, tp=2, hosts=2)

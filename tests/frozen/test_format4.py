@@ -19,6 +19,7 @@ def test_it_opens_whole(name):
     assert tuple(samebits.status(STORED / name).checkpoints) == CHECKPOINTS[name]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("from_an_increment", [False, True])
 def test_it_replays(name, from_an_increment):
     *_, increment, last = CHECKPOINTS[name]
@@ -28,6 +29,7 @@ def test_it_replays(name, from_an_increment):
     assert (replayed.ok, replayed.equal) == (True, last - after)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_its_log", [True, False])
 def test_it_resumes_from_its_last_increment(tmp_path, name, has_its_log):
     run, last, steps = shutil.copytree(STORED / name, tmp_path / name), CHECKPOINTS[name][-1], []

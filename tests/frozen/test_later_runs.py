@@ -97,6 +97,7 @@ def test_it_opens_whole(name):
     assert samebits.status(run).checkpoints == RUNS[name][1]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", RUNS)
 @pytest.mark.parametrize("isa", INSTRUCTION_SETS)
 def test_it_replays_on_each_instruction_set(name, isa):
@@ -115,6 +116,7 @@ def test_it_resumes_at_another_size(name, tmp_path):
     resume(name, shutil.copytree(STORED / name, tmp_path / name), ranks=3, threads=1)
 
 
+@pytest.mark.slow
 def test_the_imported_run_needs_no_pytorch(tmp_path):
     run = shutil.copytree(STORED / "imported", tmp_path / "run")
     (tmp_path / "torch.py").write_text("raise SystemExit('PyTorch was imported')")
@@ -125,6 +127,7 @@ def test_the_imported_run_needs_no_pytorch(tmp_path):
     subprocess.run([sys.executable, "-c", code], cwd=root, env=environment, check=True)
 
 
+@pytest.mark.slow
 def test_its_voids_and_its_retention_still_hold(tmp_path):
     run = shutil.copytree(STORED / "mixture", tmp_path / "run")
     faults = [entry.fault for entry in entries(run, Rewound)]

@@ -16,6 +16,7 @@ def job():
     return samebits.Job(Line(), data, samebits.Train(STEPS, 2), **sets)
 
 
+@pytest.mark.slow
 def test_it_replays_forks_and_resumes(tmp_path):
     run = shutil.copytree(STORED / "masked", tmp_path / "run")
     assert samebits.replay(run, job=job(), plain=True).ok

@@ -47,6 +47,7 @@ def test_a_mended_spec_gives_its_stored_steps_on_each_instruction_set(name, tmp_
         assert steps_of(tmp_path / isa) == stored_steps("after", name)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", JOBS)
 def test_the_same_code_gives_them_on_ranks_through_a_resume(name, tmp_path):
     samebits.train(JOBS[name](), tmp_path, ranks=2, hosts=2, until=SAVED)

@@ -18,6 +18,7 @@ def name(request):
     return request.param
 
 
+@pytest.mark.slow
 def test_it_resumes_and_replays_from_its_stored_graph(tmp_path, name):
     run = shutil.copytree(STORED / name, tmp_path / "run")
     script = JOBS[name]()

@@ -9,6 +9,7 @@ from tests.frozen.own_class import DATA, STORED
 from tests.frozen.test_later_runs import assert_opens_whole
 
 
+@pytest.mark.slow
 def test_it_opens_whole_replays_and_exports_for_its_class(tmp_path):
     assert_opens_whole(run := shutil.copytree(STORED, tmp_path / "home") / "run")
     replayed = samebits.replay(run, job=samebits.stored_job(run, DATA), plain=True)

@@ -31,6 +31,7 @@ def test_it_goes_on_to_its_releases_bits(tmp_path, name):
     assert steps_of(run) == (STORED / f"{name}.txt").read_text()
 
 
+@pytest.mark.slow
 def test_a_step_with_kept_rows_replays():
     (record,) = (each for each in samebits.committed_steps(STORED / "kept") if each.kept_rows)
     assert record.kept_rows < sum(record.rows)

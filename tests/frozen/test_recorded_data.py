@@ -32,6 +32,7 @@ DATA = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", DATA)
 def test_eval_and_replay_open_what_release_010_took(tmp_path, name):
     table, data, held_out = DATA[name](tmp_path)

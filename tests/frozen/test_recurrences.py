@@ -16,6 +16,7 @@ def stored_lines(name):
     return (STORED / f"{name}.txt").read_text().splitlines()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("isa", INSTRUCTION_SETS)
 @pytest.mark.parametrize("name", TRAINING)
 def test_a_stored_spec_gives_its_stored_steps(name, isa):
@@ -29,6 +30,7 @@ def test_a_stored_spec_gives_its_stored_steps(name, isa):
         kernels.configure()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", TRAINING)
 def test_the_same_code_still_trains_equally_on_ranks(name, tmp_path):
     samebits.train(with_fixed_offsets(job(name)), tmp_path, ranks=4, tp=2, hosts=2)

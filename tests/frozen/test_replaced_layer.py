@@ -12,6 +12,7 @@ from tests.frozen.replaced_layer import job_of, steps_of
 STORED = Path(__file__).parent / "replaced_layer"
 
 
+@pytest.mark.slow
 @pytest.mark.filterwarnings("ignore:.*(not used|missing)")
 @pytest.mark.parametrize("train", [samebits.train_reference, partial(samebits.train, ranks=2)])
 @pytest.mark.parametrize("step", [0, 2])
@@ -26,6 +27,7 @@ def test_it_resumes_from_its_checkpoint_and_from_the_start(tmp_path, train, step
     assert (replayed.ok, replayed.equal) == (True, 5)
 
 
+@pytest.mark.slow
 @pytest.mark.filterwarnings("ignore:.*(not used|missing)")
 def test_its_fork_and_that_ones_fork_train_with_the_job_that_made_them(tmp_path):
     parent = shutil.copytree(STORED / "run", tmp_path / "run")

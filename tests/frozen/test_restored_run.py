@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 import samebits
 from samebits.store.log.entries import Generation, Retired, Rewound
 from tests.frozen.later_runs import steps_of
@@ -19,6 +21,7 @@ def test_it_opens_whole():
     assert [each.pinned for each in entries(RUN, Retired) if each.pinned] == [(16,)]
 
 
+@pytest.mark.slow
 def test_it_resumes_and_replays(tmp_path):
     run = shutil.copytree(RUN, tmp_path / "run")
     samebits.train(STORED / "job.toml", run, ranks=2, threads=1)

@@ -10,6 +10,7 @@ from tests.frozen.callers_rows import digests
 from tests.frozen.row_samples import STORED, job
 
 
+@pytest.mark.slow
 def test_it_resumes_with_its_own_rows_alone(tmp_path):
     run = shutil.copytree(STORED / "run", tmp_path / "run")
     with pytest.raises(samebits.Refused, match="has other rows"):

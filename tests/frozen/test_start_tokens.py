@@ -10,6 +10,8 @@ import samebits
 from tests.frozen.later_runs import steps_of
 from tests.frozen.start_tokens import STORED, write_inputs
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize("name", ["earlier", "kept"])
 def test_it_resumes_with_its_config_and_without(tmp_path, name):

@@ -13,6 +13,7 @@ MISPLACED = ("shared", "teacher")
 pytestmark = pytest.mark.filterwarnings("ignore:.*not used")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", NAMES)
 def test_it_resumes_and_replays_from_its_stored_graph(name, tmp_path):
     run = shutil.copytree(STORED / name, tmp_path / name)

@@ -20,6 +20,7 @@ def test_it_opens_whole(name):
     assert len(samebits.committed_steps(run)) == STEPS[name]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", STEPS)
 @pytest.mark.parametrize("isa", INSTRUCTION_SETS)
 def test_it_replays_on_each_instruction_set(name, isa):
@@ -33,6 +34,7 @@ def test_it_replays_in_the_plain_interpreter(name):
     assert (replayed.ok, replayed.equal) == (True, STEPS[name])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", STEPS)
 def test_it_resumes_at_another_size(name, tmp_path):
     resume(run := shutil.copytree(STORED / name, tmp_path / name), name, ranks=3, threads=1)

@@ -7,6 +7,7 @@ import samebits
 from tests.frozen.unfed_arguments import ROWS, STORED
 
 
+@pytest.mark.slow
 def test_it_replays_and_refuses_such_a_field():
     assert samebits.replay(STORED / "run", data=ROWS, plain=True).ok
     with pytest.raises(samebits.Refused, match="doesn't follow the batch's scale"):

@@ -19,6 +19,7 @@ def test_it_opens_whole_resumes_and_replays(tmp_path):
     assert (replayed.ok, replayed.equal) == (True, 4)
 
 
+@pytest.mark.slow
 def test_its_export_claims_no_stock_class(tmp_path):
     run = shutil.copytree(STORED / "run", tmp_path / "run")
     with pytest.raises(samebits.Refused, match="--as-class"):

@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 import samebits
 from samebits.store.log.held_out import held_out_in
 from samebits.store.log.run_log import RunLog
@@ -21,6 +23,7 @@ def test_it_opens_whole():
     assert held_out_in(log.store, log.state.current).own
 
 
+@pytest.mark.slow
 def test_it_resumes_and_replays(tmp_path):
     run = shutil.copytree(STORED, tmp_path / "run")
     samebits.train(INPUTS / "mixture.toml", run, ranks=2, threads=1, overrides=HELD_OUT)

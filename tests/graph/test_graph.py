@@ -73,6 +73,7 @@ def damage(tree, rng):
         del parent[key]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", MODELS)
 def test_a_damaged_graph_is_refused_or_runs(name):
     encoded, rng = msgspec.json.encode(harness.trace(MODELS[name](), BATCH)), random.Random(0)

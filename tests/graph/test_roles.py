@@ -150,6 +150,7 @@ class Fused(TiedHead):
         return nn.cross_entropy(self.head(nn.swiglu(gate, up)), batch["targets"], batch["mask"])
 
 
+@pytest.mark.slow
 def test_muon_takes_interleaved_layers_apart_as_it_does_consecutive_ones(tmp_path):
     def in_turns(weight):
         return weight.reshape(2, 2, 40, 8).swapaxes(1, 2).reshape(-1, 8)

@@ -64,6 +64,7 @@ def forks(*stages):
     return found + bits(run)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", CHANGES)
 def test_an_amendment_gives_the_bits_of_a_fork(name):
     change, events = CHANGES[name], []
@@ -94,6 +95,7 @@ def test_the_reference_and_a_fork_follow_several_amendments():
         samebits.prune("run", [5])
 
 
+@pytest.mark.slow
 def test_a_live_job_follows_and_loses_no_step():
     longer, seen = {"train.steps": 10**6, "eval.every": 10**6}, []
     samebits.amend("run", longer)
@@ -110,6 +112,7 @@ def test_a_live_job_follows_and_loses_no_step():
     assert bits("run") == forks((3, longer), (after, last))
 
 
+@pytest.mark.slow
 def test_a_spike_is_redone_after_a_rewind_and_every_command_shows_it():
     samebits.amend("run", {"optimizer.lr": 0.5}, step=7)
     samebits.train_reference("job.toml", "run")
@@ -167,6 +170,7 @@ def test_a_config_that_the_run_never_had_is_refused():
         samebits.train(None, "run", ranks=1, overrides={"optimizer.lr": 0.02})
 
 
+@pytest.mark.slow
 def test_a_script_follows_new_weights_for_its_mixture():
     def job(weight):
         data = Mixture(a=({"mask": MASK[:6]}, weight), b=({"mask": MASK[6:]}, 1))
@@ -183,6 +187,7 @@ def test_a_script_follows_new_weights_for_its_mixture():
     assert samebits.replay("script", job=job(5), ranks=1).equal == 4
 
 
+@pytest.mark.slow
 def test_a_replay_of_an_amended_run_still_checks_the_data_that_is_brought():
     samebits.amend("run", CHANGES["source"])
     samebits.train_reference(None, "run")
@@ -191,6 +196,7 @@ def test_a_replay_of_an_amended_run_still_checks_the_data_that_is_brought():
     assert samebits.replay("run", data=other, ranks=1).difference.kind == "data"
 
 
+@pytest.mark.slow
 def test_a_host_with_the_old_line_does_not_train_a_superseded_parent():
     command("fork run job.toml --run child --set train.precision=bf16 --supersede")
     assert "child" in command("train job.toml --run run --ranks 1")
@@ -200,6 +206,7 @@ def test_a_host_with_the_old_line_does_not_train_a_superseded_parent():
     assert bits("run") == forks()
 
 
+@pytest.mark.slow
 def test_late_integer_sums_are_amended_as_they_are_forked():
     late = {"train.gradients": "integer", "train.delay": 1, "optimizer.kind": "muon"}
     change = CHANGES["rate"] | CHANGES["batch"]
@@ -211,6 +218,7 @@ def test_late_integer_sums_are_amended_as_they_are_forked():
     assert bits("late", 4) == bits("child")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("first", [samebits.train_reference, partial(samebits.train, ranks=2)])
 def test_a_host_without_a_config_has_the_settings_that_the_job_last_had(first):
     """Else it would change what is measured, and have the hosts with the config refused."""

@@ -77,6 +77,7 @@ def test_a_summed_loss_takes_neither_another_batch_nor_a_ramp():
     refused("summed", {"train.ramp": [[3, 2]]}, "as a sum does")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("batch", [1, 10])
 @pytest.mark.parametrize(
     "job",
@@ -122,6 +123,7 @@ def test_a_setting_that_would_end_every_host_is_refused(change, problem):
     refused("run", change, problem)
 
 
+@pytest.mark.slow
 def test_a_later_trace_replaces_an_earlier_one_and_that_of_a_config():
     samebits.amend("run", {"trace.first": 4, "trace.last": 4})
     samebits.amend("run", {"trace.first": 6})
@@ -136,6 +138,7 @@ def test_a_live_job_cannot_commit_a_step_that_it_was_told_to_skip():
     assert state.may_commit(5) and not state.may_commit(6)
 
 
+@pytest.mark.slow
 def test_a_live_job_skips_a_step_however_far_it_had_run_ahead():
     samebits.amend("run", longer := {"train.steps": 300, "eval.every": 10**6})
     skipped = []
@@ -167,6 +170,7 @@ def test_a_rewind_leaves_the_amendment_of_a_killed_job_at_its_step():
     assert bits("run") == forks((3, change))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("wrong", [{"optimizer.lr": 0.5}, {"data.sources.a.weight": 9}])
 @pytest.mark.parametrize("used", [False, True])
 def test_withdraw_drops_an_amendment_of_the_next_step(wrong, used):
@@ -205,6 +209,7 @@ def test_a_weight_that_is_amended_back_changes_no_row(steps):
     assert bits("undone") == bits("plain")
 
 
+@pytest.mark.slow
 def test_a_source_may_have_a_dot_in_its_name():
     Path("dot.toml").write_text(CONFIG.replace("{a = ", '{"a.en" = '))
     change = {"data.sources.a.en.weight": 3}
@@ -277,6 +282,7 @@ def test_a_host_restarts_with_its_line_whatever_layout_was_amended(own, change):
     assert samebits.train("job.toml", "run", ranks=3, threads=1, overrides=own).step == 8
 
 
+@pytest.mark.slow
 def test_a_host_that_lacks_the_amended_instruction_set_uses_its_own():
     """The machine that ran `amend` had it."""
     with patch("samebits.arithmetic.machine.require_usable"):

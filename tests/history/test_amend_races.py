@@ -62,6 +62,7 @@ def test_a_generation_that_follows_a_withdrawn_amendment_commits_nothing(withdra
         log.append(replace(entry, after=None))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("train", [samebits.train_reference, partial(samebits.train, ranks=1)])
 @pytest.mark.parametrize("hosts_give_it", [False, True])
 def test_undoing_an_amendment_of_retention_brings_back_the_runs_own(train, hosts_give_it):
@@ -94,13 +95,14 @@ def test_superseding_withdraws_no_amendment_unasked(tmp_path):
     samebits.fork("run", "job.toml", "fork", supersede=True)
 
 
+@pytest.mark.slow
 def test_a_withdrawal_undoes_a_retention_that_the_fifth_release_took_for_the_runs_own(monkeypatch):
     train = samebits.train_reference
     train("job.toml", "run", until=4, overrides={"checkpoint.keep_every": 7, "checkpoint.keep": 5})
     samebits.amend("run", {"checkpoint.keep_every": 0, "checkpoint.keep": 2})
     with monkeypatch.context() as patch:
         as_then = lambda *given: replace(retention_for(*given), unamended=UNSET)  # noqa: E731
-        patch.setattr("samebits.store.retention_for", as_then)
+        patch.setattr("samebits.api.reference_generation.retention_for", as_then)
         train("job.toml", "run", until=5)
     samebits.rewind("run", 4)
     samebits.amend("run", withdraw=True)

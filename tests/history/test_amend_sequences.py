@@ -214,6 +214,7 @@ class History:
         return steps
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("kind", "seed"),
     [(kind, seed) for kind in KINDS for seed in range(16 if kind == "built-in" else 3)],

@@ -5,6 +5,8 @@ import threading
 import time
 from pathlib import Path
 
+import pytest
+
 import samebits
 from tests.processes import wait_for
 from tests.training.test_inherited import Line, Rows
@@ -24,6 +26,7 @@ class Waiting(Rows):
         return super().read(index)
 
 
+@pytest.mark.slow
 def test_an_amendment_during_a_held_out_pass_loses_no_step(tmp_path):
     run = tmp_path / "run"
 

@@ -125,6 +125,7 @@ def test_the_held_out_set_gets_no_weight():
     samebits.amend("run", {"data.sources.a.weight": 2})
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("go_on", [samebits.train_reference, partial(samebits.train, ranks=1)])
 def test_a_host_scores_no_part_of_a_source_that_got_a_weight(go_on):
     first = job(held_out=samebits.hold_out(arrays(1), 4)[1])
@@ -182,6 +183,7 @@ def test_a_trained_source_is_not_held_out_once_its_weight_is_gone():
     samebits.train_reference(job(held_out=arrays(2), held_out_sets={"b": arrays(1)}), "run")
 
 
+@pytest.mark.slow
 def test_the_first_releases_config_follows_an_amended_held_out_mask():
     np.save("mask", np.load("old/test.npy") > 30)
     begin_as_the_first_release(first := A | {"data.held_out": "old/test.npy"})
@@ -202,6 +204,7 @@ def test_new_sources_are_compared_with_a_named_set_together():
         samebits.amend("run", change)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("config", [None, "first", "amended"])
 @pytest.mark.parametrize("kind", ["npy", "txt"])
 def test_the_hosts_own_held_out_files_are_cut_as_amended(kind, config):
@@ -237,6 +240,7 @@ def test_they_need_no_tokenizer_that_has_moved_for_a_redone_step():
     assert train(keys | moved | {"data.held_out": "other.txt"}, 4).step == 4
 
 
+@pytest.mark.slow
 def test_they_need_no_tokenizer_that_an_amendment_has_replaced():
     tokenizers.byte_level(Path("first"))
     tokenizers.sentence_piece(Path("second"))
@@ -270,6 +274,7 @@ def test_they_must_still_be_the_files_that_the_hosts_brought():
         train({}, config=None)
 
 
+@pytest.mark.slow
 def test_the_first_releases_held_out_files_can_be_amended_after_a_resume():
     begin_as_the_first_release(first := A | {"data.held_out": "old/test.npy"})
     train(first, 3)

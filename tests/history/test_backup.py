@@ -25,6 +25,7 @@ from tests.store.writer import Writer, load, spied
 # ruff: noqa: F811
 
 
+@pytest.mark.slow
 def test_a_copy_of_an_amended_run_resumes_to_its_bits(prepare, train, run, tmp_path):
     prepare(run, 3)
     samebits.amend(run, {"train.batch": 4})
@@ -62,6 +63,7 @@ def require_resumable(store):
     load(store, RunLog(store).state.latest)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("change", ["saves", "rewind"])
 def test_the_run_may_change_at_any_request(tmp_path, monkeypatch, change):
     for moment in itertools.count(0, 3):
@@ -113,6 +115,7 @@ def down_after_writes(allowed):
     return around
 
 
+@pytest.mark.slow
 def test_a_backup_that_is_cut_off_leaves_the_earlier_one_and_can_be_repeated(tmp_path, monkeypatch):
     writer = Writer(source := open_store(tmp_path / "run")).save(1, 2)
     samebits.backup(source.url, tmp_path / "first")
@@ -128,6 +131,7 @@ def test_a_backup_that_is_cut_off_leaves_the_earlier_one_and_can_be_repeated(tmp
     assert allowed > 10
 
 
+@pytest.mark.slow
 def test_so_does_one_whose_log_passes_checkpoints_that_were_never_copied(tmp_path, monkeypatch):
     writer = Writer(source := open_store(tmp_path / "run")).save(1, 2)
     first = samebits.backup(source.url, tmp_path / "first")

@@ -65,6 +65,7 @@ def test_its_repair_asks_for_that_release(monkeypatch):
     assert "the release that" in samebits.verify("run").problems[0]
 
 
+@pytest.mark.slow
 def test_a_recovered_checkpoint_is_scored_on_the_held_out_files_that_it_had():
     configure('kind = "text", files = "a.txt", held_out = "b.txt"')
     train(2)

@@ -23,6 +23,7 @@ def test_a_rewound_run_trains_the_same_steps_again(run, config, step, resumes):
     assert files.items() <= contents(run).items()
 
 
+@pytest.mark.slow
 def test_rewind_refuses_a_step_that_the_run_lacks(run):
     before = contents(run)
     assert command("rewind", run, "--to", 13).returncode == 2
@@ -31,6 +32,7 @@ def test_rewind_refuses_a_step_that_the_run_lacks(run):
     assert "checkpoint of step 4" in command("rewind", run, "--to", 5).stdout
 
 
+@pytest.mark.slow
 def test_a_fork_with_the_same_spec_equals_its_parent_and_needs_it_no_more(run, config, tmp_path):
     before, files = digests(run), contents(run)
     parent, changes = samebits.fork(run, config, tmp_path / "fork", step=4)
@@ -46,6 +48,7 @@ def test_a_fork_with_the_same_spec_equals_its_parent_and_needs_it_no_more(run, c
         samebits.rewind(tmp_path / "fork", 3)
 
 
+@pytest.mark.slow
 def test_a_fork_to_s3_with_a_changed_spec(run, config, s3_url):
     change = "--set", "optimizer.lr=0.1"
     done = command("fork", run, config, "--run", s3_url, "--step", 8, *change)
@@ -58,6 +61,7 @@ def test_a_fork_to_s3_with_a_changed_spec(run, config, s3_url):
     assert samebits.replay(s3_url, 7, ranks=2).equal == 8
 
 
+@pytest.mark.slow
 def test_a_fork_undoes_a_rewind(run, config, tmp_path):
     samebits.rewind(run, 1)
     samebits.fork(run, config, tmp_path / "fork", step=12)

@@ -43,6 +43,7 @@ def parent(tmp_path):
     return tmp_path / "parent"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("batch", [1, 2, 4])
 def test_an_epoch_that_spans_a_fork_has_each_row_once(parent, tmp_path, batch):
     job, run = job_of(2 + 8 // batch, batch), tmp_path / "fork"

@@ -214,6 +214,7 @@ def test_but_many_short_files_are_no_small_part():
         samebits.fork("run", job(tokens("a.npy"), held_out=tokens("cut*.npy")), "fork")
 
 
+@pytest.mark.slow
 def test_a_set_that_the_hosts_no_longer_hold_out_may_be_trained_on():
     path = config('sources.a = {files = "a.npy", weight = 1}')
     samebits.train_reference(path, "run", until=2, overrides={"held_out.v.files": "b.npy"})

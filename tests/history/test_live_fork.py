@@ -1,5 +1,7 @@
 """A fork begins again if its parent replaces the increment that it is copying."""
 
+import pytest
+
 import samebits
 from samebits.history import fork as forking
 from samebits.store import open_store
@@ -10,6 +12,7 @@ from tests.store.checkpoints.test_increments import RECIPES, log, trained  # noq
 # ruff: noqa: F811
 
 
+@pytest.mark.slow
 def test_it_can_then_copy_the_full_save_of_the_same_step(log, tmp_path):
     overrides, increment = RECIPES["adamw"], log.state.checkpoints[1]
     full, fork = tmp_path / "full", tmp_path / "fork"

@@ -67,6 +67,7 @@ def lost_amendment(prepare, run, tmp_path):
     return early
 
 
+@pytest.mark.slow
 def test_a_checkpoint_brings_a_lost_amendment_and_its_files(lost_amendment, prepare, train, run):
     recovery = recovered(lost_amendment, train, "lacks an amendment")
     assert recovery.step == 10 and any("train.batch" in line for line in recovery.changes)
@@ -106,6 +107,7 @@ def test_the_logs_steps_under_another_spec_are_dropped(prepare, run, tmp_path):
     assert samebits.verify(run).ok and samebits.replay(run, plain=True).ok
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_a_fork", [False, True])
 def test_one_checkpoints_folder_is_enough(prepare, train, job, run, tmp_path, is_a_fork):
     if is_a_fork:
@@ -259,6 +261,7 @@ def test_no_entry_adopts_a_state_that_reuses_a_generation(local):
         log.append(Rewound(1, adopted=replace(log.state, live=False, generation=0)))
 
 
+@pytest.mark.slow
 def test_the_command_says_what_it_did(lost_amendment):
     refused = jobs.samebits("reference", "--run", lost_amendment)
     assert refused.returncode == 3 and f"`samebits recover {lost_amendment}`" in refused.stderr
@@ -302,6 +305,7 @@ def test_or_else_a_fork(older_backup, prepare, same_amendments):
         recovered(backup, prepare, "lacks an amendment", same_amendments=same_amendments)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("failed_generations", [0, 1, 3])
 def test_for_one_of_the_third_release_the_user_says_so(
     older_backup, prepare, digests, failed_generations
@@ -315,6 +319,7 @@ def test_for_one_of_the_third_release_the_user_says_so(
     assert end_of(backup, prepare) == digests[12] and samebits.replay(backup, plain=True).ok
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("lost", ["nothing", "the log's checkpoint"])
 def test_a_false_statement_is_refused_before_the_log_is_changed(older_backup, lost):
     backup = older_backup(3, {"optimizer.lr": 0.5})
@@ -327,6 +332,7 @@ def test_a_false_statement_is_refused_before_the_log_is_changed(older_backup, lo
     assert samebits.recover(backup, 5, same_amendments=True).step == 5
 
 
+@pytest.mark.slow
 def test_a_script_brings_its_data_for_that_check(tmp_path, monkeypatch):
     job, write, run = format4.job("increments"), commit.write_manifest, tmp_path / "run"
     monkeypatch.setattr(commit, "write_manifest", lambda store, saved, *_: write(store, saved))

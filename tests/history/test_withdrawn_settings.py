@@ -9,6 +9,7 @@ from samebits.api import training
 from tests import jobs
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("train", [samebits.train_reference, partial(samebits.train, ranks=1)])
 @pytest.mark.parametrize("withdraw", [False, True])
 def test_after_a_rewind_to_before_it(train, withdraw, tmp_path):
@@ -25,6 +26,7 @@ def test_after_a_rewind_to_before_it(train, withdraw, tmp_path):
     assert measured == ([4] if withdraw else [4, 5, 6])
 
 
+@pytest.mark.slow
 def test_join_counts_its_ranks_by_the_amended_layout(tmp_path, monkeypatch):
     def default_ranks(*layout):
         asked.append(layout)

@@ -46,6 +46,7 @@ def trained(model, data, folder):
     return folder / "run"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("documents", [0, False])
 def test_predict_gives_a_packed_document_the_logits_that_it_has_alone(file, tmp_path, documents):
     run = trained(Llama, rows(file, documents), tmp_path)
@@ -54,6 +55,7 @@ def test_predict_gives_a_packed_document_the_logits_that_it_has_alone(file, tmp_
     np.testing.assert_allclose(packed[0, 4:], alone[0], atol=1e-6)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("model", [Llama, Own])
 def test_files_are_cut_at_the_token_that_a_script_cut_at(file, tmp_path, model):
     run = trained(model, rows(file, 0), tmp_path)
@@ -74,6 +76,7 @@ def test_a_model_that_would_drop_the_documents_is_refused(file, tmp_path, use):
         getattr(samebits, use)(run, rows(file, 0), ranks=1)
 
 
+@pytest.mark.slow
 def test_one_that_trained_on_packed_rows_without_their_documents_runs_as_it_did(
     file, tmp_path, monkeypatch
 ):
@@ -103,6 +106,7 @@ def test_threads_that_ask_at_once_get_one_graph(run, monkeypatch):
     assert first is second
 
 
+@pytest.mark.slow
 def test_a_loaded_model_keeps_the_tokenizer_and_template_that_it_was_loaded_with(
     published, tmp_path
 ):
@@ -157,6 +161,7 @@ def earlier_scripts_run(folder, data, **keys):
     return folder / "run"
 
 
+@pytest.mark.slow
 def test_an_earlier_scripts_run_evaluates_its_own_packed_rows(tmp_path, text):
     np.save(file := tmp_path / "t.npy", np.tile(text, 20))
     data, kept = samebits.hold_out(rows(file, 0).as_the_callers(), 2)
@@ -165,6 +170,7 @@ def test_an_earlier_scripts_run_evaluates_its_own_packed_rows(tmp_path, text):
     assert found.loss == samebits.committed_steps(run)[-1].eval_loss
 
 
+@pytest.mark.slow
 def test_and_scores_them(tmp_path, text):
     np.save(file := tmp_path / "t.npy", np.tile(text, 20))
     run = earlier_scripts_run(tmp_path, rows(file, 0).as_the_callers())

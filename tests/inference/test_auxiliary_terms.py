@@ -57,6 +57,7 @@ def imported(terms):
     return samebits.from_torch(Module(torch.nn.Embedding(VOCAB, 8), torch.nn.Linear(8, VOCAB)))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_imported", [False, True])
 @pytest.mark.parametrize(
     "terms",
@@ -101,6 +102,7 @@ def test_each_term_of_a_loaded_model_counts_its_own_targets(tmp_path, main):
             assert counts == TERMS[name](is_prompt, data)[2].sum(1).tolist()
 
 
+@pytest.mark.slow
 def test_the_list_shows_each_terms_logits_targets_and_mask(tmp_path):
     samebits.train_reference(Job(Own(["own prompt", "own next"]), DATA, Train(1, 8)), tmp_path)
     start = "the cross-entropy of head(...inputs)[:, 0:5] against inputs[:, 1:6], where"
@@ -113,6 +115,7 @@ def test_the_list_shows_each_terms_logits_targets_and_mask(tmp_path):
             assert str(refusal.value).endswith(f"  1: {listed[0]}\n  2: {listed[1]}")
 
 
+@pytest.mark.slow
 def test_the_commands_take_a_term(tmp_path):
     class Bytes(Own):
         def __init__(self, terms):

@@ -4,6 +4,8 @@ import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 import samebits
 from samebits.inference import batching
 from samebits.runtime.decoder import Decoder
@@ -95,6 +97,7 @@ def test_weights_are_quantized_once_for_calls_of_all_sizes(published):
     assert before and before == {key: id(array) for key, array in quantized.items()}
 
 
+@pytest.mark.slow
 def test_replicas_share_one_quantized_copy(published, monkeypatch):
     prompts, options = [[5] * 40, [6, 7]], {"precision": "int8"}
     expected, parent = samebits.load(published, **options).score(prompts), os.getpid()

@@ -10,6 +10,7 @@ from tests import needs
 from tests.store.servers import BUCKET, minio  # noqa: F401
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("ranks", [1, 2])
 def test_eval_reads_both_weights_and_tokens_from_a_bucket(minio, monkeypatch, tmp_path, ranks):  # noqa: F811
     minio.use(monkeypatch)

@@ -20,6 +20,8 @@ from tests.frozen.jobs import reporting
 from tests.inference.runs import SEQ, classifier_run, points, training_logits
 from tests.models.folders import loaded
 
+pytestmark = pytest.mark.slow
+
 
 def test_the_score_is_the_same_in_every_layout(run):
     layouts = [{"ranks": 1}, {"ranks": 5}, {"ranks": 6, "tp": 3}, {"ranks": 2, "threads": 2}]

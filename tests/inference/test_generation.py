@@ -21,6 +21,7 @@ PROMPTS = ["The ", "x", "An assignment", "caf\u00e9"]
 SAMPLED = {"max_tokens": 10, "temperature": 1.0, "top_k": 40, "top_p": 0.95, "seed": 3}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "layout", [{"threads": 1}, {"ranks": 3, "tp": 3}, {"ranks": 4, "tp": 2, "threads": 2}]
 )
@@ -30,6 +31,7 @@ def test_logits_are_those_of_the_training_forward_pass(run, layout):
         assert done.logits.tobytes() == expected[len(done.prompt) - 1 :].tobytes()
 
 
+@pytest.mark.slow
 def test_a_completion_depends_on_its_prompt_and_seed_alone(run):
     crowd = [f"word {index}" for index in range(2 * generation.SLOTS)]
     (alone,) = generate(run, "The ", ranks=1, **SAMPLED)
@@ -38,6 +40,7 @@ def test_a_completion_depends_on_its_prompt_and_seed_alone(run):
     assert repeat != alone != generate(run, "The ", **SAMPLED | {"seed": 4})[0]
 
 
+@pytest.mark.slow
 def test_a_stop_token_ends_only_its_own_completion(run):
     prompts = [f"word {index}" for index in range(generation.SLOTS + 5)]
     free, ended = (generate(run, prompts, ranks=1, stop=s, **SAMPLED) for s in ([], [32]))
@@ -47,6 +50,7 @@ def test_a_stop_token_ends_only_its_own_completion(run):
         assert cut.tokens == whole.tokens[: [*whole.tokens, 32].index(32)]
 
 
+@pytest.mark.slow
 def test_a_waiting_prompt_takes_the_place_of_the_first_that_ends(run):
     prompts, order = [f"word {index}" for index in range(generation.SLOTS + 1)], []
     options = SAMPLED | {"ranks": 1, "on_token": lambda number, *_: order.append(number)}
@@ -83,6 +87,7 @@ def test_streamed_text_waits_for_whole_characters():
     ]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("real", [False, True])
 def test_greedy_text_from_published_weights_is_that_of_transformers(published, real):
     source = downloaded(DISTIL) if real else published
@@ -93,6 +98,7 @@ def test_greedy_text_from_published_weights_is_that_of_transformers(published, r
     assert done.text.startswith(" the capital of") == real
 
 
+@pytest.mark.slow
 def test_the_command_prints_text_numbers_or_json(run):
     def output(*arguments):
         result = CliRunner().invoke(main, ["generate", str(run), "--max-tokens=6", *arguments])
@@ -135,6 +141,7 @@ def test_a_model_that_is_no_language_model_is_refused(tmp_path):
         generate(classifier_run(tmp_path), [[1]])
 
 
+@pytest.mark.slow
 def test_a_users_own_language_model_generates_from_its_stored_graph(tmp_path):
     class Bigram(samebits.nn.Module):
         def __init__(self):
@@ -180,11 +187,13 @@ def counting_run(folder, kind=ShiftedInputs):
     return folder
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", [Flattened, ShiftedInputs, ShiftedLogits])
 def test_a_model_generates_however_its_loss_arranges_the_logits(tmp_path, kind):
     assert generate(counting_run(tmp_path, kind), [[7, 8]], max_tokens=3)[0].tokens == (9, 10, 11)
 
 
+@pytest.mark.slow
 def test_a_stop_string_ends_the_text_and_is_never_streamed(tmp_path):
     run, shown = counting_run(tmp_path), []
     options = {"tokenizer": "bytes", "max_tokens": 6, "ranks": 2, "tp": 2}
@@ -196,6 +205,7 @@ def test_a_stop_string_ends_the_text_and_is_never_streamed(tmp_path):
     assert CliRunner().invoke(main, arguments).stdout == "*+,-\n"
 
 
+@pytest.mark.slow
 def test_stop_strings_leave_the_end_tokens_in_force(tmp_path, monkeypatch):
     monkeypatch.setattr(Bytes, "stops", frozenset([46]))
     run, options = counting_run(tmp_path), {"tokenizer": "bytes", "max_tokens": 5, "ranks": 1}
@@ -203,6 +213,7 @@ def test_stop_strings_leave_the_end_tokens_in_force(tmp_path, monkeypatch):
     assert generate(run, "*+", stop=[48], **options)[0].text == ",-./"
 
 
+@pytest.mark.slow
 def test_a_stop_string_may_end_inside_a_token_of_a_published_tokenizer(published):
     (free,) = generate(published, "The cat", max_tokens=8, stop=[], ranks=1)
     stop = free.text.replace("\ufffd", "")[-1]
@@ -210,6 +221,7 @@ def test_a_stop_string_may_end_inside_a_token_of_a_published_tokenizer(published
     assert (cut.text, cut.stopped) == (free.text[: free.text.index(stop)], True)
 
 
+@pytest.mark.slow
 def test_by_default_each_completion_ends_at_the_models_last_position(tmp_path):
     samebits.train_reference(config(tmp_path, "gpt2"), tmp_path / "run", until=1)
     completions = generate(tmp_path / "run", ["a", "b" * SEQ], ranks=1)

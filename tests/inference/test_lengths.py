@@ -37,6 +37,7 @@ def assert_keeps_to_its_rows(run):
         samebits.load(run, threads=1).generate([LONG], max_tokens=1)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("edit", ["hook", "instance", "function"])
 def test_a_hook_or_a_patch_may_hide_a_window(tmp_path, monkeypatch, edit):
     module = small("llama")
@@ -58,6 +59,7 @@ def test_so_may_a_dropped_layer(tmp_path):
     assert_keeps_to_its_rows(trained(tmp_path, *from_torch(module)))
 
 
+@pytest.mark.slow
 def test_so_may_layer_types_that_the_class_ignores(tmp_path):
     module = small("phi3", sliding_window=12, layer_types=BOTH_KINDS, use_cache=False)
     assert_keeps_to_its_rows(trained(tmp_path, *from_torch(module)))
@@ -87,6 +89,7 @@ MULTIMODAL = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.filterwarnings("ignore:.*tensors are not used")
 @pytest.mark.parametrize("kind", MULTIMODAL)
 def test_a_multimodal_model_goes_as_far_as_its_text_model(tmp_path, kind):
@@ -94,6 +97,7 @@ def test_a_multimodal_model_goes_as_far_as_its_text_model(tmp_path, kind):
     assert_generates_like(trained(tmp_path, *from_torch(module)), module)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("family", ["lfm2", "qwen3_5"])
 def test_a_hybrid_that_trained_with_a_mask_generates(tmp_path, family):
     module, mask = hybrids.made(*hybrids.FAMILIES[family]), np.tri(4, 9, 5, dtype=int)

@@ -22,6 +22,7 @@ TEMPLATE = (
 )
 
 
+@pytest.mark.slow
 def test_a_loaded_model_gives_the_bits_of_separate_calls_without_its_run(run, tmp_path):
     copy, data = shutil.copytree(run, tmp_path / "run"), {"inputs": np.ones((3, SEQ), int)}
     prompts = ["a long first prompt", "The "]
@@ -40,6 +41,7 @@ def test_a_loaded_model_gives_the_bits_of_separate_calls_without_its_run(run, tm
         model.generate("The ")
 
 
+@pytest.mark.slow
 def test_a_loaded_model_survives_a_refused_or_interrupted_call(run):
     model = samebits.load(run, precision="int8", threads=1)
     with pytest.raises(samebits.Refused, match="can't take ranks"):
@@ -91,6 +93,7 @@ def test_a_chat_gets_transformers_tokens_and_only_its_answers_are_scored(chatty,
         samebits.generate(published, chat)
 
 
+@pytest.mark.slow
 def test_a_conversation_on_standard_input_keeps_its_turns(chatty):
     options = "--system", "Be brief", "--json", "--max-tokens", "4"
     line = [sys.executable, "-m", "samebits", "generate", chatty, *options]

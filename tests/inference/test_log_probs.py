@@ -10,6 +10,7 @@ from samebits.models.llama import Llama, LlamaConfig
 LENGTH = 12
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "options", [{}, {"temperature": 1.0}, {"temperature": 3.0, "top_p": 0.9, "ranks": 2, "tp": 2}]
 )
@@ -41,6 +42,7 @@ class Comparing(nn.Module):
         return loss
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("precision", "gathers"),
     [

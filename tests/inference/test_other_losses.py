@@ -22,6 +22,7 @@ def trained(model, data, run, **options):
     return run
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["advantage", "unmasked_advantage"])
 def test_a_float_fields_name_does_not_decide_whether_it_hides_targets(tmp_path, name):
     data = UNMASKED | {name: MASK.astype(np.float32)}
@@ -32,6 +33,7 @@ def test_a_float_fields_name_does_not_decide_whether_it_hides_targets(tmp_path, 
     assert [each.tokens for each in scores] == [6] * 8
 
 
+@pytest.mark.slow
 def test_a_mask_counts_though_it_meets_a_weight_first(tmp_path):
     def loss(model, batch):
         return (losses_of(model, batch) * (batch["advantage"] * batch["mask"].float())).mean()
@@ -41,6 +43,7 @@ def test_a_mask_counts_though_it_meets_a_weight_first(tmp_path):
     assert [each.tokens for each in scores] == MASK.sum(1).tolist()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("weights", [[1.0, 1, 2, 2, 3, 3], [0.0, 0, 1, 1, 0, 1]])
 def test_fixed_weights_of_the_positions_hide_only_those_of_zero(tmp_path, weights):
     model = Own(lambda *given: (losses_of(*given) * nn.constant(weights)).sum(1).mean())
@@ -55,6 +58,7 @@ def test_packed_rows_may_number_each_document_from_zero(tmp_path):
     trained(Llama(LlamaConfig(8, 1, 2, 8, VOCAB)), data, tmp_path)
 
 
+@pytest.mark.slow
 def test_one_of_two_predictions_of_the_same_tokens_is_scored(tmp_path):
     def loss(model, batch):
         ids = batch["inputs"]
@@ -65,6 +69,7 @@ def test_one_of_two_predictions_of_the_same_tokens_is_scored(tmp_path):
     assert [each.tokens for each in scores] == [4] * 8
 
 
+@pytest.mark.slow
 def test_a_tagging_head_does_not_stop_generation(tmp_path):
     def loss(model, batch):
         h = model.policy.embed(batch["inputs"])
@@ -92,6 +97,7 @@ def test_rows_that_need_a_field_which_the_model_does_not_read_are_refused(tmp_pa
         trained(llama[0], UNMASKED | field, tmp_path, weights=llama[1])
 
 
+@pytest.mark.slow
 def test_plain_rows_need_neither_and_the_model_scores_and_generates(tmp_path, llama):
     real = MASK[:, ::-1]
     data = UNMASKED | {"mask": real, "attention_mask": real, "position_ids": real * np.arange(6)}
@@ -103,6 +109,7 @@ def test_plain_rows_need_neither_and_the_model_scores_and_generates(tmp_path, ll
         samebits.predict(tmp_path, data | {"attention_mask": MASK}, ranks=1)
 
 
+@pytest.mark.slow
 def test_padding_at_the_end_must_be_left_out_of_the_loss(tmp_path, llama):
     padded = UNMASKED | {"attention_mask": MASK[:, ::-1]}
     with pytest.raises(Refused, match="padded at their end"):
@@ -113,6 +120,7 @@ def test_padding_at_the_end_must_be_left_out_of_the_loss(tmp_path, llama):
     assert len(samebits.predict(tmp_path, padded, ranks=1)) == 8
 
 
+@pytest.mark.slow
 def test_a_causal_model_on_input_ids_takes_padding_at_the_end(tmp_path):
     needs.module("torch")
     from tests.interop.pytorch.modules import small

@@ -5,6 +5,7 @@ import samebits
 from tests import needs
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_earlier", [False, True])
 def test_a_registered_attention_function_generates_no_further_than_its_rows(tmp_path, is_earlier):
     torch, transformers = needs.module("torch"), needs.module("transformers")

@@ -6,6 +6,8 @@ import pytest
 import samebits
 from tests.interop.pytorch.modules import VOCAB, small, torch
 
+pytestmark = pytest.mark.slow
+
 _IDS = np.random.default_rng(0).integers(3, VOCAB, (4, 7))
 DATA = {"inputs": _IDS[:, :-1], "targets": _IDS[:, 1:]}
 PLAIN = np.tile(np.arange(6), (4, 1))

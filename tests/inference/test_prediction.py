@@ -7,6 +7,7 @@ from tests.data.writers import some_tokens
 from tests.inference.runs import classifier_run, points, training_logits
 
 
+@pytest.mark.slow
 def test_a_classifier_predicts_without_labels_and_the_same_in_every_layout(tmp_path):
     run, data = classifier_run(tmp_path), points(101, 1)
     logits = predict(run, {"x": data["x"]}, ranks=1)
@@ -17,6 +18,7 @@ def test_a_classifier_predicts_without_labels_and_the_same_in_every_layout(tmp_p
         predict(run, {"y": data["x"]})
 
 
+@pytest.mark.slow
 def test_a_language_model_predicts_rows_of_any_length(run):
     tokens = some_tokens((3, 11), 257)
     expected = np.array([training_logits(run, row) for row in tokens])

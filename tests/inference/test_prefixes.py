@@ -60,6 +60,7 @@ def test_samples_turns_and_choices_compute_what_they_share_once(kind, precision,
     assert computed() == 70
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["window", "hybrid"])
 def test_any_branching_keeps_the_bits_within_the_memory_allowed(kind, monkeypatch):
     load, random = loader(kind, "bf16"), np.random.default_rng(0)
@@ -80,6 +81,7 @@ def test_any_branching_keeps_the_bits_within_the_memory_allowed(kind, monkeypatc
         assert sum(array.nbytes for part in parts for array in part.values()) <= most
 
 
+@pytest.mark.slow
 def test_ranks_of_a_tp_group_share_prefixes_alike(run):
     prompts = [f"A long beginning {n % 20}" for n in range(20)] + ["A long beginner"]
     options = {"max_tokens": 3, "temperature": 1.0}

@@ -7,6 +7,7 @@ import samebits
 from tests.interop.pytorch.modules import VOCAB, small, torch
 
 
+@pytest.mark.slow
 def test_it_takes_any_length_and_precision(tmp_path):
     module = small("gpt_neox").eval()
     module.save_pretrained(tmp_path)

@@ -19,6 +19,7 @@ except samebits.Diverged as error:
 """
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "call",
     [

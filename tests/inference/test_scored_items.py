@@ -10,6 +10,8 @@ from samebits import Refused, nn
 from tests.inference.test_other_losses import trained
 from tests.inference.test_whose_output import DATA, Own
 
+pytestmark = pytest.mark.slow
+
 
 def test_a_mask_that_attention_reads_may_hide_padding_but_no_prompt(tmp_path):
     def loss(model, batch):

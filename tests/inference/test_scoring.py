@@ -12,6 +12,7 @@ from tests.inference.runs import SEQ, classifier_run, points
 CHAT = [{"role": "user", "content": "Hello"}, {"role": "assistant", "content": "the cat"}]
 
 
+@pytest.mark.slow
 def test_likelihoods_are_those_of_transformers(published):
     torch, transformers = needs.module("torch"), needs.module("transformers")
     model = transformers.AutoModelForCausalLM.from_pretrained(published, dtype=torch.float32)
@@ -26,6 +27,7 @@ def test_likelihoods_are_those_of_transformers(published):
         assert answer.log_likelihood == pytest.approx(each[-1].item(), rel=1e-5)
 
 
+@pytest.mark.slow
 def test_an_item_gets_the_same_bits_in_any_company_and_layout(run):
     items = ["The word", ("The ", "word"), "a longer text than that", "", "é"]
     alone = [score(run, [item], ranks=1)[0] for item in items[:2]]
@@ -48,6 +50,7 @@ def test_experts_that_are_balanced_by_the_mask_score_answers(balancing, tmp_path
     assert (found.log_likelihood,) == answer.log_probs
 
 
+@pytest.mark.slow
 def test_a_datasets_rows_add_up_to_its_loss(tmp_path):
     run, data = classifier_run(tmp_path), points(21, 1)
     rows = score(run, data, ranks=2, tp=1)
@@ -56,6 +59,7 @@ def test_a_datasets_rows_add_up_to_its_loss(tmp_path):
     assert mean == np.float32(samebits.evaluate(run, data, ranks=1).loss)
 
 
+@pytest.mark.slow
 def test_the_command_scores_each_line(run, tmp_path):
     path = tmp_path / "pairs.jsonl"
     path.write_bytes(b'\xef\xbb\xbf{"q": "The ", "a": "word"}\r\n\r\n{"q": "A", "a": " b"}\r\n')
@@ -80,6 +84,7 @@ class LooksAhead(Unmasked):
         return nn.cross_entropy(self.head(x + x.mean(1, keepdim=True)), batch["targets"])
 
 
+@pytest.mark.slow
 def test_a_model_that_reads_no_mask_scores_short_items_only_if_it_can_decode(tmp_path):
     data, train = samebits.data.Zipf(seq=SEQ, vocab=16), samebits.Train(steps=1, batch=2)
     samebits.train_reference(samebits.Job(Unmasked(), data, train), tmp_path / "causal")

@@ -31,6 +31,7 @@ def soft_first(model, batch):
     return nn.mse_loss(z / 4, t / 4) + nn.cross_entropy(z, batch["targets"])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("recorded", [True, False])
 def test_a_term_on_log_probabilities_does_not_reach_predict(tmp_path, recorded):
     functions = needs.module("torch").nn.functional
@@ -69,6 +70,7 @@ def test_an_own_models_soft_term_does_not_reach_generation(tmp_path, recorded):
             model.predict(UNMASKED, output=3)
 
 
+@pytest.mark.slow
 def test_the_command_takes_an_output(tmp_path):
     run = trained(tmp_path, Own(soft_first))
     command = [sys.executable, "-m", "samebits", "generate", run, "5", "--ids", "--json"]
@@ -85,6 +87,7 @@ def marking(model, batch):
     return nn.mse_loss(nn.output(z / 4), t) + nn.cross_entropy(z, batch["targets"])
 
 
+@pytest.mark.slow
 def test_a_marked_output_needs_no_name_in_a_run_that_recorded_it_or_in_its_fork(tmp_path):
     run = trained(tmp_path / "run", Own(marking))
     samebits.fork(run, samebits.stored_job(run, UNMASKED), fork := tmp_path / "fork", step=1)
@@ -105,6 +108,7 @@ def two_squares(model, batch):
     return nn.mse_loss(z / 4, t / 4) + nn.mse_loss(z, t)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("loss", [marking_twice, two_squares])
 def test_two_marks_or_two_other_loss_functions_need_a_name_too(tmp_path, loss):
     with pytest.raises(Refused, match="several outputs"):
@@ -123,6 +127,7 @@ def softened_entropy(model, batch):
     return 0.01 * nn.cross_entropy(z / 4, batch["targets"]) + nn.mse_loss(z, t)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("recorded", [True, False])
 @pytest.mark.parametrize("loss", [two_squares, plain_first, softened_entropy])
 def test_several_functions_of_one_layers_result_need_a_name(tmp_path, loss, recorded):
@@ -144,6 +149,7 @@ class TwoHeads(nn.Module):
         return value + self.head(h).square().mean()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("lora", [None, LoRA(2, layers=("head", "value"))])
 def test_a_second_head_is_listed_with_its_adapter_and_has_the_same_bits_under_tp(tmp_path, lora):
     run = trained(tmp_path, TwoHeads(), recorded=False, lora=lora)
@@ -160,6 +166,7 @@ def test_a_second_head_is_listed_with_its_adapter_and_has_the_same_bits_under_tp
     assert split.tobytes() == found.tobytes()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("recorded", [True, False])
 def test_one_loss_function_of_a_changed_result_needs_no_name(tmp_path, recorded):
     def loss(model, batch):

@@ -17,6 +17,7 @@ class Tied(nn.Module):
         return nn.cross_entropy(self.head(x), batch["targets"])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("tp", [1, 2])
 def test_int8_generation_tells_a_square_slice_from_its_transpose(tmp_path, tp):
     rows = np.random.default_rng(0).integers(20, size=(8, 4))

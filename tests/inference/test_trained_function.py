@@ -13,6 +13,7 @@ from tests.interop.pytorch.test_check import F, Net, Windowed, points, trained
 IDS = np.random.default_rng(0).integers(3, VOCAB, (8, 6))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("x", "y"), [((6,), (8,)), ((3, 6), (8, 4))])
 def test_predict_gives_the_log_probabilities_that_enter_the_loss(tmp_path, x, y):
     data = points(x=x) | {"y": np.ones(y, int)}
@@ -21,6 +22,7 @@ def test_predict_gives_the_log_probabilities_that_enter_the_loss(tmp_path, x, y)
     np.testing.assert_allclose(samebits.predict(tmp_path, data, ranks=1), wanted, atol=1e-5)
 
 
+@pytest.mark.slow
 def test_a_language_model_with_nll_loss_still_generates(tmp_path):
     class Model(Windowed):
         def forward(self, inputs, targets):
@@ -30,6 +32,7 @@ def test_a_language_model_with_nll_loss_still_generates(tmp_path):
     assert len(samebits.generate(tmp_path, [[5]], max_tokens=3, ranks=1)[0].tokens) == 3
 
 
+@pytest.mark.slow
 def test_a_frozen_module_predicts_its_own_side_of_the_loss(tmp_path):
     module = Net(loss=lambda x, y: F.mse_loss(y, x)).requires_grad_(False)
     model, weights = samebits.from_torch(module)
@@ -64,6 +67,7 @@ def with_own_layer():
     return module
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "make",
     [lambda: modules.small("moshi", sliding_window=8, head_dim=8, ffn_dim=64), with_own_layer],
@@ -90,6 +94,7 @@ def hiding_run(packing, run):
     samebits.train_reference(Job(Hiding(packing), data, Train(1, 8)), run)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "packing",
     [
@@ -107,6 +112,7 @@ def test_a_prompt_with_a_token_that_the_model_masks_is_refused(tmp_path, packing
             samebits.generate(tmp_path, [[5], prompt], max_tokens=1, ranks=1)
 
 
+@pytest.mark.slow
 def test_so_is_a_completion_that_went_on_after_one(tmp_path):
     hiding_run(lambda ids, padding: {"mask": ids == 0}, tmp_path)
     options = {"stop": [], "temperature": 100.0, "ranks": 1}
@@ -115,6 +121,7 @@ def test_so_is_a_completion_that_went_on_after_one(tmp_path):
         samebits.generate(tmp_path, [[0]], max_tokens=9, **options)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["gpt_neox", "nemotron", "persimmon", "phi", "stablelm"])
 def test_a_family_that_turns_whole_heads_generates_past_its_rows(tmp_path, kind):
     share = {"rotary_pct" if kind == "gpt_neox" else "partial_rotary_factor": 1.0}

@@ -13,6 +13,7 @@ from tests.frozen.unfed_arguments import ROWS, wrapped_job
 from tests.inference.test_whose_output import DATA, MASK, UNMASKED, VOCAB, Own, losses_of
 
 
+@pytest.mark.slow
 def test_a_built_in_model_follows_it(tmp_path):
     model = Llama(LlamaConfig(8, 1, 2, 8, VOCAB))
     samebits.train_reference(Job(model, UNMASKED, Train(1, 8)), tmp_path)
@@ -20,6 +21,7 @@ def test_a_built_in_model_follows_it(tmp_path):
     assert [x.tokens for x in samebits.score(tmp_path, DATA, ranks=1)] == MASK.sum(1).tolist()
 
 
+@pytest.mark.slow
 def test_another_model_takes_only_one_that_hides_nothing(tmp_path):
     model = Own(lambda *given: losses_of(*given).mean())
     samebits.train_reference(Job(model, UNMASKED, Train(1, 8)), tmp_path)
@@ -31,6 +33,7 @@ def test_another_model_takes_only_one_that_hides_nothing(tmp_path):
     assert len(samebits.predict(tmp_path, DATA, ranks=1)) == 8  # No logit depends on it.
 
 
+@pytest.mark.slow
 def test_padding_is_refused_by_a_model_that_trained_on_full_rows(tmp_path):
     needs.module("torch")
     from tests.interop.pytorch.modules import small
@@ -51,6 +54,7 @@ def test_a_mask_file_needs_the_files_that_it_is_for(tmp_path):
             samebits.evaluate(tmp_path / "run", data, mask=tmp_path / "mask.npy", ranks=1)
 
 
+@pytest.mark.slow
 def test_a_model_that_needs_neither_mask_takes_data_with_both(tmp_path):
     def loss(model, batch):
         logits = model.policy.head(model.policy.embed(batch["inputs"]))
@@ -64,6 +68,7 @@ def test_a_model_that_needs_neither_mask_takes_data_with_both(tmp_path):
     assert len(samebits.predict(tmp_path, held_out, ranks=1)) == 4
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_earlier", [False, True])
 @pytest.mark.parametrize("causal", [False, True])
 def test_a_module_refuses_a_field_that_it_takes_but_trained_without(tmp_path, causal, is_earlier):
@@ -80,6 +85,7 @@ def test_a_module_refuses_a_field_that_it_takes_but_trained_without(tmp_path, ca
                 use(tmp_path, ROWS | {name: np.tri(4, dtype=int)}, ranks=1)
 
 
+@pytest.mark.slow
 def test_an_earlier_runs_held_out_rows_show_that_it_trained_with_their_fields(tmp_path):
     torch = needs.module("torch")
 
@@ -99,6 +105,7 @@ def test_an_earlier_runs_held_out_rows_show_that_it_trained_with_their_fields(tm
     assert len(samebits.predict(tmp_path, kept, ranks=1)) == 4
 
 
+@pytest.mark.slow
 def test_a_causal_import_with_no_attention_takes_rows_that_are_padded_at_their_end(tmp_path):
     needs.module("torch")
     transformers = needs.module("transformers")
@@ -116,11 +123,13 @@ def test_a_causal_import_with_no_attention_takes_rows_that_are_padded_at_their_e
         samebits.evaluate(tmp_path, padded(mask[:, ::-1]), ranks=1)
 
 
+@pytest.mark.slow
 def test_but_not_one_that_it_ignored_in_training(tmp_path):
     samebits.train_reference(wrapped_job(False, ROWS | {"unused": np.arange(4)}), tmp_path)
     assert len(samebits.predict(tmp_path, ROWS | {"unused": np.ones(4, int)}, ranks=1)) == 4
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_earlier", [True, False])
 def test_a_module_may_hide_its_own_padding(tmp_path, is_earlier):
     torch = needs.module("torch")
@@ -148,6 +157,7 @@ def test_a_module_may_hide_its_own_padding(tmp_path, is_earlier):
         samebits.predict(tmp_path, other, ranks=1)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("looks_ahead", [False, True])
 def test_a_subclass_whose_attention_is_written_out_takes_padding_at_the_end(tmp_path, looks_ahead):
     needs.module("torch")
@@ -194,6 +204,7 @@ def masked_if_possible(h, **others):
     return h
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_a_config", [False, True])
 @pytest.mark.parametrize(
     ("block", "read"),
@@ -223,6 +234,7 @@ def test_of_its_kwargs_only_those_that_count_are_refused(tmp_path, block, read, 
             samebits.predict(tmp_path, ROWS | {name: np.tri(4, dtype=int)}, ranks=1)
 
 
+@pytest.mark.slow
 def test_an_earlier_releases_module_refuses_any_argument_that_it_trained_without(tmp_path):
     job = wrapped_job(False, ROWS)
     del job.sources["unfed_arguments"]

@@ -8,6 +8,7 @@ from samebits.interop.pytorch.unfed_arguments import UNFED
 from tests import needs
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_recorded", [True, False])
 def test_it_generates_no_further_than_its_rows(tmp_path, is_recorded):
     needs.module("torch")

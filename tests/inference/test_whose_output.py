@@ -8,6 +8,8 @@ import samebits
 from samebits import Job, Refused, Train, nn
 from tests import needs
 
+pytestmark = pytest.mark.slow
+
 VOCAB = 11
 _TOKENS = np.random.default_rng(0).integers(0, VOCAB, (8, 7))
 MASK = np.arange(6) >= np.arange(8)[:, None] % 5

@@ -225,6 +225,7 @@ def test_an_export_that_only_pads_otherwise_hands_that_on(home):
     assert json.loads((home / "out" / path.name).read_text()).get("padding_side") == "left"
 
 
+@pytest.mark.slow
 def test_an_adapter_hands_on_a_longer_context(home):
     edit_config(home / "base", max_position_embeddings=4)
     model, weights = samebits.pretrained(home / "base")
@@ -265,6 +266,7 @@ def test_so_does_the_fork_of_a_run_whose_data_has_no_tokenizer(home, monkeypatch
     assert RunLog.open(home / "fork").sources()["data"]["tokenizer"] == str(chat)
 
 
+@pytest.mark.slow
 def test_a_moved_tokenizer_that_came_with_the_weights_is_asked_for(home, monkeypatch):
     monkeypatch.setitem(MODELS, "first", MODELS["tuned"])
     keys = {"model.weights": str(trained(home, "first", chat := with_a_template(home, "chat")))}
@@ -287,6 +289,7 @@ def test_a_restart_cannot_add_a_tokenizer_that_its_base_lacked(home):
     samebits.train_reference(home / "tuned.toml", run, overrides=keys)
 
 
+@pytest.mark.slow
 def test_a_tokenizer_that_was_saved_alone_generates_as_its_model(home, monkeypatch):
     own = shutil.copytree(home / "tokenizer", home / "own")
     backend = load_tokenizer(own).backend

@@ -188,6 +188,7 @@ class WithAChosenLoss(nn.Module):
         return nn.chosen_loss(self.layer(batch["x"]), batch["x"])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("edit", ["none", "no_grad", "loss", "hook"])
 def test_nor_one_in_transformers_or_pytorch(tmp_path, monkeypatch, request, edit):
     torch, transformers = needs.module("torch"), needs.module("transformers")

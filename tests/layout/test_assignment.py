@@ -29,6 +29,7 @@ def test_no_replica_has_more_than_the_batch_forces(layout, leaves):
     assert (sum(counts), max(counts)) == (leaves, -(-leaves // layout.replicas))
 
 
+@pytest.mark.slow
 @given(layouts(), st.integers(1, 200), st.lists(st.floats(0.1, 10), min_size=6, max_size=6))
 def test_passes_and_shipped_subtrees_rebuild_the_one_tree(layout, leaves, paces):
     """Values are nested sets here, so that equal means the same additions in the same shape."""

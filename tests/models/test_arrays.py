@@ -29,6 +29,7 @@ def job(arrays):
     return Job(Pair(), DATA, Train(2, 4), weights=arrays)
 
 
+@pytest.mark.slow
 def test_weights_are_laid_out_as_in_pytorch_and_come_back_so(tmp_path, monkeypatch):
     monkeypatch.setattr(from_arrays, "_PIECE_BYTES", 3 * 8 * 4)
     samebits.train(job(ARRAYS), tmp_path, ranks=2, tp=2)
@@ -40,6 +41,7 @@ def test_weights_are_laid_out_as_in_pytorch_and_come_back_so(tmp_path, monkeypat
     assert samebits.replay(tmp_path, data=DATA, ranks=1).equal == 2
 
 
+@pytest.mark.slow
 def test_a_run_in_a_bucket_keeps_its_starting_weights(tmp_path, s3_url, monkeypatch):  # noqa: F811
     monkeypatch.setattr(from_arrays, "_PIECE_BYTES", 3 * 8 * 4)
     samebits.train_reference(job(ARRAYS), tmp_path)

@@ -20,6 +20,7 @@ def as_bytes(arrays):
     return sorted(array.tobytes() for array in arrays.values())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["llama", "gpt2"])
 @pytest.mark.parametrize("source", ["first", "out", "out/model.safetensors"])
 def test_a_config_starts_from_weights_and_resumes_without_them(tmp_path, kind, source):
@@ -37,6 +38,7 @@ def test_a_config_starts_from_weights_and_resumes_without_them(tmp_path, kind, s
     assert (tmp_path / "start/model.safetensors").read_bytes() == expected
 
 
+@pytest.mark.slow
 def test_a_step_of_a_run_can_be_named(tmp_path):
     path, first, run = config(tmp_path), tmp_path / "first", tmp_path / "run"
     samebits.train_reference(path, first, overrides=SHORT)
@@ -79,6 +81,7 @@ def test_missing_and_unused_names_are_reported_and_bad_files_refused(tmp_path):
             square(tmp_path, "bad", weights=path)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("family", ["llama3", "gpt2", "arrays", "imported"])
 def test_new_tokens_start_from_the_mean_of_the_others(tmp_path, family):
     base, run = tmp_path / "base", tmp_path / "run"

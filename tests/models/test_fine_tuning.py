@@ -24,6 +24,7 @@ optimizer.lr = 1e-4
 """
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("name", "precision"),
     [("qwen2", "bf16"), ("llama3", "fp32"), (DISTIL, "bf16"), (DISTIL, "fp32")],

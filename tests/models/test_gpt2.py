@@ -34,6 +34,7 @@ def torch_loss(config):
     return mean_loss
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("precision", "tolerance"), [("fp32", 3e-5), ("bf16", 0.1)])
 @pytest.mark.parametrize("tied", [True, False])
 def test_agrees_with_pytorch_and_is_equal_at_every_degree(tied, precision, tolerance):
@@ -44,6 +45,7 @@ def test_agrees_with_pytorch_and_is_equal_at_every_degree(tied, precision, toler
     peer.check(graph, batch, torch_loss(config), tolerance, weights)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("rates", [{"dropout": 0.2}, {"attention_dropout": 0.2}])
 def test_dropout_depends_on_the_step_and_not_on_the_layout(rates):
     batch = harness.token_batch(12, 9, 50)

@@ -19,6 +19,7 @@ CONFIGS = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("precision", "tolerance"), [("fp32", 3e-5), ("bf16", 0.1)])
 @pytest.mark.parametrize("name", CONFIGS)
 def test_agrees_with_pytorch_and_is_equal_at_every_degree(name, precision, tolerance):
@@ -56,6 +57,7 @@ def cases(draw):
     return graph, batch, tp, draw(st.sampled_from([None, 1, 2, 3, 4, 6])), draw(st.booleans())
 
 
+@pytest.mark.slow
 @settings(max_examples=120)
 @given(cases())
 def test_the_layout_changes_no_bit(case):

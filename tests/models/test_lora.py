@@ -36,6 +36,7 @@ def logits(network):
     return network(needs.module("torch").tensor([PROMPT])).logits[0].detach().numpy()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("precision", ["fp32", "bf16", "int8", "int8-full"])
 def test_every_layout_equals_the_reference(tmp_path, precision):
     path = config(tmp_path, lora='dropout = 0.1\ntrain = ["norm"]', precision=precision)
@@ -72,6 +73,7 @@ def test_the_merged_model_and_the_adapter_compute_what_was_trained(tmp_path, fam
     assert all(samebits.verify_export(tmp_path / name).ok for name in ("merged", "adapter"))
 
 
+@pytest.mark.slow
 def test_only_the_adapters_train_and_the_run_generates(tmp_path):
     samebits.train_reference(config(tmp_path, lora='layers = ["v_proj"]'), run := tmp_path / "run")
     before, after = samebits.state_dict(run, 0), samebits.state_dict(run)
@@ -84,6 +86,7 @@ def test_only_the_adapters_train_and_the_run_generates(tmp_path):
     assert samebits.evaluate(run, tmp_path / "tokens.npy", seq=8, ranks=1).loss > 0
 
 
+@pytest.mark.slow
 def test_a_model_from_pytorch_takes_adapters(tmp_path):
     torch, transformers, peft = map(needs.module, ("torch", "transformers", "peft"))
     torch.manual_seed(0)
@@ -105,6 +108,7 @@ def test_a_model_from_pytorch_takes_adapters(tmp_path):
     assert isinstance(adapted, peft.PeftModelForCausalLM)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["bert", "llama"])
 @pytest.mark.filterwarnings("ignore")
 def test_an_adapter_holds_a_classifiers_new_head(tmp_path, kind):
@@ -223,6 +227,7 @@ def from_peft(folder, **keys):
     return logits(model)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("family", "keys"),
     [

@@ -107,6 +107,7 @@ class Classifier(nn.Module):
         return nn.cross_entropy(logits / 2, label, label_smoothing=0.1)
 
 
+@pytest.mark.slow
 def test_an_output_layer_takes_an_adapter_whatever_reads_it(tmp_path):
     job = Job(Classifier(), DATA, Train(3, 8), lora=LoRA(2, layers=("head",)))
     samebits.train(job, tmp_path / "many", ranks=2, tp=2)

@@ -79,6 +79,7 @@ def test_and_an_own_models_in_a_run_that_recorded_no_ties(tmp_path):
     assert np.array_equal(back["copy.weight"], back["up.weight"])
 
 
+@pytest.mark.slow
 def test_tied_weights_may_have_any_of_their_names_but_only_one_value(tmp_path):
     base = exported(tmp_path / "base", llama(tied=True))
     arrays = read_arrays(base)
@@ -89,6 +90,7 @@ def test_tied_weights_may_have_any_of_their_names_but_only_one_value(tmp_path):
         trained(tmp_path / "no", llama(tied=True), weights=arrays | {EMBEDDING: arrays[HEAD] + 1})
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("names", [("up",), ("down",), ("up", "down")])
 def test_a_shared_weight_is_laid_out_as_the_layer_that_names_it(tmp_path, names):
     given = {f"{name}.weight": SQUARE if name == "up" else SQUARE.T for name in names}
@@ -102,6 +104,7 @@ def test_a_shared_weight_is_laid_out_as_the_layer_that_names_it(tmp_path, names)
             np.testing.assert_allclose(found, np.tanh(POINTS["x"] @ up.T) @ up, atol=1e-5)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("source", ["shared", "shared.export"])
 def test_a_shared_weight_that_an_earlier_release_wrote_is_not_transposed(tmp_path, source):
     weights = shutil.copytree(STORED / source, tmp_path / source)
@@ -110,6 +113,7 @@ def test_a_shared_weight_that_an_earlier_release_wrote_is_not_transposed(tmp_pat
     assert np.array_equal(samebits.predict(run, POINTS, step=0, ranks=1), wanted)
 
 
+@pytest.mark.slow
 def test_a_run_that_added_a_layer_gives_all_its_weights_to_the_next(tmp_path):
     base = exported(tmp_path / "base", llama())
     with pytest.warns(UserWarning, match="parameters are missing"):
@@ -127,6 +131,7 @@ class Holder(nn.Module):
         return self.model(batch)
 
 
+@pytest.mark.slow
 def test_each_parameter_is_found_under_either_of_its_names(tmp_path):
     base = exported(tmp_path / "base", llama())
     arrays = read_arrays(base)
@@ -155,6 +160,7 @@ class Distillation(nn.Module):
         return ((self.student.logits(batch["inputs"]) - wanted) ** 2).mean()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("first", ["student", "teacher"])
 @pytest.mark.parametrize("dim", [8, 16])
 def test_a_teacher_has_its_own_weights_and_the_export_holds_the_student(tmp_path, first, dim):
@@ -195,6 +201,7 @@ def test_an_export_takes_after_the_student_and_spares_the_teachers_folder(tmp_pa
         samebits.export(run, folder, overwrite=True)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["published", "arrays"])
 def test_the_next_stage_starts_from_the_part_that_trained(tmp_path, kind):
     base = exported(tmp_path / "base", llama(tied=True))
@@ -231,6 +238,7 @@ def test_an_export_spares_the_folder_that_a_script_began_from(tmp_path):
         samebits.export(trained(tmp_path / "run", llama(), weights=base), base, overwrite=True)
 
 
+@pytest.mark.slow
 def test_a_run_that_lost_its_copy_of_the_weights_is_damaged_but_still_predicts(tmp_path):
     run = shutil.copytree(STORED / "buffers", tmp_path / "run")
     shutil.rmtree(run / "weights")
@@ -271,6 +279,7 @@ def test_an_own_models_export_has_one_layout_whatever_it_began_from(tmp_path):
     assert files[0] == files[1]
 
 
+@pytest.mark.slow
 def test_a_published_model_that_repeats_a_block_starts_from_its_own_run(tmp_path):
     base = exported(tmp_path / "base", llama(layers=2))
 

@@ -23,6 +23,7 @@ def move(tmp_path, hub):  # noqa: F811
     return lambda: hub("main", SECOND)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("imported", [False, True])
 def test_a_script_resumes_and_replays_with_its_runs_commit(tmp_path, move, imported):
     for commit in (FIRST, SECOND) if imported else ():
@@ -36,6 +37,7 @@ def test_a_script_resumes_and_replays_with_its_runs_commit(tmp_path, move, impor
     assert samebits.replay(tmp_path / "run", job=job_of(), ranks=1).ok
 
 
+@pytest.mark.slow
 def test_a_script_that_changes_the_model_is_told_the_commit(tmp_path, move):
     run = tmp_path / "run"
     samebits.train_reference(job_of(frozen=True), run, until=1)

@@ -77,6 +77,7 @@ RECIPES = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("recipe", RECIPES)
 def test_balancing_has_the_same_bits_in_every_layout(recipe):
     job = balanced_job(**RECIPES[recipe])
@@ -112,6 +113,7 @@ def test_counts_reach_neither_the_norm_nor_any_other_weight(gradients):
         assert [x.tobytes() for x in state] == [x.tobytes() for x in trainers[1].arrays[name]]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("option", [{"balancing_loss": 0.1}, {"bias_rate": 0.002}])
 def test_each_way_evens_out_the_loads(option):
     def busiest(**options):
@@ -122,6 +124,7 @@ def test_each_way_evens_out_the_loads(option):
     assert busiest(**option) < 0.8 * busiest()
 
 
+@pytest.mark.slow
 def test_a_run_with_biases_resumes_at_another_size_replays_and_predicts(tmp_path):
     job = balanced_job(steps=24, **RECIPES["delay"])
     samebits.train(job, tmp_path, ranks=4, tp=2, hosts=2, until=5)

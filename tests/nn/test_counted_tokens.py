@@ -187,6 +187,7 @@ def assert_balances(loss, counted, by_token, **options):
     assert (on.arrays["router.bias"][0] == moved).all()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", LOSSES)
 def test_balancing_is_the_mean_over_the_tokens_that_the_loss_reads(name):
     assert_balances(*LOSSES[name])

@@ -52,6 +52,7 @@ def data(rows=6, length=70, routing="router"):
     return batch
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("routing", ["router", "same", "repeated"])
 @pytest.mark.parametrize("precision", ["fp32", "bf16", "int8"])
 def test_every_layout_has_the_plain_interpreters_bits(precision, routing, monkeypatch):

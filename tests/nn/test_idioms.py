@@ -102,6 +102,7 @@ def test_freezing_a_layer_for_one_of_its_uses_is_refused():
         trained(lambda model, x: model.student.requires_grad_(False)(x))
 
 
+@pytest.mark.slow
 def test_importing_pytorch_in_forward_is_no_draw():
     needs.module("torch")
     script = """

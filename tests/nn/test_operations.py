@@ -179,16 +179,19 @@ def test_on_whole_tensors(name):
     check(CASES[name], nn.Linear, leaf_rows=2)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", CASES)
 def test_on_split_tensors(name):
     assert len(check(CASES[name], nn.ColumnLinear).degrees) > 1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", CASES)
 def test_on_tensors_whose_leaves_the_members_divide(name):
     check(CASES[name], nn.RowLinear)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "name",
     [name for name in CASES if name not in ("relu", "where", "max", "whole numbers", "whole sums")],

@@ -83,6 +83,7 @@ class Random(nn.Module):
         return rng.choice([loss, loss, loss + nn.Loss(logits.amax(-1), mask)])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(80))
 def test_every_layout_equals_the_plainest_lowering(seed):
     rng = random.Random(seed)

@@ -54,6 +54,7 @@ def documents_of(numbers):
     return pairwise([0, *np.flatnonzero(np.diff(numbers)) + 1, len(numbers)])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("key_heads", "heads", "leaf_rows"), [(4, 8, 1), (3, 3, 2), (1, 3, 1)])
 def test_losses_and_gradients_are_pytorchs_in_every_layout(key_heads, heads, leaf_rows):
     from tests.nn import peer
@@ -73,6 +74,7 @@ def test_losses_and_gradients_are_pytorchs_in_every_layout(key_heads, heads, lea
     peer.check(graph, batch, mean_loss)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("precision", ["bf16", "int8"])
 def test_every_layout_and_instruction_set_gives_the_plain_interpreters_bits(precision):
     batch = packed_batch(2, LENGTH)
@@ -89,6 +91,7 @@ def test_every_layout_and_instruction_set_gives_the_plain_interpreters_bits(prec
         kernels.configure()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("gradients", ["fp32", "bf16", "integer"])
 def test_ranks_train_as_one_process_does(gradients, tmp_path):
     train = samebits.Train(steps=3, batch=4, precision="bf16", gradients=gradients)

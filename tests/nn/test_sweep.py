@@ -202,6 +202,7 @@ def check(source, kinds, datasets, **options):
                 sweep.compare(source, other, data, seed, **options)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("source", ELEMENTWISE)
 def test_on_every_pair_of_edge_values(source):
     check(source, ANY, ["pairs"])
@@ -217,6 +218,7 @@ def test_on_rows_with_edge_values(source):
     check(source, ANY, ["plain", "rows"], atol=4e-6)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("source", PLAIN)
 def test_shapes_broadcasts_and_products(source):
     check(source, ANY, ["plain"], atol=2e-5)
@@ -259,6 +261,7 @@ def test_no_public_name_is_missing_from_the_sweep():
     assert methods - NO_VALUE <= {name for in_nn, name in uses if not in_nn}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", [nn.Tensor, nn.Loss])
 def test_no_operator_is_missing_from_the_sweep(kind, monkeypatch):
     known = {name for name in dir(operator) if name.startswith("__")} | {"__iter__"}

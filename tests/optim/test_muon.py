@@ -121,6 +121,7 @@ def test_every_layout_equals_the_reference(ranks, tp, threads, precision):
     assert found == reference(job, 5)
 
 
+@pytest.mark.slow
 def test_a_run_resumes_at_another_size_and_replays_and_forks_only_to_muon(tmp_path):
     job, run = small_job(optimizer__kind="muon"), tmp_path / "run"
     samebits.train(job, run, ranks=4, tp=2, hosts=2, until=5)

@@ -68,6 +68,7 @@ def test_a_group_moves_at_its_own_rate_and_keeps_the_decay_of_another():
     assert slow != mixed != fast
 
 
+@pytest.mark.slow
 def test_listed_steps_change_nothing_in_any_layout_and_later_ones_keep_their_rows(tmp_path):
     job = small_job(train__skip=[3, 7])
     reference = Reference(job)
@@ -103,6 +104,7 @@ def test_a_decay_that_overlaps_the_warm_up_is_refused():
         small_job(schedule__kind="wsd", schedule__decay=9)
 
 
+@pytest.mark.slow
 def test_a_fork_says_so_only_if_it_makes_the_rate_jump(tmp_path, recwarn):
     parent = tmp_path / "parent"
     for until in (2, 11):

@@ -51,6 +51,7 @@ def test_a_degree_that_the_ranks_do_not_allow_is_refused():
         choose_layout(small(), hosts_of(3, 3), LayoutWishes(tp=4))
 
 
+@pytest.mark.slow
 @settings(max_examples=40)
 @given(st.lists(st.integers(1, 9), min_size=1, max_size=5), st.sampled_from([None, 1, 3, 8]))
 def test_a_resize_always_finds_a_layout(ranks, tp):
@@ -82,6 +83,7 @@ def test_one_host_takes_the_larger_group_that_is_as_fast_and_smaller(precision):
     assert (layout.tp, layout.micro_batch) == (4, 8)
 
 
+@pytest.mark.slow
 def test_the_target_cluster_fits_and_keeps_its_groups_inside_hosts():
     spec = two_billion()
     for hosts in 64, 63:
@@ -90,6 +92,7 @@ def test_the_target_cluster_fits_and_keeps_its_groups_inside_hosts():
         assert CostModel(spec, layout).memory(0).total < 64 * 10**9
 
 
+@pytest.mark.slow
 def test_less_memory_gives_a_leaner_layout_and_then_a_refusal():
     spec = two_billion()
     roomy = choose_layout(spec, hosts_of(16, memory=1024 * GIB), ANYTHING)
@@ -138,6 +141,7 @@ def test_one_whose_memory_is_ample_gets_its_ranks():
     assert choose_layout(small(), hosts, ANYTHING, resizing=True).ranks == (2, 1)
 
 
+@pytest.mark.slow
 def test_a_little_more_memory_does_not_buy_a_much_larger_layout_that_is_no_faster():
     for gib in 29, 33:
         hosts = hosts_of(*[8] * 15, memory=gib * GIB)

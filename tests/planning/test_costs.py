@@ -64,6 +64,7 @@ def test_the_traffic_of_tp_across_hosts_is_as_estimated(precision, layout):
     assert CostModel(job.spec, layout).traffic(0) == pytest.approx(sent, rel=0.05)
 
 
+@pytest.mark.slow
 def test_muons_traffic_is_as_estimated_and_opens_no_more_connections():
     layout, sent, estimated = layout_of([2, 2, 2], tp=2), {}, {}
 
@@ -81,6 +82,7 @@ def test_muons_traffic_is_as_estimated_and_opens_no_more_connections():
     assert more == pytest.approx(estimated["muon"] - estimated["adamw"], rel=0.1)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("train", "layout", "kind"),
     [

@@ -51,6 +51,7 @@ def resized(lost=(), joiners=(), seconds=240):
     return layout, sum(after[at] != before[x] for at, x in enumerate(places) if x is not None)
 
 
+@pytest.mark.slow
 def test_survivors_keep_their_stages_and_none_is_idle():
     layout, moved = resized(lost=[0, 20, 41, 63])
     assert (sizes(layout), moved) == ([7, 8, 7, 8, 8, 7, 8, 7], 0)
@@ -73,6 +74,7 @@ def test_a_few_hosts_come_to_a_stage_that_lost_all_of_its_own():
     assert sum(sizes(layout)) == 56 and min(sizes(layout)) >= 6 and moved <= 7
 
 
+@pytest.mark.slow
 def test_the_model_is_cut_again_if_its_stages_no_longer_fit():
     layout, _ = resized(lost=[place for place in range(64) if place % 3], seconds=0)
     assert sum(sizes(layout)) == 22 and len(layout.stages) > 8

@@ -54,6 +54,7 @@ def test_a_stage_with_more_hosts_gets_more_of_the_model():
     assert 1.5 < by_hosts[2] / by_hosts[1] < 3
 
 
+@pytest.mark.slow
 def test_nine_billion_parameters_fit_on_hosts_of_32_gib_and_few_stages_recompute():
     found = plan(nine_billion(), hosts=64, cores=8, memory=31)
     for situation, hosts in (found.now, 64), (found.after_loss, 63):
@@ -65,6 +66,7 @@ def test_nine_billion_parameters_fit_on_hosts_of_32_gib_and_few_stages_recompute
         assert max(stage.parameters for stage in situation.stages) < found.parameters / 3
 
 
+@pytest.mark.slow
 def test_hosts_of_unequal_memory_all_get_a_stage_that_they_can_hold():
     spec = nine_billion().spec
     hosts = [HostShape(8, 8, memory * GIB) for memory in (20, 62, 31) * 12]
@@ -74,6 +76,7 @@ def test_hosts_of_unequal_memory_all_get_a_stage_that_they_can_hold():
     assert all(costs.most_memory(at) <= host.memory for at, host in enumerate(hosts))
 
 
+@pytest.mark.slow
 def test_a_refusal_says_that_integer_sums_allow_stages():
     with pytest.raises(Refused, match=r'With train.gradients = "integer", each host can hold only'):
         choose_layout(nine_billion("fp32").spec, hosts_of(*[8] * 8, memory=31 * GIB), ANYTHING)
@@ -96,12 +99,14 @@ def test_a_small_host_keeps_its_ranks_if_the_wished_stages_need_it_or_it_speeds_
         assert len(layout.stages) == 2 and all(layout.ranks)
 
 
+@pytest.mark.slow
 def test_hosts_that_cannot_hold_a_replica_for_each_tp_group_get_threads_instead():
     hosts = [HostShape(64, 64, 31 * GIB)] * 24
     layout = choose_layout(nine_billion().spec, hosts, LayoutWishes(tp=8, stages=12))
     assert (set(layout.ranks), set(layout.threads)) == ({8}, {8})
 
 
+@pytest.mark.slow
 def test_the_chosen_stages_are_as_fast_by_plan_as_those_that_a_user_would_ask_for():
     spec = nine_billion(seq=8192, batch=128, precision="int8-full").spec
     hosts = [HostShape(8, 8, int(30.5 * GIB))] * 64

@@ -51,6 +51,7 @@ def test_a_step_takes_the_longer_of_compute_and_link_when_a_replica_makes_one_pa
     assert slow.transfer_seconds == pytest.approx(slow.traffic * 8 / 1e6, rel=5e-3)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("precision", "least", "most"), [("fp32", 1.1, 1.13), ("bf16", 1.01, 1.05)]
 )
@@ -78,6 +79,7 @@ def test_jitter_lengthens_a_step_more_the_more_hosts_there_are():
     assert growth(1) == 1 < growth(4) < growth(16) == pytest.approx(1.2, abs=0.02)
 
 
+@pytest.mark.slow
 def test_each_host_may_have_its_own_rate():
     shape = {"hosts": 16, "ranks": 128, "memory": 31, "tp": 8}
     shape["overrides"] = {"train.batch": 48, "train.precision": "bf16", "train.gradients": "bf16"}
@@ -95,6 +97,7 @@ def test_each_host_may_have_its_own_rate():
     assert "6 to 9 GFLOP/s a core" in jobs.samebits(*command).stdout
 
 
+@pytest.mark.slow
 def test_a_delay_takes_a_step_to_the_hosts_summed_rate_unless_the_link_is_full(monkeypatch):
     monkeypatch.setattr("samebits.planning.steps.CORE_SECONDS_A_BYTE", 0)
     monkeypatch.setattr("samebits.planning.steps.BUSY", 1)
@@ -142,6 +145,7 @@ def test_after_each_load_the_working_copies_cross_the_link_whole():
     assert 25 < (seconds(2.4) - seconds(1e6)) / 2 < 35
 
 
+@pytest.mark.slow
 def test_a_job_that_fits_only_while_all_hosts_last_says_so():
     shape = {"hosts": 2, "ranks": 2, "overrides": {"train.batch": 2, "data.seq": 16}}
     needed = sum(samebits.plan(TARGET, memory=1000, tp=2, **shape).now.memory.values()) / 2**30
@@ -167,6 +171,7 @@ def test_bad_arguments_are_refused(arguments, message):
         plan(**arguments)
 
 
+@pytest.mark.slow
 def test_the_command_plans_the_target_and_starts_nothing(tmp_path):
     command = "plan", TARGET, "--hosts", 64, "--ranks", 1024, "--memory", 64e9 / 2**30
     shown, found = (jobs.samebits(*command, *more, cwd=tmp_path) for more in ([], ["--json"]))
@@ -190,6 +195,7 @@ def test_a_host_that_is_left_out_adds_no_threads():
     assert max(after.threads) == 1 and "1 thread a rank" in after.describe()
 
 
+@pytest.mark.slow
 def test_the_links_speed_bears_on_the_layout_as_an_option_and_as_a_setting():
     usual = samebits.plan(TARGET, **LARGE, overrides=SMALL_BATCH)
     slow = samebits.plan(TARGET, **LARGE, overrides=SMALL_BATCH, rates={"link_gbit": 1})
@@ -224,6 +230,7 @@ def test_the_usual_rate_follows_the_precision_and_a_given_one_does_not():
     assert len(set(seconds("avx512bf16", core_gflops=80))) == 1
 
 
+@pytest.mark.slow
 def test_the_command_takes_the_rate_of_the_precision():
     sets = "--set=train.precision=int8", "--set=layout.isa=avx2"
     shown = jobs.samebits("plan", TARGET, "--ranks", 16, "--memory", 99, *sets).stdout
@@ -237,6 +244,7 @@ def test_the_command_says_when_it_assumes_equal_hosts(rates, assumes):
     assert ("taken to be equally fast" in shown) == assumes
 
 
+@pytest.mark.slow
 def test_saved_sums_cost_bytes_and_make_a_preemption_cheaper():
     def planned(sums):
         overrides = ["train.gradients=integer", "train.precision=int8", f"checkpoint.sums={sums}"]
@@ -251,6 +259,7 @@ def test_saved_sums_cost_bytes_and_make_a_preemption_cheaper():
     assert with_sums.stored_bytes > without.stored_bytes
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("arguments", "remedy", "changed"),
     [
@@ -268,6 +277,7 @@ def test_a_refusal_names_the_least_that_fits(arguments, remedy, changed):
         planned(**arguments | {changed: int(least) - 1})
 
 
+@pytest.mark.slow
 def test_a_refusal_says_if_only_a_wish_is_in_the_way():
     with pytest.raises(Refused, match=r"It fits with \[layout\] left to samebits, as 64 ranks"):
         samebits.plan(TARGET, hosts=8, cores=8, memory=40, tp=1)

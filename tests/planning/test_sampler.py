@@ -1,6 +1,7 @@
 """A plan counts what a feed's function takes to generate, and a layout leaves room for it."""
 
 import numpy as np
+import pytest
 
 import samebits
 from samebits.models.llama import Llama, LlamaConfig
@@ -18,6 +19,7 @@ def planned(gib):
     return samebits.plan(job, ranks=4, memory=gib).now
 
 
+@pytest.mark.slow
 def test_the_sampler_is_counted_and_gets_room_but_refuses_no_job():
     roomy = planned(64)
     assert CACHES < roomy.memory["sampler"] < 2 * CACHES

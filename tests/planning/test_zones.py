@@ -1,5 +1,7 @@
 from itertools import groupby
 
+import pytest
+
 from samebits.layout.layout import HostShape
 from samebits.planning.choose import choose_layout
 from samebits.planning.moves import Earlier
@@ -23,6 +25,7 @@ def test_each_zone_gets_one_run_of_whole_stages_and_joiners_go_to_their_own():
     assert zones_by_stage("cc" + zones[2:], earlier)[1] == runs
 
 
+@pytest.mark.slow
 def test_stages_that_got_hosts_of_all_zones_are_sorted_again():
     mixed, _ = zones_by_stage("a" * 48)
     assert zones_by_stage("ab" * 24, Earlier(mixed, tuple(range(48)), 240))[1] == ["a", "b"]

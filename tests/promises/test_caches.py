@@ -1,11 +1,14 @@
 """Short storms on kept leaves, frozen weights and fed rows. Doctored records must fail them."""
 
+import pytest
+
 from tests.promises import caches, check, fed_rows, voids
 from tests.promises.feeding import Feeding
 from tests.promises.storm import Storm
 from tests.promises.test_promises import TIMEOUT, edit_entry, events, missed_by_the_check, put
 
 
+@pytest.mark.slow
 def test_lora_with_long_steps_keeps_the_promises_while_hosts_come_and_go(tmp_path):
     storm = Storm(tmp_path, 8, "directory", TIMEOUT, "lora")
     storm.conditions, storm.settings["checkpoint.sums"] = ("long_steps", "upload_turns"), True
@@ -14,6 +17,7 @@ def test_lora_with_long_steps_keeps_the_promises_while_hosts_come_and_go(tmp_pat
     assert missed_by_the_check(record, CACHE_DOCTORS) == []
 
 
+@pytest.mark.slow
 def test_a_feed_whose_rewards_never_repeat_has_one_history(tmp_path):
     record = Feeding(tmp_path, 9, "directory", TIMEOUT).run(0, ["snipe", "rewind"])
     assert check.broken_promises(record) == []

@@ -6,6 +6,8 @@ import sys
 import time
 from pathlib import Path
 
+import pytest
+
 import samebits
 from tests.cluster.network import Network
 from tests.cluster.real import CONFIG, kill, ranks_of, session
@@ -13,6 +15,8 @@ from tests.processes import wait_for
 from tests.promises.check import told
 from tests.promises.recorder import CLIENT, Recorder
 from tests.promises.stores import Disk
+
+pytestmark = pytest.mark.slow
 
 FAULTY = """
 import os, sys

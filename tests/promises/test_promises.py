@@ -4,6 +4,8 @@ import json
 import uuid
 from contextlib import ExitStack
 
+import pytest
+
 from samebits.store import open_store
 from tests.promises import check, voids
 from tests.promises.backups import Backups
@@ -16,12 +18,14 @@ from tests.promises.troubles import Troubles
 TIMEOUT = 8.0  # long enough that a loaded machine doesn't look like a pause
 
 
+@pytest.mark.slow
 def test_a_job_in_a_bucket_keeps_its_promises(tmp_path):
     rounds = ["rough", "twice", "forget", "ambush", "ambush"]
     record = Storm(tmp_path, 2, "bucket", TIMEOUT).run(0, rounds)
     assert check.broken_promises(record) == []
 
 
+@pytest.mark.slow
 def test_a_job_across_namespaces_keeps_its_promises_and_no_doctored_record_does(tmp_path):
     record = Storm(tmp_path, 3, "directory", TIMEOUT).run(
         0, ["gentle", "damage", "rewind", "rough"]
@@ -30,6 +34,8 @@ def test_a_job_across_namespaces_keeps_its_promises_and_no_doctored_record_does(
     assert missed_by_the_check(record, DOCTORS) == []
 
 
+@pytest.mark.slow
+@pytest.mark.starts_first
 def test_bad_hosts_copies_strangers_and_readers_cost_a_job_nothing(tmp_path):
     storm = Troubles(tmp_path, 4, "bucket", TIMEOUT)
     storm.illnesses = ["misreads", "crashes"]
@@ -38,6 +44,7 @@ def test_bad_hosts_copies_strangers_and_readers_cost_a_job_nothing(tmp_path):
     assert missed_by_the_check(record, TROUBLE_DOCTORS) == []
 
 
+@pytest.mark.slow
 def test_int8_muon_a_ramp_and_a_mixture_keep_the_promises_too(tmp_path):
     rounds = ["ambush", "interrupt", "lose_steps"]
     record = Storm(tmp_path, 5, "directory", TIMEOUT, "recipes").run(0, rounds)
@@ -45,6 +52,7 @@ def test_int8_muon_a_ramp_and_a_mixture_keep_the_promises_too(tmp_path):
     assert missed_by_the_check(record, RECIPE_DOCTORS) == []
 
 
+@pytest.mark.slow
 def test_a_machine_that_computes_wrongly_is_barred_though_the_leader_dies_unaware(tmp_path):
     storm = Miscomputing(tmp_path, 7, "directory", TIMEOUT)
     storm.moments, storm.settings["cluster.spot_checks"] = ["unheard"], 1
@@ -54,6 +62,8 @@ def test_a_machine_that_computes_wrongly_is_barred_though_the_leader_dies_unawar
     assert missed_by_the_check(record, VOID_DOCTORS) == []
 
 
+@pytest.mark.slow
+@pytest.mark.starts_first
 def test_late_integer_sums_keep_the_promises_through_amendments_and_aimed_faults(tmp_path):
     storm = Steering(tmp_path, 1, "directory", TIMEOUT, "late")
     storm.moments = ["an update", "an evaluation"]
@@ -62,6 +72,8 @@ def test_late_integer_sums_keep_the_promises_through_amendments_and_aimed_faults
     assert missed_by_the_check(record, AMENDMENT_DOCTORS) == []
 
 
+@pytest.mark.slow
+@pytest.mark.starts_first
 def test_experts_in_stages_keep_the_promises_and_their_copies_go_on_to_the_same_bits(tmp_path):
     storm = Backups(tmp_path, 6, "directory", TIMEOUT, "experts")
     storm.gaps, storm.settings["checkpoint.sums"] = ["amend"], True

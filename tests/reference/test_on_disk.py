@@ -38,6 +38,7 @@ def bytes_of_open_files_in(folder):
     return sum(x.stat().st_size for x in files if os.readlink(x).startswith(str(folder)))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("plain", [False, True])
 @pytest.mark.parametrize("recipe", RECIPES)
 def test_the_disk_changes_no_bit(recipe, plain, monkeypatch):
@@ -51,6 +52,7 @@ def test_the_disk_changes_no_bit(recipe, plain, monkeypatch):
     assert short.evaluate(job.data, 1) == roomy.evaluate(job.data, 1)
 
 
+@pytest.mark.slow
 def test_a_replay_goes_to_the_disk_where_no_layout_fits_and_says_so(tmp_path, monkeypatch):
     job, events = deep_job(), []
     samebits.train(job, tmp_path, ranks=2, overrides={"checkpoint.every": 2})
@@ -61,6 +63,7 @@ def test_a_replay_goes_to_the_disk_where_no_layout_fits_and_says_so(tmp_path, mo
     assert "in temporary files" in events[0].text
 
 
+@pytest.mark.slow
 def test_a_replay_on_disk_finds_a_wrong_step(tmp_path, monkeypatch):
     job, update = deep_job(), Reference._update
     samebits.train_reference(job, tmp_path, until=2)
@@ -71,6 +74,7 @@ def test_a_replay_on_disk_finds_a_wrong_step(tmp_path, monkeypatch):
     assert samebits.replay(tmp_path).difference.step == 3
 
 
+@pytest.mark.slow
 def test_the_reference_saves_and_resumes_from_the_disk(tmp_path, monkeypatch):
     job = deep_job(**RECIPES["delay"])
     with monkeypatch.context() as patch:
@@ -80,6 +84,7 @@ def test_the_reference_saves_and_resumes_from_the_disk(tmp_path, monkeypatch):
     assert samebits.replay(tmp_path, ranks=2).equal == 5
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("recipe", ["rounded tree", "delay"])
 def test_nothing_of_the_models_size_is_in_memory_and_the_files_are_as_foreseen(
     recipe, tmp_path, monkeypatch
@@ -123,6 +128,7 @@ def test_a_short_disk_is_refused_before_a_run_is_begun(tmp_path, monkeypatch):
         Reference(job)
 
 
+@pytest.mark.slow
 def test_too_little_memory_for_a_leaf_is_refused_with_what_fits(tmp_path, monkeypatch):
     job = deep_job()
     samebits.train_reference(job, tmp_path)
@@ -150,6 +156,7 @@ Reference(job).step()
 """
 
 
+@pytest.mark.slow
 def test_a_kill_leaves_no_file(tmp_path):
     environment = os.environ | {"TMPDIR": str(tmp_path)}
     command = [sys.executable, "-c", KILLED]
@@ -159,6 +166,7 @@ def test_a_kill_leaves_no_file(tmp_path):
     assert not any(tmp_path.iterdir())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("config", "gib"), [("nine_billion.toml", 30), ("targets/experts.toml", 30)]
 )
@@ -177,6 +185,7 @@ print(evaluate(sys.argv[1], rows=8, ranks=2).loss)
 """
 
 
+@pytest.mark.slow
 def test_eval_reads_weights_that_do_not_fit_from_the_disk(tmp_path):
     samebits.train_reference(deep_job(), tmp_path)
     forking = os.environ | {"OPENBLAS_NUM_THREADS": "1"}  # so that the ranks inherit the patch

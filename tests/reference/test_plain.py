@@ -23,12 +23,14 @@ def test_every_operation_has_a_rule():
     assert set(RULES) == set(OPS)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", JOBS)
 def test_a_stored_spec_gives_its_stored_steps(name):
     reference = Reference(Job.stored(stored_spec(name), JOBS[name]().data), plain=True)
     assert [line(reference.step()) for _ in range(STEPS)] == stored_lines(name)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", JOBS)
 def test_it_gives_them_with_no_kernel_at_all(name):
     kernels.configure("numpy")
@@ -39,6 +41,7 @@ def test_it_gives_them_with_no_kernel_at_all(name):
         kernels.configure()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(100, 200))
 def test_random_models_equal_it_in_a_random_layout(seed):
     rng = random.Random(seed)

@@ -15,6 +15,7 @@ def digests(run):
     return [record.digest for record in samebits.committed_steps(run)]
 
 
+@pytest.mark.slow
 def test_the_commands_train_resume_and_replay(tmp_path):
     run, plain = make_run(tmp_path), tmp_path / "plain"
     for until in (5, 12):

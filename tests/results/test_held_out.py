@@ -15,6 +15,7 @@ def logged(train, job, run, **options):
     return [record.eval_loss for record in records]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("rows", "precision"), [(3, "fp32"), (39, "fp32"), (39, "bf16")])
 def test_ranks_the_reference_and_evaluate_give_one_loss_over_every_row(tmp_path, rows, precision):
     data, train = points(rows, 1), samebits.Train(3, 16, leaf_rows=4, precision=precision)
@@ -30,6 +31,7 @@ def test_ranks_the_reference_and_evaluate_give_one_loss_over_every_row(tmp_path,
     assert score.loss == pytest.approx(exact.mean(), rel=1e-6)
 
 
+@pytest.mark.slow
 def test_a_limit_on_batches_logs_the_loss_of_the_first_rows(tmp_path):
     data = points(39, 1)
     job = samebits.Job(Classifier(), points(64, 0), samebits.Train(1, 8), held_out=data)
@@ -75,6 +77,7 @@ def scored(folder, loss):
     return data, samebits.evaluate(folder, data, ranks=2, tp=2)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", OBJECTIVES)
 def test_perplexity_is_that_of_the_cross_entropy_alone(tmp_path, name):
     data, score = scored(tmp_path, OBJECTIVES[name])
@@ -85,6 +88,7 @@ def test_perplexity_is_that_of_the_cross_entropy_alone(tmp_path, name):
     assert score.loss != pytest.approx(entropy, rel=1e-3)
 
 
+@pytest.mark.slow
 def test_a_model_without_cross_entropy_has_no_perplexity(tmp_path):
     _, score = scored(tmp_path, lambda x, _, mask: nn.Loss(nn.output(x).square().mean(-1), mask))
     assert score.perplexity is None and score.loss > 0

@@ -115,6 +115,7 @@ def on_ranks(worker):
     return found, worker.evaluate(worker.job.data, 2)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("layout", "precision"),
     [
@@ -135,6 +136,7 @@ def test_muon_and_a_ramp_have_the_references_numbers():
     assert found == [steps_of(Reference(ours))] * 6
 
 
+@pytest.mark.slow
 def test_each_row_is_counted_once_whichever_host_has_it():
     ours, steps = job(), range(1, 7)
 

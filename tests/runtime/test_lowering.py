@@ -92,6 +92,7 @@ DIGESTS = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("layout", [(1, None, False), (2, None, True), (4, 3, False)])
 @pytest.mark.parametrize("name", MODELS)
 def test_the_bits_are_those_of_the_plain_way(name, layout):
@@ -109,6 +110,7 @@ def memory(model, rows, length=1):
     return activation_bytes(harness.trace(model, data(rows, length)), rows, 1).own
 
 
+@pytest.mark.slow
 def test_a_loop_over_positions_takes_memory_in_proportion_to_the_length():
     assert memory(Recurrent(64), 8, 256) < 4.5 * memory(Recurrent(64), 8, 64)
 

@@ -221,6 +221,7 @@ def check(seed):
     return True
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("first", range(0, 48, 12))
 def test_random_models_keep_their_bits(first):
     assert sum(check(seed) for seed in range(first, first + 12)) >= 3
@@ -241,5 +242,6 @@ def check_at_the_limit(seed):
     return True
 
 
+@pytest.mark.slow
 def test_weights_at_the_limit_leave_the_padding_finite():
     assert sum(check_at_the_limit(seed) for seed in range(30)) >= 10

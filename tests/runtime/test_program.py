@@ -82,6 +82,7 @@ LOSSES = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("leaf_rows", [1, 6])
 @pytest.mark.parametrize("name", LOSSES)
 def test_losses(name, leaf_rows):
@@ -91,6 +92,7 @@ def test_losses(name, leaf_rows):
     )
 
 
+@pytest.mark.slow
 def test_frozen_parameters_have_no_uses_and_pass_gradients_on():
     ours, theirs = LOSSES["cross-entropy"]
     model = MLP(ours)
@@ -106,6 +108,7 @@ def test_a_parameter_that_no_gradient_reaches_is_not_trained():
     assert [info.name for info in graph.parameters if info.trainable] == ["net.0.weight"]
 
 
+@pytest.mark.slow
 def test_elementwise_work_on_padded_logits_never_sees_the_padding():
     class Capped(nn.Module):
         def __init__(self):
@@ -169,6 +172,7 @@ MODELS = {
 TOKENS = harness.token_batch(4, 32, 37)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("recompute", [False, True])
 @pytest.mark.parametrize("way", ["partial sums", "rows", "blocks"])
 @pytest.mark.parametrize("name", MODELS)

@@ -35,6 +35,7 @@ def graph_of(name, precision="int8"):
     return harness.trace(MODELS[name](), BATCH, precision=precision, max_tp=4)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("precision", "tp"), [("fp32", 2), ("bf16", 1), ("int8", 4)])
 @pytest.mark.parametrize("name", MODELS)
 def test_every_rung_has_the_plain_interpreters_bits(name, precision, tp):
@@ -45,6 +46,7 @@ def test_every_rung_has_the_plain_interpreters_bits(name, precision, tp):
         assert harness.run(graph, weights, BATCH, tp, None, recompute).bits() == expected, recompute
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", MODELS)
 def test_every_rung_keeps_the_bits_in_slots(name):
     graph = graph_of(name)

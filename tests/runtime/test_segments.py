@@ -80,6 +80,7 @@ def apart(group, segment):
     return OnItsHost(group.meeting, group.index)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(24))
 def test_a_random_model_keeps_its_bits_at_every_legal_cut(seed):
     rng = random.Random(seed)
@@ -117,6 +118,7 @@ def test_recurrences_keep_their_bits():
     assert keeps_its_bits_at_all_legal_cuts(graph, harness.random_weights(graph), batch)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("kind", "head", "keys"),
     [

@@ -39,6 +39,7 @@ def test_a_refused_host_fails_the_job_only_if_the_run_is_unfinished(tmp_path, un
     assert subprocess.run(line, env=environment, check=False).returncode == code
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGUSR1])
 def test_a_signal_to_the_task_alone_saves_and_requeues(tmp_path, number):
     """That is how Slurm signals where it tracks tasks by cgroup."""

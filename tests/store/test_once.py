@@ -21,6 +21,7 @@ def hurry_the_first_turn(monkeypatch):
     monkeypatch.setattr(once, "_passes", passes_in_time)
 
 
+@pytest.mark.slow
 def test_hosts_wait_for_the_first_even_past_the_time_out(tmp_path):
     checked, store = [], open_store(tmp_path)
 

@@ -337,6 +337,7 @@ def require_right_bits(run, saved, rates, fresh):
     assert samebits.replay(run, plain=True, job=format4.job("increments")).ok
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(26))
 def test_the_run_and_its_backup_keep_all_that_was_confirmed(seed, tmp_path):
     kind = Operator if seed < 12 else UnluckyOperator if seed < 20 else RestoringOperator

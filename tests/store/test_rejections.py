@@ -119,6 +119,7 @@ def impatient(patience, timeout=0.5):
     return pickle.loads(pickle.dumps(store)).known_to_work(patience)
 
 
+@pytest.mark.slow
 def test_an_upload_may_outlast_the_wait_for_an_answer(server):
     server.pause = 0.15
     assert impatient(patience=0).create("shard", [bytes(1 << 20)])
@@ -148,6 +149,7 @@ def test_a_redirect_is_no_wrong_region_once_any_request_has_worked(server):
         store.delete("a")
 
 
+@pytest.mark.slow
 def test_a_shards_read_may_queue_for_longer_than_the_wait_for_an_answer(server, monkeypatch):
     def queued(handler):
         time.sleep(2)

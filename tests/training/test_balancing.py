@@ -42,6 +42,7 @@ def reshuffle(worker, step):
     time.sleep(random.Random(100 * step + worker.rank).choice([0, 0, 0.02]))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("layout", "train"),
     [
@@ -66,6 +67,7 @@ def test_a_lone_replica_refuses_several_subtrees():
     assert all(on_workers(job_of(*llama(), batch=4), layout_of([1]), work))
 
 
+@pytest.mark.slow
 def test_the_held_out_loss_is_the_same_whoever_has_the_rows():
     job = job_of(*llama(layers=3), batch=4)
 
@@ -82,6 +84,7 @@ def test_the_held_out_loss_is_the_same_whoever_has_the_rows():
     assert losses(reshuffle) == losses(lambda *_: None)
 
 
+@pytest.mark.slow
 def test_a_really_slow_host_gets_less_work_and_no_bit_changes():
     job, steps = job_of(*llama(layers=3), batch=12), range(1, 11)
 

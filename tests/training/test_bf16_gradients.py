@@ -43,6 +43,7 @@ def job_and_run(name):
     return job, reference(job, 4)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("layout", LAYOUTS, ids=lambda layout: f"{layout.ranks} TP {layout.tp}")
 @pytest.mark.parametrize("name", ["llama", "penalized"])
 def test_every_layout_equals_the_reference(name, layout):

@@ -30,6 +30,7 @@ JOBS = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", JOBS)
 def test_a_run_that_has_had_every_legal_cut_equals_the_reference(tmp_path, kind):
     """Each generation takes one step beyond its checkpoint, which the next must redo."""

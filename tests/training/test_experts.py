@@ -27,6 +27,7 @@ def sparse_job(recipe, seq=48, count=12):
     return job_of(*llama(seq, dim=32, layers=3, heads=12, experts=experts), rule, **train)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("recipe", RECIPES)
 def test_every_layout_and_the_plain_interpreter_equal_the_reference(recipe):
     job = sparse_job(recipe)
@@ -43,6 +44,7 @@ def test_every_layout_and_the_plain_interpreter_equal_the_reference(recipe):
     assert [plain.step().digest for _ in range(4)] == [step[-1] for step in expected.steps]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("recipe", ["tree", "delay"])
 def test_experts_that_get_no_token_in_some_steps_keep_the_bits(recipe):
     job = sparse_job(recipe, seq=1, count=48)

@@ -21,6 +21,7 @@ def job_with_a_bad_id_in_step_5():
     return samebits.Job(model, data, train, samebits.Optimizer(kind="muon"), held_out=held_out)
 
 
+@pytest.mark.slow
 def test_the_step_before_is_scored_and_saved(tmp_path):
     job, one, two = job_with_a_bad_id_in_step_5(), tmp_path / "one", tmp_path / "two"
     samebits.train_reference(job, one, until=4, overrides=SETTINGS)
@@ -32,6 +33,7 @@ def test_the_step_before_is_scored_and_saved(tmp_path):
     assert found == wanted
 
 
+@pytest.mark.slow
 def test_stages_reach_the_step_before_and_then_end_with_that_error(tmp_path):
     job, settings = job_with_a_bad_id_in_step_5(), {"layout.stages": 2, "cluster.watchdog": 20}
     hosts = {"hosts": 2, "ranks": 4, "tp": 2, "overrides": settings}

@@ -78,6 +78,7 @@ def test_a_damaged_frame_between_stages_is_accepted_or_refused():
     assert outcomes["activation gradients", "refused"] == ROUNDS  # No leaf is open any longer.
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("what", ["weights", "totals", "pieces"])
 def test_the_sender_of_a_frame_that_does_not_fit_is_lost(what):
     def work(worker):

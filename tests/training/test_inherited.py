@@ -264,6 +264,7 @@ def test_a_script_that_forks_gives_the_bits_of_one_rank(data, path, port, tmp_pa
     assert done.stdout == f"{wanted}\n", done.stderr
 
 
+@pytest.mark.slow
 @pytest.mark.usefixtures("path")
 def test_the_reference_keeps_its_mode_whatever_a_dataset_or_a_callback_sets(tmp_path, wanted):
     samebits.train_reference(

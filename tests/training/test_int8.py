@@ -54,6 +54,7 @@ def expected(name, precision):
 BOTH = pytest.mark.parametrize("precision", ["int8", "int8-full"])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("layout", LAYOUTS, ids=lambda layout: f"{layout.ranks} TP {layout.tp}")
 @pytest.mark.parametrize(
     ("name", "precision"), [("llama", "int8"), ("bf16 gradients", "int8"), ("llama", "int8-full")]

@@ -1,5 +1,7 @@
 """The memory for activations and weights passes from one generation of ranks to the next."""
 
+import pytest
+
 from samebits.results import digest
 from samebits.training import spawn
 from samebits.training.host_memory import HostMemory
@@ -48,6 +50,7 @@ def test_the_weights_are_kept_if_the_host_had_the_whole_copy_and_will_again():
     assert not is_kept(half, whole)
 
 
+@pytest.mark.slow
 def test_what_the_last_generation_left_changes_no_bit():
     job, layout = job_of(*llama(seq=16), batch=4), layout_of([2], tp=2, micro_batch=2)
 

@@ -42,6 +42,7 @@ def test_integer_sums_log_the_references_norms_in_a_step_that_isnt_finite(tmp_pa
     assert skipped["grad_norm/first.0"] is not None
 
 
+@pytest.mark.slow
 def test_in_a_trial_the_ranks_go_on_past_a_step_that_isnt_finite():
     def skipped_steps(flags):
         def run(worker):

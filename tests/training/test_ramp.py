@@ -42,6 +42,7 @@ def test_a_ramp_that_does_not_fit_is_refused(changes, message):
         ramping(**changes)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "layout",
     [
@@ -58,6 +59,7 @@ def test_every_layout_equals_the_reference_with_hosts_that_begin_without_rows(la
     assert sharded(job, layout, range(1, 9)) == reference(job, 8)
 
 
+@pytest.mark.slow
 def test_a_ramp_equals_a_chain_of_forks_and_resumes_and_replays_at_any_step(tmp_path):
     samebits.train_reference(small_job(train__batch=1), tmp_path / "a", until=3)
     samebits.fork(tmp_path / "a", small_job(train__batch=5), tmp_path / "b")

@@ -124,6 +124,7 @@ def resized(job, folder, before, after, survivors, meddle=leave_alone, step=2):
     return Counts(*map(sum, zip(*counts, strict=True)))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("recipe", RECIPES)
 def test_after_a_loss_no_weights_are_sent(tmp_path, recipe):
     counts = resized(wide_job(recipe), tmp_path, THREE, TWO, [0, 2])
@@ -131,6 +132,7 @@ def test_after_a_loss_no_weights_are_sent(tmp_path, recipe):
     assert counts.early_ranks == (0 if recipe == "tree" else 4)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("step", [2, 3])
 def test_a_joiner_in_rank_0_s_place_gets_both_copies_and_the_frozen_weights(tmp_path, step):
     job = wide_job("delayed and partly frozen")
@@ -138,6 +140,7 @@ def test_a_joiner_in_rank_0_s_place_gets_both_copies_and_the_frozen_weights(tmp_
     assert counts.early_ranks == 5 and counts.weights_sent
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("recipe", ["integer in fp32", "delayed and partly frozen"])
 def test_a_joiner_without_a_seat_gets_weights_and_no_state(tmp_path, recipe):
     after = layout_of([2, 2, 2], tp=2, micro_batch=1, seats=(0, 2, NO_SEAT))
@@ -154,6 +157,7 @@ def flip_a_quantum_on_host_1(memories):
     memories[1].weight_bytes[-2] ^= 0x80
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("recipe", "meddle"),
     [*((x, tear_host_1) for x in RECIPES), ("integer", flip_a_quantum_on_host_1)],
@@ -165,6 +169,7 @@ def test_a_damaged_copy_is_not_read_early_and_gets_only_what_differs(tmp_path, r
     assert counts.weights_sent or meddle is not tear_host_1
 
 
+@pytest.mark.slow
 def test_with_stages_a_replacement_moves_no_survivor_s_state(tmp_path):
     job = wide_job("integer")
     layout = staged(job, [1] * 5, [[0, 1], [2, 3, 4]])
@@ -206,6 +211,7 @@ def tighten(memories):
         memory.state.is_tight = bool(memory.left.blocks)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("recipe", ["integer in fp32", "delayed and partly frozen"])
 def test_in_tight_memory_the_old_state_is_given_back_as_it_moves(tmp_path, recipe):
     resize = wide_job(recipe), THREE, TWO, [0, 2]
@@ -241,6 +247,7 @@ def tighten_host_1(memories):
     memories[1].state.is_tight = True
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("after", "survivors"), [(TWO, [0, 2]), (UNEVEN, [0, 1, 2])])
 def test_one_host_in_tight_memory_changes_no_bit(tmp_path, after, survivors):
     job = wide_job("delayed and partly frozen")

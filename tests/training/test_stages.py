@@ -46,6 +46,7 @@ def llama_job(recipe, tied=True, **train):
     return job_of(model, data, optimizer, **{"batch": 5, **train}, gradients="integer", delay=delay)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("recipe", RECIPES)
 @pytest.mark.parametrize("shape", SHAPES.values(), ids=SHAPES)
 def test_stages_equal_the_reference(shape, recipe):
@@ -59,6 +60,7 @@ def trained(model):
     return {name for name, parameter in model.named_parameters() if parameter.requires_grad}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(12))
 def test_a_random_model_in_a_random_pipeline_equals_the_reference(seed):
     """Cuts part the many uses of its parameters, and some weights are frozen."""
@@ -102,6 +104,7 @@ def test_a_host_has_only_its_own_stages_weights_and_sums():
         assert nbytes == 2 * (sum(info.copy_bytes for info in infos) + quanta)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("recipe", ["adamw", "delay"])
 def test_a_checkpoint_resumes_with_any_number_of_stages(tmp_path, recipe):
     job = llama_job(recipe, precision="bf16")
@@ -134,6 +137,7 @@ class Watched(nn.Module):
         return loss + 0.1 * sum((each * each).sum() for each in self.parameters())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("recipe", ["adamw", "delay"])
 def test_metrics_penalties_norms_and_held_out_losses_equal_the_reference(recipe):
     (optimizer, delay), data = RECIPES[recipe], tokens(45, LENGTH, VOCAB)
@@ -162,6 +166,7 @@ def test_held_out_losses_with_tp_equal_the_reference():
     assert all(each == Reference(job).evaluate(job.data, 3) for each in found[:2])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("delay", [0, 1])
 def test_lora_and_a_stage_with_only_frozen_weights_equal_the_reference(delay):
     model, data = llama(seq=8, dim=64, layers=2)
@@ -175,6 +180,7 @@ def test_lora_and_a_stage_with_only_frozen_weights_equal_the_reference(delay):
     assert sharded(job, layout, range(1, 5)) == reference(job, 4)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("recipe", ["integer", "delay"])
 def test_experts_with_a_balancing_loss_and_biases_equal_the_reference(recipe):
     job = balanced_job(**BALANCED[recipe])
@@ -196,6 +202,7 @@ def test_a_gradient_that_is_not_finite_in_one_stage_makes_all_skip_the_step():
     assert found == reference(job, 2) and [step[1] for step in found.steps] == [None, None]
 
 
+@pytest.mark.slow
 def test_spot_checks_redo_pieces_of_every_stage():
     job = llama_job("delay", precision="int8")
     layout = staged(job, *SHAPES["a chain"])
@@ -205,6 +212,7 @@ def test_spot_checks_redo_pieces_of_every_stage():
     assert rounds[-1].cleared and not any(each.difference for each in rounds)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("slow", [0, 2], ids=["in the first stage", "in a later stage"])
 def test_a_slow_replica_gets_fewer_rows_and_the_rest_of_its_chain_does_not(slow):
     job = llama_job("delay", batch=8)
@@ -221,6 +229,7 @@ def test_a_slow_replica_gets_fewer_rows_and_the_rest_of_its_chain_does_not(slow)
     assert late[slow] < late[slow + 1] and late[slow] < late[slow ^ 2]
 
 
+@pytest.mark.slow
 def test_with_a_delay_the_first_stage_begins_a_step_before_the_last_one_has_returned():
     """The last stage holds up its leaf of step 3 until the first has begun one of step 4."""
     job = llama_job("delay", batch=1)

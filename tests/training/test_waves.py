@@ -25,6 +25,7 @@ def waves(ranks, tp=1, micro_batch=1, **rest):
     return layout_of([ranks], tp, micro_batch, waves=True, **rest)
 
 
+@pytest.mark.slow
 @given(st.integers(2, 9), st.integers(1, 4), st.integers(1, 60))
 def test_no_shipment_waits_for_a_later_pass_of_any_replica(replicas, micro_batch, leaves):
     assignment = BatchAssignment.even(waves(replicas, 1, micro_batch), leaves)
@@ -57,6 +58,7 @@ def test_waves_equal_the_reference(layout, train, small_buckets):
     assert sharded(job, layout, range(1, 5), small_buckets=small_buckets) == reference(job, 4)
 
 
+@pytest.mark.slow
 def test_a_late_owner_holds_the_next_wave_back():
     job = job_of(*llama(seq=32, dim=64, vocab=4000), precision="bf16")
 
@@ -71,6 +73,7 @@ def test_a_late_owner_holds_the_next_wave_back():
     assert sharded(job, waves(3), range(1, 3), slow) == reference(job, 2)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("ranks", "batch", "most"), [(2, 16, 3), (3, 8, 3)])
 def test_owners_hold_no_more_subtrees_than_estimated(ranks, batch, most):
     """Waves of three don't fit a tree of eight, so its subtrees may come in any order."""
@@ -93,6 +96,7 @@ def test_owners_hold_no_more_subtrees_than_estimated(ranks, batch, most):
     assert 0 < max(on_workers(job, layout, work)) <= most
 
 
+@pytest.mark.slow
 def test_an_untied_embedding_has_no_dense_summed_gradient():
     job = job_of(*llama(dim=64, layers=6, tied=False), batch=4)
 

@@ -54,6 +54,7 @@ def long_run(precision):
     return job, reference(job, STEPS)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("layout", MATRIX.values(), ids=MATRIX)
 @pytest.mark.parametrize("precision", ["fp32", "bf16"])
 def test_300_steps_equal_the_reference(precision, layout):
@@ -62,6 +63,7 @@ def test_300_steps_equal_the_reference(precision, layout):
     assert sharded(job, layout, range(1, STEPS + 1)) == expected
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("isa", INSTRUCTION_SETS[1:])
 @pytest.mark.parametrize("precision", ["fp32", "bf16"])
 def test_300_steps_are_equal_on_every_instruction_set(precision, isa):
@@ -69,6 +71,7 @@ def test_300_steps_are_equal_on_every_instruction_set(precision, isa):
     assert sharded(job, layout_of([2], tp=2, isa=isa), range(1, STEPS + 1)) == expected
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "layout",
     [
@@ -124,6 +127,8 @@ def cases(draw):
     return job, layout, draw(st.booleans())
 
 
+@pytest.mark.slow
+@pytest.mark.starts_first
 @settings(max_examples=40)
 @given(cases())
 def test_random_shapes_and_layouts(case):
@@ -131,6 +136,7 @@ def test_random_shapes_and_layouts(case):
     assert sharded(job, layout, range(1, 4), small_buckets=small_buckets) == reference(job, 3)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("layout", [layout_of([1, 3]), layout_of([2, 2], tp=2)], ids=str)
 def test_frozen_parameters_keep_their_bytes(layout):
     model, data = llama(tied=False)
@@ -142,6 +148,7 @@ def test_frozen_parameters_keep_their_bytes(layout):
     assert 0 < sum(before[id] != after.blocks[id] for id in before) < len(before)
 
 
+@pytest.mark.slow
 @pytest.mark.timeout(120)
 def test_an_exception_in_the_gradient_thread_ends_a_backward_pass_that_waits_for_it():
     def break_the_exchange(worker, step):
@@ -152,6 +159,7 @@ def test_an_exception_in_the_gradient_thread_ends_a_backward_pass_that_waits_for
         sharded(job_of(*llama(layers=3), batch=2), layout_of([2]), [1], break_the_exchange)
 
 
+@pytest.mark.slow
 def test_backward_waits_for_a_slow_owner_before_it_reuses_the_ring():
     job = job_of(*llama(layers=3))
 
@@ -163,6 +171,7 @@ def test_backward_waits_for_a_slow_owner_before_it_reuses_the_ring():
     assert sharded(job, layout_of([3]), range(1, 3), slow_owner) == reference(job, 2)
 
 
+@pytest.mark.slow
 def test_a_sum_in_rank_order_is_caught():
     """The comparison can fail: the same gradients, added from left to right, give other bytes."""
     job, layout = job_of(*llama(), batch=8), layout_of([4])
@@ -180,6 +189,7 @@ def test_a_sum_in_rank_order_is_caught():
     assert planted.blocks != expected.blocks
 
 
+@pytest.mark.slow
 def test_the_norm_counts_every_element_once():
     job = job_of(*llama())
     _, count, gradients = Reference(job).gradients(1)
@@ -188,6 +198,7 @@ def test_the_norm_counts_every_element_once():
     assert run.steps[0][1] == pytest.approx(norm, rel=1e-6)
 
 
+@pytest.mark.slow
 def test_flags_come_back_from_every_rank_to_every_rank():
     job = job_of(*llama())
     flags = on_workers(
@@ -196,6 +207,7 @@ def test_flags_come_back_from_every_rank_to_every_rank():
     assert flags == [0b11111] * 5
 
 
+@pytest.mark.slow
 def test_held_out_loss_is_the_same_in_every_layout_and_changes_no_training_bit():
     job = job_of(*llama())
     held_out = as_dataset(tokens(17, 4, 257, seed=1))
@@ -215,6 +227,7 @@ def test_held_out_loss_is_the_same_in_every_layout_and_changes_no_training_bit()
     assert losses[0] == pytest.approx(np.log(257), rel=0.02)
 
 
+@pytest.mark.slow
 def test_run_steps_gives_the_reference_digests():
     job, seen = job_of(*llama()), []
     records = run_steps(job, layout_of([2, 2], tp=2), 3, on_step=seen.append)
@@ -222,6 +235,7 @@ def test_run_steps_gives_the_reference_digests():
     assert [record.digest for record in records] == [s[3] for s in reference(job, 3).steps]
 
 
+@pytest.mark.slow
 def test_a_rank_with_another_spec_is_refused_on_every_rank():
     jobs, layout = [job_of(*llama(), seed=seed) for seed in (0, 1)], layout_of([2, 2])
 
@@ -236,6 +250,7 @@ def test_a_rank_with_another_spec_is_refused_on_every_rank():
     assert all(word in message for word in ("Rank 0", "rank 2", *(j.spec.hash[:16] for j in jobs)))
 
 
+@pytest.mark.slow
 def test_ranks_that_make_different_calls_are_told_both():
     job = job_of(*llama())
 

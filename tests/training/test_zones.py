@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+import pytest
+
 from samebits.config import LayoutWishes
 from samebits.layout.layout import HostShape
 from samebits.planning.choose import choose_layout
@@ -33,6 +35,7 @@ def layout_for(job, zones, stages):
     return choose_layout(job.spec, hosts, LayoutWishes(stages=stages, tp=1))
 
 
+@pytest.mark.slow
 def test_no_sums_weights_or_matrices_cross_between_named_zones():
     job, zones = llama_job("muon", tied=False), "ababa"
     kinds = {"integer", "weights", "direction", "orthogonal"}

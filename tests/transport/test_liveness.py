@@ -36,6 +36,7 @@ def lose_packets(sock):
     sock.setsockopt(socket.SOL_SOCKET, _ATTACH_FILTER, described)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("mute", [False, True], ids=["its window closes", "its socket is mute"])
 def test_a_rank_that_reads_nothing_for_many_time_outs_keeps_its_link(pair, mute):
     """A socket is mute while its reader waits for a page inside `recv`."""
@@ -52,6 +53,7 @@ def test_a_rank_that_reads_nothing_for_many_time_outs_keeps_its_link(pair, mute)
     sending.wait()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("size", [0, SIZE], ids=["idle", "busy"])
 def test_a_cut_is_noticed(pair, size):
     network, mesh, sock = pair
@@ -64,6 +66,7 @@ def test_a_cut_is_noticed(pair, size):
         mesh.receive(1, 1, "x").wait()
 
 
+@pytest.mark.slow
 def test_a_cut_is_noticed_though_the_rank_was_late_before_it(pair):
     network, mesh, sock = pair
     lose_packets(sock)

@@ -286,6 +286,7 @@ def test_a_peer_that_is_starved_in_mid_proof_keeps_its_link(network):
     wait_for(lambda: b.received_bytes, "the frame", 30)
 
 
+@pytest.mark.slow
 def test_a_peer_that_never_ends_its_proof_is_dropped_in_the_end(network):
     network.start(1, timeout=0.05)
 

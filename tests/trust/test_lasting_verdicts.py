@@ -282,6 +282,7 @@ def test_no_lost_entry_of_its_parent_proves_a_child(spoiled, tmp_path, child_of)
     assert is_refused(child) and not is_refused(spoiled)
 
 
+@pytest.mark.slow
 @children
 def test_a_parent_that_cannot_be_read_is_never_taken_for_a_sound_one(spoiled, tmp_path, child_of):
     child = child_of(spoiled, tmp_path)
@@ -296,6 +297,7 @@ def test_a_parent_that_cannot_be_read_is_never_taken_for_a_sound_one(spoiled, tm
     assert samebits.verify(child, parents=[moved]).unproven
 
 
+@pytest.mark.slow
 @children
 def test_a_sound_parent_that_is_there_vouches_only_if_it_can_be_read(run, tmp_path, child_of):
     train(run, "good", 8)
@@ -319,6 +321,7 @@ def test_a_rerun_in_its_parents_place_does_not_vouch_for_a_fork(spoiled, tmp_pat
     assert is_refused(fork) and samebits.status(fork).unknown
 
 
+@pytest.mark.slow
 def test_a_fork_is_read_without_the_disk_of_its_parents_checkpoints(run, tmp_path):
     (disk := tmp_path / "disk").mkdir()
     run.mkdir()
@@ -401,6 +404,7 @@ def test_a_receipt_disputes_the_run_after_a_rewind_is_undone(run):
     assert samebits.report(run, receipts=[receipt]).audits.receipts[0].disputes
 
 
+@pytest.mark.slow
 def test_a_replay_on_hosts_starts_from_the_last_checkpoints_of_a_job_that_is_down(run, monkeypatch):
     preempted_at(9, run, "good")
     now = time.time
@@ -592,6 +596,7 @@ def test_its_probation_ends_after_enough_right_steps(in_doubt):
     assert not is_refused(in_doubt)
 
 
+@pytest.mark.slow
 def test_a_forks_restored_log_gets_back_the_evidence_against_its_parents_steps(run, tmp_path):
     train(run, "bad", 8, spoils=[6])
     train(fork := fork_of(run, tmp_path), "other", 9)
@@ -631,6 +636,7 @@ def test_a_restored_log_gets_a_failed_self_test_back_while_its_doubt_lasts(run, 
     assert samebits.status(run).doubted == ("bad",)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("evidence", ["dispute", "self-test", "void"])
 def test_evidence_outlasts_a_full_disk_of_checkpoints_and_a_restored_log(spoiled, evidence):
     def create(store, name, *more, real=Store.create, **how):

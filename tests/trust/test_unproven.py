@@ -59,6 +59,7 @@ def test_no_reader_takes_the_wrong_weights(fork, job, run, tmp_path):
     assert not (tmp_path / "export").exists()
 
 
+@pytest.mark.slow
 def test_verify_and_the_report_neither_pass_nor_accuse_them(fork, run, tmp_path):
     for each in run, fork:
         done = command("verify", each)
@@ -77,6 +78,7 @@ def test_a_fork_of_them_is_not_trained(fork, job, train):
     assert state_of(fork).step == 4
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("on_hosts", [False, True])
 def test_a_replay_finds_the_first_wrong_step(fork, run, tmp_path, on_hosts):
     options = {"ranks": 2, "scratch": tmp_path / "scratch"} if on_hosts else {}
@@ -152,6 +154,7 @@ def test_a_bad_machine_does_not_prove_its_own_steps(fork, prepare, on_a_bad_mach
         samebits.export(run, tmp_path / "export")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("hosts", [1, 3])
 def test_nor_do_its_hosts_and_the_advice_lets_its_user_go_on(
     fork, prepare, job, run, hosts, tmp_path, monkeypatch

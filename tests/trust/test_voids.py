@@ -140,6 +140,7 @@ def test_release_0_1_0_may_write_after_a_void_and_leave_no_damage(log, monkeypat
     assert samebits.verify(log.store.url).ok and samebits.status(log.store.url).step == 4
 
 
+@pytest.mark.slow
 def test_status_names_the_host_until_it_is_readmitted(log):
     run = log.store.url
     void(log, 11, "b")

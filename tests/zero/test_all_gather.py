@@ -58,6 +58,7 @@ def test_small_buckets_share_a_message_once_forward_has_work_to_go_on_with():
     assert runs_of_buckets([], 4) == []
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("precision", ["fp32", "bf16"])
 def test_weights_that_share_messages_change_no_bit(precision):
     """Host 0 has only one `tp_rank`, so it needs other pieces than the rest."""
@@ -75,6 +76,7 @@ def flip(worker, name, row, mask=1):
     worker.weights()[name][row : row + 1].reshape(-1).view(np.uint16)[1] ^= mask
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("precision", ["fp32", "bf16"])
 @pytest.mark.parametrize("name", ["blocks.0.mlp.up.weight", "norm.weight"])
 @pytest.mark.parametrize("rank", [0, 2], ids=["host 0", "host 1"])
@@ -149,6 +151,7 @@ def test_with_the_delay_every_step_checks_the_frozen_weights(host, step):
         sharded(job, layout_of([1, 1]), range(1, step + 1), fault)
 
 
+@pytest.mark.slow
 def test_an_owner_checks_its_frozen_rows_only_once_the_hosts_other_ranks_have_read_them():
     model, data = llama(tied=False)
     dict(model.named_parameters())["embed.weight"].requires_grad = False

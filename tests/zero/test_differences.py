@@ -87,6 +87,7 @@ def weight_bytes(job, layout, encode=None):
     return {key: size for each in sizes for key, size in each.items()}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("ranks", "tp"), [([2, 2, 2], 2), ([1, 3], 2), ([1] * 5, 1)])
 def test_no_bit_moves_and_differences_are_sent_only_where_they_are_shorter(ranks, tp):
     job, layout = wide_job(), layout_of(ranks, tp)

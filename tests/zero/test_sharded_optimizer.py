@@ -37,6 +37,7 @@ def train_and_save(job, layout, folder, steps, checkpoint=None, generation=1, de
     return run, commit(job, folder, last, run.steps[-1][3], shards, generation)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("precision", ["fp32", "bf16"])
 def test_every_resume_is_in_another_layout(tmp_path, precision):
     """With tied weights, through the warm-up and past the end of an epoch."""
@@ -57,6 +58,7 @@ def test_every_resume_is_in_another_layout(tmp_path, precision):
     assert (steps, run.blocks) == reference(job, 24)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("precision", ["fp32", "bf16"])
 def test_a_writer_held_up_for_three_steps_saves_the_step_asked_for(tmp_path, precision):
     job = job_of(*llama(), precision=precision)
@@ -65,6 +67,7 @@ def test_a_writer_held_up_for_three_steps_saves_the_step_asked_for(tmp_path, pre
     assert gather(loaded).blocks == reference(job, 2).blocks
 
 
+@pytest.mark.slow
 def test_replay_from_a_checkpoint_checks_the_step_digest(tmp_path):
     job, folder = job_of(*llama()), str(tmp_path)
     _, (_, checkpoint) = train_and_save(job, layout_of([3]), folder, range(1, 3))
@@ -94,6 +97,7 @@ AT_REST = [
 UP = "blocks.0.mlp.up.weight"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("precision", "kind", "slot", "what"), AT_REST)
 @pytest.mark.parametrize("step", [1, 3])
 def test_a_flip_in_state_at_rest_stops_the_next_step(precision, kind, slot, what, step):
@@ -135,6 +139,7 @@ def test_the_reference_finds_a_flip_too():
         trainer.step()
 
 
+@pytest.mark.slow
 def test_a_checkpoint_of_another_spec_is_not_loaded(tmp_path):
     _, checkpoint = train_and_save(job_of(*llama()), layout_of([1]), str(tmp_path), range(1, 2))
     with pytest.raises(Damaged, match="another spec"):

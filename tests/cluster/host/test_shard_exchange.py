@@ -26,6 +26,8 @@ from tests.training.harness import (
     take_steps,
 )
 
+pytestmark = pytest.mark.slow
+
 
 class Recovery:
     """Three hosts of two ranks have saved, and the store has lost `delete`'s shards."""

@@ -27,6 +27,7 @@ def join_patched(run, patch, *arguments):
     return run.adopt([sys.executable, "-c", PATCHED.format(patch), *line])
 
 
+@pytest.mark.slow
 def test_joiners_that_differ_are_each_refused_alone(run):
     run.join(2, "--tp=2", data__held_out=0)
     leader = run.goes_on().current.leader
@@ -51,6 +52,7 @@ def all_refused(run, hosts, field):
     assert run.state.generation == 0
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("field", "first", "second"),
     [
@@ -62,11 +64,13 @@ def test_starting_hosts_with_different_settings_are_all_refused(run, field, firs
     all_refused(run, [run.join(2, "--min-hosts=2", flag) for flag in (first, second)], field)
 
 
+@pytest.mark.slow
 def test_starting_hosts_with_different_ownership_are_all_refused(run):
     hosts = [run.join(2, "--min-hosts=2"), join_patched(run, OTHER_OWNERS, "--min-hosts=2")]
     all_refused(run, hosts, "shard ownership")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("other", ["another set", "none"])
 def test_starting_hosts_with_different_held_out_data_are_all_refused(run, tmp_path, other):
     for name in "abc":
@@ -80,6 +84,7 @@ def test_starting_hosts_with_different_held_out_data_are_all_refused(run, tmp_pa
     all_refused(run, hosts, "held-out data")
 
 
+@pytest.mark.slow
 def test_a_degree_that_only_a_member_gave_is_the_jobs(run):
     leader = run.join(2, "--min-hosts=2", "--until=5")
     run.wait(lambda: "Waiting for more hosts" in leader.output, "the first host to lead")
@@ -117,6 +122,7 @@ def test_the_greeting_and_the_refusal_stay_readable_by_every_release():
     assert {"text": "no", "exit_code": 2}.items() <= sent["body"]["failure"].items()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("flags", "tp"), [(["--tp=1"], 1), ([], None)])
 def test_a_host_without_a_config_follows_a_new_line(run, flags, tp):
     run.join(2, "--tp=2", "--until=2").ends_with(0)

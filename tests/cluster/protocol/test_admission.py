@@ -165,6 +165,7 @@ def test_a_joiner_that_can_only_read_the_store_is_not_admitted():
     assert isinstance(joiner.result.error(), Unavailable)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("change_of_hosts", [False, True])
 def test_a_member_that_no_longer_writes_is_put_out(monkeypatch, change_of_hosts):
     world = training(3)

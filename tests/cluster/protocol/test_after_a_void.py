@@ -52,6 +52,7 @@ def kill_all(world):
         host.kill()
 
 
+@pytest.mark.slow
 def test_an_amended_step_is_not_compared_with_its_voided_try():
     world, fault = waiting_for_a_host()
     assert amend(world).after == fault.kept
@@ -60,6 +61,7 @@ def test_an_amended_step_is_not_compared_with_its_voided_try():
     assert world.promises.faults == [fault] and goes_on_undisturbed(world, TIMEOUT)
 
 
+@pytest.mark.slow
 def test_nor_is_it_after_a_rewind_to_the_step_that_the_void_kept():
     world, fault = waiting_for_a_host()
     Host(world, joining=True)
@@ -72,6 +74,7 @@ def test_nor_is_it_after_a_rewind_to_the_step_that_the_void_kept():
     assert world.promises.faults == [fault] and goes_on_undisturbed(world, TIMEOUT)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("same_spec", [False, True])
 def test_an_amendment_that_leaves_the_step_alone_does_not_end_the_search(same_spec):
     world, kept = waiting_for_a_host_after_an_old_fault()
@@ -86,6 +89,7 @@ def test_an_amendment_that_leaves_the_step_alone_does_not_end_the_search(same_sp
     assert not world.promises.wrong_steps
 
 
+@pytest.mark.slow
 def test_a_second_bad_host_just_before_an_amendment_costs_few_steps():
     world, fault = waiting_for_a_host()
     amend(world, ahead=1)
@@ -119,6 +123,7 @@ def test_a_rewind_to_where_a_barred_newcomer_joined_keeps_that_checkpoint():
     assert world.promises.faults == [fault] and goes_on_undisturbed(world, TIMEOUT)
 
 
+@pytest.mark.slow
 def test_a_step_is_not_compared_with_a_wrong_try_that_the_user_had_rewound():
     def flip_a_bit(ranks, step):
         if (ranks.plan.generation, step) == (1, 61):
@@ -140,6 +145,7 @@ def test_a_step_is_not_compared_with_a_wrong_try_that_the_user_had_rewound():
     assert not world.promises.wrong_steps
 
 
+@pytest.mark.slow
 def test_the_search_voids_only_steps_that_are_wrong():
     world, _ = waiting_for_a_host_after_an_old_fault()
     first = min(world.promises.wrong_steps)
@@ -170,6 +176,7 @@ def test_a_fault_that_began_just_after_a_checkpoint_does_not_strand_the_run(spot
     assert not world.promises.wrong_steps
 
 
+@pytest.mark.slow
 def test_a_bad_replacement_does_not_end_the_search():
     world, kept = waiting_for_a_host_after_an_old_fault()
     assert kept in world.promises.wrong_steps

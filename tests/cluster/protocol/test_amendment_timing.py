@@ -84,6 +84,7 @@ def test_looking_for_amendments_does_not_hold_off_the_watchdog():
     assert world.run(watchdog + 2 * TIMEOUT, lambda: len(world.promises.generations) > 1)
 
 
+@pytest.mark.slow
 def test_random_schedules_with_slow_steps():
     for seed in range(40):
         world = commands.make_world(seed)

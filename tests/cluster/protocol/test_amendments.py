@@ -17,6 +17,7 @@ from tests.cluster.simulation.world import Host, World
 SCHEDULES, CHUNK = 300, 50
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("first", range(0, SCHEDULES, CHUNK))
 def test_random_schedules_with_amendments(first):
     for seed in range(first, first + CHUNK):

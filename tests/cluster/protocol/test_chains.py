@@ -34,6 +34,7 @@ def saved(world):
     return [entry.checkpoint for entry in world.promises.entries if isinstance(entry, Saved)]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", KINDS)
 def test_the_promises_hold_and_training_goes_on(kind):
     loaded = []
@@ -62,6 +63,7 @@ def test_every_slow_step_is_saved_and_fast_ones_share_a_commit():
     assert 0 < len({each.step for each in saved(fast)} - full) <= fast.now < 200 / 10
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("full_bytes", [6_000, 50_000])
 def test_the_store_gets_no_more_than_a_full_save_in_six_steps(full_bytes):
     world = with_sums(World(steps=200))
@@ -74,6 +76,7 @@ def test_the_store_gets_no_more_than_a_full_save_in_six_steps(full_bytes):
     assert written <= 200 * full_bytes / STEPS_A_FULL_SAVE
 
 
+@pytest.mark.slow
 def test_interim_saves_keep_chains_short_and_dont_count_as_kept():
     world = calm(200, every=50, keep=3)
     assert world.run(1000, lambda: world.promises.step == 190)
@@ -96,6 +99,7 @@ def test_a_recovery_starts_from_a_full_save_that_was_committed_after_later_incre
     assert world.generations[2][0].plan.chain[0].step == 20
 
 
+@pytest.mark.slow
 def test_a_recheck_computes_its_steps_from_a_full_checkpoint_and_saves_no_sums():
     worlds = [run("search", seed) for seed in range(6)]
     plans = [ranks[0].plan for w in worlds for ranks in w.generations.values() if 0 in ranks]

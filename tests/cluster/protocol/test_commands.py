@@ -53,6 +53,7 @@ def retire(world, *checkpoints):
     assert RunLog(world.store).append(Retired(checkpoints))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("answers", ["arrive", "are lost"])
 @pytest.mark.parametrize("kind", [Steps, Saved, Retired])
 def test_a_prune_in_any_slot_of_a_generation_disturbs_nothing(kind, answers):
@@ -114,6 +115,7 @@ def test_a_readmitted_host_joins_with_a_save(distance):
     assert len(generations) == 4 and "joined" in generations[-1].cause and world.leader is leader
 
 
+@pytest.mark.slow
 def test_a_distant_prune_borrows_the_lease_and_hands_it_back():
     world = training(3, checkpoint=Checkpoints(every=50, keep_every=4))
     holders, create = set(), world.promises.on_create
@@ -205,6 +207,7 @@ def test_a_prune_of_the_checkpoint_that_was_to_replace_a_damaged_one(left):
         assert [kind for kind, _ in errors(world.hosts)] == [Damaged]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("first", range(0, SCHEDULES, CHUNK))
 def test_the_promises_hold_and_training_goes_on_among_other_faults(first, monkeypatch):
     seen, propose = Counter(), LogWriter.propose
@@ -240,6 +243,7 @@ def repeat_a_stale_entry(patch):
     patch(LogWriter, "propose", stubborn)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("plant", "finding"),
     [

@@ -37,6 +37,7 @@ def strike_at(leader, request, strike):
     return struck
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", ["it dies", "it loses the store", "it pauses"])
 def test_the_job_logs_one_void_and_goes_on_without_the_host(fault):
     for request in itertools.count():

@@ -122,6 +122,7 @@ def test_a_recheck_lifts_the_doubt_from_a_machine_that_errs_no_more():
     assert goes_on_undisturbed(world, TIMEOUT) and passes(world)
 
 
+@pytest.mark.slow
 def test_it_does_not_train_alone_until_it_is_readmitted():
     world, address = after_others_trained_on(spoil_a_recheck)
     kill_all(world)

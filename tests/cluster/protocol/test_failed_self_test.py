@@ -107,6 +107,7 @@ def started_again(world, ill):
     return hosts
 
 
+@pytest.mark.slow
 def test_its_steps_are_voided_and_set_aside_after_the_whole_job_restarts():
     world = checked()
     bad = pick(world, "member")
@@ -235,6 +236,7 @@ def test_sound_steps_are_rechecked_once_and_kept(spot_checks, is_amended):
     assert goes_on_undisturbed(world, TIMEOUT) and not world.promises.faults
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("spoils", [False, True])
 def test_with_no_spot_checks_a_barred_machines_steps_go_only_if_they_differ(spoils):
     world = World(0, ENDLESS, Checkpoints(every=10), Cluster(spot_checks=0))
@@ -316,6 +318,7 @@ def test_steps_with_no_spot_checks_are_rechecked_if_the_log_names_no_machine():
     assert "Step 26 was redone" in sound.result.text
 
 
+@pytest.mark.slow
 @pytest.mark.usefixtures("upgraded")
 def test_and_when_a_spot_check_bars_a_machine_that_may_have_computed_them():
     world, bad = spoiled_with_no_spot_checks(4)
@@ -376,6 +379,7 @@ def test_a_bar_leaves_the_steps_from_before_the_spot_checks_to_be_rechecked():
     assert goes_on_undisturbed(world, TIMEOUT)
 
 
+@pytest.mark.slow
 def test_a_host_that_passes_its_retry_and_errs_is_barred_and_ends_no_job():
     world = failed_alone(0.01, spoils=False)
     world.settings = replace(world.settings, cluster=Cluster(min_hosts=3))

@@ -98,6 +98,7 @@ def restarting_every(seconds, hosts, monkeypatch):
     return world
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("seconds", "joiners", "waits"), [(25, 1, 1), (25, 4, 0), (120, 1, 0)])
 def test_joiners_wait_only_if_a_restart_would_cost_more_than_they_add(
     seconds, joiners, waits, monkeypatch
@@ -108,6 +109,7 @@ def test_joiners_wait_only_if_a_restart_would_cost_more_than_they_add(
     assert len(last_hosts(world)) == (8 if waits else 8 + joiners)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_calm", [False, True])
 def test_one_that_waits_joins_at_the_next_change_or_once_the_job_is_calm(is_calm, monkeypatch):
     world = restarting_every(25, 8, monkeypatch)

@@ -270,6 +270,7 @@ def test_sigterm_in_a_first_step_that_hangs_waits_for_no_watchdog(is_new, notice
     assert world.run(15, lambda: host.result)
 
 
+@pytest.mark.slow
 def test_a_stop_of_a_fed_job_commits_no_step_that_it_doesnt_save():
     for moment in range(80):
         world = World(seed=moment, steps=ENDLESS, checkpoint=Checkpoints(every=1))

@@ -156,6 +156,7 @@ def test_a_job_that_can_spare_none_says_so_and_waits_for_another_machine():
     assert world.run(20 * TIMEOUT, lambda: world.promises.step > 150) and passes(world)
 
 
+@pytest.mark.slow
 def test_rechecks_with_suspects_end_though_they_are_cut_short_again_and_again():
     steps = []
     world = misreading(steps, "a", cluster=Cluster(spot_checks=0))

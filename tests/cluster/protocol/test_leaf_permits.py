@@ -44,6 +44,7 @@ def check(entries, last, new, first_kept):
     assert new.checkpoint == entries[places[new.generation]].checkpoint, "it would serve a recheck"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", KINDS)
 def test_sums_pass_only_between_generations_with_no_doubt_between_them(kind, monkeypatch):
     allowed = []

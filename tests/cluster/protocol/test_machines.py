@@ -16,6 +16,7 @@ from tests.cluster.simulation.promises import Broken
 SCHEDULES, CHUNK = 200, 50
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("first", range(0, SCHEDULES, CHUNK))
 def test_the_rules_hold_and_sound_machines_finish_the_run(first):
     seen = Counter()
@@ -58,6 +59,7 @@ def go_back_no_further(patch):
     patch(wrong_hosts, "confirmed_difference", lambda state: None)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("plant", "finding"),
     [

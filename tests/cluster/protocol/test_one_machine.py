@@ -155,6 +155,7 @@ def test_a_search_that_stops_just_after_a_gap_leaves_no_step_cleared():
     assert RunLog(world.store).state.checks.unchecked(0, kept) == ((1, kept),)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("absence", ["quarantine", "no ranks"])
 def test_a_search_calls_on_a_second_machine_that_has_no_part_in_the_redo(absence, monkeypatch):
     def leave_the_second_out(quarantine, entries):

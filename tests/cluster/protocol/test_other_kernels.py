@@ -22,6 +22,7 @@ def test_the_last_steps_before_a_change_are_never_cleared(isa):
     assert checks.is_checked(last) == (isa is None)
 
 
+@pytest.mark.slow
 def test_kernels_that_fail_their_first_self_test_void_no_step_of_others():
     def place(hosts, resizing):
         return layout.copy(), (1,) * len(hosts)

@@ -31,6 +31,7 @@ def in_a_store(remote, hosts=4, seed=0, **options):
     return world
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("saving", [Checkpoints(), Checkpoints(every=5), Checkpoints(every=10**6)])
 @pytest.mark.parametrize(("remote", "kind"), [(True, "down"), (True, "full"), (False, "down")])
 @pytest.mark.parametrize("hosts", [1, 4])
@@ -45,6 +46,7 @@ def test_ten_minutes_without_the_store_lose_no_work_and_end_no_host(hosts, remot
         assert sum("No host can use the store" in text for text in notices) == 1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("hosts", [1, 4])
 def test_a_mount_that_hangs_for_longer_than_the_watchdog_loses_no_work(hosts, seed):
@@ -61,6 +63,7 @@ def test_a_mount_that_hangs_for_longer_than_the_watchdog_loses_no_work(hosts, se
     assert not world.promises.redone and all(host.alive for host in world.hosts)
 
 
+@pytest.mark.slow
 @stores
 def test_the_job_ends_if_the_store_never_comes_back(remote):
     world = in_a_store(remote)
@@ -82,6 +85,7 @@ def test_a_host_that_alone_loses_the_store_holds_up_nobody(role, remote):
     assert role != "leader" or not bad.alive
 
 
+@pytest.mark.slow
 @stores
 @roles
 def test_a_host_that_is_lost_during_an_outage_ends_no_other(role, remote):
@@ -96,6 +100,7 @@ def test_a_host_that_is_lost_during_an_outage_ends_no_other(role, remote):
     assert goes_on_undisturbed(world, 2 * TIMEOUT)
 
 
+@pytest.mark.slow
 @stores
 @roles
 def test_a_host_that_is_told_to_leave_doesnt_wait_for_the_store(role, remote):
@@ -109,6 +114,7 @@ def test_a_host_that_is_told_to_leave_doesnt_wait_for_the_store(role, remote):
     assert last_hosts(world) == names(world.hosts) - {leaver.name}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(40))
 def test_outages_among_other_faults_break_no_promise(seed):
     world = in_a_store(True, seed=seed, checkpoint=Checkpoints(every=4))

@@ -178,6 +178,7 @@ def test_a_damaged_checkpoint_is_named_passed_over_and_retired():
     assert any(isinstance(e, Retired) and e.damage for e in world.promises.entries)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(20))
 def test_damage_that_every_host_sees_is_held_against_none(seed):
     """Their reports race, so each generation ends with a few, and often not with new ones alone."""
@@ -274,6 +275,7 @@ def test_generations_that_fail_at_the_same_point_end_the_job(seed, kind, generat
     assert len(world.promises.generations) == first + generations - 1
 
 
+@pytest.mark.slow
 def test_a_soak_of_random_kills_never_ends_the_job():
     world = training(4)
     for _ in range(300):
@@ -310,6 +312,7 @@ def test_a_joiner_or_a_resume_with_another_spec_is_refused_alone_and_writes_noth
     assert not running or goes_on_undisturbed(world, 10)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["down", "full", "nearly full"])
 def test_a_store_that_stays_unusable_halts_every_host_and_loses_nothing_saved(kind):
     world = training()
@@ -428,6 +431,7 @@ def test_a_block_with_no_owner_is_refused_on_every_host_and_never_saved():
     assert len(world.promises.generations) == 1 and not world.promises.saved
 
 
+@pytest.mark.slow
 @seeds
 @roles
 def test_one_host_that_loses_the_store_does_not_end_the_job(seed, role):

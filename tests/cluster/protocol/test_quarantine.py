@@ -59,6 +59,7 @@ def terms_of(world, host):
     return list({e.terms: round(e.seconds, -1) for e in reversed(entries)}.values())[::-1]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("illness", PLACED)
 @pytest.mark.parametrize("role", ["leader", "member", "joiner"])
 @pytest.mark.parametrize("hosts", [2, 5])
@@ -256,6 +257,7 @@ def fault_free_rate(hosts):
     return fault_free.promises.step / fault_free.now
 
 
+@pytest.mark.slow
 @roles
 @pytest.mark.parametrize("hosts", [2, 4])
 @pytest.mark.parametrize(("frozen", "awake"), [(12, 1), (3, 1), (8, 8), (20, 3)])
@@ -286,6 +288,7 @@ def test_a_host_that_cannot_reach_the_store_holds_up_the_job_for_one_time_out():
     assert recovery_time(world) < TIMEOUT + 5 and left_out(world) == {bad.name}
 
 
+@pytest.mark.slow
 @seeds
 def test_a_leader_that_the_store_refuses_waits_and_then_ends_alone(seed):
     world = training(3, seed)
@@ -335,6 +338,7 @@ def test_heartbeats_go_on_while_a_layout_is_chosen():
     assert [(g.cause, len(g.hosts)) for g in world.promises.generations] == [("started", 3)]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("first", range(0, 2000, 250))
 def test_sound_hosts_finish_whatever_one_bad_host_does(first):
     for seed in range(first, first + 250):

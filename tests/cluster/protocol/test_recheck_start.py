@@ -10,6 +10,7 @@ from tests.cluster.simulation.scenes import ENDLESS, TIMEOUT, members
 from tests.cluster.simulation.world import Host, World
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("write_seconds", [1, 2, 4])
 def test_one_pass_without_the_machine_settles_a_doubt_however_slow_its_saves_are(write_seconds):
     def train_on(steps):

@@ -18,6 +18,7 @@ def dies_at_work(world, host):
     host.kill()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", [cannot_load, dies_at_work])
 def test_its_record_passes_to_the_next_host_on_its_machine(fault):
     world = training(3)
@@ -54,6 +55,7 @@ def joins_in(world, seconds, fault, hostname):
     return sum(any(h.address.startswith("bad") for h in g.hosts) for g in generations)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", [cannot_load, dies_at_work, crashes_until_restarted])
 def test_so_it_does_beside_a_sound_host_which_trains_on(fault):
     world = training(3)
@@ -71,6 +73,7 @@ def test_a_sound_host_does_not_pay_for_one_bad_neighbour():
     assert world.run(TIMEOUT, lambda: sound.name in last_hosts(world))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", [cannot_load, dies_at_work, crashes_until_restarted])
 def test_a_new_leader_learns_as_quickly_as_the_first(fault):
     world = training(5)
@@ -80,6 +83,7 @@ def test_a_new_leader_learns_as_quickly_as_the_first(fault):
         world.run(TIMEOUT)
 
 
+@pytest.mark.slow
 def test_hosts_that_are_preempted_after_a_save_leave_no_record_on_their_machine():
     world = training(3)
     on_machine(world, "neighbour", "shared")

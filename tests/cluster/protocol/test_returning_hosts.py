@@ -12,6 +12,7 @@ from tests.cluster.simulation.scenes import TIMEOUT, members
 from tests.cluster.simulation.world import Host
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("min_hosts", [1, 3], ids=["the job trains on", "it waits"])
 @pytest.mark.parametrize("cores", ["0-3", "4-7"])
 def test_only_a_sweep_on_the_same_cores_clears_a_hosts_last_steps(cores, min_hosts):
@@ -45,6 +46,7 @@ def test_hosts_hear_of_a_void_though_its_leader_dies_at_once():
     assert [voids(host) for host in others] == [{fault.kept}] * 3
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("hostname", ["n17", "pod-{}"], ids=["rebooted", "a new pod"])
 def test_each_preemption_leaves_one_gap_and_no_checkpoint(hostname):
     world = checked(2, checkpoint=Checkpoints(every=20, keep=2, keep_every=0))

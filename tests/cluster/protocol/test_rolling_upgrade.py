@@ -26,6 +26,7 @@ def old_job(seed, hosts, needed=1):
     return world, old
 
 
+@pytest.mark.slow
 @seeds
 @pytest.mark.parametrize("end", [Host.terminate, Host.kill])
 def test_no_new_host_ends_and_the_job_keeps_half_of_its_hosts(seed, end):

@@ -30,6 +30,7 @@ from tests.cluster.simulation.world import Host, World
 SCHEDULES, CHUNK = 300, 50
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "first",
     [*range(0, SCHEDULES, CHUNK), search.FIRST_AMENDED_AMONG_SKIPS, search.FIRST_WITH_REWINDS],
@@ -82,6 +83,7 @@ def trust_any_redo(patch):
     patch(rules, "_is_confirmed", lambda state, redo: True)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("plant", "finding"),
     [
@@ -98,6 +100,7 @@ def test_a_planted_bug_is_found(plant, finding, monkeypatch):
             search.run(search.make_world(seed))
 
 
+@pytest.mark.slow
 def test_two_machines_that_err_alike_void_no_step_that_a_third_has_proven():
     def err(ranks, step):
         if ranks.host in bad:
@@ -131,6 +134,7 @@ def err_unseen(world, host, after):
     world.excuses.add(Diverged)
 
 
+@pytest.mark.slow
 def test_a_second_host_that_no_check_finds_is_barred_and_costs_no_sound_step():
     world, fault = waiting_for_a_host()
     err_unseen(world, bad := Host(world, joining=True), 0)
@@ -152,6 +156,7 @@ def test_other_machines_search_on_after_two_hosts_could_not_tell_which_was_wrong
     assert not world.promises.wrong_steps and goes_on_undisturbed(world, TIMEOUT)
 
 
+@pytest.mark.slow
 def test_a_job_goes_on_if_the_data_from_before_an_amendment_is_gone():
     def lack_the_data(ranks, step):
         if not ranks.plan.amendments:
@@ -248,6 +253,7 @@ def test_nor_can_one_machine_after_another_was_barred(hosts):
     assert world.promises.faults == [fault] and goes_on_undisturbed(world, TIMEOUT)
 
 
+@pytest.mark.slow
 def test_nor_can_the_other_hosts_of_the_barred_ones_machine():
     world = World(0, ENDLESS, checkpoint=Checkpoints(every=10, keep=50))
     world.sweep = SWEEP
@@ -331,6 +337,7 @@ def test_a_slash_in_their_names_does_not_make_machines_one():
     assert machines_of([Peer(name, name, (1,), hostname=name) for name in names]) == [0, 1, 1, 1]
 
 
+@pytest.mark.slow
 def test_the_voids_of_a_finished_search_are_not_held_against_the_next_redo():
     world = checked(4, seconds=2, checkpoint=Checkpoints(every=20, keep=50))
     err_unseen(world, bad := members(world)[0], 25)
@@ -346,6 +353,7 @@ def test_the_voids_of_a_finished_search_are_not_held_against_the_next_redo():
     assert hosts[1].address in world.promises.barred and not world.promises.wrong_steps
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("steps", [[None], [60], [59, 40], [26], [25], [20], [0]], ids=str)
 def test_the_search_goes_on_after_a_users_rewind(steps):
     world = checked(4, seconds=2, checkpoint=Checkpoints(every=20, keep=50))

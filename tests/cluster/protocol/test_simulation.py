@@ -24,6 +24,7 @@ SCHEDULES = 10_000
 CHUNK = 250
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("first", range(0, SCHEDULES, CHUNK))
 def test_the_promises_hold_and_training_goes_on(first):
     for seed in range(first, first + CHUNK):
@@ -43,6 +44,7 @@ def test_a_seed_gives_one_history():
     assert history(5) == history(5) != history(6)
 
 
+@pytest.mark.slow
 def test_the_schedules_reach_every_kind_of_recovery():
     causes = " ".join(g.cause for seed in range(300) for g in history(seed)[1])
     kinds = ["died", "was silent", "fell silent", "was killed", "was paused", "stuck", "damaged"]
@@ -144,6 +146,7 @@ def only_cost_a_save(world, error):
     return "lost a step" in str(error) and any("The store has lost" in cause for cause in causes)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("plant", "finding"),
     [

@@ -72,11 +72,13 @@ def test_a_save_during_the_redo_compares_no_later_step(short_of_the_void):
     assert world.promises.faults == [fault] and goes_on_undisturbed(world, TIMEOUT)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [405, 727])
 def test_the_search_goes_on_from_a_checkpoint_that_a_redo_saved_among_them(seed):
     search.run(search.make_world(seed))
 
 
+@pytest.mark.slow
 def test_it_goes_on_past_an_amendment_among_them():
     world, bad = skipping(range(61, 81), 20, onset=25)
     run_to(world, 66)
@@ -87,6 +89,7 @@ def test_it_goes_on_past_an_amendment_among_them():
     assert not world.promises.wrong_steps
 
 
+@pytest.mark.slow
 def test_a_search_through_them_voids_no_sound_step():
     world, bad = skipping(range(101, 141), 1, onset=140)
     run_to(world, 150)

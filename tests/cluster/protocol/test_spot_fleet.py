@@ -129,6 +129,7 @@ def test_a_host_that_hears_no_heartbeat_doesnt_depose_a_live_leader(seed, both_w
     assert [each.leader for each in world.promises.generations] == [leader.name] * 2
 
 
+@pytest.mark.slow
 @roles
 def test_a_false_alarm_brings_the_host_back_and_makes_the_job_patient_for_a_while(role):
     world = fleet(2)
@@ -192,6 +193,7 @@ def test_no_host_idles_for_a_full_save_that_falls_due_at_a_stop(step):
     assert RunLog(world.store).state.full_checkpoints[-1].step > 1
 
 
+@pytest.mark.slow
 @roles
 @pytest.mark.parametrize("into_step", range(22))
 def test_a_notice_of_15_seconds_redoes_no_finished_step(role, into_step):

@@ -57,6 +57,7 @@ def timed_job(layout=lambda hosts: {}, hosts=4, **cluster):
     return world
 
 
+@pytest.mark.slow
 @roles
 @pytest.mark.parametrize("work", [(1, 3 * STEP, 0.0), (1, STEP, 5.0)], ids=["leaf", "update"])
 def test_a_host_that_costs_more_than_it_adds_is_left_out_until_it_is_well(role, work):
@@ -117,6 +118,7 @@ def test_hosts_of_tp_groups_that_take_turns_at_being_late_all_stay(hosts):
     assert len(world.promises.generations) == 1
 
 
+@pytest.mark.slow
 def test_a_host_whose_stage_is_the_largest_by_far_stays():
     world = timed_job(lambda hosts: in_two_stages(hosts, last=1))
     world.work[world.hosts[3].name] = 36, 8 * STEP, 0.0

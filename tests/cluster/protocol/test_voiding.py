@@ -131,6 +131,7 @@ def test_a_barred_host_that_was_started_again_ends_when_the_job_fails():
     assert late.alive
 
 
+@pytest.mark.slow
 def test_an_old_fault_is_traced_back_though_every_step_has_a_checkpoint():
     def flip_a_bit(ranks, step):
         if (ranks.host, ranks.plan.generation) == (bad, 1) and step > 42:

@@ -73,6 +73,7 @@ def test_the_host_is_named_and_its_steps_are_redone_without_it(role):
     assert fault.checkpoints and not any("gen-000001" in name for name in world.disk.files)
 
 
+@pytest.mark.slow
 def test_it_stays_out_when_it_and_the_whole_job_restart_until_it_is_readmitted():
     world = checked()
     caught(world, bad := pick(world, "member"))
@@ -290,6 +291,7 @@ def test_a_cleared_checkpoint_is_always_kept_and_at_most_two_more_in_all():
         assert len(steps) <= 2 + retention.MOST_FALLBACKS + 1  # and one that is not yet retired
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("first", range(0, SCHEDULES, CHUNK))
 def test_the_promises_hold_and_training_goes_on_among_other_faults(first):
     seen = Counter()

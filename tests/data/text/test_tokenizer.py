@@ -87,6 +87,7 @@ def test_text_is_split_as_the_tokenizers_class_splits_it(tmp_path, make, model_t
     assert_as_in_transformers(tmp_path)
 
 
+@pytest.mark.slow
 def test_a_published_tokenizer():
     assert_as_in_transformers(downloaded(DISTIL))
 

@@ -68,6 +68,7 @@ def test_an_adapter_with_the_tensors_of_release_0_2_0_is_not_called_damaged(tmp_
     assert not checked.ok and not checked.problems and "Export it again" in checked.unchecked
 
 
+@pytest.mark.slow
 def test_a_new_layer_that_was_adapted_is_held_whole(tmp_path):
     torch, transformers, peft = map(needs.module, ("torch", "transformers", "peft"))
     sizes = {"hidden_size": 16, "intermediate_size": 16, "num_hidden_layers": 1}
@@ -113,6 +114,7 @@ def test_an_adapter_that_peft_would_ignore_is_refused(tmp_path):
         samebits.export(tmp_path / "run", tmp_path / "out", adapter=True)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("published", "named"), [(2, False), (1, True), (None, True)])
 def test_a_classifier_names_no_base_with_another_padding_token(tmp_path, published, named):
     needs.module("torch")

@@ -25,6 +25,7 @@ def test_llama_3s_scaling_leaves_the_published_context_length(tmp_path):
     assert keys["max_position_embeddings"] == 131072
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("bias", ["false", "true"])
 def test_a_width_need_not_be_a_multiple_of_the_heads(tmp_path, bias):
     sizes = "dim = 16\nlayers = 5\nheads = 3\nhead_dim = 4\nffn = 12\nvocab = 11\ninit_std = 0.3"

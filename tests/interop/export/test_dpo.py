@@ -99,6 +99,7 @@ def loaded(out):
     return model
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("logits", "kind", "lora"),
     [
@@ -126,6 +127,7 @@ def test_one_that_renumbers_its_tokens_is_the_users_own(tmp_path):
     assert any("user's own model" in note for note in notes)
 
 
+@pytest.mark.slow
 def test_one_that_changes_its_logits_is_a_llama_only_by_the_users_word(tmp_path):
     run = own_run(tmp_path, capped, WrittenOut)
     with pytest.raises(samebits.Refused, match=r"marks no output.*--as-class"):
@@ -137,6 +139,7 @@ def test_one_that_changes_its_logits_is_a_llama_only_by_the_users_word(tmp_path)
     assert samebits.verify_export(tmp_path / "out").ok
 
 
+@pytest.mark.slow
 def test_a_policy_from_pytorch(tmp_path):
     run = trained(tmp_path / "run", *samebits.from_torch(TorchDPO()))
     samebits.export(run, tmp_path / "out")

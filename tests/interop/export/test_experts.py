@@ -17,6 +17,7 @@ def trained(run, experts, **keys):
     return job
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("kind", "experts", "keys"),
     [
@@ -41,6 +42,7 @@ def test_transformers_gives_the_runs_logits(kind, experts, keys, tmp_path):
     np.testing.assert_allclose(samebits.predict(run, {"inputs": inputs}), theirs, atol=1e-4)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("shared_ffn", [None, 8])
 def test_a_new_job_starts_from_the_export(shared_ffn, tmp_path):
     experts = ExpertsConfig(4, 2, 12, shared_ffn=shared_ffn)

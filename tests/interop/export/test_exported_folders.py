@@ -42,6 +42,7 @@ def trained(folder, model, tokenizer=None, steps=2):
     return folder / model
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("make", [byte_level, sentence_piece, start_token])
 @pytest.mark.parametrize("model", MODELS)
 def test_transformers_tokenizes_computes_and_stops_as_the_run_did(tmp_path, make, model):

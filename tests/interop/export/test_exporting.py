@@ -30,6 +30,7 @@ def contents(folder):
     return files
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["llama", "gpt2"])
 def test_transformers_loads_an_export_and_its_bytes_come_from_any_layout(tmp_path, kind):
     path = config(tmp_path, kind)
@@ -98,6 +99,7 @@ def test_nothing_is_overwritten_unasked_and_damage_leaves_the_old_export(tmp_pat
     assert contents(out) == old
 
 
+@pytest.mark.slow
 def test_a_run_in_a_bucket_exports_and_generates_as_its_twin_on_disk(tmp_path, s3_url):  # noqa: F811
     runs = {"a": tmp_path / "run", "b": s3_url}
     for name, run in runs.items():
@@ -149,6 +151,7 @@ def lines_run(function, *arguments, **keywords):
     return count
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["own", "from arrays", "built in", "merged", "adapter"])
 def test_each_further_layer_adds_the_same_work(tmp_path, kind):
     work, lora = [], samebits.LoRA(rank=1) if kind in ("merged", "adapter") else None

@@ -48,6 +48,7 @@ UNCLEAR = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", [*HARMLESS, *UNCLEAR])
 def test_a_term_is_unclear_if_it_fits_other_values_to_the_data(name):
     reason = why_unclear(job_of(WithTerm((HARMLESS | UNCLEAR)[name]), ROWS).graph)
@@ -61,6 +62,7 @@ def test_a_balancing_loss_is_harmless():
     assert not why_unclear(samebits.Job(model, data, samebits.Train(1, 8), weights=weights).graph)
 
 
+@pytest.mark.slow
 def test_an_export_asks_for_the_class(tmp_path):
     def forward(self, input_ids, labels, score):
         logits = self.base(input_ids).logits

@@ -27,6 +27,7 @@ def run(tmp_path_factory):
     return folder
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("family", ["llama", "olmo"])
 def test_only_the_users_class_loads_an_export_for_it(tmp_path, family):
     plain, out = small(family), tmp_path / "out"
@@ -55,6 +56,7 @@ def test_nor_is_an_earlier_export_for_the_users_class_taken_for_stock(tmp_path, 
         samebits.pretrained(tmp_path)
 
 
+@pytest.mark.slow
 def test_a_model_type_of_the_users_claims_nothing(tmp_path):
     kind = type("OwnConfig", (transformers.LlamaConfig,), {"model_type": "own_llama"})
     keys = {key: value for key, value in llama().config.to_dict().items() if key != "model_type"}
@@ -64,6 +66,7 @@ def test_a_model_type_of_the_users_claims_nothing(tmp_path):
     assert (config["model_type"], config["architectures"]) == ("own_llama", ["Own"])
 
 
+@pytest.mark.slow
 def test_an_earlier_run_needs_its_data_or_the_class(run, tmp_path):
     with pytest.raises(samebits.Refused, match=f"data=.*--as-class {STOCK}"):
         samebits.export(run, tmp_path / "out")
@@ -98,6 +101,7 @@ def config(tmp_path):
     return config
 
 
+@pytest.mark.slow
 def test_an_earlier_run_of_a_config_is_compared_on_its_own_files(config, tmp_path):
     job, _ = samebits.job.load(config)
     job.seal()
@@ -110,6 +114,7 @@ def test_an_earlier_run_of_a_config_is_compared_on_its_own_files(config, tmp_pat
         samebits.export(run, tmp_path / "again")
 
 
+@pytest.mark.slow
 def test_a_new_run_needs_no_data(config, tmp_path):
     samebits.train_reference(samebits.job.load(config)[0], tmp_path / "run")
     samebits.export(config, tmp_path / "start")

@@ -28,6 +28,7 @@ def named_base(folder):
     return json.loads((folder / "out/adapter_config.json").read_text())["base_model_name_or_path"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["llama", "gemma"])
 def test_a_folder_whose_weights_were_replaced_is_no_base(tmp_path, kind):
     (module := base_of(kind)).save_pretrained(base := tmp_path / "base")
@@ -38,6 +39,7 @@ def test_a_folder_whose_weights_were_replaced_is_no_base(tmp_path, kind):
     assert named_base(tmp_path) is None
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("keys", [{}, {"hidden_act": "relu"}])
 def test_nor_is_an_adapters_base_if_the_model_has_other_settings(tmp_path, keys):
     peft, transformers = needs.module("peft"), needs.module("transformers")
@@ -66,12 +68,14 @@ def classifier(folder, **keys):
     samebits.train_reference(job, folder / "run")
 
 
+@pytest.mark.slow
 def test_a_classifier_that_was_given_a_padding_token_keeps_its_base(tmp_path):
     base_of("llama", pad_token_id=None).save_pretrained(tmp_path / "base")
     classifier(tmp_path, pad_token_id=0)
     assert named_base(tmp_path) == str(tmp_path / "base")
 
 
+@pytest.mark.slow
 def test_a_base_without_a_head_is_compared_too(tmp_path):
     (bare := small("bert", "PreTraining").bert).save_pretrained(tmp_path / "base")
     classifier(tmp_path)
@@ -81,6 +85,7 @@ def test_a_base_without_a_head_is_compared_too(tmp_path):
     assert named_base(tmp_path) is None
 
 
+@pytest.mark.slow
 def test_a_window_that_transformers_turns_off_is_no_other_setting(tmp_path):
     peft, transformers = needs.module("peft"), needs.module("transformers")
     base_of("qwen2").save_pretrained(base := tmp_path / "base")

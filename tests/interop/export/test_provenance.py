@@ -82,6 +82,7 @@ def test_it_says_when_it_cannot_tell(tmp_path):
         verify_export(out, run)
 
 
+@pytest.mark.slow
 def test_an_average_follows_its_order_and_no_layout(run):
     folder = run.parent
     samebits.train(config(folder), folder / "split", overrides=SHORT, ranks=4, tp=2)

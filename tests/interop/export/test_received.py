@@ -68,6 +68,7 @@ def test_the_links_of_the_hubs_cache_are_followed(tmp_path, published, monkeypat
     assert tmp_path / "out/tokenizer.json" in samebits.export(run, tmp_path / "out").files
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("data", ['kind = "text"\nfiles = "text.txt"', 'files = "tokens.npy"'])
 def test_a_tokenizer_that_has_changed_since_training_is_refused(tmp_path, data):
     byte_level(tmp_path / "tokenizer")

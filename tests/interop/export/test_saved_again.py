@@ -10,6 +10,7 @@ from tests.data.tokenizers import byte_level
 from tests.interop.export.test_received import LLAMA, trained
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("data", ['kind = "text"\nfiles = "text.txt"', 'files = "tokens.npy"'])
 def test_it_may_be_saved_again_but_gets_no_other_end_token(tmp_path, data):
     byte_level(folder := tmp_path / "tokenizer")

@@ -25,6 +25,7 @@ def short_memory(monkeypatch):
     assert used_files and all(used_files)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("family", "dtype"), [("gpt2", "float32"), ("mixtral", "bfloat16")])
 def test_tied_weights_and_fused_experts_pass(tmp_path, family, dtype):
     module = small(family, num_key_value_heads=2)
@@ -32,6 +33,7 @@ def test_tied_weights_and_fused_experts_pass(tmp_path, family, dtype):
     assert config_of(tmp_path / "out")["architectures"] == [type(module).__name__]
 
 
+@pytest.mark.slow
 def test_an_edit_is_refused(tmp_path):
     def forward(self, input_ids, labels):
         return entropy(self.base(input_ids).logits.tanh(), labels)

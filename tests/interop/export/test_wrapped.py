@@ -50,6 +50,7 @@ def exported(module, folder):
     return samebits.export(train(module, folder), folder / "out")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("make", [Holder, compiled])
 def test_a_wrapper_that_changes_nothing_is_left_out(tmp_path, make):
     assert_stock(make(), tmp_path, "LlamaForCausalLM")
@@ -59,6 +60,7 @@ def test_a_wrapper_that_changes_nothing_is_left_out(tmp_path, make):
     assert samebits.verify_export(tmp_path / "out").ok
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("make", [with_peft, with_a_bias])
 def test_tensors_that_the_stock_class_would_ignore_need_the_users_class(tmp_path, make):
     assert_refused(module := make(), tmp_path)
@@ -67,6 +69,7 @@ def test_tensors_that_the_stock_class_would_ignore_need_the_users_class(tmp_path
     assert saved.keys() == module.state_dict().keys()
 
 
+@pytest.mark.slow
 def test_a_module_with_its_own_head_claims_no_class(tmp_path):
     class WithHead(Holder):
         def forward(self, input_ids, labels):
@@ -79,6 +82,7 @@ def test_a_module_with_its_own_head_claims_no_class(tmp_path):
     assert any("no config.json" in note and "--as-class" in note for note in notes)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("by_config", [False, True])
 def test_weights_that_were_tied_by_hand_are_all_there(tmp_path, by_config):
     module = llama(tie_word_embeddings=by_config)
@@ -96,6 +100,7 @@ def test_a_compiled_language_model_takes_tokens():
     assert len(job_of(compiled(), data).graph.nodes) == len(job_of(llama(), data).graph.nodes)
 
 
+@pytest.mark.slow
 def test_a_decoder_starts_from_the_token_that_it_trained_with(tmp_path):
     sizes = {"decoder_layers": 1, "encoder_ffn_dim": 8, "decoder_ffn_dim": 8, "vocab_size": 400}
     module = small("bart", "Seq2SeqLM", decoder_start_token_id=7, forced_eos_token_id=9, **sizes)
@@ -106,6 +111,7 @@ def test_a_decoder_starts_from_the_token_that_it_trained_with(tmp_path):
     assert (loaded.decoder_start_token_id, loaded.forced_eos_token_id) == (7, 9)
 
 
+@pytest.mark.slow
 def test_positions_that_were_shared_by_hand_are_all_there(tmp_path):
     module = small("bart", "Seq2SeqLM", decoder_layers=1, encoder_ffn_dim=8, decoder_ffn_dim=8)
     module.model.decoder.embed_positions = module.model.encoder.embed_positions
@@ -116,6 +122,7 @@ def test_positions_that_were_shared_by_hand_are_all_there(tmp_path):
     assert "lm_head.weight" not in saved
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("family", ["llama", "gpt2"])
 def test_a_pass_under_no_grad_leaves_an_adapter_exportable(tmp_path, family):
     class Distilling(torch.nn.ModuleList):

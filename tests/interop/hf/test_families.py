@@ -28,6 +28,7 @@ def job(vocab=256, **options):
     return samebits.Job(model, Zipf(seq=40, vocab=256), samebits.Train(3, 4, precision="fp32"))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("family", "options"), OPTIONS)
 def test_an_export_generates_in_transformers_as_here_and_loads_again(tmp_path, family, options):
     torch, transformers = needs.module("torch"), needs.module("transformers")
@@ -63,6 +64,7 @@ def test_a_familys_own_tokenizer_class_does_not_change_the_tokens(tmp_path, opti
     assert read(out).encode(TEXT) == read(source).encode(TEXT)
 
 
+@pytest.mark.slow
 def test_norms_on_heads_leave_tp_free_to_exceed_the_key_heads(tmp_path):
     options = {"qk_norm": True, "window": 9, "layers_without_rope": (1,), "yarn": Yarn(2, 16)}
     assert job(**options).graph.degrees == job().graph.degrees == (1, 2, 4)

@@ -140,6 +140,7 @@ def test_what_is_missing_from_a_folder_is_named(llama, tmp_path):
         models.pretrained(llama)
 
 
+@pytest.mark.slow
 @given(at=st.integers(0, 150), data=st.binary(max_size=6), keep=st.none() | st.integers(0, 200))
 def test_a_damaged_header_is_refused_or_stays_inside_the_file(tmp_path, at, data, keep):
     path = tmp_path / "model.safetensors"

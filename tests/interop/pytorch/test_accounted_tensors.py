@@ -34,6 +34,7 @@ def rewrite(folder, change):
     files.save_file(tensors, folder / "model.safetensors", {"format": "pt"})
 
 
+@pytest.mark.slow
 def test_the_text_model_of_a_multimodal_folder_has_its_weights(tmp_path):
     base = saved(whole := gemma3(), tmp_path / "base")
     start = samebits.pretrained(base, architectures=["Gemma3ForCausalLM"])
@@ -88,6 +89,7 @@ def test_so_do_new_rope_parameters_for_a_config_of_transformers_4(tmp_path):
     assert model.module.config.rope_parameters == scaling | {"rope_theta": 500.0}
 
 
+@pytest.mark.slow
 def test_tying_an_output_layer_that_differs_needs_the_word_to_drop_it(tmp_path):
     saved(small("olmo2", tie_word_embeddings=False), tmp_path)
     start = samebits.pretrained(tmp_path, tie_word_embeddings=True)
@@ -96,6 +98,7 @@ def test_tying_an_output_layer_that_differs_needs_the_word_to_drop_it(tmp_path):
     assert model.module.lm_head.weight is model.module.model.embed_tokens.weight
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("dtype", ["int8", "float8_e4m3fn"])
 def test_quantized_tensors_are_refused_whatever_the_config_says(tmp_path, dtype):
     name = "model.layers.0.mlp.up_proj.weight"
@@ -107,6 +110,7 @@ def test_quantized_tensors_are_refused_whatever_the_config_says(tmp_path, dtype)
     assert_only_resumes(job, tmp_path / "run", "quantized")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("way", ["wrapper", "adapter", "buffer"])
 def test_a_folders_flaw_passes_through_a_wrapper_or_an_adapter(tmp_path, way):
     base, name = saved(deepseek(), tmp_path / "base"), "model.layers.0.mlp.up_proj.weight"
@@ -137,6 +141,7 @@ def test_a_part_of_a_quantized_model_is_refused_too(tmp_path):
         trained(tmp_path / "run", *samebits.from_torch(body), data={"inputs": np.ones((4, 3), int)})
 
 
+@pytest.mark.slow
 def test_a_missing_buffer_is_refused(tmp_path):
     rewrite(saved(deepseek(), tmp_path), lambda tensors: tensors.pop(BIAS))
     job = job_of(*samebits.pretrained(tmp_path), steps=2)
@@ -171,6 +176,7 @@ def test_rope_parameters_keep_the_published_ones_that_they_leave_out(tmp_path, k
     assert model.module.config.rope_parameters == {"rope_theta": 5e5} | wanted
 
 
+@pytest.mark.slow
 def test_rope_parameters_that_the_model_would_ignore_are_refused(tmp_path):
     bases = {kind: {"rope_type": "default", "rope_theta": 7.0} for kind in BOTH_KINDS}
     saved(small("gemma3_text", layer_types=BOTH_KINDS, rope_parameters=bases, **HEADS), tmp_path)
@@ -220,6 +226,7 @@ def test_the_stored_job_resumes_a_run_that_lost_the_published_base(tmp_path, mon
     assert len(list(samebits.committed_steps(tmp_path / "run"))) == 2
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("version", "base"), [("0.5.0", 9.0), ("0.6.0", 1e4)])
 def test_but_not_one_whose_base_it_has_left_out_since(tmp_path, monkeypatch, version, base):
     saved(small("olmo2", rope_parameters={"rope_theta": 5e5}), tmp_path)

@@ -18,6 +18,7 @@ def operations(job):
     return Counter(node.op for node in job.graph.nodes)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fused", [False, True])
 def test_a_nanogpt_is_split_as_in_megatron(fused):
     torch.manual_seed(0)
@@ -37,6 +38,7 @@ def test_a_nanogpt_is_split_as_in_megatron(fused):
     assert (job.graph.degrees, position_limit(job.graph)) == ((1, 2, 4), 16)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("kind", "keys", "norms", "limit"),
     [
@@ -74,6 +76,7 @@ class Preference(torch.nn.Module):
         return -torch.nn.functional.logsigmoid(0.1 * (margin - before)).mean()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("shared", [False, True])
 def test_a_reference_under_no_grad_stays_fixed_and_reaches_the_kernel(shared):
     policy, ids = small("llama", **SHARED), modules.tokens()
@@ -82,6 +85,7 @@ def test_a_reference_under_no_grad_stays_fixed_and_reaches_the_kernel(shared):
     assert operations(job)["attention"] == 8
 
 
+@pytest.mark.slow
 def test_eager_attention_on_rows_that_are_padded_on_the_left():
     module, ids = small("llama", **SHARED), modules.tokens()
     module.set_attn_implementation("eager")
@@ -113,6 +117,7 @@ def test_patch_embeddings():
     agrees(module, {"pixel_values": images, "labels": torch.arange(6) % 2})
 
 
+@pytest.mark.slow
 def test_cross_attention_and_relative_positions():
     keys = {"d_kv": 8, "d_ff": 64, "num_hidden_layers": 1, "num_decoder_layers": 1}
     module = small("t5", "Seq2SeqLM", decoder_start_token_id=0, **keys)

@@ -38,6 +38,7 @@ def test_a_frozen_teacher_may_be_made_under_inference_mode(kind, dtype):
     assert (teacher.weight.is_inference(), teacher.weight.dtype) == (True, dtype)
 
 
+@pytest.mark.slow
 def test_a_published_model_may_be_loaded_under_inference_mode(tmp_path):
     small("gpt_neox").save_pretrained(tmp_path)
     with torch.inference_mode():
@@ -46,6 +47,7 @@ def test_a_published_model_may_be_loaded_under_inference_mode(tmp_path):
     require_as_in_pytorch(samebits.Job(model, data, samebits.Train(1, 8), weights=weights))
 
 
+@pytest.mark.slow
 def test_modules_may_be_imported_in_several_threads():
     def graph(module):
         job = job_of(module, {"input_ids": IDS, "labels": IDS})
@@ -82,6 +84,7 @@ def test_another_threads_model_does_not_take_itself_for_exported():
     assert seen == {False}
 
 
+@pytest.mark.slow
 def test_another_threads_pass_may_begin_before_a_capture_and_end_in_it():
     other, module = small("llama"), small("llama")
     began, capturing = threading.Event(), threading.Event()

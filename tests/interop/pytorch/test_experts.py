@@ -46,6 +46,7 @@ def labelled():
     return {"input_ids": modules.tokens(), "labels": modules.tokens()}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", FAMILIES)
 def test_a_family_has_pytorchs_loss_and_gradients_and_generates(kind):
     module = sparse(kind)
@@ -62,6 +63,7 @@ def test_a_family_has_pytorchs_loss_and_gradients_and_generates(kind):
     np.testing.assert_allclose(decoder.extend(ids[:, -1:].numpy()), expected, atol=1e-4)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["qwen3_moe", "mixtral", "granitemoe", "deepseek_v3", "aria_text"])
 def test_a_published_folder_trains_and_exports_as_its_stock_class(kind, tmp_path):
     base = sparse(kind)
@@ -91,12 +93,14 @@ def tied_experts():
     return module
 
 
+@pytest.mark.slow
 def test_the_check_gives_pytorch_our_choice_where_only_rounding_decides(monkeypatch):
     # With so many ties, PyTorch's second, jittered pass would flip some too, and excuse anything.
     monkeypatch.setattr("samebits.interop.pytorch.eager._JITTER", 0.0)
     require_as_in_pytorch(job_of(tied_experts(), labelled())[1])
 
 
+@pytest.mark.slow
 def test_so_does_the_check_of_an_export(tmp_path):
     module = tied_experts()
     module.model.layers[1].mlp.gate.requires_grad_(False)
@@ -113,6 +117,7 @@ def test_pytorch_keeps_its_own_choice_against_a_worse_one():
             assert scores.topk(2).indices.tolist() == [taken]
 
 
+@pytest.mark.slow
 def test_a_teacher_with_experts_under_no_grad_stays_fixed():
     class Distilled(torch.nn.Module):
         def __init__(self):
@@ -132,12 +137,14 @@ def test_the_balancing_loss_over_the_batch_is_refused_by_its_name():
         job_of(sparse("mixtral", output_router_logits=True), labelled())
 
 
+@pytest.mark.slow
 def test_experts_with_their_own_routing_are_refused_by_their_name():
     module = small("jetmoe", num_key_value_heads=2, kv_channels=8)
     with pytest.raises(Refused, match="the experts in JetMoeParallelExperts"):
         job_of(module, labelled())
 
 
+@pytest.mark.slow
 def test_lora_adapts_each_expert_and_merges_into_the_stock_class(tmp_path):
     base, run = sparse("qwen3_moe"), tmp_path / "run"
     model, weights = samebits.from_torch(base)
@@ -181,6 +188,7 @@ def test_an_import_takes_the_balancing_loss_of_each_row(tmp_path):
     np.testing.assert_allclose(3 * logged, output.aux_loss.item(), rtol=1e-5)
 
 
+@pytest.mark.slow
 def test_a_balanced_import_generates_and_exports(tmp_path):
     sparse("olmoe").save_pretrained(tmp_path / "base")
     model, weights = samebits.pretrained(tmp_path / "base", balancing_loss=0.01)

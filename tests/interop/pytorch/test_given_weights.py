@@ -24,6 +24,7 @@ def test_a_tensor_for_each_expert_is_joined(tmp_path):
     assert_same_logits(trained(tmp_path / "run", model, folder), tuned, step=0)
 
 
+@pytest.mark.slow
 def test_a_layer_that_the_weights_lack_keeps_the_modules_values(tmp_path):
     module = small("olmo2")
     given = {name: x for name, x in module.state_dict().items() if name != "lm_head.weight"}
@@ -42,6 +43,7 @@ def test_a_gpt2_that_was_saved_without_its_head(tmp_path):
     assert_same_logits(run, module, step=0)
 
 
+@pytest.mark.slow
 def test_a_wrapper_starts_from_a_run_of_the_model_in_it(tmp_path):
     first = trained(tmp_path / "first", *samebits.from_torch(small("olmo2")))
     job = job_of(samebits.from_torch(WithLoss(small("olmo2")))[0], first)
@@ -55,12 +57,14 @@ def biased():
     return module
 
 
+@pytest.mark.slow
 def test_buffers_that_the_weights_leave_out_come_back(tmp_path):
     module = biased()
     trained(tmp_path, samebits.from_torch(module)[0], dict(module.named_parameters()))
     np.testing.assert_array_equal(samebits.state_dict(tmp_path)[BIAS], module.get_buffer(BIAS))
 
 
+@pytest.mark.slow
 def test_a_fork_cannot_lose_its_parents_buffers(tmp_path):
     parent, fork = trained(tmp_path / "parent", *samebits.from_torch(biased())), tmp_path / "fork"
     model, weights = samebits.from_torch(deepseek())
@@ -87,6 +91,7 @@ def test_a_forward_that_asks_the_outside_is_refused(tmp_path, source):
         trained(tmp_path / "run", *samebits.from_torch(Weighted(3, 2)), data={"x": np.eye(4, 3)})
 
 
+@pytest.mark.slow
 def test_the_seed_decides_a_new_head_except_in_a_run_that_began_without_it(tmp_path):
     model, weights = samebits.pretrained(saved(small("llama"), tmp_path / "base"), num_labels=2)
 

@@ -36,6 +36,7 @@ def assert_close(ours, theirs):
     np.testing.assert_allclose(ours, theirs, rtol=0, atol=1e-4 * np.abs(theirs).max())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("family", FAMILIES)
 def test_a_family_has_pytorchs_gradients_and_generates_past_its_rows(family):
     module = made(*FAMILIES[family])
@@ -53,6 +54,7 @@ def test_a_family_has_pytorchs_gradients_and_generates_past_its_rows(family):
         assert_close(decoder.extend(longer[:, start:stop].numpy()), expected[:, stop - 1])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("family", ["qwen3_5", "lfm2"])
 def test_padding_at_the_start_is_hidden_as_in_pytorch(family):
     real = torch.arange(LENGTH) >= torch.tensor([[0], [1], [9], [66]])
@@ -61,6 +63,7 @@ def test_padding_at_the_start_is_hidden_as_in_pytorch(family):
     agrees(made(*FAMILIES[family]), data)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("family", [*FAMILIES, "gpt2", "phi"])
 def test_each_packed_document_has_the_logits_that_pytorch_gives_it_alone(family):
     others = {"num_attention_heads": 4}  # with a table of positions, and one of rotary angles
@@ -82,6 +85,7 @@ def test_packed_documents_are_refused_if_a_layer_would_mix_them():
         require_as_in_pytorch(job_of(module, packed())[1])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("family", ["qwen3_5", "qwen3_next", "lfm2", "deepseek_v3"])
 def test_it_trains_on_ranks_generates_and_exports_as_its_stock_class(family, tmp_path):
     module = made(*FAMILIES[family])
@@ -151,6 +155,7 @@ def test_other_depthwise_convolutions_are_not_taken_for_causal_ones(how, setting
         job_of(Convolving(how, **settings), {"ids": tokens(9)})
 
 
+@pytest.mark.slow
 def test_the_check_runs_a_long_row_in_pieces_and_pytorch_computes_the_same():
     from samebits.interop.pytorch.recurrences_hook import delta_rule_in_pieces
 

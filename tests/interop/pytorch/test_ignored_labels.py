@@ -23,6 +23,7 @@ class Summed(torch.nn.Module):
         return tokens + entropy(output.seq_relationship_logits, next_sentence_label)
 
 
+@pytest.mark.slow
 def test_berts_pretraining_loss_is_told_to_use_a_sum(tmp_path):
     bert = small("bert", "PreTraining")
     with pytest.raises(samebits.Refused, match=r"has -100\. A PyTorch module .*reduction='sum'"):

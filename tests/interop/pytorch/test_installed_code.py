@@ -26,6 +26,7 @@ def test_the_loss_of_a_package_beside_pytorch_is_not_dropped():
         require_as_in_pytorch(job_of(module, DATA))
 
 
+@pytest.mark.slow
 def test_transformers_may_be_installed_apart_from_pytorch(monkeypatch):
     module, transformers = small("gpt2").train(), needs.module("transformers")
     apart = "/apart/site-packages/transformers"

@@ -4,9 +4,13 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 import samebits
 from tests.interop.pytorch.test_check import Net, job_of
 from tests.interop.pytorch.test_runs import digests
+
+pytestmark = pytest.mark.slow
 
 HOST = """
 import os, signal, sys

@@ -86,6 +86,7 @@ def job_of(model, weights, **options):
     return samebits.Job(model, data, samebits.Train(2, 2), weights=weights, **options)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", MODULES)
 def test_a_model_that_stays_in_its_files_is_the_same_job_and_passes_the_check(
     kind, large, held, tmp_path
@@ -100,6 +101,7 @@ def test_a_model_that_stays_in_its_files_is_the_same_job_and_passes_the_check(
     require_as_in_pytorch(job)
 
 
+@pytest.mark.slow
 def test_tp_may_exceed_the_key_heads_that_are_normalized():
     """Else a host has several replicas, and has no room for a gradient for each."""
     module = MODULES["experts"]()
@@ -107,6 +109,7 @@ def test_tp_may_exceed_the_key_heads_that_are_normalized():
     assert max(job.graph.degrees) == 2 * module.config.num_key_value_heads
 
 
+@pytest.mark.slow
 def test_hashing_checking_and_storing_hold_only_a_few_layers(large, held, tmp_path):
     module = small("granite", num_hidden_layers=6)
     large()
@@ -115,6 +118,7 @@ def test_hashing_checking_and_storing_hold_only_a_few_layers(large, held, tmp_pa
     assert 0 < max(held) < 4 * module.num_parameters() / 4
 
 
+@pytest.mark.slow
 def test_a_run_in_stages_goes_on_without_the_folder_and_exports_the_whole_model(large, tmp_path):
     base, config = with_a_vision_tower(), tmp_path / "job.toml"
     published(base, tmp_path / "base")
@@ -136,6 +140,7 @@ def test_a_run_in_stages_goes_on_without_the_folder_and_exports_the_whole_model(
         assert torch.equal(loaded[name], before.float()) == (".visual." in name), name
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_large", [False, True])
 def test_the_text_model_of_a_multimodal_folder_is_taken_by_its_class(is_large, large, tmp_path):
     published(base := with_a_vision_tower(), tmp_path)
@@ -149,6 +154,7 @@ def test_the_text_model_of_a_multimodal_folder_is_taken_by_its_class(is_large, l
     assert np.array_equal(ours, theirs)
 
 
+@pytest.mark.slow
 def test_lazy_weights_generate_and_pickle_as_others_do(large, tmp_path):
     folder = published(small("granite"), tmp_path)
 
@@ -162,6 +168,7 @@ def test_lazy_weights_generate_and_pickle_as_others_do(large, tmp_path):
     assert results() == expected
 
 
+@pytest.mark.slow
 def test_a_file_that_changes_before_the_run_begins_is_refused(large, tmp_path):
     large()
     job = job_of(*samebits.pretrained(published(small("granite"), tmp_path / "base")))
@@ -220,6 +227,7 @@ def test_new_rows_and_heads_are_as_in_a_small_model(keys, large, tmp_path):
     assert all(np.array_equal(found[name], expected[name]) for name in expected)
 
 
+@pytest.mark.slow
 def test_a_folder_that_is_named_as_the_weights_stays_unread_too(large, held, tmp_path):
     model, weights = samebits.pretrained(published(small("granite"), tmp_path))
     expected = job_of(model, weights).spec
@@ -245,6 +253,7 @@ def test_segments_change_no_result_of_the_comparison(kind, large):
     assert results() == whole
 
 
+@pytest.mark.slow
 def test_costly_rows_are_shortened_with_a_warning_and_still_show_a_wrong_import(
     costly_rows, monkeypatch
 ):
@@ -259,6 +268,7 @@ def test_costly_rows_are_shortened_with_a_warning_and_still_show_a_wrong_import(
         require_as_in_pytorch(job_of(*samebits.from_torch(module)))
 
 
+@pytest.mark.slow
 def test_shortened_rows_outgrow_a_window(costly_rows):
     module = small("mistral", num_key_value_heads=2, sliding_window=15)
     with pytest.warns(UserWarning, match="on 30 of a row's 40 tokens"):

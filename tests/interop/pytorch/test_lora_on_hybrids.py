@@ -8,6 +8,7 @@ from tests import needs
 from tests.interop.pytorch.hybrids import FAMILIES, VOCAB, made, torch
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("family", ["qwen3_5", "lfm2", "deepseek_v3"])
 def test_adapters_train_with_tp_and_generate_what_peft_computes_from_them(family, tmp_path):
     peft, base, run = needs.module("peft"), made(*FAMILIES[family]), tmp_path / "run"

@@ -18,6 +18,7 @@ IDS = np.random.default_rng(0).integers(3, VOCAB, (8, 7))
 DATA = {"inputs": IDS[:, :-1], "targets": IDS[:, 1:]}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("field", ["attention_mask", "real"])
 def test_it_gets_the_arguments_that_are_named(tmp_path, field):
     module, real = small("llama"), np.broadcast_to(np.arange(6) != 2, (8, 6))
@@ -46,6 +47,7 @@ def with_own_loss(how, z):
     return module
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("how", ["subclass", "loss_function"])
 def test_a_loss_of_its_own_is_refused_unless_it_is_the_same(how):
     require_as_in_pytorch(job_of(with_own_loss(how, 0.0), DATA))
@@ -62,6 +64,7 @@ def test_so_is_one_that_a_hook_adds():
         require_as_in_pytorch(job_of(module, DATA))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("options", [{}, {"label_smoothing": 0.1}, {"ignore_index": IDS[7, 3]}])
 def test_its_labels_may_be_shifted_by_its_caller(options):
     class Own(needs.module("transformers").LlamaForCausalLM):
@@ -72,6 +75,7 @@ def test_its_labels_may_be_shifted_by_its_caller(options):
         require_as_in_pytorch(job_of(Own(small("llama").config), DATA))
 
 
+@pytest.mark.slow
 def test_but_not_if_it_shifts_its_inputs_instead():
     class Own(needs.module("transformers").LlamaForCausalLM):
         def forward(self, input_ids, labels=None):
@@ -107,11 +111,13 @@ def job_with_a_loss(loss, data=DATA):
     return job_of(module, data)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("plain", [built_in, padded, rolled])
 def test_a_plain_loss_may_shift_its_labels_in_any_way(plain):
     require_as_in_pytorch(job_with_a_loss(plain))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("family", ["llama", "gpt2", "bert"])
 def test_a_hook_that_leaves_the_loss_of_transformers_alone_is_accepted(family):
     module = small(family, **({"is_decoder": True} if family == "bert" else {}))
@@ -119,6 +125,7 @@ def test_a_hook_that_leaves_the_loss_of_transformers_alone_is_accepted(family):
     require_as_in_pytorch(job_of(module.train(), DATA))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "loss",
     [
@@ -167,6 +174,7 @@ def test_so_is_a_term_that_only_large_logits_meet():
         require_as_in_pytorch(job_of(module, DATA))
 
 
+@pytest.mark.slow
 def test_so_is_a_term_that_a_counter_turns_on():
     def later(module, logits):
         module.step += 1
@@ -176,6 +184,7 @@ def test_so_is_a_term_that_a_counter_turns_on():
         require_as_in_pytorch(job_of(with_a_term(later), DATA))
 
 
+@pytest.mark.slow
 def test_a_subclass_that_passes_its_labels_on_is_accepted_and_left_as_it_was():
     class Own(needs.module("transformers").LlamaForCausalLM):
         def forward(self, input_ids, labels=None):
@@ -187,6 +196,7 @@ def test_a_subclass_that_passes_its_labels_on_is_accepted_and_left_as_it_was():
     assert not module.lm_head.weight.requires_grad
 
 
+@pytest.mark.slow
 def test_a_model_that_sees_the_next_token_is_refused_if_that_is_its_target():
     require_as_in_pytorch(job_of(small("bert", is_decoder=True), DATA))
     require_as_in_pytorch(job_of(small("bert"), {"inputs": IDS // 2, "targets": IDS}))
@@ -207,6 +217,7 @@ def test_a_loss_that_a_decorator_adds_is_refused():
         require_as_in_pytorch(job_of(module, DATA))
 
 
+@pytest.mark.slow
 def test_a_mean_for_each_row_is_refused_if_the_rows_have_other_numbers_of_targets():
     def by_rows(logits, labels, **_):
         each = F.cross_entropy(logits[:, :-1].mT, labels[:, 1:], reduction="none")
@@ -218,6 +229,7 @@ def test_a_mean_for_each_row_is_refused_if_the_rows_have_other_numbers_of_target
         require_as_in_pytorch(job_with_a_loss(by_rows, masked))
 
 
+@pytest.mark.slow
 def test_a_loss_that_takes_the_mask_is_compared_under_it():
     class Own(needs.module("transformers").LlamaForCausalLM):
         def forward(self, input_ids, targets=None, mask=None):
@@ -235,6 +247,7 @@ def test_a_loss_that_takes_the_mask_is_compared_under_it():
         require_as_in_pytorch(job_of(Own(small("llama").config), DATA))
 
 
+@pytest.mark.slow
 def test_a_model_that_peft_wraps_gets_its_other_fields():
     peft = needs.module("peft")
     module = peft.get_peft_model(small("gpt2"), peft.LoraConfig(r=2, task_type="CAUSAL_LM"))
@@ -297,6 +310,7 @@ def branching(logits, labels):
     return 2 * loss if (labels == RARE).any() else loss
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "loss",
     [

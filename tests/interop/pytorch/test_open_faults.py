@@ -41,6 +41,7 @@ def test_probabilities_that_change_after_their_softmax_are_not_the_logits():
     assert why_unclear(job_of(*samebits.from_torch(Mixed(small("llama")))).graph)
 
 
+@pytest.mark.slow
 def test_a_very_small_edit_with_another_operation_is_no_stock_model(tmp_path):
     module = small("llama")
     module.lm_head.register_forward_hook(lambda _, x, logits: 1e3 * (logits / 1e3).tanh())

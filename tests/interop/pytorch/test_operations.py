@@ -249,6 +249,7 @@ AGREE = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", AGREE)
 def test_an_expression_agrees_with_pytorch_and_the_plain_interpreter(name):
     _, job = agrees(Probe(AGREE[name]), data())

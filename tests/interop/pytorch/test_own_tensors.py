@@ -56,6 +56,7 @@ def test_a_state_dict_with_other_names_is_refused_for_that():
         job_of(module)
 
 
+@pytest.mark.slow
 def test_a_hidden_state_in_the_first_loss_is_not_taken_for_logits(tmp_path):
     class Distilled(torch.nn.Module):
         def __init__(self):
@@ -74,6 +75,7 @@ def test_a_hidden_state_in_the_first_loss_is_not_taken_for_logits(tmp_path):
     assert len(samebits.generate(tmp_path, [[5]], max_tokens=1, output=2, ranks=1)[0].tokens) == 1
 
 
+@pytest.mark.slow
 def test_an_adapter_may_hold_all_biases_and_a_head(tmp_path):
     peft = needs.module("peft")
     small("bert", "SequenceClassification").save_pretrained(base := tmp_path / "base")

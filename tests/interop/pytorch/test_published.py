@@ -107,6 +107,7 @@ def test_untied_weights_are_refused_for_a_tied_model(tmp_path):
         _ = job_of(tmp_path / "tied", tmp_path / "untied").spec
 
 
+@pytest.mark.slow
 def test_an_adapter_beside_the_model_is_refused_or_else_is_the_start(tmp_path):
     peft, folder = needs.module("peft"), tmp_path / "base"
     settings = peft.LoraConfig(target_modules=["q_proj"], init_lora_weights=False)
@@ -145,6 +146,7 @@ class Shifted(torch.nn.Module):
         return torch.nn.functional.mse_loss(self.output(item), y)
 
 
+@pytest.mark.slow
 def test_buffers_come_from_the_starting_weights_and_integers_are_exported_whole(tmp_path):
     torch.manual_seed(0)
     saved, module = Shifted().eval(), Shifted().eval()
@@ -171,6 +173,7 @@ def test_a_head_of_another_size_is_refused_with_advice_that_works(tmp_path):
     assert samebits.from_torch(module)[1].new_tensors == {"classifier.weight", "classifier.bias"}
 
 
+@pytest.mark.slow
 def test_a_model_with_a_class_token_predicts_without_labels(tmp_path):
     model, weights = samebits.from_torch(small("vit", "ImageClassification", image_size=16))
     images = {"pixel_values": np.random.default_rng(0).random((4, 3, 16, 16), "f4")}

@@ -17,6 +17,7 @@ def graph_of(folder, **keys):
     return samebits.Job(model, data, samebits.Train(1, 2), weights=weights).graph
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("kind", "keys"),
     [

@@ -82,6 +82,7 @@ def test_a_librarys_variable_is_not_taken_for_an_upgrade(tmp_path, monkeypatch):
     goes_on_only_as_stored(job(), tmp_path)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("edit", EDITS)
 def test_an_upgrade_excuses_no_edit(upgraded_run, edit):
     job = job_of(module(**EDITS[edit]), steps=2)

@@ -35,6 +35,7 @@ def test_a_step_moves_the_bias_against_the_loads_that_pytorch_counts(make):
     assert trainer.arrays[name][0].tobytes() == expected.tobytes() != before.tobytes()
 
 
+@pytest.mark.slow
 def test_the_moved_bias_replays_and_is_exported_as_the_buffer(tmp_path):
     base, run = sparse("deepseek_v3"), tmp_path / "run"
     base.save_pretrained(tmp_path / "base")

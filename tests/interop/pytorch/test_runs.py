@@ -45,6 +45,7 @@ class Weighted(torch.nn.Module):
         return (self.layer(x).square() * weights).sum() / weights.sum()
 
 
+@pytest.mark.slow
 def test_a_weighted_mean_trains_and_evaluates_as_in_pytorch(tmp_path):
     x, weights = np.random.default_rng(0).random((2, 8, 4), np.float32)
     data, module = {"x": x, "weights": weights * (weights > 0.3) / 50}, Weighted()
@@ -95,6 +96,7 @@ def nanogpt_job(data, seed=0, **options):
     return module, samebits.Job(model, data, train, optimizer, weights=weights)
 
 
+@pytest.mark.slow
 def test_a_module_trains_in_any_layout_resumes_without_pytorch_and_loads_back(tmp_path, counting):
     (module, job), run = nanogpt_job(counting), tmp_path / "run"
     samebits.train_reference(job, tmp_path / "reference", plain=True)
@@ -118,6 +120,7 @@ def test_a_module_trains_in_any_layout_resumes_without_pytorch_and_loads_back(tm
     assert shown.strip() == str(greedy(lambda ids: module.eval()(ids)[0], [7, 8, 9], 4))
 
 
+@pytest.mark.slow
 def test_a_published_model_without_native_code_trains_and_exports(tmp_path, counting):
     transformers = needs.module("transformers")
     keys = {"num_key_value_heads": 2, "tie_word_embeddings": True}
@@ -152,6 +155,7 @@ def test_without_transformers_such_a_model_is_refused_by_name(tmp_path, monkeypa
         samebits.pretrained(tmp_path)
 
 
+@pytest.mark.slow
 def test_the_published_distilbert_learns_to_classify_padded_rows(tmp_path):
     kind = needs.module("transformers").AutoModelForSequenceClassification
     folders.downloaded(DISTILBERT)

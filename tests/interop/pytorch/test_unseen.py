@@ -215,6 +215,7 @@ def test_a_detached_part_of_a_fused_layer_stays_in_its_trained_weight():
     assert all(info.trainable for info in job_of(Fused()).graph.parameters)
 
 
+@pytest.mark.slow
 def test_metrics_with_weights_and_terms_are_pytorchs(tmp_path):
     class Logging(Net):
         def forward(self, x, weights, label):
@@ -337,6 +338,7 @@ def test_nll_loss_takes_a_view_of_a_log_softmax(loss):
         job_of(Net(loss=lambda x, y: loss(x.log_softmax(1), y)), data)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kept", [[1], [0, 0]])
 def test_a_module_that_works_only_without_a_cache_is_told_so(tmp_path, kept):
     module = modules.small("llama")

@@ -21,6 +21,7 @@ COMMANDS = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("spoil", [a_page, nothing])
 @pytest.mark.parametrize("command", COMMANDS)
 def test_a_command_ends_as_it_would_have(command, spoil, tmp_path, monkeypatch):

@@ -208,6 +208,7 @@ def test_a_pipe_in_place_of_a_file_blocks_nothing(local):
     assert local.read("pipe") is None
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("inside", ["file", "file/run"])
 def test_a_file_in_place_of_the_directory_is_refused(tmp_path, inside):
     (tmp_path / "file").write_text("mine")
@@ -255,6 +256,7 @@ def test_errors_are_retried_and_then_explained(store):
         spied(store, around, patience=0.05).create("b", [b"1"])
 
 
+@pytest.mark.slow
 def test_a_wrong_key_or_bucket_is_refused_by_name(s3_url, monkeypatch):
     with pytest.raises(Refused, match=r"bucket of s3://absent/run doesn't exist"):
         probe(open_store("s3://absent/run"))

@@ -93,6 +93,7 @@ def test_batches_never_split_or_drop_an_item():
     ]
 
 
+@pytest.mark.slow
 def test_a_save_whose_replies_are_all_lost_once_still_commits(store):
     lost = set()
 
@@ -134,6 +135,7 @@ def test_a_wrong_shard_is_named_and_never_loaded(store, harm):
     load(store, older)
 
 
+@pytest.mark.slow
 def test_a_flip_in_any_byte_of_a_checkpoint_is_caught(local):
     latest = Writer(local, 1).save(1).log.state.latest
     paths = list(Path(local.path(latest.folder)).iterdir())

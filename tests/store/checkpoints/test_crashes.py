@@ -55,6 +55,7 @@ def check_and_resume(store):
     return state.latest.step
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("fault", "code"), [("kill", -signal.SIGKILL), ("full", 75)])
 def test_a_resume_gets_the_old_checkpoint_or_the_new_one_whole(tmp_path, fault, code):
     Writer(open_store(tmp_path / "base")).save(10, 20)
@@ -74,6 +75,7 @@ def test_a_resume_gets_the_old_checkpoint_or_the_new_one_whole(tmp_path, fault, 
     assert resumed == sorted(resumed) and resumed.count(20) > 20 and resumed.count(30) > 10
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("applied", [False, True])
 def test_an_outage_at_any_request_of_a_save_on_s3(s3_url, applied):
     resumed = []

@@ -55,6 +55,7 @@ def run(tmp_path):
     return reference(tmp_path / "run", 6)
 
 
+@pytest.mark.slow
 def test_every_checkpoint_of_every_layout_names_one_copy(store):
     on_ranks(store.url, 4, ranks=2)
     first = store.files(FROZEN_FOLDER)
@@ -83,6 +84,7 @@ def test_a_few_frozen_weights_stay_in_each_checkpoint(tmp_path):
     assert not frozen_files(tmp_path)
 
 
+@pytest.mark.slow
 def test_retention_prunes_rewinds_and_amendments_leave_them(run):
     files = frozen_files(run)
     assert len(files) > 2
@@ -99,6 +101,7 @@ def test_retention_prunes_rewinds_and_amendments_leave_them(run):
     assert_sound(run)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("damage", [flip, lengthen, Path.unlink])
 @pytest.mark.parametrize("train", [reference, on_ranks])
 def test_training_rebuilds_a_damaged_file_and_loses_no_step(run, train, damage):
@@ -171,6 +174,7 @@ def test_other_values_are_never_written_in_their_place(run, monkeypatch):
     assert frozen_files(run) == left
 
 
+@pytest.mark.slow
 def test_a_backup_has_them_and_never_takes_the_runs_damage(run, tmp_path):
     samebits.backup(run, copy := tmp_path / "copy")
     reference(run, 12)
@@ -189,6 +193,7 @@ def test_a_backup_with_no_new_checkpoint_still_mends_its_own(run, tmp_path):
     assert samebits.verify(copy).problems == ()
 
 
+@pytest.mark.slow
 def test_a_fork_is_whole_without_its_parent(run, tmp_path):
     keys = LORA | {"train.seed": 5}
     samebits.fork(run, TINY, fork := tmp_path / "fork", overrides=keys, reshuffle=True)
@@ -198,6 +203,7 @@ def test_a_fork_is_whole_without_its_parent(run, tmp_path):
     assert_sound(fork)
 
 
+@pytest.mark.slow
 def test_a_replay_on_hosts_rebuilds_nothing_in_the_run(run):
     min(frozen_files(run)).unlink()
     left = frozen_files(run)

@@ -52,6 +52,7 @@ def log(trained, tmp_path):
     return RunLog.open(shutil.copytree(trained("adamw"), tmp_path / "run"))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("recipe", RECIPES)
 def test_one_process_goes_forward_to_the_references_state(trained, recipe):
     log = RunLog.open(trained(recipe))
@@ -81,6 +82,7 @@ def test_a_fork_of_an_increment_starts_from_a_full_copy(log, tmp_path):
     assert verified(fork) == (checkpoint.step,)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("where", [{}, {"ranks": 2}, {"ranks": 2, "hosts": 2}])
 def test_a_replay_starts_from_an_increment_and_computes_the_steps_after_it(log, where):
     step = log.state.checkpoints[2].step
@@ -99,6 +101,7 @@ def test_a_replay_on_disk_starts_from_an_increment(trained, recipe, monkeypatch)
     assert ["in temporary files" in event.text for event in events] == [True]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("recipe", RECIPES)
 def test_export_eval_and_inspect_get_from_an_increment_what_a_full_save_gives(
     trained, recipe, tmp_path
@@ -118,6 +121,7 @@ def test_export_eval_and_inspect_get_from_an_increment_what_a_full_save_gives(
     assert results(run, tmp_path / "a") == results(full, tmp_path / "b")
 
 
+@pytest.mark.slow
 def test_diff_compares_the_tensors_of_an_increment(log, tmp_path):
     step, recipe = log.state.checkpoints[2].step, RECIPES["adamw"]
     samebits.train_reference(CONFIG, tmp_path / "same", until=step, overrides=recipe)

@@ -87,6 +87,7 @@ def test_so_are_those_from_the_start_of_a_long_generation(tmp_path, monkeypatch)
     assert rows_in(run) == [1, 2, 3, 4, 5]
 
 
+@pytest.mark.slow
 def test_rewound_rows_stay_for_an_undo(tmp_path):
     train(run := tmp_path / "run", 1)
     train(run, 3)

@@ -28,16 +28,19 @@ def train(request, store):
     return train
 
 
+@pytest.mark.slow
 def test_a_resume_that_gives_no_retention_has_the_runs(train):
     assert train(12, keep=2, keep_every=5) == (5, 10, 12)
     assert train() == (5, 10, 12, 15, 20, 25, 28, 30)
 
 
+@pytest.mark.slow
 def test_a_new_retention_spares_what_the_old_one_kept(train):
     assert train(11, keep_every=3) == (3, 6, 9, 10, 11)
     assert train(keep=2, keep_every=0) == (3, 6, 9, 11, 28, 30)
 
 
+@pytest.mark.slow
 def test_the_checkpoint_that_until_announced_stays_until_it_is_pruned(train, store):
     train(3)
     assert train(17) == (3, 14, 16, 17)
@@ -46,6 +49,7 @@ def test_the_checkpoint_that_until_announced_stays_until_it_is_pruned(train, sto
     assert train() == (17, 26, 28, 30)
 
 
+@pytest.mark.slow
 def test_a_checkpoint_that_is_set_aside_as_damaged_keeps_its_files(store):
     job, overrides = jobs.small_job(train__steps=30), {"checkpoint.every": 2}
     samebits.train_reference(job, store.url, until=6, overrides=overrides)
@@ -75,6 +79,7 @@ def as_first_release(store, first=0):
             previous = record.hash
 
 
+@pytest.mark.slow
 def test_a_run_that_recorded_no_retention_loses_nothing(train, store):
     kept = train(16, keep=4, keep_every=3)
     as_first_release(store)
@@ -92,6 +97,7 @@ def test_an_entry_by_the_first_release_after_ours_is_no_damage(local):
     assert found.ok and found.checkpoints == (2, 4, 10, 11, 12)
 
 
+@pytest.mark.slow
 def test_prune_refuses_what_the_run_needs_or_lacks_and_deletes_nothing(local):
     Writer(local, keep=3).save(1, 2, 3)
     with pytest.raises(samebits.Refused, match="step 3: the run resumes from"):

@@ -12,6 +12,7 @@ from samebits.store.log.survey import skip_damage, survey
 from tests.store.writer import Fenced, Writer
 
 
+@pytest.mark.slow
 def test_a_hole_of_over_a_thousand_entries_is_skipped_as_one(tmp_path):
     store = open_store(tmp_path)
     Writer(store).train(1300, batch=1).save(1300)

@@ -70,8 +70,9 @@ def test_a_survey_holds_what_its_entries_repeat_only_once():
     assert found[-1].state == writer.log.state and held < stored / 4
 
 
+@pytest.mark.slow
 def test_a_leader_reads_no_whole_pack_to_check_a_few_entries(monkeypatch):
-    for module in "records", "holes", "folders":
+    for module in "log.records", "restores.missing_entries", "checkpoints.folders":
         monkeypatch.setattr(f"samebits.store.{module}.FOLDER_ENTRIES", 16)
     world = World()
     world.promises.on_create = lambda name: None

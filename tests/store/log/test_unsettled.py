@@ -30,6 +30,7 @@ def power(s3_url, monkeypatch):
     return power
 
 
+@pytest.mark.slow
 def test_status_shows_it_only_once_it_is_durable(power):
     url = power.store.url
     before = samebits.status(url)
@@ -51,6 +52,7 @@ def test_status_shows_the_end_of_a_copy_at_once(power):
     assert samebits.status(power.store.url).checkpoints == (2,)
 
 
+@pytest.mark.slow
 def test_log_shows_it_only_once_it_is_durable(power):
     def listed():
         return CliRunner().invoke(command, [power.store.url, "--entries"]).output.count("\n")
@@ -61,6 +63,7 @@ def test_log_shows_it_only_once_it_is_durable(power):
     assert listed() == entries
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_forgotten", [False, True])
 @pytest.mark.parametrize(
     "last_step",
@@ -96,6 +99,7 @@ def test_no_follower_of_steps_shows_a_rewind_that_is_then_forgotten(power, monke
     assert shown == Rewound(2, rechecks=shown.rechecks)
 
 
+@pytest.mark.slow
 def test_no_audit_names_a_head_that_is_then_forgotten(power, tmp_path):
     url, job = power.store.url, small_job()
     heads = {
@@ -110,6 +114,7 @@ def test_no_audit_names_a_head_that_is_then_forgotten(power, tmp_path):
     assert head in (tmp_path / "report.html").read_text()
 
 
+@pytest.mark.slow
 def test_verify_takes_the_head_that_its_writer_was_given(power):
     assert samebits.verify(power.store.url, RunLog(power.store).head).ok
 

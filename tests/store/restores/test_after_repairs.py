@@ -163,6 +163,7 @@ def test_a_repaired_parent_is_replayed_as_it_was_at_the_fork(prepare, job, run, 
     assert samebits.replay(fork, 1, job=job, plain=True).ok
 
 
+@pytest.mark.slow
 def test_a_replay_in_a_scratch_store_gets_past_a_forks_damaged_origin(prepare, job, run, tmp_path):
     prepare(run, 10)
     samebits.fork(run, job, fork := tmp_path / "fork")
@@ -197,6 +198,7 @@ def test_an_export_whose_step_has_lost_its_record_is_not_accused(prepare, job, r
     assert not found.problems and "step 6 was lost" in found.unchecked
 
 
+@pytest.mark.slow
 def test_inspect_in_a_scratch_store_gets_past_a_forks_damaged_origin(prepare, job, run, tmp_path):
     prepare(run, 10)
     samebits.fork(run, job, fork := tmp_path / "fork")

@@ -117,6 +117,7 @@ def test_a_checkpoint_that_a_wrong_result_voided_is_no_spare(prepare, train, run
         recovered(run, train, "lacks a void")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("computers", [{"plain": True}, {"ranks": 2, "hosts": 2}])
 def test_a_replay_passes_an_amendment_with_no_record_and_no_checkpoint(
     job, prepare, run, tmp_path, computers
@@ -251,6 +252,7 @@ def test_a_log_from_long_before_a_void_goes_forward_round_it(
     assert samebits.verify(run).ok
 
 
+@pytest.mark.slow
 def test_an_early_until_names_the_retired_checkpoint_that_is_whole(prepare, job, run, tmp_path):
     backup = backup_at(job, run, 2, tmp_path / "backup", until=10)
     replace_folder(backup, run, "checkpoints")

@@ -136,6 +136,7 @@ def test_no_cut_and_no_restore_undoes_a_logged_entry(tmp_path, entry, error, old
     assert outcomes == {(False, False), (False, True), (True, True)}
 
 
+@pytest.mark.slow
 @entries
 @pytest.mark.parametrize("older_by", [0, 1])
 def test_nor_does_a_kill_of_the_start_that_finishes_it(tmp_path, entry, older_by):

@@ -478,14 +478,16 @@ def test_a_void_beside_an_emptied_generations_entry_ends_no_host(emptied):
     assert not any(host.result for host in world.hosts) and len(world.promises.generations) == 4
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("by", ["a collection", "a start that trains no step"])
 def test_a_note_that_its_void_could_not_write_comes_with(by, prepare, run, tmp_path, monkeypatch):
     for until in 4, 6:
         prepare(run, until)
     backup = shutil.copytree(run, tmp_path / "backup")
     with monkeypatch.context() as patch:
-        for name in "void_notes._write_intent", "void_notes.mark_voided", "sweep.mark_voided":
-            patch.setattr(f"samebits.store.{name}", lambda *_: None)
+        for name in "_write_intent", "mark_voided":
+            patch.setattr(f"samebits.store.restores.void_notes.{name}", lambda *_: None)
+        patch.setattr("samebits.store.checkpoints.deletion.mark_voided", lambda *_: None)
         log = void_after_step_4(run, BAD_HOSTS)
     if by == "a collection":
         collect_garbage(log.store, log.state, retired=())

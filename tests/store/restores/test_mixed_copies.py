@@ -171,6 +171,7 @@ def test_the_next_start_marks_what_a_killed_rewind_did_not(run, monkeypatch):
     ]
 
 
+@pytest.mark.slow
 def test_an_outage_of_some_seconds_hides_no_splice(tmp_path):
     asked = []
 
@@ -203,8 +204,9 @@ def test_nor_does_one_that_outlasts_all_patience(tmp_path, begins_at, failures, 
     assert failed
 
 
+@pytest.mark.slow
 def test_a_pack_of_the_replaced_entries_hides_no_splice(tmp_path, monkeypatch):
-    for module in "records", "holes":
+    for module in "log.records", "restores.missing_entries":
         monkeypatch.setattr(f"samebits.store.{module}.FOLDER_ENTRIES", 16)
     monkeypatch.setattr("samebits.store.restores.splices.RECENT_ENTRIES", 5)
     store = spliced(tmp_path, 40).store
@@ -226,6 +228,7 @@ def test_any_later_start_marks_what_a_full_disk_had_no_room_for(run):
     assert (run / state_of(run).voided[0].folder / "voided").exists()
 
 
+@pytest.mark.slow
 def test_a_voided_checkpoint_serves_once_the_log_has_its_digest(prepare, train, run, tmp_path):
     prepare(run, 6)
     samebits.rewind(run, 4)

@@ -110,6 +110,7 @@ def right_digests(run, fresh):
     return digests(fresh)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(24))
 def test_it_resumes_or_names_the_command_that_goes_on(seed, tmp_path):
     run = History(tmp_path, random.Random(seed)).restore(tmp_path / "restored")

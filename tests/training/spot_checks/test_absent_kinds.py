@@ -16,6 +16,8 @@ from tests.cluster.simulation.world import Host, World
 from tests.training.harness import commit, gather, job_of, layout_of, llama, on_workers, take_steps
 from tests.training.spot_checks.test_checks import ALWAYS
 
+pytestmark = pytest.mark.slow
+
 SAVED = 20
 
 

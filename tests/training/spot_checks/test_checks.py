@@ -71,6 +71,7 @@ def test_a_third_host_confirms_who_computed_wrongly(phase, kernel, optimizer):
     assert {found.checker.host, found.third.host} == {0, 2}
 
 
+@pytest.mark.slow
 def test_a_checker_that_computes_wrongly_is_the_one_to_blame():
     found = rounds_with(layout_of([1, 1, 1]), {1: [("redo", ["norm"])]})[-1].difference
     assert found.wrong == found.checker
@@ -115,6 +116,7 @@ def rounds_with_rare_rows(errs, steps):
     return spawn.run_ranks(layout.ranks, lambda host: HostMemory(job.spec, layout, host), work)[0]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("first", [25, 50])
 def test_a_host_that_seldom_has_rows_is_checked_before_its_steps_are_cleared(first):
     last = rounds_with_rare_rows(lambda step: step >= first, first + 80)[-1]
@@ -122,10 +124,12 @@ def test_a_host_that_seldom_has_rows_is_checked_before_its_steps_are_cleared(fir
     assert last.difference.wrong.host == 2
 
 
+@pytest.mark.slow
 def test_steps_are_cleared_though_a_sound_host_seldom_has_rows():
     assert rounds_with_rare_rows(lambda step: False, 100)[-1].cleared >= 25
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("layout", "changes", "before"),
     [

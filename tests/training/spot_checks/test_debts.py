@@ -1,5 +1,7 @@
 """A host that has had rows, and then gets none."""
 
+import pytest
+
 from samebits.arithmetic.tree import Span
 from samebits.layout.assignment import BatchAssignment
 from samebits.store import open_store
@@ -38,6 +40,7 @@ def logged(checks, rounds):
     return checks
 
 
+@pytest.mark.slow
 def test_its_last_rows_are_never_cleared_though_later_steps_are():
     rounds = rounds_of(range(1, 90), lambda step: step <= 20)
     checks = logged(Checks().after_start(HOSTS, 0, 0), rounds)
@@ -57,6 +60,7 @@ def saved_after(steps, folder):
     return commit(job, folder, steps, gather(results).steps[-1][-1], shards)
 
 
+@pytest.mark.slow
 def test_a_restart_forgives_nothing(tmp_path):
     checkpoint = saved_after(5, tmp_path)
     restarted = Checks().after_start(HOSTS, 0, 0).after_start(HOSTS, 5, 5)

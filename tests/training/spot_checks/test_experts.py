@@ -21,6 +21,7 @@ def sparse_job(**train):
     return job_of(*llama(experts=ExpertsConfig(24, 2, 8, bias_rate=0.001)), **train)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("train", [{"precision": "bf16"}, LATE | {"precision": "int8"}])
 def test_sound_hosts_agree(train):
     job, layout = sparse_job(**train), layout_of([2, 2, 2], tp=2, micro_batch=2)

@@ -24,6 +24,7 @@ def difference_with(machines, bad_hosts, spoiled=ALIKE):
     return rounds_with(layout, faults, machines=machines)[-1].difference
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("machines", [(0, 1, 1), (1, 0, 1), (0, 0, 1, 1)])
 def test_two_hosts_of_a_bad_machine_do_not_outvote_a_sound_one(machines):
     bad_hosts = [host for host, machine in enumerate(machines) if machine == 1]
