@@ -30,6 +30,7 @@ from samebits.store.log.entries import (
     Saved,
     Start,
     Steps,
+    Vouched,
 )
 from samebits.store.log.records import Record
 from samebits.store.log.settling import settled_survey
@@ -186,6 +187,8 @@ def _describe(record: Record, after_fault: bool) -> tuple[EventKind, str] | None
             return "fault" if entry.outcome == "failed" else "end", words
         case Retired(readmitted=hosts) if hosts:
             return "generation", f"Readmitted {', '.join(hosts)}."
+        case Vouched():
+            return "generation", f"A user vouched for unproven steps{_because(entry.reason)}"
         case Rewound(fault=fault) if fault:
             return "rewind", fault.text
         case Rewound(found=found) if found:

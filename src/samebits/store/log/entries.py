@@ -253,6 +253,13 @@ class Retired(Struct, frozen=True, tag="retired"):
     lost_rows: tuple[Gap, ...] | UnsetType = UNSET
 
 
+class Vouched(Struct, frozen=True, tag="vouched"):
+    """A user states that the steps are right whose evidence an earlier release had dropped."""
+
+    reason: str
+    rechecks: Rechecks
+
+
 class Ended(Struct, frozen=True, tag="ended"):
     """A generation ended on purpose. One that crashes leaves no such entry.
 
@@ -321,7 +328,7 @@ class Amended(Struct, frozen=True, tag="amended"):
         return f"Amended from {step}{reason}: {'; '.join(self.changes) or 'no later changes'}."
 
 
-Entry = Start | Generation | Steps | Saved | Retired | Ended | Rewound | Amended
+Entry = Start | Generation | Steps | Saved | Retired | Vouched | Ended | Rewound | Amended
 
 
 class RunState(Struct, frozen=True):

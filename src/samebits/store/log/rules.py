@@ -22,6 +22,7 @@ from samebits.store.log.entries import (
     Saved,
     Start,
     Steps,
+    Vouched,
     settled,
 )
 from samebits.trust.doubts import STEPS_TO_LIFT_DOUBT, Doubt
@@ -66,6 +67,8 @@ def _fold(state: RunState, entry: Entry) -> RunState:
                 state = _note_failure(state, entry.failed)
             state = _note_recheck(state, entry)
             return replace(_retire(state, entry.checkpoints), damaged=damaged, checks=checks)
+        case Vouched():
+            return replace(state, rechecks=entry.rechecks)
         case Ended():
             _require_live(state, entry.generation)
             if entry.differed:  # A voided step stands in for the last one that is committed.
