@@ -25,6 +25,6 @@ A parent that can be read overrules a note only if its log has the entry at whic
 - *Deleting the notes, and refusing whenever the parent can't be read.* It is the only rule with no wrong pass. It breaks the promise and the first script, and a fork whose parent was deleted has nothing left to replay, so it would be refused for good.
 - *Deleting the notes, and warning.* The plain case, a dispute and then a renamed parent, would export wrong weights again. Where a note doesn't arrive, the rule above gives this same warning, so it is never worse.
 
-**What has no fix.** Take a fork that no note has reached, and delete its parent. Its bytes are the same whether or not the parent had found it wrong. So no reader can refuse the wrong one and keep the promise for the sound one. `test_a_fork_that_has_moved_hears_of_its_parents_dispute` shows it, as an expected failure.
+**What has no fix.** Take a fork that no note has reached, and delete its parent. Its bytes are the same whether or not the parent had found it wrong. So no reader can refuse the wrong one and keep the promise for the sound one. `test_readers_cannot_tell_if_a_moved_fork_missed_its_lost_parents_dispute` shows it.
 
 **Cost.** A fork writes up to two small files into its parent's `sources/children/`, if it may. Each verdict on a fork reads one more small file.

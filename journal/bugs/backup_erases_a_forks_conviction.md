@@ -10,7 +10,8 @@
 
 **Test:** `test_a_backup_keeps_the_evidence_that_its_moved_fork_missed` and the next, in `tests/audit/test_parents.py`.
 
-**Still open:** A backup that was made during a dispute stays unproven, if the parent was rechecked and archived before the next (`backup_keeps_a_cleared_doubt`). We tried a list of the states that the fork saw cleared, and the backup dropped its objections to those.
-That also dropped a later, true objection to the same state, so a wrong copy passed (`backup_erases_a_second_conviction`), and we undid it. `test_but_not_what_the_fork_has_seen_lifted` is expected to fail.
+**Later:** A backup that was made during a dispute stayed unproven, if the parent was rechecked and archived before the next (`backup_keeps_a_cleared_doubt`). We tried a list of the states that the fork saw cleared, and the backup dropped its objections to those.
+That also dropped a later, true objection to the same state, so a wrong copy passed (`backup_erases_a_second_conviction`), and we undid it.
+Now an objection is named by the hash of the parent's last entry with evidence. A fork that finds the parent without objection notes the names of all such entries, and a backup drops only those. A later conviction has a new name. `test_but_not_what_the_fork_has_seen_lifted` and the next two check that.
 
-**Cost:** A backup reads the parent's log. If a sound copy stays unproven, back up to a new place.
+**Cost:** A backup reads the parent's log. A note's writer reads all of it, if the parent has ever had evidence.

@@ -216,7 +216,6 @@ def test_a_backup_keeps_the_evidence_that_its_moved_fork_missed(spoiled, tmp_pat
     assert samebits.backup(moved, copy).ok and is_refused(copy) and is_refused(later)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A backup keeps what it has heard.")
 def test_but_not_what_the_fork_has_seen_lifted(sound, tmp_path):
     fork = fork_of(sound, tmp_path)
     dispute(sound, "bad", spoils=[9])
@@ -227,6 +226,18 @@ def test_but_not_what_the_fork_has_seen_lifted(sound, tmp_path):
     assert is_refused(away)
     assert samebits.backup(fork, away).ok and samebits.verify(away).ok
     assert cannot_tell(away)
+
+
+def test_even_if_only_the_backup_had_heard_of_it(sound, tmp_path):
+    moved = (fork := fork_of(sound, tmp_path)).rename(tmp_path / "moved")
+    dispute(sound, "bad", spoils=[9])
+    samebits.backup(moved, copy := tmp_path / "copy")
+    away = copy.rename(tmp_path / "away")
+    moved.rename(fork)
+    train(sound, "third", 10)
+    shutil.rmtree(sound)
+    assert is_refused(away)
+    assert samebits.backup(fork, away).ok and cannot_tell(away)
 
 
 def test_a_lifted_doubt_erases_no_later_one_from_a_backup(sound, tmp_path):
@@ -269,12 +280,12 @@ def test_only_what_the_format_lists_is_needed(spoiled, tmp_path):
     assert is_refused(fork)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It has the bytes of a sound fork.")
-def test_a_fork_that_has_moved_hears_of_its_parents_dispute(spoiled, tmp_path):
+def test_readers_cannot_tell_if_a_moved_fork_missed_its_lost_parents_dispute(spoiled, tmp_path):
     fork = fork_of(spoiled, tmp_path).rename(tmp_path / "moved")
     dispute(spoiled)
-    shutil.rmtree(spoiled)
-    assert not samebits.verify(fork).ok
+    archive = spoiled.rename(tmp_path / "archive")
+    assert cannot_tell(fork)
+    assert samebits.verify(fork, parents=[archive]).unproven
 
 
 @pytest.mark.parametrize("wrong", ["parent", "replay"])

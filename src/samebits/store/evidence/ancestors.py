@@ -19,10 +19,19 @@ from samebits.store.backends.files import Store, open_store
 from samebits.store.checkpoints.folders import checkpoint_in, list_folders, saved_past_the_log
 from samebits.store.checkpoints.manifests import VOIDED
 from samebits.store.checkpoints.self_description import intact_description
-from samebits.store.evidence.findings import doubt_from_a_finding
+from samebits.store.evidence.findings import doubt_from_a_finding, unlogged_findings
 from samebits.store.hashed import decode_hashed
 from samebits.store.log.description import read_sources
-from samebits.store.log.entries import Checkpoint, Descent, RunState, checkpoint_folder
+from samebits.store.log.entries import (
+    Checkpoint,
+    Descent,
+    Ended,
+    Entry,
+    Retired,
+    Rewound,
+    RunState,
+    checkpoint_folder,
+)
 from samebits.store.log.records import Flaw, Record, has_entry, last_index, read_record
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.survey import last_good_state, survey
@@ -62,6 +71,7 @@ class Objection(Struct, frozen=True):
     A replay of these `steps` on other machines lifts it. With no steps, only that run can.
     Unless it is the `parents` own, the child may train on. A user may have `accepted` it.
     That run had these `suspects` at this `entry` of its log, which is an index and a hash.
+    If its log is the only ground, the objection has a `name`, that of its last evidence then.
     """
 
     text: str
@@ -73,6 +83,7 @@ class Objection(Struct, frozen=True):
     accepted: bool = False
     suspects: tuple[str, ...] = ()
     entry: tuple[int, str] | None = None
+    name: str = ""
 
     def describe(self) -> str:
         advice = " On another machine, `samebits train` of this run replays those steps."
@@ -83,12 +94,14 @@ class Noted(Struct, frozen=True):
     """A child's note: its origins, nearest first, and what their runs last had against them.
 
     Those runs were then searched for the steps of these `suspects` of the child.
+    With the evidence of the `lifted` names in their logs, they have had nothing against it.
     """
 
     objections: tuple[Objection, ...] = ()
     origins: tuple[Origin, ...] = ()
     suspects: tuple[str, ...] = ()
     authors: tuple[str, ...] = ()  # the hostnames that are known to have trained those runs
+    lifted: tuple[str, ...] = ()
 
 
 def unproven_origins(
@@ -98,12 +111,14 @@ def unproven_origins(
     accepted: bool = False,
     moved: Sequence[str] = (),
     histories: Histories | None = None,
+    lifted: set[str] | None = None,
 ) -> Iterator[Objection]:
     """What a run's origin, and that one's in turn, have against it.
 
     Unless the `accepted` are wanted too, it ends at a fork that was made from a named folder.
     The `moved` places, nearest first, replace the recorded ones. A caller that asks about many
     children of a run passes the same `histories` each time, so that its log is read only once.
+    If it passes `lifted`, objections get their names, and that set those that no longer hold.
     It raises at its end if one of those runs can't be read whole. That is `Refused` if the run is
     gone from its recorded place, or is in another store.
     """
@@ -129,6 +144,8 @@ def unproven_origins(
             there = replace(origin, url=place or origin.url)
             parent = _Parent(there, store, children, remembered, histories)
             found, problem = list(parent.objections()), parent.unread
+            if lifted is not None and not problem:
+                found = parent.named(found, lifted)
         except Refused as error:
             parent, found, problem = None, [], error
         noted = read_note(store) if problem else Noted()
@@ -196,7 +213,8 @@ def origin_of(store: Store, state: RunState) -> Origin | None:
 def doubt_about_rewound(log: RunLog, checkpoint: Checkpoint) -> str | None:
     """Why a checkpoint that the log has voided or rewound is unproven, if it is."""
     departed = Departed(log.history(), checkpoint.step, checkpoint.digest)
-    return departed.reason or why_unproven(log.state, departed.shared or 0)
+    state = log.state
+    return departed.reason or why_unproven(state, departed.shared or 0)
 
 
 def _open_parent(url: str) -> RunLog:
@@ -206,6 +224,13 @@ def _open_parent(url: str) -> RunLog:
         if last_index(open_store(url)) >= 0:
             raise
     raise Refused(f"There is no run in {url}.")
+
+
+def _is_evidence(entry: Entry) -> bool:
+    """Whether it can leave a step unproven that was not."""
+    if isinstance(entry, Retired):
+        return bool(entry.rechecks or entry.failed or entry.disputed or entry.agreed)
+    return isinstance(entry, Rewound) or (isinstance(entry, Ended) and entry.outcome == "failed")
 
 
 class _Parent:
@@ -257,6 +282,24 @@ class _Parent:
             name = first.machine or "a machine"
             reason = f"{name} computed step {first.first}, and has been suspected since."
             yield self._objection(reason, steps, parents=False)
+
+    def named(self, objections: list[Objection], lifted: set[str]) -> list[Objection]:
+        """Gives its `objections` their name. If it has none, all its evidence is `lifted`.
+
+        A log's verdict on a state can only get worse by an entry with evidence. So one that is
+        lifted by its name never takes a later one with it.
+        """
+        rechecks = self.state.rechecks
+        if not (rechecks.accused or rechecks.agreements or rechecks.suspicions):
+            return objections
+        names = [each.hash[:16] for each in self._history if _is_evidence(each.entry)]
+        if self.unread or self._forgotten or not names:
+            return objections
+        if not any(each.parents for each in objections):
+            lifted.update(names)
+        if self._noted_doubt() or unlogged_findings(self.store, self.state):
+            return objections
+        return [replace(each, name=names[-1]) if each.parents else each for each in objections]
 
     def _objection(
         self, reason: str, steps: tuple[Gap, ...] = (), parents: bool = True

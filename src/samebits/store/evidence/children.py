@@ -73,7 +73,8 @@ class Notes:
 def copy_notes(source: Store, state: RunState, target: Store) -> list[str]:
     """Gives a backup the places of a run's children, and its note. Returns any problem.
 
-    The backup may have heard more than the run. So it keeps that, unless all ancestors can be read.
+    The backup may have heard more than the run. So it keeps that, unless all ancestors can be read,
+    or the run has seen that very objection lifted.
     """
     for name in _sound_files(source):
         if name != OBJECTIONS and (data := source.read(name)):
@@ -192,10 +193,12 @@ def _write_note(
     if not noted.origins:
         noted = replace(noted, origins=tuple(origins), authors=_authors_of(origins[0], store))
     found: list[Objection] = []
-    suspects = noted.suspects
+    suspects, lifted = noted.suspects, set(noted.lifted)
     try:
         found.extend(
-            unproven_origins(store, state, accepted=True, moved=moved, histories=histories)
+            unproven_origins(
+                store, state, accepted=True, moved=moved, histories=histories, lifted=lifted
+            )
         )
         suspects = suspects_in([state.rechecks])
     except SamebitsError as error:
@@ -203,9 +206,11 @@ def _write_note(
             suspects = tuple(sorted({*suspects, *state.rechecks.accused}))
         else:
             heard = (*read_note(store).objections, *heard)
-        texts = {each.text for each in found}
-        found += {each.text: each for each in heard if each.text not in texts}.values()
-    data, _ = encode_hashed(replace(noted, objections=tuple(found), suspects=suspects))
+        known = {(each.text, each.name) for each in found}
+        others = {(each.text, each.name): each for each in heard if each.name not in lifted}
+        found += (each for key, each in others.items() if key not in known)
+    noted = replace(noted, objections=tuple(found), suspects=suspects, lifted=tuple(sorted(lifted)))
+    data, _ = encode_hashed(noted)
     _put(target or store, OBJECTIONS, data)
 
 
