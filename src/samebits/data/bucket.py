@@ -5,7 +5,7 @@ import math
 import os
 import posixpath
 from collections import OrderedDict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager
 from contextvars import ContextVar
@@ -23,6 +23,7 @@ from samebits.system.signals import interruptible
 
 if TYPE_CHECKING:
     from samebits.store.backends.bucket import Bucket
+    from samebits.store.backends.listings import Listed, Listing
 
 Answer = TypeVar("Answer")
 
@@ -41,16 +42,16 @@ class _Gone(OSError):
 
 
 class _Bucket:
-    """A client, and the folders that it has listed. Each process makes its own."""
+    """A client, and the folders that it has listed. Each process makes a client of its own."""
 
     def __init__(self, url: str, worked: bool = False) -> None:
         self.url = url
         self._worked = worked  # for the process that this is a copy from
         self._answered = worked
-        self._folders: dict[str, tuple[dict[str, int], Sequence[str]]] = {}
+        self._folders: dict[str, Listing] = {}
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _Bucket, (self.url, self._answered)
+        return _Bucket, (self.url, self._answered), {"_folders": dict(self._folders)}
 
     def ask(self, key: str, request: Callable[["Bucket"], Answer], patience: float) -> Answer:
         """Tries for `patience` seconds after a failure, and longer if throttled or in mid-run."""
@@ -75,8 +76,8 @@ class _Bucket:
                 return answer
             sleep(1)
 
-    def listed(self, folder: str) -> tuple[dict[str, int], Sequence[str]]:
-        """The sizes of a folder's files by key, and its folders. One request spares thousands."""
+    def listed(self, folder: str) -> "Listing":
+        """One request spares thousands."""
         if folder not in self._folders:
             self._folders[folder] = self.ask(folder, lambda c: c.listing(folder), _FIRST_PATIENCE)
         return self._folders[folder]
@@ -119,22 +120,24 @@ class Remote:
         return self.with_name(self.stem + suffix)
 
     def exists(self) -> bool:
-        return self._key in self._siblings()
+        return self._listed() is not None
 
     def size(self) -> int:
-        if not self.exists():
+        if not (listed := self._listed()):
             raise Refused(f"There is no file {self}.")
-        return self._siblings()[self._key]
+        return listed.size
 
     def etag(self) -> str | None:
-        return self._bucket.ask(self._key, lambda client: client.etag(self._key), _OUTAGE)
+        listed = self._listed()
+        return self._bucket.ask(self._key, lambda client: client.etag(self._key, listed), _OUTAGE)
 
     def read(self, start: int, stop: int, patience: float = 0) -> bytes:
         """These bytes, or fewer if the object ends among them."""
+        listed = self._listed()
 
         def request(client: "Bucket") -> bytes:
-            data = bytes(client.read_range(self._key, start, stop))
-            if start < stop and not data and client.size(self._key) is None:
+            data = bytes(client.read_range(self._key, start, stop, listed))
+            if start < stop and not data and client.size(self._key, listed) is None:
                 raise _Gone("it is gone. Restore the file")
             return data
 
@@ -148,8 +151,8 @@ class Remote:
     def _key(self) -> str:
         return self.url[len(self._bucket.url) + 1 :]
 
-    def _siblings(self) -> dict[str, int]:
-        return self._bucket.listed(self._key.rpartition("/")[0])[0]
+    def _listed(self) -> "Listed | None":
+        return self._bucket.listed(self._key.rpartition("/")[0]).files.get(self._key)
 
 
 File = Path | Remote

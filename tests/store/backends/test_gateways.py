@@ -242,7 +242,9 @@ def test_a_minio_with_several_pools_is_always_refused(tmp_path, monkeypatch, poo
     server = Minio(tmp_path, [tmp_path / each for each in pools], on_one_disk=True).start()
     try:
         store = open_store(server.use(monkeypatch))
-        store.backend._extra_requests._client.create_bucket(Bucket=BUCKET)
+        session = needs.module("botocore.session").Session({"profile": (None, None, None, None)})
+        endpoint = server.environment["AWS_ENDPOINT_URL"]
+        session.create_client("s3", endpoint_url=endpoint).create_bucket(Bucket=BUCKET)
         for _ in range(4):
             if len(pools) == 1:
                 probe(store)

@@ -5,8 +5,9 @@ from urllib.parse import quote
 import pytest
 
 from samebits.errors import Unavailable
-from samebits.store.backends.extra_requests import ExtraRequests
-from samebits.store.backends.versions import purge
+from samebits.store.backends.aws import settings_for
+from samebits.store.backends.s3_deletion import purge
+from samebits.store.backends.s3_requests import Requests
 from tests import needs
 from tests.store.backends.test_profiles import ROLE, server, write  # noqa: F401
 
@@ -38,7 +39,7 @@ def test_a_profiles_failure_shows_no_key(sts, answer):
 
 @pytest.mark.parametrize("answer", ANSWERS)
 def test_a_failure_to_delete_versions_shows_no_key_and_may_pass(sts, answer):
-    requests = ExtraRequests("s3://runs/a", {"endpoint": sts.url}, 60)
+    requests = Requests(settings_for("s3://runs/a", 60), 60)
     sts.answer = ANSWERS[answer]
     with pytest.raises(OSError) as error:
         purge(requests, "a")

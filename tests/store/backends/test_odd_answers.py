@@ -1,5 +1,6 @@
 """Answers that look like a success, or like the store's own word, and are not."""
 
+import re
 import threading
 from base64 import b64encode
 from hashlib import md5
@@ -7,7 +8,7 @@ from http.server import ThreadingHTTPServer
 
 import pytest
 
-from samebits.errors import Unavailable
+from samebits.errors import Refused, Unavailable
 from samebits.store import open_store
 from tests import needs
 from tests.store.servers import StandIn, environment_for
@@ -42,12 +43,16 @@ class Deleter(StandIn):
             return self.reply("")
         version = f"<Version>{KEY}<VersionId>1</VersionId></Version>" * self.server.there
         found = f"<Contents>{KEY}{WHEN}<Size>1</Size></Contents>" * self.server.there
-        return self.reply(f"<List>{version if '?versions' in self.path else found}</List>")
+        root, items = (
+            ("ListVersions", version) if "?versions" in self.path else ("ListBucket", found)
+        )
+        return self.reply(f"<{root}Result><IsTruncated>false</IsTruncated>{items}</{root}Result>")
 
     def do_POST(self):
         body = self.rfile.read(int(self.headers["Content-Length"])).decode()
+        keys = "".join(f"<Deleted>{key}</Deleted>" for key in re.findall("<Key>.*?</Key>", body))
         if KEY not in body or self.server.versioned != ("VersionId" in body):
-            return self.reply(f"<DeleteResult><Deleted>{KEY}</Deleted></DeleteResult>")
+            return self.reply(f"<DeleteResult>{keys}</DeleteResult>")
         if self.headers["Content-MD5"] != b64encode(md5(body.encode()).digest()).decode():
             return self.reply("<Error><Code>MissingContentMD5</Code></Error>", 400)
         if self.server.refusal:
@@ -57,7 +62,7 @@ class Deleter(StandIn):
             error = f"{KEY}<Code>{self.server.codes.pop()}</Code><Message>No.</Message>"
             return self.reply(f"<DeleteResult><Error>{error}</Error></DeleteResult>")
         self.server.there = False
-        return self.reply(f"<DeleteResult><Deleted>{KEY}</Deleted></DeleteResult>")
+        return self.reply(f"<DeleteResult>{keys}</DeleteResult>")
 
     do_HEAD = do_GET
 
@@ -101,15 +106,21 @@ def test_a_version_that_may_not_be_deleted_stays(deleter):
 
 
 @pytest.mark.parametrize(
-    ("refusal", "codes"),
+    ("refusal", "codes", "verdict"),
     [
-        ((429, "TooManyRequests"), []),
-        ((400, "MalformedXML"), []),
-        ((403, "InvalidAccessKeyId"), []),
-        (None, ["Unheard"] * 1000),
+        ((429, "TooManyRequests"), [], Unavailable),
+        ((400, "MalformedXML"), [], Refused),
+        ((403, "InvalidAccessKeyId"), [], Refused),
+        (None, ["Unheard"] * 1000, Unavailable),
     ],
 )
-def test_no_other_failure_to_delete_a_version_is_swallowed(deleter, refusal, codes):
+def test_no_other_failure_to_delete_a_version_is_swallowed(deleter, refusal, codes, verdict):
     deleter.versioned, deleter.refusal, deleter.codes = True, refusal, codes
-    with pytest.raises(Unavailable, match=refusal[1] if refusal else "Unheard"):
+    with pytest.raises(verdict, match=refusal[1] if refusal else "Unheard"):
+        open_store("s3://runs/a", patience=0).delete("folder")
+
+
+def test_keys_that_may_not_delete_are_refused(deleter):
+    deleter.versioned, deleter.codes = False, ["AccessDenied"] * 1000
+    with pytest.raises(Refused, match="denied access"):
         open_store("s3://runs/a", patience=0).delete("folder")

@@ -17,7 +17,6 @@ from samebits.store import open_store
 from samebits.store.checkpoints.manifests import read_manifest
 from samebits.store.log.entries import Rewound
 from samebits.store.log.run_log import RunLog
-from tests import needs
 from tests.store.servers import use_azure
 from tests.store.test_rejections import UNANSWERED, Handler, server  # noqa: F401
 from tests.store.writer import Writer, load, spied
@@ -261,14 +260,3 @@ def test_a_gateways_page_is_no_object(server, monkeypatch):  # noqa: F811
     for call in store.read, store.size:
         with pytest.raises(Unavailable, match="web page"):
             call("a")
-
-
-def test_a_gateways_page_is_no_empty_folder(s3_url, monkeypatch):
-    """obstore takes any markup for a listing with nothing in it."""
-    obstore, store = needs.module("obstore"), open_store(s3_url)
-    store.create("data/a", [b"1"])
-    pages, real = [{"objects": [], "common_prefixes": []}], obstore.list_with_delimiter
-    monkeypatch.setattr(
-        obstore, "list_with_delimiter", lambda *given: pages.pop() if pages else real(*given)
-    )
-    assert store.list("data") == ["a"]

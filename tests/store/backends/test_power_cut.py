@@ -7,6 +7,7 @@ import pytest
 
 import samebits
 from samebits.store import open_store
+from samebits.store.backends.minio import Server
 from tests import needs
 from tests.cluster.network import Network
 from tests.jobs import small_job
@@ -65,7 +66,7 @@ def test_a_saved_step_outlasts_it(drives):
 
 def test_keys_that_may_not_make_a_file_durable_are_refused(server):  # noqa: F811
     store = open_store("s3://runs/a", patience=0)
-    store.backend._has_several_drives = True
+    store.backend._server = Server.DRIVES
     server.errors = [(200, ""), (403, "AccessDenied")]
     with pytest.raises(samebits.Refused, match="s3:DeleteObjectTagging"):
         store.create("shard", [b"1"])

@@ -125,12 +125,12 @@ def test_variables_come_first_and_then_the_profile(server, monkeypatch, variable
 )
 def test_a_profile_names_the_server_unless_a_variable_does(server, monkeypatch, lines):
     """No request is made: a client that missed the profile's server would go to Amazon."""
-    from samebits.store.backends.aws import profile_settings
+    from samebits.store.backends.aws import settings_for
 
-    server.config.write_text(f"[default]\n{keys('usual')}{lines.format(server.url)}\n")
-    assert "endpoint" not in profile_settings(1)
+    server.config.write_text(f"[default]\n{keys('usual')}{lines.format(server.url + '/own')}\n")
+    assert settings_for("s3://runs", 1).endpoint == server.url
     monkeypatch.delenv("AWS_ENDPOINT_URL")
-    assert profile_settings(1)["endpoint"] == server.url
+    assert settings_for("s3://runs", 1).endpoint == f"{server.url}/own"
 
 
 def test_keys_that_expire_are_renewed_and_a_failure_to_renew_may_pass(

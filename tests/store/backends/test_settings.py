@@ -1,7 +1,6 @@
 """Settings of S3 clients. No test here sends a request to anything but a server of its own."""
 
 import json
-import os
 import ssl
 import subprocess
 import threading
@@ -11,23 +10,24 @@ import pytest
 
 from samebits.errors import Refused, Unavailable
 from samebits.store import open_store
-from samebits.store.backends.minio import has_several_drives
-from samebits.store.backends.versions import purge
+from samebits.store.backends.minio import Server, identify
 from tests import needs
 from tests.store.servers import BUCKET, environment_for, minio, s3_url  # noqa: F401
 from tests.store.test_rejections import Handler, server  # noqa: F401
 
 
 @pytest.mark.parametrize("name", ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"])
-def test_the_client_for_versions_has_the_stores_endpoint(server, monkeypatch, name):  # noqa: F811
+def test_both_clients_have_the_stores_endpoint(server, monkeypatch, name):  # noqa: F811
     """It only reads the client's settings, since a request might go to Amazon."""
     needs.module("botocore")
     own = environment_for(server.server_port)["AWS_ENDPOINT_URL"]
     monkeypatch.delenv("AWS_ENDPOINT_URL")
     monkeypatch.setenv(name, own)
     monkeypatch.setenv("AWS_REGION", "eu-west-3")
-    settings = open_store("s3://runs/a").backend._extra_requests._client.meta
-    assert (settings.endpoint_url, settings.region_name) == (own, "eu-west-3")
+    backend = open_store("s3://runs/a").backend
+    ours, obstores = backend._requests.settings, backend._client.config
+    assert (ours.endpoint, ours.region) == (own, "eu-west-3")
+    assert (obstores["endpoint"], obstores["region"]) == (own, "eu-west-3")
 
 
 @pytest.mark.parametrize(
@@ -59,13 +59,14 @@ def test_keys_that_had_expired_when_given_are_worth_a_retry(server, monkeypatch,
         open_store("s3://runs/a", patience=0.05).read("a")
 
 
-def test_the_client_for_versions_trusts_what_the_system_does(monkeypatch, tmp_path):
+def test_both_clients_trust_what_the_system_does_and_nothing_else(monkeypatch, tmp_path):
     needs.module("botocore")
     needs.module("obstore")
     key, certificate = tmp_path / "key", tmp_path / "certificate"
     line = [needs.program("openssl"), "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-days", "2"]
     line += ["-keyout", key, "-out", certificate, "-subj", "/CN=store"]
-    subprocess.run([*line, "-addext", "subjectAltName=IP:127.0.0.1"], check=True)
+    no_authority = "-addext", "basicConstraints=critical,CA:FALSE"
+    subprocess.run([*line, "-addext", "subjectAltName=IP:127.0.0.1", *no_authority], check=True)
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(certificate, key)
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as secure:
@@ -73,14 +74,20 @@ def test_the_client_for_versions_trusts_what_the_system_does(monkeypatch, tmp_pa
         secure.errors, secure.taken, secure.begun, secure.requests = [], 0, [], []
         for name, value in environment_for(secure.server_port).items():
             monkeypatch.setenv(name, value.replace("http:", "https:"))
-        monkeypatch.setenv("SSL_CERT_FILE", str(certificate))
         threading.Thread(target=secure.serve_forever, args=(0.01,)).start()
         try:
-            purge(open_store("s3://runs/a").backend._extra_requests, "a")
-            assert not has_several_drives(os.environ["AWS_ENDPOINT_URL"], 60)
+            doubting = open_store("s3://runs/a", patience=0)
+            for request in doubting.read, doubting.list:
+                with pytest.raises(Refused, match="SSL_CERT_FILE"):
+                    request("a")
+            monkeypatch.setenv("SSL_CERT_FILE", str(certificate))
+            backend = open_store("s3://runs/a").backend
+            assert backend.read("a", 1) == b""
+            assert identify(backend._requests) is Server.OTHER
+            backend._requests.delete("a", {})
         finally:
             secure.shutdown()
-    assert secure.requests == ["GET"]
+    assert secure.requests == ["GET", "DELETE"]
 
 
 def test_a_folders_marker_is_no_file(minio, s3_url):  # noqa: F811

@@ -1,109 +1,179 @@
-"""AWS profiles, which obstore doesn't read. botocore resolves them, as it does for the AWS CLI."""
+"""The settings and keys that all of an S3 store's clients share, from variables or a profile."""
 
 import os
 import re
+import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
-from importlib.util import find_spec
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
+from urllib.parse import urlsplit
 
 from samebits.errors import Refused, Rejected
-from samebits.store.backends.throttling import is_throttling
+from samebits.store.backends.failures import is_throttling
 
 if TYPE_CHECKING:
     from obstore.store import S3Credential
 
-ENDPOINTS = (
-    "AWS_ENDPOINT_URL_S3",
-    "AWS_ENDPOINT_URL",
-    "AWS_ENDPOINT",
-)  # The first that is set counts.
-REGIONS = ("AWS_REGION", "AWS_DEFAULT_REGION")
+# Of each group, the first that is set counts.
+_ENDPOINTS = ("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT")
+_REGIONS = ("AWS_REGION", "AWS_DEFAULT_REGION")
 _PROFILES = ("AWS_PROFILE", "AWS_DEFAULT_PROFILE")
 _FILES = {"AWS_CONFIG_FILE": "~/.aws/config", "AWS_SHARED_CREDENTIALS_FILE": "~/.aws/credentials"}
-# obstore asks again five minutes before this is up. botocore renews keys ten or more before theirs.
+_RENEWED_BEFORE = timedelta(minutes=5)  # their end, as obstore does
 _GOOD_FOR = timedelta(minutes=6)
+_LAST_SECONDS = 600  # of keys that expire, in which a new source of them is asked each time
 _IN_FILES = ("shared-credentials-file", "config-file")  # botocore's names for those sources
 _LONGEST_WAIT = 60.0  # seconds
 
 
-def profile_settings(wait: float) -> dict[str, Any]:
-    """Arguments for `S3Store` from the profile in force, if any. The AWS_* variables come first.
+class Keys:
+    """The keys in the variables, or else those that botocore finds, as it does for the AWS CLI.
 
-    A service that gives keys may take `wait` seconds to answer.
+    Their source may take `wait` seconds to answer. A look that fails leaves nothing behind.
     """
-    name = _first_of(_PROFILES)
-    files = [os.path.expanduser(os.environ.get(*item)) for item in _FILES.items()]
-    if not name and (_given("AWS_ACCESS_KEY_ID") or not any(map(os.path.isfile, files))):
-        return {}
-    name = name or "default"
-    if not find_spec("botocore"):
-        raise Refused(f"The AWS profile {name!r} needs: pip install 'samebits[s3]'.")
 
-    with _explained(name):
-        session = _session(wait)
-        profile = session.get_scoped_config()
-        if "mfa_serial" in profile and not _given("AWS_ACCESS_KEY_ID"):
-            raise Refused(
-                f"The AWS profile {name!r} asks for an MFA code, which nobody can type into a job. "
-                "Use a profile without mfa_serial."
+    def __init__(self, wait: float) -> None:
+        self._wait, self._lock = wait, threading.Lock()
+        self._source: Any = None
+        self._may_take_a_role = True  # not in place of a file's keys, while that is being rewritten
+        self._keys: S3Credential | None = None
+        self.are_fixed = _given("AWS_ACCESS_KEY_ID")
+        if self.are_fixed:
+            if not _given("AWS_SECRET_ACCESS_KEY"):
+                raise Refused("AWS_ACCESS_KEY_ID is set, so set AWS_SECRET_ACCESS_KEY too.")
+            self._keys = {
+                "access_key_id": os.environ["AWS_ACCESS_KEY_ID"],
+                "secret_access_key": os.environ["AWS_SECRET_ACCESS_KEY"],
+                "token": os.environ.get("AWS_SESSION_TOKEN") or None,
+                "expires_at": None,
+            }
+
+    def current(self) -> "S3Credential":
+        with self._lock:
+            end = self._keys["expires_at"] if self._keys else None
+            if not self._keys or (end and end - _RENEWED_BEFORE <= datetime.now(UTC)):
+                self._keys = self._look()
+            return self._keys
+
+    def _look(self) -> "S3Credential":
+        source, self._source = self._source, None  # A source would remember its failure.
+        with _explained():
+            if not source or _is_spent(source):
+                source = _session(self._wait, self._may_take_a_role).get_credentials() or source
+            keys = source and source.get_frozen_credentials()
+        if not keys:
+            raise OSError(
+                "There are no keys, and this machine gave no role. Set AWS_PROFILE, or "
+                "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
             )
-        services = session.full_config.get("services", {}).get(profile.get("services"), {})
-        credentials = session.get_credentials()
-
-    def keys() -> "S3Credential":
-        with _explained(name):
-            # botocore renews keys that expire, but never reads its files a second time.
-            latest = _session(wait).get_credentials() if credentials.method in _IN_FILES else None
-            now = (latest or credentials).get_frozen_credentials()
+        self._source, self._may_take_a_role = source, source.method not in _IN_FILES
         return {
-            "access_key_id": now.access_key,
-            "secret_access_key": now.secret_key,
-            "token": now.token,
+            "access_key_id": keys.access_key,
+            "secret_access_key": keys.secret_key,
+            "token": keys.token,
             "expires_at": datetime.now(UTC) + _GOOD_FOR,
         }
 
-    settings: dict[str, Any] = {}
-    if credentials:
-        keys()  # Here a failure keeps its kind, which it would lose inside obstore.
-        settings["credential_provider"] = keys
-    if not _given(*REGIONS):
-        settings["region"] = profile.get("region")
-    if not _given(*ENDPOINTS):
-        settings["endpoint"] = (profile | services.get("s3", {})).get("endpoint_url")
-    return {key: value for key, value in settings.items() if value}
+
+def _is_spent(source: Any) -> bool:
+    """botocore never reads a file again, and after a failure it renews no keys for minutes."""
+    can_renew = hasattr(source, "refresh_needed")
+    return bool(source.refresh_needed(_LAST_SECONDS) if can_renew else source.method in _IN_FILES)
 
 
-def new_session() -> Any:
-    """A botocore session that reads the variables as obstore does, and puts a profile first."""
+class Settings(NamedTuple):
+    bucket: str
+    prefix: str
+    endpoint: str
+    region: str
+    is_amazon: bool
+    is_virtual_host: bool  # The endpoint then names the bucket already.
+    requester_pays: bool
+    deletes_singly: bool
+    keys: Keys | None  # None for a public bucket
+
+
+def settings_for(url: str, wait: float) -> Settings:
+    """Those for `s3://bucket/prefix`. The AWS_* variables come before a profile."""
+    for name in (*_ENDPOINTS, *_REGIONS, "AWS_ACCESS_KEY_ID", "AWS_SESSION_TOKEN"):
+        if re.search(r"[^!-~]", os.environ.get(name, "")):
+            raise Refused(f"{name} has a space, a line feed or another stray character in it.")
+    if _is_on("AWS_S3_EXPRESS"):
+        raise Refused("S3 Express is not supported. Unset AWS_S3_EXPRESS, and use another bucket.")
+    bucket, _, prefix = url.removeprefix("s3://").partition("/")
+    profile, is_virtual_host = _profile(wait), _is_on("AWS_VIRTUAL_HOSTED_STYLE_REQUEST")
+    region = _first_of(_REGIONS) or profile.get("region") or "us-east-1"
+    if endpoint := _first_of(_ENDPOINTS) or profile.get("endpoint_url"):
+        name = next(filter(_given, _ENDPOINTS), "The AWS profile's endpoint_url")
+        require_address(name, endpoint)
+    amazons = f"https://{f'{bucket}.' if is_virtual_host else ''}s3.{region}.amazonaws.com"
+    return Settings(
+        bucket=bucket,
+        prefix=prefix.strip("/"),
+        endpoint=(endpoint or amazons).rstrip("/"),
+        region=region,
+        is_amazon=not endpoint,
+        is_virtual_host=is_virtual_host,
+        requester_pays=_is_on("AWS_REQUEST_PAYER"),
+        deletes_singly=_is_on("AWS_DISABLE_BULK_DELETE"),
+        keys=None if _is_on("AWS_SKIP_SIGNATURE") else Keys(wait),
+    )
+
+
+def require_address(name: str, endpoint: str) -> None:
+    parts = urlsplit(endpoint)
+    if parts.scheme not in ("http", "https") or not parts.netloc:
+        raise Refused(f"{name} must begin with http:// or https://, unlike {endpoint!r}.")
+
+
+def _profile(wait: float) -> dict[str, str]:
+    """The profile in force, if any, with its section for S3."""
+    files = [os.path.expanduser(os.environ.get(*item)) for item in _FILES.items()]
+    has_keys = _given("AWS_ACCESS_KEY_ID")
+    if not _given(*_PROFILES) and (has_keys or not any(map(os.path.isfile, files))):
+        return {}
+    with _explained():
+        session = _session(wait, roles=False)
+        profile = session.get_scoped_config()
+        services = session.full_config.get("services", {}).get(profile.get("services"), {})
+    if "mfa_serial" in profile and not has_keys:
+        raise Refused(
+            f"The AWS profile {_profile_name()!r} asks for an MFA code, which nobody can type into "
+            "a job. Use a profile without mfa_serial."
+        )
+    return dict(profile | services.get("s3", {}))
+
+
+def _session(wait: float, roles: bool) -> Any:
+    """A botocore session that puts a profile before a pod's, a container's or a machine's role."""
+    from botocore.config import Config  # botocore is slow to import
+    from botocore.credentials import InstanceMetadataProvider
     from botocore.session import Session
+    from botocore.utils import InstanceMetadataFetcher
 
     session = Session(
         {
             "profile": (None, None, _first_of(_PROFILES), None),
-            "region": ("region", [name for name in REGIONS if _given(name)], None, None),
+            "region": ("region", [name for name in _REGIONS if _given(name)], None, None),
         }
     )
-    sources = session.get_component("credential_provider")
-    pods_role = sources.get_provider("assume-role-with-web-identity")
-    sources.remove(pods_role.METHOD)
-    sources.insert_after("config-file", pods_role)
-    return session
-
-
-def _session(wait: float) -> Any:
-    from botocore.config import Config
-
-    session = new_session()
     wait = min(wait, _LONGEST_WAIT)
     twice = {"total_max_attempts": 2}  # `Store` waits out a longer outage
     session.set_default_client_config(
         Config(connect_timeout=wait, read_timeout=wait, retries=twice)
     )
-    # obstore looks for a container's or a machine's role itself, and retries.
-    for source in ("container-role", "iam-role"):
-        session.get_component("credential_provider").remove(source)
+    sources = session.get_component("credential_provider")
+    pods_role = sources.get_provider("assume-role-with-web-identity")
+    sources.remove(pods_role.METHOD)
+    sources.insert_after("config-file", pods_role)
+    if address := os.environ.get("AWS_METADATA_ENDPOINT"):
+        sources.remove("iam-role")
+        service = InstanceMetadataFetcher(timeout=wait, base_url=address, env={})
+        sources.providers.append(InstanceMetadataProvider(service))
+    if not roles:
+        for source in pods_role.METHOD, "container-role", "iam-role":
+            sources.remove(source)
     return session
 
 
@@ -112,7 +182,7 @@ def without_token(text: str) -> str:
     return re.sub(r"WebIdentityToken(=|%)[^&\s)]+", "WebIdentityToken=...", text)
 
 
-def text_of(error: Exception) -> str:
+def _text_of(error: Exception) -> str:
     """The text of a botocore error, without a reply that it quotes, which may hold keys."""
     from botocore.parsers import ResponseParserError
 
@@ -129,8 +199,16 @@ def _given(*variables: str) -> bool:
     return any(map(os.environ.get, variables))
 
 
+def _is_on(variable: str) -> bool:
+    return os.environ.get(variable, "").lower() in ("1", "true", "on", "yes", "y", "requester")
+
+
+def _profile_name() -> str:
+    return _first_of(_PROFILES) or "default"
+
+
 @contextmanager
-def _explained(name: str) -> Iterator[None]:
+def _explained() -> Iterator[None]:
     from botocore.exceptions import BotoCoreError, ClientError
     from botocore.parsers import ResponseParserError
 
@@ -142,10 +220,12 @@ def _explained(name: str) -> Iterator[None]:
         ResponseParserError,
         OSError,
         ValueError,
+        LookupError,
         RuntimeError,
     ) as error:
         kind = OSError if _may_pass(error) else Rejected
-        raise kind(f"The AWS profile {name!r} can't be used: {text_of(error)}") from None
+        source = f"The AWS profile {_profile_name()!r}, or this host's role,"
+        raise kind(f"{source} can't be used: {_text_of(error)}") from None
 
 
 def _may_pass(error: Exception) -> bool:
@@ -158,12 +238,14 @@ def _may_pass(error: Exception) -> bool:
     if isinstance(error, exceptions.ClientError):
         status = error.response.get("ResponseMetadata", {}).get("HTTPStatusCode", 500)
         code = error.response.get("Error", {}).get("Code", "")
-        return status >= 500 or code == "IDPCommunicationError" or is_throttling(status, code)
+        is_final = status < 500 and code not in ("", str(status), "IDPCommunicationError")
+        return not is_final or is_throttling(status, code)
     return isinstance(
         error,
         exceptions.ConnectionError
         | exceptions.HTTPClientError
         | exceptions.CredentialRetrievalError
         | parsers.ResponseParserError
+        | LookupError  # for a reply that lacks the keys
         | RuntimeError,  # botocore's, for keys that had expired when they were given
     )

@@ -1,4 +1,4 @@
-"""Azure Blob Storage clients and their errors. Settings come from the usual AZURE_* variables."""
+"""A container of Azure Blob Storage. Settings come from the usual AZURE_* variables."""
 
 import os
 import re
@@ -6,21 +6,23 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
+import obstore
 from obstore import exceptions
 from obstore.store import AzureStore
 
-from samebits.errors import NoBucket, Refused, Rejected, Throttled
-from samebits.store.backends.s3 import client_options, failure, require_address
-from samebits.store.backends.throttling import tells_of_throttling
+from samebits.errors import NoBucket, Refused, Rejected
+from samebits.store.backends.aws import require_address
+from samebits.store.backends.failures import failure
+from samebits.store.backends.listings import Listed, Listing
 
 if TYPE_CHECKING:
-    from obstore.store import RetryConfig
+    from obstore.store import ClientConfig, ObjectStore, RetryConfig
 
 _ADVICE = "Check AZURE_STORAGE_ACCOUNT_NAME, and AZURE_STORAGE_ACCOUNT_KEY or the host's identity"
 
 
-def connect(url: str, wait: float, retries: "RetryConfig") -> AzureStore:
-    """A client for `az://container/prefix`, whose server may take `wait` seconds to answer."""
+def connect(url: str, options: "ClientConfig", retries: "RetryConfig") -> AzureStore:
+    """A client for `az://container/prefix`."""
     container, _, prefix = url.removeprefix("az://").partition("/")
     if not os.environ.get("AZURE_STORAGE_ACCOUNT_NAME"):
         raise Refused(f"Set AZURE_STORAGE_ACCOUNT_NAME to the account that holds {url}.")
@@ -28,13 +30,28 @@ def connect(url: str, wait: float, retries: "RetryConfig") -> AzureStore:
         require_address("AZURE_STORAGE_ENDPOINT", endpoint)
     try:
         return AzureStore(
-            container,
-            prefix=prefix or None,
-            client_options=client_options(wait),
-            retry_config=retries,
+            container, prefix=prefix or None, client_options=options, retry_config=retries
         )
     except (exceptions.BaseError, ValueError) as error:
         raise Refused(f"{url} can't be opened: {_problem(error)}. {_ADVICE}.") from None
+
+
+def listing(client: "ObjectStore", folder: str) -> Listing:
+    """Here, unlike with S3, obstore takes nothing else for a page of a listing."""
+    found = obstore.list_with_delimiter(client, folder or None)
+    files = {
+        item["path"]: Listed(item["size"], item["last_modified"].timestamp(), item["e_tag"])
+        for item in found["objects"]
+        if item["path"] != folder  # A console's marker `folder/` is listed without its slash.
+    }
+    return Listing(files, found["common_prefixes"])
+
+
+def delete(client: "ObjectStore", name: str) -> None:
+    """Deletes a file, or a folder's files."""
+    for batch in obstore.list(client, name, chunk_size=1000):
+        obstore.delete(client, [item["path"] for item in batch])
+    obstore.delete(client, name)
 
 
 @contextmanager
@@ -43,17 +60,14 @@ def translated(url: str) -> Iterator[None]:
     try:
         yield
     except (exceptions.BaseError, FileNotFoundError) as error:
-        if tells_of_throttling(str(error)):
-            raise Throttled(_problem(error)) from None
-        if "ContainerNotFound" in str(error):
+        text, problem = str(error), _problem(error)
+        if "ContainerNotFound" in text:
             raise NoBucket(f"The container of {url} doesn't exist. Create it first") from None
-        if re.search(
-            "Request date header too (old|new)|not valid in the specified time", str(error)
-        ):
-            raise OSError(f"{_problem(error)}. Set this host's clock, or renew its token") from None
-        if re.search(r"401 Unauthorized|403 Forbidden|InvalidResourceName", str(error)):
-            raise Rejected(f"It denied access: {_problem(error)}. {_ADVICE}") from None
-        raise failure(str(error), _problem(error)) from None
+        if re.search("Request date header too (old|new)|not valid in the specified time", text):
+            raise OSError(f"{problem}. Set this host's clock, or renew its token") from None
+        if re.search('status code: 400.*"(invalid|unauthorized)_[a-z]+"', text):  # OAuth's no
+            raise Rejected(f"It got no token: {problem}. {_ADVICE}") from None
+        raise failure(text, problem, _ADVICE) from None
 
 
 def _problem(error: Exception) -> str:

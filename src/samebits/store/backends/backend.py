@@ -3,6 +3,12 @@
 from collections.abc import Sequence
 from typing import Protocol
 
+from samebits.errors import Rejected
+
+
+class TooLarge(Rejected):
+    """An upload is over a server's limit. That smaller ones have worked gives no hope for it."""
+
 
 class Backend(Protocol):
     """Files by name, such as `log/000000/000000007.json`. Each call is one attempt.

@@ -17,21 +17,23 @@ from typing import TYPE_CHECKING, TypeVar
 import obstore
 from obstore import exceptions
 
-from samebits.errors import Refused, Rejected, Throttled
-from samebits.store.backends import azure, listings, minio, s3, versions
-from samebits.store.backends.extra_requests import ExtraRequests
+from samebits.errors import Refused, Throttled
+from samebits.store.backends import aws, azure, minio, s3, s3_deletion
+from samebits.store.backends.failures import PAGE
+from samebits.store.backends.listings import Listed, Listing, bare_etag
+from samebits.store.backends.s3_requests import CONNECT_SECONDS, Requests
 
 if TYPE_CHECKING:
-    from obstore import GetResult, ObjectMeta
-    from obstore.store import BackoffConfig, ObjectStore, RetryConfig
+    from obstore import GetOptions, GetResult, ObjectMeta, PutResult
+    from obstore.store import BackoffConfig, ClientConfig, ObjectStore, RetryConfig
 
 Result = TypeVar("Result")
 
 _MARKS = "cluster/settle"
 _PING = "cluster/ping"  # never exists
-_PAGE = "A web page came in place of the object, as from a gateway"
 _SETTLE_NAMES = 16  # some services allow only one write a second to a name
 _EXISTS = "<Code>(PreconditionFailed|ConditionNotMet|BlobAlreadyExists)<"
+_NOT_STORED = "Its upload was confirmed, as by a gateway's page, but it is not there"
 _SMALL_UPLOAD = 16 << 10  # bytes that take no time to send
 _RACERS = 4
 _RACES = 40  # Two pools of one size showed in three races of four.
@@ -53,15 +55,17 @@ class Bucket:
     that no listing shows. Shards are kept small enough for one request.
 
     A gateway may answer any request with a page of its own, with status 200 and an ETag. So a reply
-    counts only once something shows that the store made it.
+    counts only if it is what was asked for, and never because it came twice.
     """
 
     remote = True
 
     def __init__(self, url: str, timeout: float) -> None:
         self._url, self._timeout = url, timeout
-        self._service = azure if url.startswith("az://") else s3
-        self._versioned: bool | None = None if self._service is s3 else False
+        self._is_s3 = url.startswith("s3://")
+        self._server = None if self._is_s3 else minio.Server.OTHER  # None until it has said
+        self._versioned: bool | None = None
+        self._vouched: dict[str, Listed] = {}  # for files whose replies might have been pages
         self._seconds = {"upload": 0.0, "read": 0.0}  # of the last transfer of each kind
 
     def create(self, name: str, parts: Sequence[memoryview], private: bool) -> bool:
@@ -78,10 +82,12 @@ class Bucket:
         forgets it if the power fails. On one drive, its sync of the next object commits that too.
 
         That shows nothing if the object was forgotten just before, even if it is back afterwards.
+        Readers look only for a log entry's mark, so other servers are spared the rest.
         """
         if before := self._head(name):
             self._sync(name)
-        self.replace(_mark_of(name), _word_for(name, before))
+        if name.startswith("log/") or self._identified() is not minio.Server.OTHER:
+            self.replace(_mark_of(name), _word_for(name, before))
         if before is None:
             raise FileNotFoundError
         if self._head(name) != before:
@@ -94,9 +100,19 @@ class Bucket:
         return not any(mark.startswith("log-") for mark in self.list(_MARKS, False))
 
     def replace(self, name: str, data: bytes) -> None:
-        with self._translated():
-            reply = obstore.put(self._client, name, data, use_multipart=False)
-        self._require_stored(name, data, reply["e_tag"])
+        """Where ETags are no MD5s, another writer's object may hide ours before we can see it.
+
+        If the object changes during a second upload, then ours is there or is outdated already.
+        """
+        tags = []
+        for _ in range(2):
+            with self._translated():
+                reply = obstore.put(self._client, name, data, use_multipart=False)
+            if _is_md5(reply["e_tag"], data) or _is_upload(head := self._head(name), reply, data):
+                return
+            tags.append(head["e_tag"] if head else None)
+        if tags[0] == tags[1]:
+            raise OSError(_NOT_STORED)
 
     def has_several_pools(self, folder: str) -> bool:
         """Whether two uploads that overlap can both be told that they made one object.
@@ -104,10 +120,13 @@ class Bucket:
         A MinIO picks a pool for each upload, and looks for the name only there. If it doesn't show
         its pools, this races uploads in `folder`. Two must arrive within about a millisecond.
         """
-        if self._has_several_drives is False:
+        if (server := self._identified()) in (minio.Server.OTHER, minio.Server.ONE_DRIVE):
             return False
-        if self._has_several_drives and minio.lists_as_several_pools(self._extra_requests, folder):
-            return True
+        with self._translated():
+            if server is minio.Server.DRIVES and minio.lists_as_several_pools(
+                self._requests, folder
+            ):
+                return True
         begun = threading.Barrier(_RACERS)
 
         def creates(name: str) -> bool:
@@ -128,24 +147,29 @@ class Bucket:
 
     def read(self, name: str, most: int) -> bytes | None:
         with self._translated(), _unless_missing():
-            reply = self._get(name)
+            reply = self._get(self._client, name, {})
             if reply.meta["size"] > most:
-                return bytes(obstore.get_range(self._client, name, start=0, end=most))
+                reply = self._get(self._client, name, {"range": (0, most)})
             return bytes(reply.bytes())
         return None
 
-    def read_range(self, name: str, start: int, end: int) -> memoryview:
-        """These bytes, or as many of them as there are."""
-        return self._read_range(self._client, name, start, end)
+    def read_range(
+        self, name: str, start: int, end: int, listed: Listed | None = None
+    ) -> memoryview:
+        """These bytes, or as many of them as there are. `listed` is as in `_get`."""
+        return self._read_range(self._client, name, start, end, listed)
 
-    def _read_range(self, client: "ObjectStore", name: str, start: int, end: int) -> memoryview:
+    def _read_range(
+        self, client: "ObjectStore", name: str, start: int, end: int, listed: Listed | None = None
+    ) -> memoryview:
         with self._translated(), _unless_missing():
             try:
                 if start < end:
-                    return memoryview(obstore.get_range(client, name, start=start, end=end))
+                    reply = self._get(client, name, {"range": (start, end)}, listed)
+                    return memoryview(reply.bytes())
             except exceptions.GenericError:
                 # A range that ends past the end comes back short; one that starts there fails.
-                if start < (self.size(name) or 0):
+                if start < (self.size(name, listed) or 0):
                     raise
         return memoryview(b"")
 
@@ -159,50 +183,24 @@ class Bucket:
             done += len(piece)
         return done
 
-    def size(self, name: str) -> int | None:
-        return head["size"] if (head := self._head(name)) else None
+    def size(self, name: str, listed: Listed | None = None) -> int | None:
+        return head["size"] if (head := self._head(name, listed)) else None
 
     def stamp(self, name: str) -> str | None:
         return head["last_modified"].isoformat() if (head := self._head(name)) else None
 
-    def etag(self, name: str) -> str | None:
-        return head["e_tag"] if (head := self._head(name)) else None
+    def etag(self, name: str, listed: Listed | None = None) -> str | None:
+        return head["e_tag"] if (head := self._head(name, listed)) else None
 
-    def listing(self, folder: str) -> tuple[dict[str, int], Sequence[str]]:
-        """The sizes of a folder's files by their whole names, and its folders."""
-        files, folders = self._listing(folder)
-        return {path: size for path, (size, _) in files.items()}, folders
-
-    def details(self, folder: str) -> listings.Files:
-        return {path.rpartition("/")[2]: each for path, each in self._listing(folder)[0].items()}
-
-    def _listing(self, folder: str) -> tuple[listings.Files, Sequence[str]]:
-        """A folder's files by their whole names, and its folders.
-
-        obstore takes a gateway's page for an empty listing. So that counts only if it comes again,
-        just after the store itself has answered. It takes one for the end of a long listing too,
-        and fails on a name with a control character, so those are listed by a slower client.
-        """
-        try:
-            if not any(found := self._listed(folder)):
-                self._require_an_answer()
-                found = self._listed(folder)
-        except s3.OddName:
-            return listings.checked_listing(self._extra_requests, folder)
-        if self._service is s3 and sum(map(len, found)) >= listings.PAGE:
-            return listings.checked_listing(self._extra_requests, folder)
-        return found
-
-    def _listed(self, folder: str) -> tuple[listings.Files, Sequence[str]]:
+    def listing(self, folder: str) -> Listing:
         with self._translated():
-            found = obstore.list_with_delimiter(self._client, folder or None)
-        # A console's marker `folder/` is listed without its slash.
-        files = {
-            item["path"]: (item["size"], item["last_modified"].timestamp())
-            for item in found["objects"]
-            if item["path"] != folder
-        }
-        return files, found["common_prefixes"]
+            if self._is_s3:
+                return s3.listing(self._requests, folder)
+            return azure.listing(self._client, folder)
+
+    def details(self, folder: str) -> dict[str, tuple[int, float]]:
+        files = self.listing(folder).files.items()
+        return {path.rpartition("/")[2]: (each.size, each.changed_at) for path, each in files}
 
     def list(self, folder: str, prefixes: bool) -> list[str]:
         files, folders = self.listing(folder)
@@ -210,49 +208,44 @@ class Bucket:
         return [path.rpartition("/")[2] for path in paths]
 
     def delete(self, name: str) -> None:
-        if self._keeps_versions(name):
-            versions.purge(self._extra_requests, name)
-        with self._translated():  # All of it, unless versions are kept and may be deleted.
-            for batch in obstore.list(self._client, name, chunk_size=1000):
-                obstore.delete(self._client, [item["path"] for item in batch])
-            if not self._versioned or self._head(name):  # Or it would leave a delete marker.
+        with self._translated():
+            if not self._is_s3:
                 with _unless_missing():
-                    obstore.delete(self._client, name)
-
-    def _keeps_versions(self, name: str) -> bool:
-        """Whether the bucket keeps versions, by the head of the first object to be deleted."""
-        if self._versioned is None:
-            with self._translated():
-                first = next(iter(obstore.list(self._client, name, chunk_size=1)), None)
-            if head := self._head(first[0]["path"] if first else name):
+                    azure.delete(self._client, name)
+                return
+            names = s3.names_under(self._requests, name)
+            if self._versioned is None and (head := self._head(names[0] if names else name)):
                 self._versioned = bool(head["version"])
-        return bool(self._versioned)
+            if self._versioned:
+                s3_deletion.purge(self._requests, name)
+                names = s3.names_under(self._requests, name)  # if versions may not be deleted
+            if not self._versioned or self._head(name):  # Or it would leave a delete marker.
+                names.append(name)
+            s3_deletion.delete(self._requests, names)
 
     def _sync(self, name: str) -> None:
-        if self._has_several_drives is not False:
-            minio.sync(self._extra_requests, name, is_minio=bool(self._has_several_drives))
+        if (server := self._identified()) not in (minio.Server.OTHER, minio.Server.ONE_DRIVE):
+            with self._translated():
+                minio.sync(self._requests, name, server)
+
+    def _identified(self) -> minio.Server:
+        """Only the server's own answer is kept. After any other, the next call asks again."""
+        if self._server:
+            return self._server
+        with self._translated():
+            server = minio.identify(self._requests)
+        if server not in (minio.Server.HIDDEN, minio.Server.BUSY):
+            self._server = server
+        return server
 
     @cached_property
-    def _has_several_drives(self) -> bool | None:
-        return bool(self._endpoint) and minio.has_several_drives(self._endpoint, self._timeout)
-
-    def _has_every_quorum(self) -> bool:
-        return bool(self._endpoint) and minio.has_every_quorum(self._endpoint, self._timeout)
-
-    @property
-    def _endpoint(self) -> str:
-        """The address of an S3 server that isn't Amazon's, or nothing."""
-        settings = getattr(self._client, "config", {}) if self._service is s3 else {}
-        return str(settings.get("endpoint", ""))
+    def _requests(self) -> Requests:
+        """Made by the first request, since reading a profile can fail, and requests are retried."""
+        return Requests(aws.settings_for(self._url, self._timeout), self._timeout)
 
     @cached_property
     def _client(self) -> "ObjectStore":
-        """Made by the first request, since asking for keys can fail, and requests are retried."""
         return self._connect(self._timeout)
-
-    @cached_property
-    def _extra_requests(self) -> ExtraRequests:
-        return ExtraRequests(self._url, getattr(self._client, "config", {}), self._timeout)
 
     @cached_property
     def _patient_client(self) -> "ObjectStore":
@@ -295,74 +288,74 @@ class Bucket:
             except exceptions.AlreadyExistsError as error:
                 if re.search(_EXISTS, str(error)):
                     return False
-                if "409 Conflict" in str(error):
-                    raise OSError("Another request for the same object was under way") from None
+                if "409 Conflict" in str(error):  # as when another upload of it is under way
+                    raise
                 if not self._head(name):  # A 412 without the store's code may be a gateway's.
                     raise OSError("It is said to exist, but is not there") from None
                 return False
-        self._require_stored(name, data, reply["e_tag"])
+        if not (_is_md5(reply["e_tag"], data) or _is_upload(self._head(name), reply, data)):
+            raise OSError(_NOT_STORED)
         return True
 
-    def _require_stored(self, name: str, data: bytes | memoryview, etag: str | None) -> None:
-        """An upload's reply must have the data's MD5 as its ETag, or else the object's own."""
-        etag = (etag or "").strip('"')
-        if (
-            len(data) <= _MOST_HASHED
-            and etag == hashlib.md5(data, usedforsecurity=False).hexdigest()
-        ):
-            return
-        if (self.etag(name) or "").strip('"') != etag:
-            raise OSError("Its upload was confirmed, as by a gateway's page, but it is not there")
-
-    def _require_an_answer(self) -> None:
-        """Only the store can say that an object doesn't exist."""
-        with suppress(Rejected), self._translated(), _unless_missing():
-            obstore.get(self._client, _PING)
-            raise OSError(_PAGE)
-
     def _connect(self, wait: float) -> "ObjectStore":
+        """A client whose server may take `wait` seconds to answer."""
+        options: ClientConfig = {
+            "allow_http": True,  # It is used only if the user's own endpoint asks for it.
+            "connect_timeout": timedelta(seconds=CONNECT_SECONDS),
+            "read_timeout": timedelta(seconds=wait),
+            "timeout": timedelta(days=1),  # A download that is moving is never cut off.
+        }
         # Only for a kept connection that the server has closed. `Store` waits out the rest.
         soon = timedelta(seconds=min(1, self._timeout / 2))
         retries: RetryConfig = {"max_retries": 2, "backoff": _AT_ONCE, "retry_timeout": soon}
         with self._translated():
-            client: ObjectStore = self._service.connect(self._url, wait, retries)
-        return client
+            if self._is_s3:
+                return s3.connect(self._requests.settings, options, retries)
+            return azure.connect(self._url, options, retries)
 
-    def _get(self, name: str, head: bool = False) -> "GetResult":
-        """A page has a type, as may a file that another tool copied. Only the file comes again
-        just after the store has answered."""
-        reply = obstore.get(self._client, name, options={"head": head})
-        etag, kind = reply.meta["e_tag"], reply.attributes.get("Content-Type", "")
-        if not etag or "text/html" in kind:
-            raise OSError(_PAGE)
-        if kind not in _PLAIN_TYPES:
-            self._require_an_answer()
-            if obstore.head(self._client, name)["e_tag"] != etag:
-                raise OSError(_PAGE)
+    def _get(
+        self, client: "ObjectStore", name: str, options: "GetOptions", listed: Listed | None = None
+    ) -> "GetResult":
+        """A reply must agree with a listing, such as `listed`, since no page passes for one.
+
+        A run's own files are spared that while they have no content type, as every page does.
+        """
+        reply = obstore.get(client, name, options=options)
+        if not reply.meta["e_tag"]:
+            raise OSError(PAGE)
+        if not listed and reply.attributes.get("Content-Type", "") in _PLAIN_TYPES:
+            return reply
+        if not any(each and each.is_of(reply.meta) for each in (listed, self._vouched.get(name))):
+            files = self.listing(name.rpartition("/")[0]).files
+            if name not in files or not files[name].is_of(reply.meta):
+                raise OSError(PAGE)
+            self._vouched |= files
         return reply
 
-    def _head(self, name: str) -> "ObjectMeta | None":
+    def _head(self, name: str, listed: Listed | None = None) -> "ObjectMeta | None":
         """A failed HEAD has no body to say who answered or why, so a GET then asks again."""
         with self._translated(), _unless_missing():
             try:
-                return self._get(name, head=True).meta
+                return self._get(self._client, name, {"head": True}, listed).meta
             except _UNEXPLAINED as error:
                 if _is_silence(error):
                     raise
-            return self._get(name).meta
+            return self._get(self._client, name, {}, listed).meta
         return None
 
     @contextmanager
     def _translated(self) -> Iterator[None]:
         if os.getpid() != _process_of_clients():
             raise RuntimeError("A bucket can't be used after a fork, if one was used before it.")
-        with self._service.translated(self._url):
+        with (s3 if self._is_s3 else azure).translated(self._url):
+            if self._is_s3 and (keys := self._requests.settings.keys):
+                keys.current()  # Here a failure keeps its kind, which it would lose inside obstore.
             try:
                 yield
             except exceptions.GenericError as error:
                 if _is_silence(error) and "/token" not in str(error):  # or it has no keys
                     raise TimeoutError("It doesn't answer") from None
-                if "<Code>SlowDownRead<" in str(error) and not self._has_every_quorum():
+                if "<Code>SlowDownRead<" in str(error) and not minio.has_quorum(self._requests):
                     raise Throttled("MinIO can't read it, and may lack some drives") from None
                 raise
             except BaseException as error:
@@ -383,6 +376,17 @@ def _process_of_clients() -> int:
 def _is_silence(error: Exception) -> bool:
     """Azure's OperationTimedOut is an answer, by which it throttles."""
     return bool(re.search(r"\bTimedOut\b", str(error)))
+
+
+def _is_md5(etag: str | None, data: bytes | memoryview) -> bool:
+    if len(data) > _MOST_HASHED:
+        return False
+    return bare_etag(etag) == hashlib.md5(data, usedforsecurity=False).hexdigest()
+
+
+def _is_upload(head: "ObjectMeta | None", reply: "PutResult", data: bytes | memoryview) -> bool:
+    """Whether the object in the store is the one that an upload's reply tells of."""
+    return bool(head and reply["e_tag"] and Listed(len(data), 0, reply["e_tag"]).is_of(head))
 
 
 def _mark_of(name: str) -> str:

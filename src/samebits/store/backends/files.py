@@ -18,7 +18,7 @@ from typing import Any, Literal, NamedTuple, ParamSpec, TypeAlias, TypeVar
 from numpy.typing import NDArray
 
 from samebits.errors import Damaged, Full, NoBucket, Refused, Rejected, Unavailable
-from samebits.store.backends.backend import Backend
+from samebits.store.backends.backend import Backend, TooLarge
 from samebits.store.backends.directory import Directory, disk_of, expected_mount
 from samebits.store.backends.witnesses import BAD_MEDIUM, DENIED, DESCRIPTION, LASTING, fails_alone
 from samebits.store.hashed import bears_its_hash
@@ -304,7 +304,7 @@ class Store:
         if isinstance(error, NoBucket):
             return not self._accepted
         denied = isinstance(error, Rejected) or error.errno in DENIED
-        return denied and kind not in self._accepted
+        return isinstance(error, TooLarge) or (denied and kind not in self._accepted)
 
     def _verdict(
         self, kind: Kind, name: str, attempt: Callable[[], object], error: OSError, problem: str

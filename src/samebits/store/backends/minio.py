@@ -5,96 +5,94 @@ next sync on the same drives, and another object may live on other drives. A cha
 own tags is a synced write on exactly its drives.
 """
 
-import urllib.request
 from contextlib import ExitStack, suppress
-from email.message import Message
-from http.client import HTTPException
-from typing import NamedTuple
-from urllib.error import HTTPError
+from enum import Enum, auto
 
-from samebits.errors import Rejected
-from samebits.store.backends.extra_requests import Answer, ExtraRequests
+from samebits.errors import Rejected, Throttled
+from samebits.store.backends.failures import PAGE, is_throttling, status_and_code
+from samebits.store.backends.s3_requests import REQUEST_ID, Failed, Requests
 
-_NO_TAGS = ("NotImplemented", "MethodNotAllowed", "405", "501")
+_HEALTH = "/minio/health/cluster"
 _QUORUM = "X-Minio-Write-Quorum"
+_UPLOADS = "ListMultipartUploadsResult"
+_NO_SUCH_REQUEST = (405, 501)
 
 
-class _Reply(NamedTuple):
-    status: int
-    headers: Message
-    is_the_stores: bool
+class Server(Enum):
+    """What the health page says that the server is."""
+
+    OTHER = auto()  # than MinIO
+    ONE_DRIVE = auto()
+    DRIVES = auto()
+    HIDDEN = auto()  # A gateway answered in its place.
+    BUSY = auto()  # The page failed, in a way that should pass.
 
 
-def has_several_drives(endpoint: str, wait: float) -> bool | None:
-    """Asks MinIO's health page, which needs no keys. None if a gateway answered in its place."""
-    reply = _health(endpoint, wait)
+def identify(requests: Requests) -> Server:
+    if requests.settings.is_amazon:
+        return Server.OTHER
+    reply = requests.unsigned(_HEALTH)
+    _, code = status_and_code(reply.data.decode(errors="replace"))
+    if reply.status >= 500 or is_throttling(reply.status, code):
+        return Server.BUSY
     if quorum := reply.headers.get(_QUORUM):
-        return bool(quorum != "1")
-    return False if reply.is_the_stores and reply.status < 429 else None
+        return Server.ONE_DRIVE if quorum == "1" else Server.DRIVES
+    if not (code or REQUEST_ID in reply.headers):
+        return Server.HIDDEN
+    return Server.ONE_DRIVE if reply.status == 200 else Server.OTHER  # An old MinIO has no quorum.
 
 
-def has_every_quorum(endpoint: str, wait: float) -> bool:
+def has_quorum(requests: Requests) -> bool:
     """Whether MinIO says that each of its erasure sets has enough drives."""
-    reply = _health(endpoint, wait)
+    reply = requests.unsigned(_HEALTH)
     return reply.status == 200 and _QUORUM in reply.headers
 
 
-def lists_as_several_pools(requests: ExtraRequests, name: str) -> bool:
+def lists_as_several_pools(requests: Requests, name: str) -> bool:
     """Whether it merges lists of uploads from several pools. False too if the keys may not ask.
 
     A MinIO with one pool says when it has cut such a list short. With several, it never does.
     """
     key = requests.key(name)
+    query = {"uploads": "", "prefix": key, "max-uploads": "1"}
     try:
-        requests.send("list_multipart_uploads", Prefix=key)  # so that a denial leaves no upload
+        requests.document(_UPLOADS, "GET", query)  # so that a denial leaves no upload
         with ExitStack() as stack:
             for _ in range(2):
-                if not (id := requests.send("create_multipart_upload", Key=key).get("UploadId")):
-                    raise OSError("A gateway's page came in answer to an upload")
+                begun = requests.document(
+                    "InitiateMultipartUploadResult", "POST", {"uploads": ""}, key
+                )
+                if not (id := begun.findtext("UploadId")):
+                    raise OSError(PAGE)
                 stack.callback(_abort, requests, key, id)
-            found = requests.send("list_multipart_uploads", Prefix=key, MaxUploads=1)
-    except Answer as answer:
-        if answer.code in ("AccessDenied", "403", *_NO_TAGS):
+            found = requests.document(_UPLOADS, "GET", query)
+    except Failed as answer:
+        if answer.status in (403, *_NO_SUCH_REQUEST) and not is_throttling(0, answer.code):
             return False
         raise
-    if not found.get("Uploads"):
+    if found.find("Upload") is None:
         raise OSError("A list of uploads lacked those that had just begun")
-    return not (found.get("IsTruncated") or found.get("NextUploadIdMarker"))
+    return not (found.findtext("IsTruncated") == "true" or found.findtext("NextUploadIdMarker"))
 
 
-def _abort(requests: ExtraRequests, key: str, id: str) -> None:
-    with suppress(OSError):  # It has no parts, and MinIO drops it after a day.
-        requests.send("abort_multipart_upload", Key=key, UploadId=id)
+def _abort(requests: Requests, key: str, id: str) -> None:
+    with suppress(OSError, Failed):  # It has no parts, and MinIO drops it after a day.
+        requests.delete(key, {"uploadId": id})
 
 
-def sync(requests: ExtraRequests, name: str, is_minio: bool) -> None:
-    """A server that isn't known to be MinIO needs no sync if it has no tags."""
+def sync(requests: Requests, name: str, server: Server) -> None:
+    """A server that isn't known to be MinIO needs no sync if it says itself that it has no tags."""
     try:
-        reply = requests.send("delete_object_tagging", Key=requests.key(name))
-    except Answer as answer:
-        if answer.code in _NO_TAGS and not is_minio:
+        requests.delete(requests.key(name), {"tagging": ""})
+    except Failed as answer:
+        if answer.status in _NO_SUCH_REQUEST and answer.is_the_stores and server != Server.DRIVES:
             return
-        if answer.code == "AccessDenied":
-            raise Rejected(
-                "On a MinIO with several drives, a file outlasts a loss of power only if these "
-                "keys may change its tags. Allow them s3:DeleteObjectTagging. For another server, "
-                "have its proxy pass on /minio/health/cluster, so that samebits can tell"
-            ) from None
-        raise
-    facts = reply["ResponseMetadata"]
-    if facts["HTTPStatusCode"] != 204 and not facts.get("RequestId"):
-        raise OSError("A gateway's page came in answer to a sync")
-
-
-def _health(endpoint: str, wait: float) -> _Reply:
-    page = f"{endpoint.rstrip('/')}/minio/health/cluster"
-    try:
-        try:
-            reply = urllib.request.urlopen(page, timeout=wait)
-        except HTTPError as error:
-            reply = error
-        with reply:
-            is_the_stores = "x-amz-request-id" in reply.headers or b"<Code>" in reply.read(1000)
-    except (OSError, HTTPException) as error:
-        raise OSError(f"{page} doesn't answer: {error}") from None
-    return _Reply(reply.status, reply.headers, is_the_stores)
+        if answer.code != "AccessDenied":
+            raise
+        if server is Server.BUSY:
+            raise Throttled(f"{_HEALTH} fails, which tells whether a sync is needed") from None
+        raise Rejected(
+            "On a MinIO with several drives, a file outlasts a loss of power only if these "
+            "keys may change its tags. Allow them s3:DeleteObjectTagging. For another server, "
+            f"have its proxy pass on {_HEALTH}, so that samebits can tell"
+        ) from None

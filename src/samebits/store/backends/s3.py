@@ -1,25 +1,25 @@
-"""S3 clients and their errors. Address and keys come from the AWS_* variables or a profile."""
+"""An S3 bucket: the client for its files' bytes, its listings, and its errors."""
 
-import errno
 import os
 import re
 from collections.abc import Iterator
 from contextlib import contextmanager
-from datetime import timedelta
+from datetime import datetime
 from typing import TYPE_CHECKING, Any
-from urllib.parse import urlsplit
+from xml.etree.ElementTree import Element
 
 from obstore import exceptions
 from obstore.store import S3Store
 
-from samebits.errors import NoBucket, Refused, Rejected, Throttled
-from samebits.store.backends.aws import ENDPOINTS, REGIONS, profile_settings, without_token
-from samebits.store.backends.throttling import tells_of_throttling
+from samebits.errors import NoBucket, Refused, Rejected
+from samebits.store.backends.aws import Settings, without_token
+from samebits.store.backends.failures import PAGE, failure
+from samebits.store.backends.listings import Listed, Listing
+from samebits.store.backends.s3_requests import Failed, Requests
 
 if TYPE_CHECKING:
     from obstore.store import ClientConfig, RetryConfig
 
-_KEYS = ("AWS_ACCESS_KEY_ID", "AWS_SESSION_TOKEN")
 _ELSEWHERE = (
     "<Code>(AuthorizationHeaderMalformed|PermanentRedirect|IllegalLocationConstraintException|"
     "InvalidRegion)<|redirect without LOCATION"
@@ -29,96 +29,87 @@ _REJECTIONS = {
         "The session token has expired or is not valid ({}). Renew AWS_SESSION_TOKEN and its keys"
     ),
     "<Code>InvalidBucketName<": "The bucket's name is not valid ({})",
-    "403 Forbidden|401 Unauthorized": (
-        "It denied access: {}. Check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN, "
-        "AWS_REGION and AWS_ENDPOINT_URL, or AWS_PROFILE"
+    "<Code>MissingContentMD5<|<Code>InvalidRequest<.*Content-MD5": (
+        "It demands a checksum ({}). Set AWS_CHECKSUM_ALGORITHM=sha256"
     ),
 }
+_ADVICE = (
+    "Check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN, AWS_REGION and "
+    "AWS_ENDPOINT_URL, or AWS_PROFILE"
+)
 
 
-class OddName(Refused):
-    """An address, or the name of a listed object, that obstore can't parse."""
-
-
-def client_options(wait: float) -> "ClientConfig":
-    return {
-        "allow_http": True,  # It is used only if the user's own endpoint asks for it.
-        "connect_timeout": timedelta(seconds=5),
-        "read_timeout": timedelta(seconds=wait),
-        "timeout": timedelta(days=1),  # A download that is moving is never cut off.
-    }
-
-
-def connect(url: str, wait: float, retries: "RetryConfig") -> S3Store:
-    """A client for `s3://bucket/prefix`, whose server may take `wait` seconds to answer."""
-    bucket, _, prefix = url.removeprefix("s3://").partition("/")
+def connect(settings: Settings, options: "ClientConfig", retries: "RetryConfig") -> S3Store:
+    more: dict[str, Any] = {}
+    if settings.keys and not settings.keys.are_fixed:  # Fixed ones it reads from the variables.
+        more["credential_provider"] = settings.keys.current
+    if settings.is_amazon and not os.environ.get("AWS_CHECKSUM_ALGORITHM"):
+        more["checksum_algorithm"] = "sha256"  # An object lock demands it. Other servers may balk.
     return S3Store(
-        bucket,
-        prefix=prefix or None,
-        client_options=client_options(wait),
+        settings.bucket,
+        prefix=settings.prefix or None,
+        endpoint=settings.endpoint,
+        region=settings.region,
+        virtual_hosted_style_request=settings.is_virtual_host,
+        request_payer=settings.requester_pays,
+        skip_signature=not settings.keys,
+        client_options=options,
         retry_config=retries,
-        **_settings(wait),
+        **more,
     )
 
 
-def _settings(wait: float) -> dict[str, Any]:
-    """The client's settings. They name the endpoint and region, which `ExtraRequests` takes too."""
-    for name in (*ENDPOINTS, *REGIONS, *_KEYS):
-        if re.search(r"[^!-~]", os.environ.get(name, "")):
-            raise Refused(f"{name} has a space, a line feed or another stray character in it.")
-    settings = profile_settings(wait)
-    given = {}
-    for key, names in {"endpoint": ENDPOINTS, "region": REGIONS}.items():
-        if name := next(filter(os.environ.get, names), ""):
-            settings[key], given[key] = os.environ[name], name
-    if endpoint := settings.get("endpoint"):
-        require_address(given.get("endpoint", "The AWS profile's endpoint_url"), endpoint)
-    return settings
+def listing(requests: Requests, folder: str) -> Listing:
+    """obstore would take any web page for a listing's last page, with nothing on it."""
+    prefix = requests.key(f"{folder}/" if folder else "")
+    files, folders = {}, []
+    for page in _pages(requests, {"prefix": prefix, "delimiter": "/"}):
+        for item in page.iterfind("Contents"):
+            if (key := item.findtext("Key", "")) != prefix:  # A console's marker is no file.
+                files[requests.name(key)] = _listed(item)
+        for item in page.iterfind("CommonPrefixes"):
+            folders.append(requests.name(item.findtext("Prefix", "")).removesuffix("/"))
+    return Listing(files, folders)
 
 
-def require_address(name: str, endpoint: str) -> None:
-    parts = urlsplit(endpoint)
-    if parts.scheme not in ("http", "https") or not parts.netloc:
-        raise Refused(f"{name} must begin with http:// or https://, unlike {endpoint!r}.")
+def names_under(requests: Requests, folder: str) -> list[str]:
+    """The whole names of a folder's files, at any depth."""
+    pages = _pages(requests, {"prefix": requests.key(f"{folder}/" if folder else "")})
+    return [requests.name(key.text or "") for page in pages for key in page.iter("Key")]
 
 
-def failure(text: str, problem: str) -> OSError:
-    """Any other error, with the number that a disk would give it."""
-    if re.search("507 Insufficient Storage|QuotaExceeded", text):
-        return OSError(errno.ENOSPC, problem)
-    if re.search(r"status code: 5\d\d|response body", text):
-        return OSError(errno.EIO, problem)
-    return OSError(problem)
+def _pages(requests: Requests, query: dict[str, str]) -> Iterator[Element]:
+    markers = {"continuation-token": "NextContinuationToken"}
+    return requests.pages("ListBucketResult", {"list-type": "2", **query}, markers)
+
+
+def _listed(item: Element) -> Listed:
+    try:
+        changed_at = datetime.fromisoformat(item.findtext("LastModified", "")).timestamp()
+        return Listed(int(item.findtext("Size", "")), changed_at, item.findtext("ETag"))
+    except ValueError:
+        raise OSError(PAGE) from None
 
 
 @contextmanager
 def translated(url: str) -> Iterator[None]:
-    """Turns obstore's errors into `OSError` if trying again may work, and `Refused` if not."""
+    """Turns either client's errors into `OSError` if trying again may work, or else `Refused`."""
     try:
         yield
-    except (exceptions.BaseError, FileNotFoundError, ValueError) as error:
-        text = without_token(str(error).partition("\n\nDebug source")[0])
+    except (exceptions.BaseError, Failed, FileNotFoundError, ValueError) as error:
+        text, _, causes = without_token(str(error)).partition("\n\nDebug source")
         reason = re.search(r"<Message>(.*?)</Message>", text)
         problem = (reason[1] if reason else text).rstrip(". ")
-        if tells_of_throttling(text):
-            raise Throttled(problem) from None
         if "NoSuchBucket" in text:
             raise NoBucket(f"The bucket of {url} doesn't exist. Create it first") from None
         if re.search(_ELSEWHERE, text):
             advice = "Set AWS_REGION to the bucket's"
             raise NoBucket(f"The region is wrong ({problem}). {advice}") from None
-        if "501 Not Implemented" in text:
-            raise Rejected(f"The store {url} lacks a needed feature: {problem}") from None
-        if "/latest/api/token" in text:  # A machine's role is the last place that obstore tries.
-            raise OSError(
-                "There are no keys, and this machine gave no role. Set AWS_PROFILE, or "
-                "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
-            ) from None
         if "RequestTimeTooSkewed" in text:
             raise OSError(f"{problem}. Set this host's clock") from None
         for signs, advice in _REJECTIONS.items():
             if re.search(signs, text):
                 raise Rejected(advice.format(problem)) from None
         if isinstance(error, ValueError | exceptions.InvalidPathError):
-            raise OddName(f"{url} is not a usable S3 address: {problem}.") from None
-        raise failure(text, problem) from None
+            raise Refused(f"{url} is not a usable S3 address: {problem}.") from None
+        raise failure(text + causes, problem, _ADVICE) from None
