@@ -130,6 +130,18 @@ def test_too_little_memory_is_refused_with_both_sizes():
                 "pod/cpu.max": "max 100000",
             },
         ),
+        *(
+            (
+                "0::/job\n",
+                {
+                    "job/memory.max": most,
+                    "job/memory.high": "1000",
+                    "job/memory.current": "600",
+                    "job/cpu.max": "50000 100000",
+                },
+            )
+            for most in ("max", "2000")
+        ),
         (
             "4:memory:/job\n3:cpu,cpuacct:/job\n",
             {

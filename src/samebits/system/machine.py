@@ -121,17 +121,17 @@ def memory_nodes(cpus: Iterable[int]) -> frozenset[str]:
 
 
 def available_memory() -> int:
-    """Bytes that can be used without swapping, or being killed by a container's limit."""
+    """Bytes that can be used without swapping, or being stalled or killed by a container's limit."""
     limits = [_table(Path("/proc/meminfo"))["MemAvailable:"] * 1024]
     for group in _groups("memory"):
-        limit = _numbers(group / "memory.max", group / "memory.limit_in_bytes")
+        limit = _numbers(*(group / f"memory.{name}" for name in ("max", "high", "limit_in_bytes")))
         used = _numbers(group / "memory.current", group / "memory.usage_in_bytes")
         if limit and used:
             stat = _table(group / "memory.stat")
             cache = (
                 stat.get(f"total_{k}", stat.get(k, 0)) for k in ("active_file", "inactive_file")
             )
-            limits.append(limit[0] - used[0] + sum(cache))
+            limits.append(min(limit) - used[0] + sum(cache))
     return max(min(limits), 0)
 
 

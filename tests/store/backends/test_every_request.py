@@ -3,7 +3,6 @@
 import json
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from itertools import count
 
 import pytest
 
@@ -69,10 +68,8 @@ def test_whichever_replies_are_pages_the_result_is_right_or_a_failure(s3, kind, 
     s3.is_encrypted = True
     right = outcome(s3, backend, request_name)
     for pages in range(1, 32):  # each choice among the first five replies
-        turns = count()
-        s3.rule = lambda sent, pages=pages, turns=turns: (
-            pages >> next(turns) & 1 and page(sent, kind)
-        )
+        turns = iter([pages >> turn & 1 for turn in range(5)])
+        s3.rule = lambda sent, turns=turns: next(turns, None) and page(sent, kind)
         with suppress(OSError):
             assert outcome(s3, backend, request_name) == right, f"{pages:b}"
 

@@ -43,9 +43,8 @@ class Deleter(StandIn):
             return self.reply("")
         version = f"<Version>{KEY}<VersionId>1</VersionId></Version>" * self.server.there
         found = f"<Contents>{KEY}{WHEN}<Size>1</Size></Contents>" * self.server.there
-        root, items = (
-            ("ListVersions", version) if "?versions" in self.path else ("ListBucket", found)
-        )
+        is_of_versions = "?versions" in self.path
+        root, items = ("ListVersions", version) if is_of_versions else ("ListBucket", found)
         return self.reply(f"<{root}Result><IsTruncated>false</IsTruncated>{items}</{root}Result>")
 
     def do_POST(self):

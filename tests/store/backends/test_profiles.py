@@ -5,7 +5,8 @@ import os
 import re
 import sys
 import threading
-from datetime import timedelta
+from contextlib import suppress
+from datetime import UTC, datetime, timedelta
 from hashlib import md5
 from http.server import ThreadingHTTPServer
 
@@ -235,3 +236,18 @@ def test_a_program_for_keys_that_fails_once_is_asked_again_whoever_opens_the_sto
     failing.unlink()
     write(store)
     assert server.signed
+
+
+def test_a_failure_to_renew_a_roles_keys_is_not_remembered(server, monkeypatch):
+    monkeypatch.setattr("samebits.store.backends.aws._GOOD_FOR", timedelta(0))
+    role = "role_arn = arn:aws:iam::000000000000:role/dummy\nsource_profile = lab\n"
+    server.config.write_text(f"[default]\nregion = eu-west-1\n{role}[profile lab]\n{keys('lab')}")
+    soon = (datetime.now(UTC) + timedelta(minutes=5)).isoformat().encode()
+    server.answer = 200, ROLE.replace(b"2999-01-01T00:00:00Z", soon)
+    write(store := open_store("s3://runs/a", patience=0))
+    server.answer = 400, b"<ErrorResponse><Error><Code>Unheard</Code></Error></ErrorResponse>"
+    with suppress(Unavailable):
+        write(store)
+    server.answer = 200, ROLE.replace(b"of-the-role", b"renewed")
+    write(store)
+    assert server.signed[-1][0] == "renewed"
