@@ -2,7 +2,7 @@
 
 import json
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import pytest
 
@@ -252,3 +252,18 @@ def test_a_replacement_that_another_writer_outdates_at_once_has_worked(s3):  # n
     s3.is_encrypted, s3.rule = True, rule
     open_store("s3://runs/a", patience=0).replace("shared", b"ours")
     assert s3.requests.count(("PUT", "a/shared")) == 2
+
+
+@pytest.mark.parametrize("status", ["404 The specified blob does not exist.", "403 Forbidden"])
+def test_azures_word_on_each_blob_of_a_deletion_is_understood(s3, monkeypatch, status):  # noqa: F811
+    part = f"Content-Type: application/http\r\nContent-ID: 0\r\n\r\nHTTP/1.1 {status}\r\n\r\n"
+    kind = {"Content-Type": "multipart/mixed; boundary=part"}
+    replies = {
+        "GET": (200, b"<EnumerationResults><Blobs/></EnumerationResults>", {}),
+        "POST": (202, f"--part\r\n{part}\r\n--part--\r\n".encode(), kind),
+    }
+    use_azure(monkeypatch, s3.server_port)
+    s3.rule = lambda sent: replies[sent.command]
+    with pytest.raises(Refused, match="denied") if "403" in status else nullcontext():
+        open_store("az://runs/a", patience=0).delete("file")
+    assert [method for method, _ in s3.requests] == ["GET", "POST"]

@@ -51,7 +51,11 @@ def delete(client: "ObjectStore", name: str) -> None:
     """Deletes a file, or a folder's files."""
     for batch in obstore.list(client, name, chunk_size=1000):
         obstore.delete(client, [item["path"] for item in batch])
-    obstore.delete(client, name)
+    try:
+        obstore.delete(client, name)
+    except FileNotFoundError as error:
+        if "Bulk delete request failed for key" not in str(error):  # the store's word on that blob
+            raise
 
 
 @contextmanager

@@ -210,8 +210,7 @@ class Bucket:
     def delete(self, name: str) -> None:
         with self._translated():
             if not self._is_s3:
-                with _unless_missing():
-                    azure.delete(self._client, name)
+                azure.delete(self._client, name)
                 return
             names = s3.names_under(self._requests, name)
             if self._versioned is None and (head := self._head(names[0] if names else name)):

@@ -28,7 +28,7 @@ def is_throttling(status: int, code: str) -> bool:
 
 def status_and_code(text: str) -> tuple[int, str]:
     """Those of a failed request, or 0 and "". obstore has them only in its error's text."""
-    status, code = re.search(r"status code: (\d{3})", text), re.search("<Code>(.*?)<", text)
+    status, code = re.search(r"(?:status |\()code: (\d{3})", text), re.search("<Code>(.*?)<", text)
     return int(status[1]) if status else 0, code[1] if code else ""
 
 
