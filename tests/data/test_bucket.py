@@ -1,3 +1,4 @@
+import io
 import pickle
 import threading
 import uuid
@@ -15,10 +16,12 @@ from samebits.data import bucket, chunks
 from samebits.data import memo as memos
 from samebits.data.formats import find_anywhere
 from samebits.errors import Rejected, Unavailable
+from samebits.job import load
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.store import open_store
 from samebits.store.memo import StoreMemo
 from tests import needs
+from tests.store.backends.mock_s3 import s3  # noqa: F401
 from tests.store.servers import BUCKET, Minio, minio  # noqa: F401
 
 TOKENS = np.random.default_rng(0).integers(256, size=3_000_000).astype("<u4")
@@ -308,10 +311,10 @@ def test_an_outage_at_an_amendment_costs_only_time(tmp_path, upload, monkeypatch
     client_class = needs.module("samebits.store.backends.bucket").Bucket
     pauses, listing = [], client_class.listing
 
-    def out_for_ten_seconds(client, folder):
+    def out_for_ten_seconds(client, *place):
         if sum(pauses) < 10:
             raise failure
-        return listing(client, folder)
+        return listing(client, *place)
 
     monkeypatch.setattr(bucket, "sleep", pauses.append)
     monkeypatch.setattr(bucket, "monotonic", lambda: sum(pauses))
@@ -336,3 +339,30 @@ def test_an_amendment_does_not_train_on_files_that_a_restart_held_out(tmp_path, 
         samebits.amend(run, source)
     upload.client.delete("b-val.npy")
     samebits.amend(run, source)
+
+
+@pytest.fixture
+def shards(s3):  # noqa: F811
+    """Eight token files. Gives a function that returns the prefixes that have been listed."""
+    for number in range(8):
+        np.save(file := io.BytesIO(), TOKENS[100 * number :][:100])
+        s3.put(f"web/{number}.npy", file.getvalue())
+    return lambda: [name for _, name in s3.requests if not name.endswith(".npy")]
+
+
+def test_a_mixtures_sources_share_one_listing_with_each_other_and_with_ranks(tmp_path, shards):
+    source = 'sources.s{0} = {{files = "s3://runs/web/{0}.npy", weight = 1}}\n'
+    sources = "".join(map(source.format, range(8)))
+    (config := tmp_path / "job.toml").write_text(
+        'model = {kind = "llama", dim = 8, layers = 1, heads = 2, ffn = 8, vocab = 256}\n'
+        f"train = {{steps = 1, batch = 2}}\n[data]\nseq = 8\n{sources}"
+    )
+    for source in pickle.loads(pickle.dumps(load(config)[0].data)).sources.values():
+        source.read(np.array([0]))
+    assert shards() == ["web/0", "web/"]
+
+
+def test_a_script_lists_no_whole_folder_for_each_of_its_files(shards):
+    for number in range(8):
+        Tokens(f"s3://runs/web/{number}.npy", seq=8, vocab=256)
+    assert shards() == [f"web/{number}" for number in range(8)]

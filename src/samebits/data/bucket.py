@@ -35,6 +35,7 @@ _OUTAGE = 120  # seconds that a needed range is asked for. A host that is cut of
 _MOST_AHEAD = 1024  # ranges that wait to be read
 _MOST_KEPT = 16  # ranges that were read, and that the next rows of a held-out set are in
 _IN_MID_RUN = ContextVar("in_mid_run", default=False)
+_SHARED: ContextVar[dict[str, "_Bucket"] | None] = ContextVar("shared_buckets", default=None)
 
 
 class _Gone(OSError):
@@ -48,10 +49,10 @@ class _Bucket:
         self.url = url
         self._worked = worked  # for the process that this is a copy from
         self._answered = worked
-        self._folders: dict[str, Listing] = {}
+        self._listings: dict[tuple[str, str], Listing] = {}
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _Bucket, (self.url, self._answered), {"_folders": dict(self._folders)}
+        return _Bucket, (self.url, self._answered), {"_listings": dict(self._listings)}
 
     def ask(self, key: str, request: Callable[["Bucket"], Answer], patience: float) -> Answer:
         """Tries for `patience` seconds after a failure, and longer if throttled or in mid-run."""
@@ -76,11 +77,19 @@ class _Bucket:
                 return answer
             sleep(1)
 
-    def listed(self, folder: str) -> "Listing":
-        """One request spares thousands."""
-        if folder not in self._folders:
-            self._folders[folder] = self.ask(folder, lambda c: c.listing(folder), _FIRST_PATIENCE)
-        return self._folders[folder]
+    def listing(self, folder: str, start: str = "") -> "Listing":
+        """What is in a folder, or those of its names that begin with `start`."""
+        if (folder, start) not in self._listings:
+            found = self.ask(folder, lambda client: client.listing(folder, start), _FIRST_PATIENCE)
+            self._listings[folder, start] = found
+        return self._listings[folder, start]
+
+    def listed(self, key: str) -> "Listed | None":
+        """One file and its companions are looked up by name. For more, one listing spares many."""
+        folder, _, name = key.rpartition("/")
+        stem = name.partition(".")[0]
+        is_alone = not self._listings or (folder, stem) in self._listings
+        return self.listing(folder, stem if is_alone else "").files.get(key)
 
     @cached_property
     def _client(self) -> "Bucket":
@@ -120,20 +129,20 @@ class Remote:
         return self.with_name(self.stem + suffix)
 
     def exists(self) -> bool:
-        return self._listed() is not None
+        return self._bucket.listed(self._key) is not None
 
     def size(self) -> int:
-        if not (listed := self._listed()):
+        if not (listed := self._bucket.listed(self._key)):
             raise Refused(f"There is no file {self}.")
         return listed.size
 
     def etag(self) -> str | None:
-        listed = self._listed()
+        listed = self._bucket.listed(self._key)
         return self._bucket.ask(self._key, lambda client: client.etag(self._key, listed), _OUTAGE)
 
     def read(self, start: int, stop: int, patience: float = 0) -> bytes:
         """These bytes, or fewer if the object ends among them."""
-        listed = self._listed()
+        listed = self._bucket.listed(self._key)
 
         def request(client: "Bucket") -> bytes:
             data = bytes(client.read_range(self._key, start, stop, listed))
@@ -151,9 +160,6 @@ class Remote:
     def _key(self) -> str:
         return self.url[len(self._bucket.url) + 1 :]
 
-    def _listed(self) -> "Listed | None":
-        return self._bucket.listed(self._key.rpartition("/")[0]).files.get(self._key)
-
 
 File = Path | Remote
 
@@ -161,24 +167,38 @@ File = Path | Remote
 @contextmanager
 def in_mid_run() -> Iterator[None]:
     """Files that are found here are a run's own, so a failure or a denial is expected to pass."""
-    token = _IN_MID_RUN.set(True)
+    mid_run, shared = _IN_MID_RUN.set(True), _SHARED.set({})
     try:
         yield
     finally:
-        _IN_MID_RUN.reset(token)
+        _SHARED.reset(shared)
+        _IN_MID_RUN.reset(mid_run)
 
 
-def named(url: str, buckets: dict[str, _Bucket]) -> Remote:
-    """The object at `url`, whether or not there is one. Calls share their `buckets`."""
+@contextmanager
+def shared_listings() -> Iterator[None]:
+    """Files that are found here share a client for each bucket, and a listing of each folder."""
+    outer = _SHARED.get()
+    token = _SHARED.set({} if outer is None else outer)
+    try:
+        yield
+    finally:
+        _SHARED.reset(token)
+
+
+def named(url: str) -> Remote:
+    """The object at `url`, whether or not there is one."""
     name, _, key = url.removeprefix(SCHEME).partition("/")
-    bucket = buckets.setdefault(name, _Bucket(SCHEME + name, _IN_MID_RUN.get()))
+    bucket = _Bucket(SCHEME + name, _IN_MID_RUN.get())
+    if (shared := _SHARED.get()) is not None:
+        bucket = shared.setdefault(name, bucket)
     key = posixpath.normpath(key)  # A disk reads "a//b" and "a/./b" as "a/b".
     return Remote(f"{bucket.url}/{key}", bucket)
 
 
-def matching(pattern: str, buckets: dict[str, _Bucket]) -> list[Remote]:
-    """The objects that `s3://bucket/pattern` names, sorted. Calls share their `buckets`."""
-    whole = named(pattern, buckets)
+def matching(pattern: str) -> list[Remote]:
+    """The objects that `s3://bucket/pattern` names, sorted."""
+    whole = named(pattern)
     bucket, keys = whole._bucket, whole._key
 
     def walk(folder: str, parts: list[str]) -> Iterator[str]:
@@ -186,7 +206,7 @@ def matching(pattern: str, buckets: dict[str, _Bucket]) -> list[Remote]:
         if rest and not has_magic(part):
             yield from walk(f"{folder}/{part}".lstrip("/"), rest)
             return
-        files, folders = bucket.listed(folder)
+        files, folders = bucket.listing(folder)
         if part == "**":
             yield from walk(folder, rest or ["*"])
             yield from (key for inner in _fitting(folders, "*") for key in walk(inner, parts))

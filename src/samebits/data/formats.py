@@ -59,15 +59,15 @@ def find(patterns: Paths, base: Path = Path()) -> list[Path]:
     return [path for path in find_anywhere(patterns, base) if isinstance(path, Path)]
 
 
+@bucket.shared_listings()
 def find_anywhere(patterns: Paths, base: Path = Path()) -> list[File]:
     """The files that `patterns` name: in the order given, and each pattern's sorted by name."""
     found: list[File] = []
-    buckets: dict[str, Any] = {}
     for pattern in listed(patterns):
         remote = pattern.startswith(bucket.SCHEME)
         if pattern.startswith(("gs://", "az://")):
             raise Refused(f"Data is read from a disk or from s3:// only. Copy {pattern} to one.")
-        paths = bucket.matching(pattern, buckets) if remote else matching_on_disk(pattern, base)
+        paths = bucket.matching(pattern) if remote else matching_on_disk(pattern, base)
         if not paths:
             raise Refused(f"No file matches {pattern if remote else base / pattern}.")
         found += pairs_once(paths)

@@ -53,11 +53,13 @@ _FOR_ALL_SOURCES = {
 }
 
 
+@bucket.shared_listings()
 def from_table(table: Table, base: Path, vocab: int) -> tuple[Dataset, Dataset | None]:
     """The training set and the held-out set, if there is one. Paths are relative to `base`."""
     return _datasets(resolve(table, base), vocab, new=True)
 
 
+@bucket.shared_listings()
 def from_record(table: Table, vocab: int, held_out: bool = True) -> tuple[Dataset, Dataset | None]:
     """`from_table` for the table that a run recorded. The caller compares the fingerprints.
 
@@ -277,14 +279,14 @@ def trained_field(training: Table, paths: list[Path]) -> str | None:
     return found[0] if found and found != ["text"] else None
 
 
+@bucket.shared_listings()
 def files_of(table: Table) -> list[File]:
     """The files of a resolved table and its sources. No bucket is asked whether it has them."""
     tables = [table, *table.get("sources", {}).values()]
     files: list[File] = []
-    buckets: dict[str, Any] = {}
     for name in (name for own in tables for name in own.get("files", ())):
         if name.startswith(bucket.SCHEME):
-            files.append(bucket.named(name, buckets))
+            files.append(bucket.named(name))
         elif Path(name).exists():
             files.append(Path(name))
     return files
@@ -296,6 +298,7 @@ def as_a_mixture(table: Table) -> Table:
     return common | {"kind": "mixture"}
 
 
+@bucket.shared_listings()
 def resolve(table: Table, base: Path, tokenizer: str | None = None) -> Table:
     """`table` with each pattern replaced by the absolute paths that it matches.
 

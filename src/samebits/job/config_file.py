@@ -10,6 +10,7 @@ import msgspec
 from samebits import config, models
 from samebits import data as datasets
 from samebits.config import Optimizer, Schedule, Settings, Train
+from samebits.data.bucket import shared_listings
 from samebits.data.document_starts import cuts_at_a_token, with_start_tokens
 from samebits.data.table import named_sets, tokenizes
 from samebits.data.text.tokenizer import TokenizerName
@@ -147,6 +148,7 @@ def _with_stored_model(
     return job
 
 
+@shared_listings()
 def load(
     path: str | PathLike[str],
     overrides: config.Overrides = (),

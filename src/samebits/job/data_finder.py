@@ -12,6 +12,7 @@ import msgspec
 
 from samebits.config import Table
 from samebits.data import Dataset, Feed, Memo, Mixture
+from samebits.data.bucket import shared_listings
 from samebits.data.memo import afresh, confirmed, memo_for
 from samebits.data.recorded import Named, RecordedSource, named_by, sources_of, with_files_listed
 from samebits.errors import Refused
@@ -90,6 +91,7 @@ class DataFinder:
         self._opened: dict[bytes, Dataset | Refused] = {}
         self._found: dict[str, Dataset] = {}
 
+    @shared_listings()
     def dataset(self, era: Era) -> Dataset:
         """The training data of an era. A feed's rows are read through `with_fed_rows`."""
         if era.spec.fed:

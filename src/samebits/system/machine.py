@@ -121,7 +121,7 @@ def memory_nodes(cpus: Iterable[int]) -> frozenset[str]:
 
 
 def available_memory() -> int:
-    """Bytes that can be used without swapping, or being stalled or killed by a container's limit."""
+    """Bytes that can be used without swapping, or being stalled or killed for a group's limit."""
     limits = [_table(Path("/proc/meminfo"))["MemAvailable:"] * 1024]
     for group in _groups("memory"):
         limit = _numbers(*(group / f"memory.{name}" for name in ("max", "high", "limit_in_bytes")))

@@ -155,7 +155,7 @@ def test_a_page_is_not_taken_for_the_end_of_a_listing(gateway, times, monkeypatc
     at_first(gateway, "continuation-token", page(), times)
     assert len(open_store("s3://runs/a").files("web")) == 1200
     at_first(gateway, "continuation-token", page(), times)
-    assert len(bucket.matching("s3://runs/a/web/*.npy", {})) == 1200
+    assert len(bucket.matching("s3://runs/a/web/*.npy")) == 1200
 
 
 def test_a_long_listing_names_a_virtual_hosts_bucket_only_once(gateway, monkeypatch):
@@ -167,7 +167,7 @@ def test_a_long_listing_names_a_virtual_hosts_bucket_only_once(gateway, monkeypa
 
 def test_an_odd_name_hides_no_file_beside_it(gateway):
     gateway.objects |= {"web/Icon\r": b"", "web/a.npy": b"1"}
-    assert [each.name for each in bucket.matching("s3://runs/web/*.npy", {})] == ["a.npy"]
+    assert [each.name for each in bucket.matching("s3://runs/web/*.npy")] == ["a.npy"]
 
 
 @pytest.mark.parametrize(
@@ -196,7 +196,7 @@ def test_one_misread_does_not_change_who_has_claimed_a_file(gateway, first):
 
 def test_one_misread_does_not_make_a_token_file_changed(gateway):
     gateway.objects["tokens"] = data = bytes(range(200))
-    checked = CheckedFiles([Extent(bucket.named("s3://runs/tokens", {}), 0, len(data))])
+    checked = CheckedFiles([Extent(bucket.named("s3://runs/tokens"), 0, len(data))])
     checked.seal()
     left = at_first(gateway, "GET /runs/tokens", flipped)
     assert checked.read(0, 0, 200) == data and not left

@@ -192,10 +192,11 @@ class Bucket:
     def etag(self, name: str, listed: Listed | None = None) -> str | None:
         return head["e_tag"] if (head := self._head(name, listed)) else None
 
-    def listing(self, folder: str) -> Listing:
+    def listing(self, folder: str, start: str = "") -> Listing:
+        """What is in a folder. Names that don't begin with `start` may be left out."""
         with self._translated():
             if self._is_s3:
-                return s3.listing(self._requests, folder)
+                return s3.listing(self._requests, folder, start)
             return azure.listing(self._client, folder)
 
     def details(self, folder: str) -> dict[str, tuple[int, float]]:

@@ -59,11 +59,11 @@ def connect(settings: Settings, options: "ClientConfig", retries: "RetryConfig")
     )
 
 
-def listing(requests: Requests, folder: str) -> Listing:
+def listing(requests: Requests, folder: str, start: str) -> Listing:
     """obstore would take any web page for a listing's last page, with nothing on it."""
     prefix = requests.key(f"{folder}/" if folder else "")
     files, folders = {}, []
-    for page in _pages(requests, {"prefix": prefix, "delimiter": "/"}):
+    for page in _pages(requests, {"prefix": prefix + start, "delimiter": "/"}):
         for item in page.iterfind("Contents"):
             if (key := item.findtext("Key", "")) != prefix:  # A console's marker is no file.
                 files[requests.name(key)] = _listed(item)
