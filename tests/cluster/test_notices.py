@@ -49,3 +49,14 @@ def test_a_clouds_notice_loses_no_step_and_keeps_the_host_away(run, service):  #
     assert run.goes_on(hosts=1).generation == alone
     run.stop()
     assert run.redid_nothing()
+
+
+@pytest.mark.slow
+def test_a_host_that_is_stuck_goes_at_its_clouds_deadline(run, service):  # noqa: F811
+    """Nothing else would end it: its first step hangs, and its stated notice is a day."""
+    run.arm("batch")
+    settings = {"cluster__notice": 86400, "cluster__watchdog": 86400}
+    host = run.join(1, f"--notices=aws={service.url}", **settings)
+    run.caught("batch")
+    service.seconds, service.doomed = 10, True
+    assert "AWS will terminate this machine" in host.ends_with(75)

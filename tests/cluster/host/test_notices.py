@@ -2,6 +2,9 @@
 
 import json
 import threading
+import time
+from datetime import UTC, datetime, timedelta
+from email.utils import format_datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -19,9 +22,14 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_GET(self):
         doomed, path = self.server.doomed, self.path.partition("?")[0]
-        events = [("Freeze", "set_1"), ("Preempt", "set_10"), *[("Preempt", "set_1")] * doomed]
-        listed = [{"EventType": kind, "Resources": [name], "EventId": "1"} for kind, name in events]
-        action = {"action": "terminate", "time": "2027-01-01T00:02:00Z"}
+        end = datetime.now(UTC) + timedelta(seconds=self.server.seconds)
+        events = [("Freeze", "set_1", ""), ("Preempt", "set_10", ""), *self.server.events]
+        events += [("Preempt", "set_1", format_datetime(end, usegmt=True))] * doomed
+        listed = [
+            {"EventType": kind, "Resources": [name], "NotBefore": start, "EventId": "1"}
+            for kind, name, start in events
+        ]
+        action = {"action": "terminate", "time": f"{end:%Y-%m-%dT%H:%M:%SZ}"}
         if path == "/latest/meta-data/spot/instance-action":
             if self.headers["X-aws-ec2-metadata-token"] == "dummy":
                 return self.reply(200, json.dumps(action)) if doomed else self.reply(404)
@@ -48,6 +56,7 @@ class Handler(BaseHTTPRequestHandler):
 def service():
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         server.doomed, server.fault = False, None
+        server.seconds, server.events = 120, []
         server.url = f"http://127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         yield server
@@ -64,7 +73,38 @@ def test_only_this_machines_end_is_a_notice(service, cloud):
     notices = Notices(f"{cloud}={service.url}")
     assert notices.look(pytest.fail) is None
     service.doomed = True
-    assert "this machine" in notices.look(pytest.fail)
+    assert "this machine" in notices.look(pytest.fail).text
+
+
+@pytest.mark.parametrize(("cloud", "seconds"), [("aws", 120), ("google", 30), ("azure", 120)])
+def test_a_notice_has_its_clouds_deadline(service, cloud, seconds):
+    notices, before = Notices(f"{cloud}={service.url}"), time.monotonic()
+    service.doomed = True
+    deadline = notices.look(pytest.fail).deadline
+    assert before - 1 <= deadline - seconds <= time.monotonic()
+
+
+def test_googles_seconds_count_from_its_last_word_that_all_is_well(service):
+    notices = Notices(f"google={service.url}")
+    assert notices.look(pytest.fail) is None
+    service.doomed, between = True, time.monotonic()
+    assert notices.look(pytest.fail).deadline <= between + 30
+
+
+def test_an_event_counts_once_it_is_near_even_if_the_service_then_fails(service, monkeypatch):
+    notices = Notices(f"azure={service.url}")
+    service.doomed, service.seconds = True, 6 * 86400
+    assert notices.look(pytest.fail) is None
+    service.fault = 503, ""
+    monkeypatch.setattr("samebits.cluster.host.notices._NEAR", 7 * 86400)
+    assert notices.look(lambda _: None)
+
+
+def test_the_soonest_event_counts_and_one_that_has_started_leaves_no_time(service):
+    service.events = [("Redeploy", "set_1", "Tue, 01 Jan 2999 00:00:00 GMT")]
+    service.events.append(("Reboot", "set_1", ""))
+    notice = Notices(f"azure={service.url}").look(pytest.fail)
+    assert "Reboot" in notice.text and notice.deadline <= time.monotonic()
 
 
 @pytest.mark.parametrize("cloud", CLOUDS)

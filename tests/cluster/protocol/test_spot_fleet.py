@@ -217,6 +217,20 @@ def test_a_leaver_works_on_through_a_stated_notice_and_takes_later_ones_along(ro
     assert [host.result.reason for host in leavers] == ["stopped"] * 2
 
 
+@roles
+@pytest.mark.parametrize("after_sigterm", [False, True])
+def test_a_clouds_deadline_comes_before_a_longer_stated_notice(role, after_sigterm):
+    world = fleet(4, notice=600.0)
+    leaver = pick(world, role)
+    if after_sigterm:
+        leaver.terminate()
+        world.run(5)
+    leaver.told_to_leave = True
+    leaver.deliver(Terminate(deadline=world.now + 30))
+    assert 10 < until_next_generation(world) < 27
+    assert leaver.result.reason == "stopped" and not redone(world)
+
+
 @pytest.mark.parametrize("leavers", [1, 6])
 def test_a_stop_waits_for_the_full_save_of_a_step_that_is_kept_for_good(leavers):
     world = fleet(1, checkpoint=Checkpoints(seconds=10**6, keep_every=10))

@@ -3,8 +3,11 @@
 import re
 import time
 from collections.abc import Callable, Mapping
-from contextlib import closing
+from contextlib import closing, suppress
+from datetime import datetime
+from email.utils import parsedate_to_datetime
 from http.client import HTTPConnection, HTTPException
+from typing import NamedTuple
 from urllib.parse import urlsplit
 
 import msgspec
@@ -16,6 +19,15 @@ _TIMEOUT = 2.0
 _WARN_AFTER = 10.0  # seconds with no answer
 _LINK_LOCAL = "http://169.254.169.254"  # the same on all three clouds
 _MOST_BYTES = 1 << 20
+_GOOGLES_NOTICE = 30.0  # seconds. Its service gives no time.
+_NEAR = 900.0  # seconds before its end from which a host leaves: Azure's usual notice of a reboot
+
+
+class Preemption(NamedTuple):
+    """A cloud's notice. `deadline` is when the machine may go, by `time.monotonic`."""
+
+    text: str
+    deadline: float
 
 
 class Service:
@@ -23,6 +35,7 @@ class Service:
 
     def __init__(self, url: str) -> None:
         self.url = url
+        self.safe_at: float | None = None  # when it last said that there was no notice
 
     def get(self, path: str, headers: Mapping[str, str], method: str = "GET") -> bytes:
         """Raises `FileNotFoundError` for a 404, and `OSError` for any other failure."""
@@ -43,13 +56,14 @@ class _SpotAction(msgspec.Struct):
 class _AzureEvent(msgspec.Struct, rename="pascal"):
     event_type: str
     resources: list[str]
+    not_before: str = ""  # empty once it has started
 
 
 class _AzureEvents(msgspec.Struct, rename="pascal"):
     events: list[_AzureEvent]
 
 
-def _aws(service: Service) -> str | None:
+def _aws(service: Service) -> Preemption | None:
     lifetime = {"X-aws-ec2-metadata-token-ttl-seconds": "60"}
     token = {"X-aws-ec2-metadata-token": service.get("/latest/api/token", lifetime, "PUT").decode()}
     try:
@@ -57,17 +71,22 @@ def _aws(service: Service) -> str | None:
     except FileNotFoundError:
         return None
     notice = msgspec.json.decode(answer, type=_SpotAction)
-    return f"AWS will {notice.action} this machine at {notice.time}"
+    text = f"AWS will {notice.action} this machine at {notice.time}"
+    return Preemption(text, _deadline(notice.time, datetime.fromisoformat))
 
 
-def _google(service: Service) -> str | None:
+def _google(service: Service) -> Preemption | None:
     answer = service.get("/computeMetadata/v1/instance/preempted", {"Metadata-Flavor": "Google"})
     if answer.strip() not in (b"TRUE", b"FALSE"):
         raise ValueError(f"it answers {answer[:40]!r}, and not TRUE or FALSE")
-    return "Google is preempting this machine" if answer.strip() == b"TRUE" else None
+    if answer.strip() == b"FALSE":
+        service.safe_at = time.monotonic()
+        return None
+    began = service.safe_at or time.monotonic()
+    return Preemption("Google is preempting this machine", began + _GOOGLES_NOTICE)
 
 
-def _azure(service: Service) -> str | None:
+def _azure(service: Service) -> Preemption | None:
     """Every machine of a scale set sees the others' events too. A `Freeze` is only a pause."""
     headers = {"Metadata": "true"}
     answer = service.get("/metadata/scheduledevents?api-version=2020-07-01", headers)
@@ -76,11 +95,25 @@ def _azure(service: Service) -> str | None:
         return None
     path = "/metadata/instance/compute/name?api-version=2021-02-01&format=text"
     name = service.get(path, headers).decode().strip()
-    kinds = [event.event_type for event in endings if name in event.resources]
-    return f"Azure has scheduled {kinds[0]} for this machine" if kinds else None
+    ours = [
+        Preemption(
+            f"Azure has scheduled {event.event_type} for this machine",
+            _deadline(event.not_before, parsedate_to_datetime),
+        )
+        for event in endings
+        if name in event.resources
+    ]
+    return min(ours, key=lambda notice: notice.deadline, default=None)
 
 
-CLOUDS: Mapping[str, Callable[[Service], str | None]] = {
+def _deadline(text: str, parse: Callable[[str], datetime]) -> float:
+    """An end with no time that can be read may come at once."""
+    with suppress(ValueError):
+        return time.monotonic() + parse(text).timestamp() - time.time()
+    return time.monotonic()
+
+
+CLOUDS: Mapping[str, Callable[[Service], Preemption | None]] = {
     "aws": _aws,
     "google": _google,
     "azure": _azure,
@@ -99,11 +132,12 @@ class Notices:
         self._cloud, self._service = cloud, Service(url or _LINK_LOCAL)
         self._failing_since: float | None = None
         self._has_warned = False
+        self._notice: Preemption | None = None  # in the service's last answer
 
-    def look(self, warn: Callable[[str], None]) -> str | None:
-        """The notice, if there is one. A failing service stops no host, but `warn` is told."""
+    def look(self, warn: Callable[[str], None]) -> Preemption | None:
+        """The notice, once its end is near. A failing service stops no host, but `warn` is told."""
         try:
-            notice = CLOUDS[self._cloud](self._service)
+            self._notice = CLOUDS[self._cloud](self._service)
         except (OSError, HTTPException, ValueError) as error:
             self._failing_since = self._failing_since or time.monotonic()
             if time.monotonic() - self._failing_since >= _WARN_AFTER and not self._has_warned:
@@ -112,6 +146,8 @@ class Notices:
                     f"This host gets no notice of a preemption while the {self._cloud} service at "
                     f"{self._service.url} fails: {error}."
                 )
-            return None
-        self._failing_since, self._has_warned = None, False
-        return notice
+        else:
+            self._failing_since, self._has_warned = None, False
+        if self._notice and self._notice.deadline < time.monotonic() + _NEAR:
+            return self._notice
+        return None

@@ -25,7 +25,7 @@ from samebits.cluster.host import forkserver, writers
 from samebits.cluster.host.control_channel import ControlChannel
 from samebits.cluster.host.facts import terms_of
 from samebits.cluster.host.gate import Gate
-from samebits.cluster.host.notices import POLL_SECONDS, Notices
+from samebits.cluster.host.notices import POLL_SECONDS, Notices, Preemption
 from samebits.cluster.host.rank import Stopping
 from samebits.cluster.host.secret import agree_on_secret
 from samebits.cluster.host.store_client import StoreClient
@@ -71,6 +71,7 @@ STORE_CLIENT_PATIENCE = 2.0  # the protocol does its own retrying
 INTERRUPT_SECONDS = 4.0
 MOVE_DELAY = 1.0  # seconds in which the agent hears of a move of its ranks
 FAREWELL_SECONDS = 1.0
+LAST_SECONDS = 3.0  # before a cloud's deadline, when a host goes whatever it is doing
 MEMORY_SECONDS = 2.0  # between looks at the free memory
 MORE_MEMORY = 1.02  # times what a host has offered, from which it offers anew
 
@@ -161,7 +162,7 @@ class Host:
         return self._result
 
     def _watch_for_notices(self, if_none: Callable[[], None] = lambda: None) -> None:
-        """A cloud's notice counts as SIGTERM. A host that has one already doesn't join."""
+        """A cloud's notice is SIGTERM with a deadline. A host that has one doesn't join."""
         if not (notices := self._launch.notices):
             if_none()
             return
@@ -169,10 +170,13 @@ class Host:
         def warn(text: str) -> None:
             self._loop.soon(partial(self._tell, m.Notice(text)))
 
-        def take(notice: str | None) -> None:
+        def take(notice: Preemption | None) -> None:
             if notice:
-                self._tell(m.Notice(f"{notice}, so this host leaves."))
-                self._terminate()
+                self._tell(m.Notice(f"{notice.text}, so this host leaves."))
+                self._terminate(deadline=notice.deadline)
+                # The others then hear at once that it is gone. One that is overdue may yet save.
+                if (seconds := notice.deadline - time.monotonic() - LAST_SECONDS) > 0:
+                    self._loop.later(seconds, self._give_up)
             else:
                 if_none()
                 self._loop.later(POLL_SECONDS, self._watch_for_notices)
@@ -452,10 +456,10 @@ class Host:
         self._server.signal(signal.SIGCONT)
         self._server.end(patience=3 * FAREWELL_SECONDS)
 
-    def _terminate(self, interrupted: bool = False) -> None:
+    def _terminate(self, interrupted: bool = False, deadline: float | None = None) -> None:
         self._server.signal(signal.SIGCONT)
         self._pipe.send(forkserver.Wake())
-        self._events.append(Terminate(interrupted))
+        self._events.append(Terminate(interrupted, deadline))
         if self._agent is None:
             self._give_up()
 

@@ -21,9 +21,10 @@ class MoreMemory(Struct, frozen=True):
 
 
 class Terminate(Struct, frozen=True):
-    """SIGTERM or Ctrl-C: leave at a step's end."""
+    """SIGTERM, Ctrl-C or a cloud's notice: leave at a step's end."""
 
     interrupted: bool = False  # by Ctrl-C
+    deadline: float | None = None  # by the agent's clock, if the cloud has said when the host goes
 
 
 # Actions. The others are in `requests`: a `Request` is one, and the `Reply` to it is an event.

@@ -123,8 +123,8 @@ class Agent:
                 self._context.offer_memory(nbytes)
             case Script():
                 self._context.script = event
-            case Terminate(interrupted):
-                self._follower.leave(interrupted)
+            case Terminate(interrupted, deadline):
+                self._follower.leave(interrupted, deadline)
             case _:
                 self._follower.on_ranks(event)
 

@@ -43,6 +43,7 @@ class Follower:
         self._touch_at = self._reached_until = 0.0
         self._activity = m.Activity()
         self.leaving = self._interrupted = False
+        self._deadline: float | None = None  # in its cloud's notice
         self._gives_up_at = float("inf")  # for a leaver, while the store is down
         self.step = 0
         self.saved = 0
@@ -153,8 +154,10 @@ class Follower:
             self._trouble = event
             self._answer()
 
-    def leave(self, interrupted: bool) -> None:
+    def leave(self, interrupted: bool, deadline: float | None) -> None:
         self.leaving = True
+        if deadline is not None:
+            self._deadline = deadline
         self._interrupted |= interrupted
         self._answer()
 
@@ -274,6 +277,7 @@ class Follower:
                 reaches_store=self._context.now < self._reached_until,
                 activity=self._activity,
                 interrupted=self._interrupted,
+                seconds_left=None if self._deadline is None else self._deadline - self._context.now,
                 script=self._context.script,
                 ran=self._ran,
             )

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from samebits.cluster.protocol import messages as m
-from samebits.cluster.protocol.context import Context
+from samebits.cluster.protocol.context import USABLE_NOTICE, Context
 from samebits.cluster.protocol.plans import HALT, Orders
 from samebits.cluster.protocol.silence_limit import SilenceLimit
 
@@ -82,6 +82,8 @@ class Membership:
             self.last_arrival = now
         if pong.leaving and (member := self.members.get(name)):
             member.deadline = min(member.deadline, now + self._context.setup.usable_notice)
+            if pong.seconds_left is not None:
+                member.deadline = min(member.deadline, now + USABLE_NOTICE * pong.seconds_left)
 
     def first_name(self, name: str) -> str:
         """What a host was called before it was started again, as far as this leader has seen."""

@@ -245,6 +245,7 @@ class Pong(Struct, frozen=True, tag=True):
     interrupted: bool = False  # if it is `leaving` for Ctrl-C, and so works through no notice
     script: Script = Script.ABSENT
     ran: Ran = Ran()
+    seconds_left: float | None = None  # if it is `leaving`, and its cloud has named a deadline
 
 
 class Begin(Struct, frozen=True, tag=True):
