@@ -717,7 +717,7 @@ def is_counted(name):
     return name.endswith(".router.bias")
 
 
-# step.md: integer sums. No value here is infinite, no gradient is all zeros, and none cancels.
+# step.md: integer sums. No value here is infinite.
 
 
 def cap(name):
@@ -725,6 +725,7 @@ def cap(name):
 
 
 def integer_sum(name, q, step):
+    """The gradient, or None if it saturates."""
     q = q.reshape(-1, *[1] * (weight[name].ndim - 1))
     terms = len(uses[name]) * L
     r = words((train.seed, "offsets", step), 1 + terms)
@@ -733,54 +734,53 @@ def integer_sum(name, q, step):
     for u, leaves in enumerate(uses[name]):
         for leaf, x in enumerate(leaves):
             t = fma(x, 1 / q, f32(p[u * L + leaf] - 0.5))
-            total = total + np.rint(np.clip(t, -cap(name), cap(name))).astype(int)
+            if abs(t).max() > cap(name):
+                return None
+            total = total + np.rint(t).astype(int)
     return f32(total) * q
-
-
-def sizes(values):
-    peaks = {name: float(np.abs(x).max()) for name, x in values.items() if not is_counted(name)}
-    return {name: peak or max(peaks.values()) * 2**-6 for name, peak in peaks.items()}
 
 
 def bound(y):
     return f32(min(max(y, 2**-100), 2**100))
 
 
-def first_quanta(quanta):
-    if L == 1:
-        sys.exit("This program lacks the first quanta's rule for a lone leaf. Raise train.batch.")
-    measured = [
-        sizes({name: [leaves[leaf] for leaves in uses[name]] for name in uses})
-        for leaf in range(min(L, 3))
-    ]
-    for name in uses:
-        if is_counted(name):
-            quanta[name][:] = 1
-            continue
-        size = sorted(each[name] for each in measured)[(len(measured) - 1) // 2]
-        quanta[name][:] = bound(size * 2**-13)
+def term_of(name):
+    largest = float(max(abs(x).max() for leaves in uses[name] for x in leaves))
+    return largest and 2.0 ** max(math.ceil(math.log2(largest)), -126)
 
 
-def next_quanta(name, arrays, grad, scale, step):
-    last = arrays[-1][:, -1]
-    arrays[-1][:, 0] = last
-    rows = abs(grad).reshape(len(last), -1)
-    peak, total = float(rows.max()), rowsum(rows)[:, 0]
-    if not peak or is_counted(name):
+def last_try(state, step):
+    """A function from a parameter's quanta to that try's. Both tries have the same terms."""
+    terms = {name: term_of(name) for name in state}
+    first = {name: arrays[-1][:, 0] for name, arrays in state.items()}
+    learned = [name for name in state if terms[name] and not is_counted(name)]
+    largest = max([2**-100, *(terms[name] for name in learned)])
+    if step <= 1 + train.delay or any(first[name].max() > largest for name in learned):
+        fresh = {name: 1 if is_counted(name) else bound(terms[name] * 2**-13) for name in state}
+        return lambda name, q: np.full_like(q, fresh[name])
+    saturated = [name for name in state if integer_sum(name, first[name], step) is None]
+    lifts = {name: bound(terms[name] * 32 / cap(name)) for name in saturated}
+    return lambda name, q: np.maximum(q, lifts.get(name, 0))
+
+
+def next_quanta(name, arrays, grad, scale, step, tried):
+    quanta, term = arrays[-1], term_of(name)
+    q = tried(name, quanta[:, 0])
+    quanta[:] = np.maximum(quanta[:, -1:], 1 if is_counted(name) else 2**-100)
+    if not term or is_counted(name):
         return
-    root = math.sqrt(L * len(uses[name]))
-    unit = float(bound(1 / (scale * root)))
-    if is_hidden(name):
-        largest, smallest = abs(arrays[1]).max(1), f32(np.inf)
-    else:
-        v = arrays[2].reshape(rows.shape)
-        largest, smallest = np.sqrt(v.max(1)), np.sqrt(v.min(1))
-    wanted = np.minimum(total * f32(0.25 / rows.shape[1] / root), smallest * f32(unit * 2))
-    rest = (total == 0) * bound(peak * 2**-8)
-    held = np.maximum(largest * f32(unit * 1024 / cap(name)), rest)
-    wanted = np.max([wanted, np.minimum(last, held), last * f32(0.25)], 0)
+    last = tried(name, quanta[:, -1])
+    rows = abs(grad).reshape(len(last), -1)
+    total, root = rowsum(rows)[:, 0], math.sqrt(L * len(uses[name]))
+    wanted = total * f32(0.25 / rows.shape[1] / root)
+    if not is_hidden(name):
+        smallest = np.sqrt(arrays[2].reshape(rows.shape).min(1))
+        wanted = np.minimum(wanted, smallest * f32(float(bound(1 / (scale * root))) * 2))
+    wanted = np.minimum(wanted, bound(term * 2**-4))
+    wanted = np.where(total == 0, np.minimum(last, bound(term * 2**-8)), wanted)
+    wanted = np.where(q > term, bound(term * 2**-13), wanted)
     wanted = np.minimum(wanted, last * (2 if step > 1 else 32))
-    last[:] = np.clip(wanted, bound(peak * 8 / cap(name)), f32(2**100))
+    quanta[:, -1] = np.clip(wanted, bound(term * 32 / cap(name)), f32(2**100))
 
 
 # step.md: the state, and a whole step.
@@ -807,16 +807,14 @@ def initial_state(name, shape):
     return arrays
 
 
-def summed_gradients(state, step):
+def summed_gradients(state, step, tried):
     if train.gradients != "integer":
         return {name: sum(map(tree, uses[name])) for name in state}
-    quanta = {name: arrays[-1] for name, arrays in state.items()}
-    if step == 1:
-        first_quanta(quanta)
-    return {name: integer_sum(name, quanta[name][:, 0], step) for name in state}
+    quanta = {name: tried(name, arrays[-1][:, 0]) for name, arrays in state.items()}
+    return {name: integer_sum(name, quanta[name], step) for name in state}
 
 
-def update(name, arrays, grad, scale, step):
+def update(name, arrays, grad, scale, step, tried):
     w, before = arrays[0], arrays[0].copy()
     if is_counted(name):
         w += f32(np.sign(f64(grad).sum() - f64(grad) * experts.count)) * f32(experts.bias_rate)
@@ -831,7 +829,7 @@ def update(name, arrays, grad, scale, step):
         next_[:] = later
         later[:] = w + (w - before)
     if train.gradients == "integer":
-        next_quanta(name, arrays, grad, scale, step)
+        next_quanta(name, arrays, grad, scale, step, tried)
 
 
 def main():
@@ -839,12 +837,13 @@ def main():
     n = train.batch * data.seq
     for step in range(1, train.steps + 1):
         loss = forward_and_backward(step)
-        gradient = summed_gradients(state, step)
+        tried = last_try(state, step) if train.gradients == "integer" else None
+        gradient = summed_gradients(state, step, tried)
         parts = [gradient[name][rows].ravel() for name, _, rows in blocks() if not is_counted(name)]
         norm = math.sqrt(math.fsum(rowsum(g, g).item() for g in parts)) / n
         scale = min(1, optimizer.clip / (norm + 1e-6)) / n if optimizer.clip else 1 / n
         for name, arrays in state.items():
-            update(name, arrays, gradient[name], scale, step)
+            update(name, arrays, gradient[name], scale, step, tried)
         print(step, f32(loss / n), f32(norm), digest(state), flush=True)
 
 

@@ -14,6 +14,7 @@ from samebits.calls.builder import Crossing
 from samebits.interop.hf.tensors import downcast
 from samebits.job import Job, load
 from samebits.layout.layout import Layout
+from samebits.optim.quanta import FIRST_TRY
 from samebits.runtime.crossing import frame_bytes
 from samebits.training.compute.replica import Replica
 from samebits.training.host_memory import HostMemory
@@ -93,7 +94,7 @@ def _on_a_rank(
 
     forward, backward = crossing(stage.segment.start.values), crossing(stage.segment.end.gradients)
     replica.start_stealing()
-    sums.begin_step(1, copy.quanta)
+    sums.begin_step(1, copy.quanta, FIRST_TRY)
     times: list[tuple[float, float]] = []
     while all_agree(len(times), len(times) < 2 or sum(map(sum, times[1:])) < seconds):
         leaf, began = len(times) % job.spec.leaves(1), time.perf_counter()

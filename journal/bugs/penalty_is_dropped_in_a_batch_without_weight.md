@@ -10,12 +10,12 @@
 
 The clients' tester found more forms that lost it (`penalty_is_still_dropped_beside_a_clamped_count`). Sums of masked terms, `labels >= 0` and a mean that a tensor scales now keep it. With weights that are a difference, the spare weight had also dropped a clamp that binds.
 
-The rest has no such form. Integer sums round the spare weight's gradient away, and a clamp that binds is no sum over rows. Both need the whole batch's weight before any backward pass. So one rule covers every loss that is left with a penalty and no lasting weight: a new run is refused if its data may have such a batch. Refusing the loss outright would also have refused data with a target in every row, which was always right.
+The rest has no such form. Integer sums round the spare weight's gradient away, and a clamp that binds is no sum over rows. Both need the whole batch's weight before any backward pass. Release 0.6.0 therefore refused a new run if 20,000 sampled rows gave it a chance of such a batch. Its tester got past that with a source that begins late, an amendment to a smaller batch, and `(mean - 0.5) * weight`, and later rows were never seen.
 
-**Open:** Rows after a source's first 20,000, and an amendment's new data, aren't checked. `test_a_late_batch_that_would_lose_its_penalty_is_refused` is expected to fail.
+The prediction is gone. The spec has `needs_weight`, and `optimizer.decide` refuses the step whose batch has no weight, before anything is applied. `train.skip` is the way on. Feeds and smaller batches, which the prediction had to refuse outright, now work. A stored run has no such key, and goes on as it did.
 
-**Review:** The refusal's tester got past it with a source that begins late, an amendment to a smaller batch, and `(mean - 0.5) * weight` (`penalty_is_dropped_past_the_new_check`). All three are refused now.
+That exposed a second fault. The comparison with PyTorch chose its rows by the mask alone, so on sparse weights it compared two rows without any, and blamed the import. It now looks for rows with weight.
 
-**Test:** `tests/models/pytorch/test_penalties.py`.
+**Test:** `tests/interop/pytorch/test_penalties.py`.
 
-**Cost:** Such a run logs `loss_weight`. A new run has other bits than 0.5.0's, or reads up to 20,000 rows at its start.
+**Cost:** Such a run logs `loss_weight`. A new run has other bits than 0.5.0's.

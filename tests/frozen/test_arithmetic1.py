@@ -40,7 +40,7 @@ def stored_lines(name):
 
 def with_fixed_offsets(job):
     """With the integer sums of release 0.5.0, which a new run doesn't get."""
-    return job.with_spec(replace(job.spec, unbiased_sums=False))
+    return job.with_spec(replace(job.spec, unbiased_sums=False, uncapped_sums=False))
 
 
 def line(record):

@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 import samebits
 from samebits.spec import Spec
@@ -50,7 +51,9 @@ def test_a_mended_spec_gives_its_stored_steps_on_each_instruction_set(name, tmp_
 @pytest.mark.slow
 @pytest.mark.parametrize("name", JOBS)
 def test_the_same_code_gives_them_on_ranks_through_a_resume(name, tmp_path):
-    samebits.train(JOBS[name](), tmp_path, ranks=2, hosts=2, until=SAVED)
+    job = JOBS[name]()
+    job = job.with_spec(replace(job.spec, uncapped_sums=False))  # which came later
+    samebits.train(job, tmp_path, ranks=2, hosts=2, until=SAVED)
     samebits.train(JOBS[name](), tmp_path, ranks=3)
     assert steps_of(tmp_path) == stored_steps("after", name)
 

@@ -1,7 +1,8 @@
-"""An outlier in step 1 is capped as a later one is, and leaves the next steps their gradients."""
+"""An outlier in step 1 leaves the next steps their gradients."""
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import samebits
 from samebits.reference.trainer import Reference
@@ -33,5 +34,6 @@ def test_ranks_measure_the_rows_after_a_lone_leaf_as_the_reference_does(train, t
     x = np.random.default_rng(0).normal(size=(2, 16))  # The third leaf is of the next epoch.
     data = {"x": x, "y": np.array([[1e9], [1.0]])}
     lone = samebits.Job(Looped(1), data, samebits.Train(4, gradients="integer", **train))
+    lone = lone.with_spec(replace(lone.spec, uncapped_sums=False))
     samebits.train(lone, tmp_path / "run", ranks=2, threads=1)
     assert samebits.replay(tmp_path / "run", job=lone, plain=True).ok

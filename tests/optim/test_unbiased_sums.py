@@ -136,20 +136,25 @@ def test_the_quanta_find_one_parameters_gradient_that_drops_far_under_the_others
     assert (norms(found - wanted) / norms(wanted)).max() < 0.15
 
 
-SET_BEFORE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Quanta are set before a step's terms are known."
-)
-
-
-@SET_BEFORE
-def test_a_sudden_drop_is_followed_within_ten_steps():
+@pytest.mark.parametrize(("kind", "delay"), OPTIMIZERS)
+@pytest.mark.parametrize("drop", [1e-3, 1e-5, 1e-12])
+def test_a_sudden_drop_is_followed_at_once(drop, kind, delay):
     data = rows(SETTLED + 10, 4)
-    data["y"][SETTLED:] *= 1e-5
-    found, wanted = (each(data)["layer.weight"][-1:] for each in (summed, exact))
-    assert norms(found - wanted) < 0.15 * norms(wanted)
+    data["y"][SETTLED:] *= drop
+    found, wanted = summed(data, kind, delay), exact(data)
+    for name in found:
+        shares = norms(found[name] - wanted[name]) / norms(wanted[name])
+        assert shares[SETTLED:].max() < 0.15, name
 
 
-@SET_BEFORE
+@pytest.mark.parametrize(("kind", "delay"), OPTIMIZERS)
+def test_only_the_first_step_of_one_parameters_drop_is_noisy(kind, delay):
+    data = rows(SETTLED + 10, 4)
+    data["x"][SETTLED:] *= 1e-5
+    found, wanted = summed(data, kind, delay)["layer.weight"], exact(data)["layer.weight"]
+    assert (norms(found - wanted) / norms(wanted))[SETTLED + 1 + delay :].max() < 0.15
+
+
 def test_a_burst_without_precedent_arrives_whole():
     data = rows(SETTLED + 1, 64)
     data["y"][-1] *= 1e8

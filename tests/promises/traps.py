@@ -13,9 +13,8 @@ def lay(folder):
     """
     from samebits.store.checkpoints.snapshot import Snapshot
     from samebits.store.fed_rows import FedRows
-    from samebits.training.compute.claimed import ClaimedCompute
+    from samebits.training.compute.integer import IntegerCompute
     from samebits.training.compute.replica import Replica
-    from samebits.training.compute.staged import StagedCompute
     from samebits.zero.sharded_optimizer import ShardedOptimizer
 
     def before(kind, method, moment):
@@ -30,8 +29,7 @@ def lay(folder):
 
         setattr(kind, method, trapped)
 
-    before(ClaimedCompute, "first_peaks", "step 1")
-    before(StagedCompute, "first_peaks", "step 1")
+    before(IntegerCompute, "retry", "step 1")  # Its first try has measured the quanta.
     before(Replica, "backward", "a pass")  # With integer sums, it has claimed its next leaf too.
     before(ShardedOptimizer, "update", "an update")  # With a delay, the next step is under way.
     before(Replica, "score_rows", "an evaluation")

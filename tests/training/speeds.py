@@ -15,11 +15,13 @@ def even_claims():
 
     Otherwise one that seemed slow for a moment may sit out whole steps.
     """
-    last_claim = {}  # the step, by replica
+    claimers = {}  # by step, of its present try
 
     def others_yet_to_claim(dispatcher, replica, step, *_):
-        last_claim[replica] = step
-        return sum(last_claim.get(each, 0) < step for each in range(len(dispatcher._left)))
+        if step not in dispatcher._given and step not in dispatcher._left:
+            claimers[step] = set()
+        claimers[step].add(replica)
+        return len(dispatcher._notice) - len(claimers[step])
 
     with (
         patch.object(Dispatcher, "_others_finish", others_yet_to_claim),

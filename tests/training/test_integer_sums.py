@@ -154,7 +154,8 @@ def test_lora_wakes_from_a_gradient_of_zeros(delay):
     found = sharded(job, LAYOUTS["hosts with TP"], range(1, 7))
     assert found == reference(job, 6)
     trainer = Reference(job)
-    assert not any(trainer.step().metrics for _ in range(6))  # nothing saturated
+    retried = [bool(trainer.step().metrics) for _ in range(6)]
+    assert any(retried) and not any(retried[2 + 2 * delay :])  # only as the first factors wake
     assert all(gradient.any() for gradient in trainer.gradients(7)[2].values())
 
 
@@ -209,9 +210,7 @@ def test_quanta_that_are_far_too_coarse_become_fine_enough():
         arrays[-1] *= 2.0**18
     trainer._last = None  # or the change would be taken for a corruption
     norms = [trainer.step().grad_norm for _ in range(8)]
-    assert norms[0] == 0 and norms[-1] == pytest.approx(
-        Reference(trainer.job).step().grad_norm, 0.2
-    )
+    assert norms == pytest.approx([Reference(trainer.job).step().grad_norm] * 8, 0.2)
 
 
 class Scaled(Line):
@@ -236,7 +235,7 @@ def test_all_ranks_tell_a_gradient_that_is_rounded_away_from_none(precision, del
     for _ in range(3):
         trainer.step()
         sizes.append(trainer.arrays["up.weight"][-1][:, -1].copy())
-    assert (sizes[1] == sizes[0]).all() and (sizes[2] == sizes[1] * np.float32(63 / 64)).all()
+    assert (sizes[1] == sizes[0]).all() and (sizes[2] < sizes[1] * 1e-9).all()
     assert sharded(job, layout_of([2, 2], tp=2, micro_batch=1), range(1, 7)) == reference(job, 6)
 
 
@@ -266,7 +265,7 @@ def test_saved_sums_tell_that_a_gradient_was_rounded_away(tmp_path):
     assert found == [trainer.step().digest for _ in range(last.step + 1)]
 
 
-def test_saturation_is_in_the_step_s_record():
+def test_a_second_try_is_in_the_step_s_record():
     job = line_job(1.0, wild=1e12)
     results = on_workers(
         job, layout_of([2, 2], tp=2, micro_batch=1), lambda w: take_steps(w, range(1, 5))
@@ -275,7 +274,7 @@ def test_saturation_is_in_the_step_s_record():
     trainer = Reference(job)
     expected = [trainer.step().metrics for _ in range(4)]
     assert [part.record.metrics for part in results[0][0]] == expected
-    assert ["saturated/up.weight" in each for each in expected] == [False, False, True, False]
+    assert ["retried/up.weight" in each for each in expected] == [False, False, True, True]
 
 
 def test_an_infinite_gradient_under_a_finite_loss_reaches_the_totals():

@@ -36,7 +36,7 @@ from tests.processes import wait_for
 from tests.training.harness import job_of, layout_of, llama, staged
 from tests.training.speeds import even_claims
 from tests.training.test_experts import sparse_job
-from tests.training.test_integer_sums import fading_job, line_job
+from tests.training.test_integer_sums import MUON, Line, fading_job, line_job
 
 STEP = 3  # the one that is cut short
 LAYOUTS = [
@@ -52,7 +52,8 @@ class Cut(NamedTuple):
 
     The `lost` hosts keep nothing, the `wrong` host computes with a changed weight, and the `late`
     one pauses in its first leaf until the others have added that part. If it `is_even`, every
-    replica gets leaves of `STEP`, however fast each has seemed so far.
+    replica gets leaves of `STEP`, however fast each has seemed so far. Only if it `reduces` does
+    the step get past its first try's passes.
     """
 
     layout: Layout
@@ -62,6 +63,7 @@ class Cut(NamedTuple):
     room: int = 2**30
     late: int | None = None
     is_even: bool = False
+    reduces: bool = False
 
 
 class Measured(Llama):
@@ -75,6 +77,15 @@ def small_job(delay=0, precision="bf16"):
     rule = Optimizer("muon", lr=3e-3) if delay else None
     train = {"gradients": "integer", "precision": precision, "delay": delay}
     return job_of(Measured(model.config), data, rule, **train)
+
+
+def bursting_job(delay):
+    """`STEP` saturates."""
+    data = {"x": np.tile(np.linspace(-1, 1, 8), (48, 1)), "y": np.ones((48, 1))}
+    train = Train(9, 8, max_tp=2, gradients="integer", delay=delay)
+    spec = Job(Line(), data, train, MUON).spec
+    data["y"][spec.order(data["y"], spec.rows(STEP))] = 1e12
+    return Job(Line(), data, train, MUON)
 
 
 def at_the_step(job, layout, memory, process):
@@ -100,11 +111,13 @@ def cut_short(job, cut, generation, sealed):
     layout, graph = cut.layout, job.spec.graph
     memories = memories_for(job, layout, sealed)
     ranks = [(x.integers.progress, rank) for x in memories for rank in layout.ranks_on(x.host)]
-    enough = (STEP - 1 + cut.part) * graph.leaves * len(graph.uses) * layout.tp
+    enough = cut.part * graph.leaves * len(graph.uses) * layout.tp
+    before = shared.array(len(ranks), np.int64)  # each rank's terms in earlier steps
+    before.fill(2**40)
     closed = shared.array(len(ranks), np.int64)  # whether each rank is done with STEP
 
     def has_enough():
-        return sum(progress.done(rank) for progress, rank in ranks) >= enough
+        return sum(progress.done(rank) for progress, rank in ranks) - before.sum() >= enough
 
     def is_over():
         # Others can be far into the next step while a replica still has a leaf of this one.
@@ -112,6 +125,8 @@ def cut_short(job, cut, generation, sealed):
 
     def work(host, rank, memory, process):
         worker, begin = at_the_step(job, layout, memory, process), memory.integers.progress.begin
+        before[rank] = memory.integers.progress.done(rank)
+        worker.all_flags(0)  # so that no term is added before all have counted theirs
 
         def begin_unless_over(rank):
             if host == cut.late:
@@ -126,7 +141,8 @@ def cut_short(job, cut, generation, sealed):
 
         memory.integers.progress.begin = begin_unless_over
         worker.compute._note = note_and_tell
-        worker.compute.reduce = lambda *_: threading.Event().wait()
+        if not cut.reduces:
+            worker.compute.reduce = lambda *_: threading.Event().wait()
         if host == cut.wrong:
             worker.weights()[memory.stage.held[-1].name].reshape(-1).view("u2")[1] ^= 64
         threading.Thread(target=worker.step, args=[STEP], daemon=True).start()
@@ -232,12 +248,19 @@ def test_a_host_keeps_nothing_if_only_some_of_its_sums_fit(delay):
     assert leaves_computed(small_job(delay), [cut], LAYOUTS[0]) == [11, 11]
 
 
+def _through_step_5(*arguments):
+    with patch.dict(globals(), STEP=5):
+        return _through(*arguments)
+
+
 def test_leaves_are_kept_through_a_stage_that_has_only_frozen_weights():
+    """Steps 3 and 4 have second tries, since LoRA's first factors get their first gradients."""
     train = Train(300, 11, max_tp=8, gradients="integer", delay=1)
     job = Job(*llama(layers=2), train, Optimizer("muon"), lora=LoRA(rank=4))
     layout = staged(job, [1, 1], [[0], [1]], nodes=[min(Cuts(job.spec.graph).legal)])
     assert not stages_of(job.spec.graph, layout)[0].summed
-    assert leaves_computed(job, [Cut(layout, 0.7)], layout)[0] < 11
+    with patch.dict(globals(), STEP=5):
+        assert leaves_computed(job, [Cut(layout, 0.7)], layout, _through_step_5)[0] < 11
 
 
 def test_a_kept_leaf_whose_gradient_was_rounded_away_moves_the_quanta():
@@ -247,9 +270,29 @@ def test_a_kept_leaf_whose_gradient_was_rounded_away_moves_the_quanta():
 
 def test_a_kept_leaf_s_saturation_is_in_the_record():
     job, layout = line_job(1.0, wild=1e12), layout_of([2, 2], tp=2, micro_batch=1)
+    job = job.with_spec(replace(job.spec, uncapped_sums=False))
     trainer = Reference(job)
     assert [trainer.step() for _ in range(STEP)][-1].saturated
     assert leaves_computed(job, [Cut(layout, 1.0)], LAYOUTS[0])[0] < job.spec.graph.leaves
+
+
+@pytest.mark.parametrize("part", [0.5, 1.0])
+def test_a_kept_leaf_that_saturated_has_every_leaf_computed_again(part):
+    job, layout = line_job(1.0, wild=1e12), layout_of([2, 2], tp=2, micro_batch=1)
+    assert leaves_computed(job, [Cut(layout, part)], LAYOUTS[0])[0] == job.spec.graph.leaves
+
+
+@pytest.mark.parametrize("delay", [0, 1])
+def test_no_sums_are_kept_that_a_second_try_has_written_over(delay):
+    job = bursting_job(delay)
+    cut = Cut(layout_of([2, 2], tp=2, micro_batch=1), 1.5 + delay, reduces=True)
+    assert leaves_computed(job, [cut], LAYOUTS[0]) == [job.spec.graph.leaves] * 2
+
+
+def test_a_second_try_leaves_the_next_step_its_kept_leaves():
+    job, layout = bursting_job(delay=1), layout_of([2, 2], tp=2, micro_batch=1)
+    first, second = leaves_computed(job, [Cut(layout, 1.5)], LAYOUTS[0])
+    assert second < first == job.spec.graph.leaves
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -3,7 +3,7 @@
 import difflib
 import math
 from collections.abc import Callable, Iterable, Mapping
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -13,12 +13,13 @@ from msgspec.structs import replace
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.tree import Span
+from samebits.compat import capped_quanta
 from samebits.errors import Refused
 from samebits.graph.blocks import Block, blocks_of
 from samebits.graph.graph import needed_nodes
 from samebits.job import Job
 from samebits.optim import clipping, optimizer
-from samebits.reference.integer_sums import IntegerSums, first_quanta
+from samebits.reference.integer_sums import IntegerSums, first_quanta, sum_until_it_fits
 from samebits.reference.plain.interpreter import Interpreter, Leaf, Take
 from samebits.results import metrics
 from samebits.spec import Spec
@@ -121,18 +122,23 @@ class Dissection:
         if not self.graph.integer_sums:
             sums = self.sums(visit)
             return sums, self._by_parameter(sums.by_use)
-        if self.step == 1:
+        if capped_quanta.needs_first(self.job.spec, self.step):
             for name, quantum in first_quanta(self.job.spec, self._run_leaf).items():
                 self._quanta[name].fill(quantum)
-        integers = IntegerSums(self.job.spec, self._quanta, self.step)
+        unvisited = set(range(self.rows // self.graph.leaf_rows))
 
-        def add(number: int, leaf: Leaf, by_use: list[Array]) -> None:
-            visit(number, leaf, by_use)
+        def add(integers: IntegerSums, number: int, leaf: Leaf, by_use: list[Array]) -> None:
+            if number in unvisited:  # A second try has the same leaves.
+                unvisited.remove(number)
+                visit(number, leaf, by_use)
             for use, gradient in enumerate(by_use):
                 integers.add(number, use, gradient)
             by_use.clear()  # The tree then adds only the losses.
 
-        return self.sums(add), integers.into_gradients()
+        sums, integers = sum_until_it_fits(
+            self.job.spec, self._quanta, self.step, lambda each: self.sums(partial(add, each))
+        )
+        return sums, integers.into_gradients()
 
     def _run_leaf(self, number: int, take: Take) -> None:
         for use, gradient in enumerate(self.leaf(number).backward()):

@@ -51,6 +51,13 @@ class Metric(Data, frozen=True, omit_defaults=True):
     least: float | None = None
     adds_to: str = ""
 
+    def is_unguarded(self, weight: float) -> bool:
+        """Whether a batch's sum of these weights is more than what keeps the divisor from 0.
+
+        That is the `floor`, or else a tiny number that the loss has added.
+        """
+        return not (abs(weight) < 2e-6 or (self.floor and weight < self.floor))
+
 
 class Init(Data, frozen=True):
     """How a parameter starts: normal with deviation `value`, uniform within ±`value`, or at it."""

@@ -67,8 +67,6 @@ class OtherBatches:
         batch, leaf = self._train.batch, self._train.leaf_rows
         if not self._holds(self._most, far=True):
             return batch, batch
-        if isinstance(self._model, Imported) and self._model.needs_weight:
-            return batch, self._most  # A smaller batch is likelier to have none.
         # Code with squeeze(), say, may need more than one row.
         small = (rows for rows in (leaf, 2 * leaf) if rows < batch and self._holds(rows))
         return next(small, batch), self._most

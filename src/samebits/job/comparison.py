@@ -20,7 +20,7 @@ from samebits.interop.pytorch.calls import sample
 from samebits.job.segment_passes import passes_by_segment
 from samebits.results import metrics
 from samebits.runtime.program import Forward
-from samebits.runtime.targets import any_target
+from samebits.runtime.targets import any_target, has_weight
 
 Results = dict[str, Array]  # by their names in the log, or by what a message calls them
 
@@ -49,10 +49,12 @@ def in_float32(graph: Graph) -> Graph:
 def rows_with_a_target(
     graph: Graph, read: Callable[[Array], dict[str, Array]], order: Array, count: int
 ) -> dict[str, Array]:
-    """The first `count` neighbours in `order` that have one, or else its start."""
-    starts = range(0, ROWS_SEARCHED, count)
-    useful = (at for at in starts if any_target(graph, read, order[at : at + count]))
-    return read(order[next(useful, 0) :][:count])
+    """The first `count` neighbours in `order` that have one and some weight, or else its start."""
+    for at in range(0, ROWS_SEARCHED, count):
+        rows = order[at : at + count]
+        if any_target(graph, read, rows) and has_weight(graph, read(rows)):
+            return read(rows)
+    return read(order[:count])
 
 
 def sketch(gradient: Array) -> Array:

@@ -31,7 +31,6 @@ from samebits.job.adapting import layers_for
 from samebits.job.batches import OtherBatches
 from samebits.job.checks import check_parameters
 from samebits.job.kept_rows import rows_to_keep
-from samebits.job.penalties import require_weight_in_every_batch
 from samebits.job.starting import as_weights, flaw_of, inherited, meant_for, parts_and_ties
 from samebits.models.arrays import FromArrays
 from samebits.models.lora import unclear_teacher, with_adapters
@@ -141,6 +140,8 @@ class Job:
             use_offsets=self._spec.shares_integer_sums,
             median_quanta=self.graph.integer_sums,
             unbiased_sums=self.graph.integer_sums,
+            uncapped_sums=self.graph.integer_sums,
+            needs_weight=isinstance(model, Imported) and model.needs_weight,
         )
         self.hold_out(held_out_sets or {})
         self._require_sound_inputs()
@@ -165,8 +166,6 @@ class Job:
         """Refuses what a run of an earlier release may go on with. A fork has its own weights."""
         if self._new_run_flaw:
             raise Refused(self._new_run_flaw)
-        if self.unchecked.model and self.unchecked.model.needs_weight:
-            require_weight_in_every_batch(self.draft, self.data)
         if not forked and isinstance(self.weights, FromArrays) and self.weights.new_run_flaw:
             raise Refused(self.weights.new_run_flaw)
 

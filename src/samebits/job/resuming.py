@@ -12,7 +12,15 @@ from samebits.spec import Spec, differences
 from samebits.store.log.run_log import RunLog
 
 # The keys of a spec that a new run gets by default.
-_RULES = ("use_offsets", "median_quanta", "unbiased_sums", "carried_shares", "separate_shuffles")
+_RULES = (
+    "use_offsets",
+    "median_quanta",
+    "unbiased_sums",
+    "carried_shares",
+    "separate_shuffles",
+    "uncapped_sums",
+    "needs_weight",
+)
 _FEW_CHANGES = 4  # of a mixture's weights, which leave each source within a few rows of its share
 _WAY_ON = (
     "If you edited the model, undo that, or fork the run. After an upgrade, the same code may be "
@@ -95,6 +103,7 @@ def kept_flaws(stored: Spec, retraced: Graph, sources: Table) -> str | None:
     changes = {step for share in stored.mixture for step, _ in share.weights}
     exposed = {
         "integer sums that can be biased": graph.integer_sums and not stored.unbiased_sums,
+        "integer sums that cap a burst": graph.integer_sums and not stored.uncapped_sums,
         "a softmax that gives 0 under 3e-17, or layers' earlier roles": mended.rules > graph.rules,
         "an earlier form of its routers": balances and retraced.nodes != graph.nodes,
         "LoRA on other layers than its patterns now mean": stored.lora and trained[0] != trained[1],

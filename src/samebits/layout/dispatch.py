@@ -11,13 +11,16 @@ FORGETTING = 0.98  # in each step that a replica sits out, so that it is tried a
 
 
 class Dispatcher:
-    """A replica that is turned down has left that step. The last one in it never is."""
+    """A replica that is turned down has left that step. The last one in it never is.
+
+    Once all have left a step, it may be given out again.
+    """
 
     def __init__(self, replicas: int) -> None:
         self._leaf_seconds = np.zeros(replicas)  # zero until known
         self._free_at = np.zeros(replicas)
         self._notice = np.zeros(replicas)  # how long before it is free a busy one asks again
-        self._left = np.zeros(replicas, np.int64)  # the last step that each has left
+        self._left: dict[int, set[int]] = {}  # the replicas that have left each open step
         self._given: dict[int, int] = {}
 
     def claim(
@@ -40,14 +43,16 @@ class Dispatcher:
             return leaf
         if not self._notice[replica]:
             self._leaf_seconds[replica] *= FORGETTING
-        self._left[replica], self._notice[replica] = step, 0.0
-        if self._left.min() == step:
+        self._notice[replica] = 0.0
+        self._left.setdefault(step, set()).add(replica)
+        if len(self._left[step]) == len(self._notice):
+            del self._left[step]
             self._given.pop(step, None)
         return None
 
     def _others_finish(self, replica: int, step: int, now: float, deadline: float) -> float:
         """How many more leaves those that are still in the step could finish by the deadline."""
-        others = (self._left < step) & (self._leaf_seconds > 0)
-        others[replica] = False
+        others = self._leaf_seconds > 0
+        others[[replica, *self._left.get(step, ())]] = False
         starts = np.maximum(self._free_at, now + self._notice)[others]
         return float((np.maximum(deadline - starts, 0) // self._leaf_seconds[others]).sum())

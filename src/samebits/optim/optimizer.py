@@ -1,6 +1,7 @@
 """From a step's totals to new weights: whether to update, by which rule, and at what rates."""
 
 import math
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from fnmatch import fnmatchcase
 from typing import Any, NamedTuple
@@ -9,7 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samebits.arithmetic import kernels
-from samebits.errors import NonFinite
+from samebits.compat import capped_quanta
+from samebits.errors import NonFinite, Refused
 from samebits.graph.nodes import ParameterInfo, Shape
 from samebits.optim import clipping, matrices, muon, quanta, schedules
 from samebits.optim.adamw import AdamW
@@ -38,10 +40,13 @@ class Decision(NamedTuple):
     applies: bool
     scale: float = 0.0
     lr_fraction: float = 0.0
-    floors: Mapping[str, float] = {}  # for integer sums, of each parameter that has a gradient
-    uses: Mapping[str, int] = {}  # with the floors: `quanta.uses_apart`
-    rounded_away: tuple[str, ...] = ()  # the parameters that had one, but lost it
+    # Increments store these by position. The next four are `capped_quanta`'s, but for `uses`.
+    floors: Mapping[str, float] = {}
+    uses: Mapping[str, int] = {}  # of each parameter whose quanta follow this step's gradient
+    rounded_away: tuple[str, ...] = ()
     term_floors: Mapping[str, float] = {}
+    attempt: quanta.Try = quanta.FIRST_TRY  # whose integer sums these are
+    terms: Mapping[str, float] = {}  # the largest, of the same parameters as `uses`
 
 
 def is_muon(spec: Spec, info: ParameterInfo) -> bool:
@@ -114,13 +119,26 @@ def decide(
     loss_sum: float | np.float32,
     count: float,
     squares: int | None,
-    peaks: quanta.Peaks | None = None,
-    terms: quanta.Peaks | None = None,
+    sums: quanta.Summary | None = None,
+    has_weight: bool = True,
 ) -> Decision:
     """Settle a step from its batch's totals. Raises NonFinite if the spec says to stop on it.
 
-    `count` is that of the targets, or the sum of their weights.
+    `count` is that of the targets, or the sum of their weights. Integer `sums` must be those of
+    the last try, for which `quanta.next_try` gives none.
     """
+    if sums and quanta.next_try(spec, step, sums):
+        raise ValueError(f"step {step} needs another try before it is decided")
+    if sums and sums.saturated and spec.uncapped_sums:  # Even the coarsest quanta were too fine.
+        squares = None
+    if spec.needs_weight and not has_weight and step not in spec.train.skip:
+        raise Refused(
+            f"The batch of step {step} has no target, or weights that add up to nothing, so no "
+            "weight was updated. The loss adds a penalty to a mean, and can't compute that penalty "
+            f"for such a batch. To go on without it, add {step} to train.skip with `samebits "
+            "amend`. To keep every step, give each batch a target, or use weight decay."
+        )
+    attempt = sums.attempt if sums else quanta.FIRST_TRY
     if not count and abs(float(loss_sum)) > 0:  # A sum over no weight is infinite.
         count = math.nan
     targets = count or 1
@@ -134,18 +152,29 @@ def decide(
                 f"no weight was updated. {_FIRST_STEP if step == 1 else _LATER_STEP} "
                 "`samebits inspect` names the first value that is not finite."
             )
-        return Decision(step, loss, None if norm is None else _single(norm), applies=False)
+        return Decision(step, loss, norm and _single(norm), applies=False, attempt=attempt)
     scale = clipping.factor(norm, spec.optimizer.clip) / targets
     mean = loss if count else None  # A mean of nothing is not a perfect 0.
     fraction = schedules.fraction(spec.schedule, spec.train.steps, step)
     applies = step not in spec.train.skip
-    floors = quanta.floors(spec, peaks) if peaks and applies and count else {}
-    uses = quanta.uses_apart(spec) if floors else {}
-    decision = Decision(step, mean, _single(norm), applies, scale, fraction, floors, uses)
-    if not (peaks and terms and applies and count):
-        return decision
-    lost, room = quanta.rounded_away(spec, peaks, terms), quanta.term_floors(spec, peaks, terms)
-    return decision._replace(rounded_away=lost, term_floors=room)
+    decision = Decision(step, mean, _single(norm), applies, scale, fraction, attempt=attempt)
+    return _with_sizes(spec, decision, sums) if sums and applies and count else decision
+
+
+def _with_sizes(spec: Spec, decision: Decision, sums: quanta.Summary) -> Decision:
+    """Adds what the next quanta need to know of whole parameters."""
+    if spec.uncapped_sums:
+        names = sorted(sums.terms.keys() - spec.graph.router_biases.keys())
+        uses = Counter(use.parameter for use in spec.graph.uses)
+        terms = {name: sums.terms[name] for name in names}
+        return decision._replace(uses={name: uses[name] for name in names}, terms=terms)
+    floors = capped_quanta.floors(spec, sums.peaks)
+    return decision._replace(
+        floors=floors,
+        uses=capped_quanta.uses_apart(spec) if floors else {},
+        rounded_away=capped_quanta.rounded_away(spec, sums.peaks, sums.terms),
+        term_floors=capped_quanta.term_floors(spec, sums.peaks, sums.terms),
+    )
 
 
 def direction(
@@ -182,16 +211,46 @@ def update(
             np.subtract(master, ahead[1], out=ahead[1])
             np.add(master, ahead[1], out=ahead[1])
     if has_quanta(spec, info):
-        coming = arrays[-1]
-        coming[:, 0] = last = coming[:, -1].copy()
-        if floor := decision.floors.get(info.name):
-            summed = quanta.Summed(decision.step, decision.uses[info.name], floor, decision.scale)
-            moments = arrays[1 : 1 + rule_for(spec, info).moments]
-            coming[:, -1] = quanta.following(spec, last, gradient, moments, summed)
-        elif info.name in decision.rounded_away:
-            coming[:, -1] = quanta.drifting(last)
-        if room := decision.term_floors.get(info.name):
-            coming[:, -1] = quanta.with_room(coming[:, -1], last, room)
+        advance = _advance_quanta if spec.uncapped_sums else _advance_capped_quanta
+        moments = arrays[1 : 1 + rule_for(spec, info).moments]
+        advance(spec, info.name, decision, arrays[-1], gradient, moments)
+
+
+def _advance_quanta(
+    spec: Spec,
+    name: str,
+    decision: Decision,
+    coming: Floats,
+    gradient: Floats,
+    moments: Sequence[Floats],
+) -> None:
+    """Moves each row's `coming` quanta on by a step."""
+    newest = np.maximum(coming[:, -1], np.float32(quanta.least(spec.graph, name)))
+    following = newest
+    if term := decision.terms.get(name):
+        used, last = (decision.attempt.quanta(name, each) for each in (coming[:, 0], newest))
+        summed = quanta.Summed(decision.step, decision.uses[name], term, decision.scale)
+        following = quanta.following(spec, used, last, gradient, moments, summed)
+    coming[:, 0] = newest
+    coming[:, -1] = following
+
+
+def _advance_capped_quanta(
+    spec: Spec,
+    name: str,
+    decision: Decision,
+    coming: Floats,
+    gradient: Floats,
+    moments: Sequence[Floats],
+) -> None:
+    coming[:, 0] = last = coming[:, -1].copy()
+    if floor := decision.floors.get(name):
+        summed = capped_quanta.Summed(decision.step, decision.uses[name], floor, decision.scale)
+        coming[:, -1] = capped_quanta.following(spec, last, gradient, moments, summed)
+    elif name in decision.rounded_away:
+        coming[:, -1] = capped_quanta.drifting(last)
+    if room := decision.term_floors.get(name):
+        coming[:, -1] = capped_quanta.with_room(coming[:, -1], last, room)
 
 
 def update_alone(

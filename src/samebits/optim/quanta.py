@@ -3,14 +3,12 @@
 A term is one leaf's gradient from one use of a parameter. It is rounded to whole multiples of a
 quantum, one for each row of the parameter.
 Sums of integers are exact, so they are the same in any order. A quantum follows the size of its
-row's last gradient, and is never so fine that a leaf near the parameter's peak would saturate.
+row's last gradient. If the terms are far larger or smaller than that, the step is computed again.
 """
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
-from itertools import islice
-from statistics import median_low
+from collections.abc import Mapping, Sequence, Set
 from typing import NamedTuple
 
 import numpy as np
@@ -23,23 +21,49 @@ from samebits.spec import Spec
 
 SATURATED, NOT_FINITE, LARGEST = 1, 2, 0x7F800000  # the flags of `kernels.add_rounded`
 
+LEAST, MOST = 2.0**-100, 2.0**100  # quanta
+
 _FRACTION = 0.25  # of a term's usual value. The sum then errs by 7% of its size.
 _MOST_RISE = F32(2)  # in a step, or a spike would leave the next gradient coarse
 _FIRST_RISE = F32(32)  # in step 1, whose quanta are finer than most rows need
-_MOST_FALL = F32(0.25)  # or a sum that happens to cancel would leave the next no room
-_DRIFT = F32(63 / 64)  # about as slowly as AdamW forgets a large gradient
-_HEADROOM = 8  # a leaf may be this many times the peak of the whole last gradient
-_WAKING = 2.0**-6  # a parameter whose gradient is zero expects this part of the model's peak
-_FIRST = 2.0**-13  # of a leaf's peak, before any row's size is known
-_RESTING = 2.0**-8  # of the parameter's peak: a row of zeros falls no further
-_ROOM = 1024  # times the largest term that a row's moments remember, since those fade
-_COARSEST = 2  # times the smallest. That weight then moves at about 85% of its pace.
-_MEASURED = 3  # leaves, of which one may be an outlier
+_HEADROOM = 32  # A term may be this many times the last step's largest.
+_UNKNOWN = 2.0**-13  # of the largest term, for a row whose size no sum has shown
+_AGREEING = 2.0**-4  # of the largest term, at most, though terms that agree have a large sum
+_RESTING = 2.0**-8  # of the largest term: a row of zeros falls no further
+_COARSEST = 2  # times the smallest term that AdamW remembers, whose weight then moves at 85% pace
 _GOLDEN = 0.618033988749895
-_LEAST, _MOST = 2.0**-100, 2.0**100
-_MOST_TERMS = 2**14  # The floor alone then makes a sum err by up to 0.5% of the parameter's peak.
+_MOST_TERMS = 2**14  # The floor alone is then up to a thousandth of the largest term.
 
-Peaks = Mapping[str, float]  # the largest magnitude in each parameter's gradient
+Peaks = Mapping[str, float]  # the largest magnitude for each parameter
+
+
+class Try(NamedTuple):
+    """One computation of a step. Its quanta are the state's, raised to any parameter's floor.
+
+    If it begins `afresh`, every row has its parameter's floor.
+    """
+
+    number: int = 1
+    floors: Mapping[str, float] = {}
+    afresh: bool = False
+
+    def quanta(self, name: str, of_state: Array) -> Array:
+        if not (floor := self.floors.get(name)):
+            return of_state
+        return np.full_like(of_state, floor) if self.afresh else np.maximum(of_state, F32(floor))
+
+
+FIRST_TRY = Try()  # of every step that doesn't `measure`
+
+
+class Summary(NamedTuple):
+    """What the sums of a try have shown, over all leaves and rows."""
+
+    attempt: Try
+    saturated: Set[str]
+    terms: Peaks  # as `term_peaks` gives them. They don't depend on the quanta.
+    coarsest: Peaks  # of the try's quanta
+    peaks: Mapping[str, float] = {}  # of the sums, which only an earlier spec reads
 
 
 def flagged(flags: Mapping[str, int], flag: int) -> frozenset[str]:
@@ -61,13 +85,7 @@ def term_peaks(flags: Mapping[str, int]) -> dict[str, float]:
 def caps(graph: Graph) -> dict[str, int]:
     """The most quanta that a leaf may add to a value, so that no sum can overflow an int32."""
     uses = Counter(use.parameter for use in graph.uses)
-    return {name: _cap(graph, count) for name, count in uses.items()}
-
-
-def uses_apart(spec: Spec) -> dict[str, int]:
-    """How many offsets of its own each leaf has for each parameter."""
-    uses = Counter(use.parameter for use in spec.graph.uses)
-    return dict(uses) if spec.use_offsets else dict.fromkeys(uses, 1)
+    return {name: cap_of(graph, count) for name, count in uses.items()}
 
 
 class Offsets:
@@ -133,64 +151,48 @@ def peak(gradient: Array) -> float:
     return found if math.isfinite(found) else math.inf
 
 
-def first_leaves(spec: Spec) -> range:
-    """The leaves of step 1 that may be measured. A lone one is compared with the rows after it.
+def measures(spec: Spec, step: int) -> bool:
+    """Whether no update has set a step's quanta, so that its first try only finds their size."""
+    return spec.uncapped_sums and step <= 1 + spec.train.delay
 
-    A feed has yet to make those rows, so there it is measured alone.
+
+def first_try(spec: Spec, step: int) -> Try:
+    """One that measures rounds every term to zero, so its sums take no room."""
+    return Try(1, dict.fromkeys(caps(spec.graph), MOST)) if measures(spec, step) else FIRST_TRY
+
+
+def next_try(spec: Spec, step: int, summary: Summary) -> Try | None:
+    """How to compute a step again, if it must be. The terms then fit, so there is no third try."""
+    graph, terms = spec.graph, summary.terms
+    if not spec.uncapped_sums or summary.attempt.number > 1 or math.inf in terms.values():
+        return None
+    if measures(spec, step) or _is_too_coarse(graph, summary):
+        floors = {name: bounded(terms.get(name, 0) * _UNKNOWN) for name in caps(graph)}
+        return Try(2, floors | dict.fromkeys(graph.router_biases, 1.0), afresh=True)
+    if not summary.saturated:
+        return None
+    limits = caps(graph)
+    return Try(2, {name: _floor(terms[name], limits[name]) for name in sorted(summary.saturated)})
+
+
+def _is_too_coarse(graph: Graph, summary: Summary) -> bool:
+    """Whether some quantum is over every term of the model, so that the gradient is mostly noise.
+
+    One small parameter's terms can be under its quanta by chance, which is not worth a try.
     """
-    leaves = spec.leaves(1)
-    return range(_MEASURED if spec.median_quanta and leaves == 1 and not spec.fed else leaves)
+    names = summary.terms.keys() - graph.router_biases.keys()
+    largest = max([LEAST, *(summary.terms[name] for name in names)])
+    return any(summary.coarsest[name] > largest for name in names)
 
 
-def first(spec: Spec, by_leaf: Iterable[Peaks]) -> dict[str, float]:
-    """Each parameter's quantum for all its rows, from step 1's first leaves with a gradient."""
-    names = caps(spec.graph)
-    sizes = filter(None, (_expected(spec.graph, peaks) for peaks in by_leaf))
-    measured = list(islice(sizes, _MEASURED if spec.median_quanta else 1))
-    measured = measured or [dict.fromkeys(names, 1.0)]
-    quanta = {
-        name: _bounded(median_low(each[name] for each in measured) * _FIRST) for name in names
-    }
-    return quanta | dict.fromkeys(spec.graph.router_biases, 1.0)  # so that counts stay exact
+def retried(spec: Spec, step: int, attempt: Try) -> list[str]:
+    """The parameters whose quanta didn't fit, so that a step took this try."""
+    return [] if measures(spec, step) else [*attempt.floors.keys() - spec.graph.router_biases]
 
 
-def floors(spec: Spec, peaks: Peaks) -> dict[str, float]:
-    """Each parameter's finest quantum after a step. One without a floor keeps its quanta.
-
-    Routers' biases have none. Nor has a gradient of zeros, which says nothing of the next one.
-    """
-    graph = spec.graph
-    sizes = _expected(graph, peaks)
-    return {
-        name: _bounded(sizes.get(name, 0) * _HEADROOM / cap)
-        for name, cap in caps(graph).items()
-        if name not in graph.router_biases and (peaks.get(name) or not spec.unbiased_sums)
-    }
-
-
-def rounded_away(spec: Spec, peaks: Peaks, terms: Peaks) -> tuple[str, ...]:
-    """The parameters whose sums are all zero, although their `terms` are not."""
-    names = set(terms).difference(spec.graph.router_biases) if spec.unbiased_sums else ()
-    return tuple(sorted(name for name in names if not peaks.get(name)))
-
-
-def term_floors(spec: Spec, peaks: Peaks, terms: Peaks) -> dict[str, float]:
-    """The quanta that leave room for the terms of each parameter whose terms have cancelled."""
-    return {
-        name: _bounded(terms[name] * _HEADROOM / cap)
-        for name, cap in (caps(spec.graph) if spec.unbiased_sums else {}).items()
-        if terms.get(name, 0) > peaks.get(name, 0) * _HEADROOM
-        and name not in spec.graph.router_biases
-    }
-
-
-def with_room(wanted: Array, last: Array, term_floor: float) -> Array:
-    return np.asarray(np.maximum(wanted, np.minimum(last * _MOST_RISE, F32(term_floor))))
-
-
-def drifting(last: Array) -> Array:
-    """The quanta after a gradient that was rounded away."""
-    return np.maximum(last * _DRIFT, F32(_LEAST))
+def least(graph: Graph, name: str) -> float:
+    """A parameter's quantum until it has had a term. A router's counts stay exact with 1."""
+    return 1.0 if name in graph.router_biases else LEAST
 
 
 class Summed(NamedTuple):
@@ -198,62 +200,44 @@ class Summed(NamedTuple):
 
     step: int
     uses: int
-    floor: float
+    term: float  # the largest
     scale: float  # by which the optimizer multiplied them
 
 
 def following(
-    spec: Spec, last: Array, gradient: Array, moments: Sequence[Array], summed: Summed
+    spec: Spec, used: Array, last: Array, gradient: Array, moments: Sequence[Array], summed: Summed
 ) -> Array:
-    """The quanta after the `last` ones, from these rows' gradient and their updated `moments`."""
+    """The quanta after the `last` ones, from these rows' gradient and their updated `moments`.
+
+    The gradient was rounded with the `used` quanta, which with a delay are a step older.
+    """
     rows = np.abs(gradient).reshape(len(gradient), -1)
     totals = np.empty(len(rows), F32)
     kernels.row_sums(totals, rows)
     root = math.sqrt(spec.leaves(summed.step) * summed.uses)
     wanted = totals * F32(_FRACTION / rows.shape[1] / root)
-    if spec.unbiased_sums:
-        cap = _cap(spec.graph, summed.uses)
-        to_a_term = _bounded(1 / max(abs(summed.scale) * root, _LEAST))
-        finest, coarsest = _of_use(moments, to_a_term, cap)
-        peak = summed.floor * cap / _HEADROOM
-        rest = np.where(totals == 0, F32(_bounded(peak * _RESTING)), F32(0))
-        wanted = np.minimum(wanted, coarsest)
-        wanted = np.maximum(wanted, np.minimum(last, np.maximum(finest, rest)))
-    wanted = np.maximum(wanted, last * _MOST_FALL)
-    if summed.step > 1:
-        wanted = np.minimum(wanted, last * _MOST_RISE)
-    elif spec.median_quanta:
-        wanted = np.minimum(wanted, last * _FIRST_RISE)
-    return np.asarray(np.clip(wanted, F32(summed.floor), F32(_MOST)))
+    if len(moments) == 2:  # AdamW scales each weight by itself, so it needs the smallest too.
+        smallest = np.sqrt(moments[1].reshape(rows.shape).min(1))
+        to_a_term = bounded(1 / max(abs(summed.scale) * root, LEAST))
+        with np.errstate(over="ignore"):
+            wanted = np.minimum(wanted, smallest * F32(to_a_term * _COARSEST))
+    wanted = np.minimum(wanted, F32(bounded(summed.term * _AGREEING)))
+    resting = np.minimum(last, F32(bounded(summed.term * _RESTING)))
+    wanted = np.where(totals == 0, resting, wanted)
+    # Under a quantum that no term reached, a row's sum is noise, and says nothing of its size.
+    wanted = np.where(used > F32(summed.term), F32(bounded(summed.term * _UNKNOWN)), wanted)
+    wanted = np.minimum(wanted, last * (_MOST_RISE if summed.step > 1 else _FIRST_RISE))
+    floor = _floor(summed.term, cap_of(spec.graph, summed.uses))
+    return np.asarray(np.clip(wanted, F32(floor), F32(MOST)))
 
 
-@np.errstate(over="ignore")
-def _of_use(moments: Sequence[Array], to_a_term: float, cap: int) -> tuple[Array, Array]:
-    """The finest and the coarsest quantum that serve each row's optimizer.
-
-    A gradient that the moments remember may come again, and needs room. AdamW scales each weight
-    by itself, so it needs the smallest too.
-    """
-    moment = moments[-1].reshape(len(moments[-1]), -1)
-    if len(moments) == 1:  # a velocity
-        largest = np.abs(moment).max(1)
-        smallest = np.full_like(largest, np.inf)
-    else:
-        largest = np.sqrt(moment.max(1))
-        smallest = np.sqrt(moment.min(1))
-    return largest * F32(to_a_term * _ROOM / cap), smallest * F32(to_a_term * _COARSEST)
+def _floor(term: float, cap: int) -> float:
+    return bounded(term * _HEADROOM / cap)
 
 
-def _cap(graph: Graph, uses: int) -> int:
+def cap_of(graph: Graph, uses: int) -> int:
     return 2**31 >> (graph.leaves * uses).bit_length()
 
 
-def _expected(graph: Graph, peaks: Peaks) -> dict[str, float]:
-    top = max((x for name, x in peaks.items() if name not in graph.router_biases), default=0.0)
-    if not 0 < top < math.inf:
-        return {}
-    return {use.parameter: peaks.get(use.parameter) or top * _WAKING for use in graph.uses}
-
-
-def _bounded(quantum: float) -> float:
-    return float(F32(min(max(quantum, _LEAST), _MOST)))
+def bounded(quantum: float) -> float:
+    return float(F32(min(max(quantum, LEAST), MOST)))

@@ -8,16 +8,18 @@ import numpy as np
 
 from samebits.arithmetic import kernels, tree
 from samebits.arithmetic.tree import Span
+from samebits.compat import capped_quanta
 from samebits.data import Dataset
 from samebits.errors import Damaged, Diverged
 from samebits.graph.blocks import Block, blocks_of
 from samebits.graph.nodes import ParameterInfo
 from samebits.job import Job
+from samebits.job.step_rows import RowReader
 from samebits.optim import clipping, optimizer, quanta
 from samebits.optim.optimizer import Floats
 from samebits.reference.compiled import Compiled
 from samebits.reference.footprint import footprint_for, use_shapes
-from samebits.reference.integer_sums import IntegerSums, first_quanta
+from samebits.reference.integer_sums import IntegerSums, first_quanta, sum_until_it_fits
 from samebits.reference.plain.interpreter import Interpreter, Take
 from samebits.results import digest, held_out, metrics, worst_rows
 from samebits.results.non_finite import naming_bad_data
@@ -39,7 +41,7 @@ class Reference:
     def __init__(
         self, job: Job, plain: bool = False, start: tuple[Store, Manifest] | None = None
     ) -> None:
-        self.job = job
+        self.job, self._rows = job, RowReader(job)
         self.spec = job.spec
         self.graph = job.spec.graph
         self.blocks = blocks_of(self.graph)
@@ -50,8 +52,7 @@ class Reference:
         self._last: StepRecord | None = None
         self._sums: list[tuple[str, metrics.Total]] = []  # of the last `gradients`
         self._worst: worst_rows.Worst = ()
-        self.saturated: set[str] = set()  # the parameters whose last integer sums were
-        self._term_peaks: quanta.Peaks = {}
+        self._summary: quanta.Summary | None = None  # of the last integer sums
         self._masters = {name: state[0] for name, state in self.arrays.items()}
         self.weights_read = {  # by the passes of the next step
             info.name: optimizer.weights_read(job.spec, info, self.arrays[info.name])
@@ -84,12 +85,11 @@ class Reference:
         loss, count, gradients = self.gradients(step)
         squares = self._measure(gradients, norms)
         self.check()
-        integer = gradients.items() if self.graph.integer_sums else ()
-        peaks = {name: quanta.peak(gradient) for name, gradient in integer}
         sums = metrics.add_by_name(self._sums)
         with naming_bad_data(self.spec, self.job.data, step):
             divisor = metrics.divisor(self.graph, sums, count)
-            totals = loss, divisor, squares, peaks, self._term_peaks
+            has_weight = metrics.has_weight(self.graph, sums, count)
+            totals = loss, divisor, squares, self._summary, has_weight
             decision = optimizer.decide(self.spec, step, *totals)
         for info in self.graph.parameters:
             if info.trainable:
@@ -97,6 +97,7 @@ class Reference:
         self.steps = step
         digest = self.digest()
         seconds = time.perf_counter() - started
+        saturated = self._summary.saturated if self._summary else ()
         self._last = StepRecord(
             step,
             decision.loss,
@@ -106,8 +107,10 @@ class Reference:
             digest,
             not decision.applies,
             metrics=metrics.of_step(self.graph, sums, count)
-            | metrics.of_saturation(self.saturated, decision.grad_norm),
+            | metrics.of_saturation(saturated, decision.grad_norm)
+            | metrics.of_retry(quanta.retried(self.spec, step, decision.attempt)),
             worst=self._worst,
+            row_hash=self._rows.hash_of(step),
         )
         return self._last
 
@@ -204,7 +207,7 @@ class Reference:
         return Compiled(self.graph, weights, self.spec.train.seed, self.footprint)
 
     def _pass(self, step: int, leaves: Span, take: Take) -> tuple[np.float32, int]:
-        batch = self.job.batch(step, leaves)
+        batch = self._rows.batch(step, leaves)
         return self._passes.gradients(batch, step, leaves.lo * self.graph.leaf_rows, take)
 
     def _note_pass(self) -> None:
@@ -213,13 +216,22 @@ class Reference:
 
     @np.errstate(all="ignore")
     def _integer_sums(self, step: int) -> tuple[np.float32, int, dict[str, Floats]]:
-        leaves = self.spec.leaves(step)
-        if step == 1:
+        if capped_quanta.needs_first(self.spec, step):
             first = first_quanta(self.spec, lambda at, take: self._pass(1, Span(at, at + 1), take))
             for name, quantum in first.items():
                 self.arrays[name][-1].fill(quantum)
         sizes = {use.parameter: self.arrays[use.parameter][-1][:, 0] for use in self.graph.uses}
-        sums = IntegerSums(self.spec, sizes, step, self._zeros)
+        add_leaves = partial(self._add_leaves, step)
+        (loss, targets), sums = sum_until_it_fits(self.spec, sizes, step, add_leaves, self._zeros)
+        summary, gradients = sums.summary(), sums.into_gradients()
+        peaks = {name: quanta.peak(gradient) for name, gradient in gradients.items()}
+        self._summary = summary._replace(peaks=peaks)
+        return loss, targets, gradients
+
+    def _add_leaves(self, step: int, sums: IntegerSums) -> tuple[np.float32, int]:
+        """One try of a step. Returns its summed loss and its count of targets."""
+        self._sums, self._worst = [], ()
+        leaves = self.spec.leaves(step)
         losses = {}
         targets = 0
         for leaf in range(leaves):
@@ -227,10 +239,7 @@ class Reference:
             losses[span], count = self._pass(step, span, partial(sums.add, leaf))
             targets += count
             self._note_pass()
-        flags = sums.flags()
-        self.saturated = set(quanta.flagged(flags, quanta.SATURATED))
-        self._term_peaks = quanta.term_peaks(flags)
-        return tree.fold(Span(0, leaves), losses, add), targets, sums.into_gradients()
+        return tree.fold(Span(0, leaves), losses, add), targets
 
     def _tree(self, step: int, span: Span, take: Take) -> tuple[np.float32, int]:
         """Gives `take` each use's gradient over a subtree, and returns its loss and its targets."""

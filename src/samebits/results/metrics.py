@@ -67,6 +67,14 @@ def divisor(graph: Graph, sums: Mapping[str, Total], targets: int, prefix: str =
     return targets
 
 
+def has_weight(graph: Graph, sums: Mapping[str, Total], targets: int) -> bool:
+    """Whether the batch's own weight is the `divisor`, and not only what keeps that from zero."""
+    for each in graph.metrics:
+        if each.floor is not None:
+            return each.is_unguarded(_weight(sums.get("train/" + each.name, Total()), None))
+    return targets > 0
+
+
 def _weight(weights: Total, least: float | None) -> float:
     total = math.nan if weights.units is None else weights.units / UNITS
     return max(total, least) if least else total
@@ -135,6 +143,11 @@ def of_step(graph: Graph, sums: Mapping[str, Total], targets: int) -> Metrics:
 def of_saturation(parameters: Iterable[str], grad_norm: float | None) -> Metrics:
     """The parameters whose integer sums were held at their cap, in a step that was finite."""
     return {} if grad_norm is None else {f"saturated/{name}": 1.0 for name in sorted(parameters)}
+
+
+def of_retry(parameters: Iterable[str]) -> Metrics:
+    """The parameters whose integer sums reached their cap, so that the step was computed again."""
+    return {f"retried/{name}": 1.0 for name in sorted(parameters)}
 
 
 def if_finite(value: float) -> float | None:

@@ -11,8 +11,6 @@ from samebits.graph.graph import Graph, needed_nodes
 from samebits.runtime.likelihood import entropies, term_of
 from samebits.runtime.program import Forward
 
-_LEAST_WEIGHT = 2e-6  # of a row. Less may be its share of what keeps the divisor from being 0.
-
 
 def any_target(graph: Graph, read: Callable[[Array], Mapping[str, Array]], rows: Array) -> bool:
     """Whether the loss's mask holds anywhere in `rows`. True if the data alone doesn't say."""
@@ -24,21 +22,16 @@ def any_target(graph: Graph, read: Callable[[Array], Mapping[str, Array]], rows:
     return any(masks.run(read(leaf))[0].any() for leaf in leaves)
 
 
-def weighted_rows(graph: Graph, read: Callable[[Array], Mapping[str, Array]], rows: Array) -> int:
-    """How many `rows` are known to keep the divisor of any batch above 0, and off its clamp."""
+def has_weight(graph: Graph, batch: Mapping[str, Array]) -> bool:
+    """Whether these rows' weights keep the divisor off its guard, or the data doesn't say."""
     weights = next((each for each in graph.metrics if each.floor is not None), None)
-    node = weights.node if weights else before_broadcast(graph, graph.mask)
-    if not graph.types[node].batch:
-        return len(rows)
-    if _is_learned(graph, node):
-        return 0
-    forward = Forward(graph, [node], graph.leaf_rows, Alone(), {})
-    sums = np.zeros((-(-len(rows) // graph.leaf_rows), graph.leaf_rows))
-    for at, leaf in enumerate(np.resize(rows, sums.shape)):
-        values = forward.run(read(leaf))[0].reshape(len(leaf), -1)
-        sums[at] = values[:, 0] if weights else values.any(1)
-    enough = sums >= max((weights and weights.floor) or 0, _LEAST_WEIGHT)
-    return 0 if (sums < 0).any() else int(enough.flat[: len(rows)].sum())
+    if not weights or not graph.types[weights.node].batch or _is_learned(graph, weights.node):
+        return True
+    forward = Forward(graph, [weights.node], graph.leaf_rows, Alone(), {})
+    rows = len(next(iter(batch.values())))
+    leaves = np.resize(np.arange(rows), (-(-rows // graph.leaf_rows), graph.leaf_rows))
+    sums = [forward.run({k: x[leaf] for k, x in batch.items()})[0][:, 0].copy() for leaf in leaves]
+    return weights.is_unguarded(float(np.concatenate(sums)[:rows].sum()))
 
 
 def counted_targets(graph: Graph, rows: int) -> Callable[[Mapping[str, Array]], Array] | None:

@@ -96,7 +96,7 @@ class GoingForward:
             on_step()
             for piece, state in self._pieces.values():
                 gradient = gradients.reader(piece.info.name, slice(0, len(state[0])))()
-                fetched.sums[piece.info.name].write_next(gradient, state)
+                fetched.sums[piece.info.name].write_next(gradient, state, decision)
             if decision.applies and has_matrices:
                 # No home may get a step's directions while it still works on the last step's.
                 totals.all_reduce(Totals(f"going forward to step {decision.step}", rank))

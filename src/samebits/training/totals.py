@@ -77,6 +77,7 @@ class Totals(msgspec.Struct, frozen=True, array_like=True):
     peaks: dict[str, float] = {}  # for integer sums: see `optim.quanta`
     saturated: frozenset[str] = frozenset()
     term_peaks: dict[str, float] = {}
+    coarsest: dict[str, float] = {}
     worst: worst_rows.Worst = ()
     stale: frozenset[str] = frozenset()  # in a load: parameters of which no host kept some rows
     feeder: int = 0  # the last rank that can call a feed's function
@@ -156,6 +157,7 @@ def merge(root: Span, parts: Sequence[Totals]) -> Totals:
         peaks=_largest(part.peaks for part in parts),
         saturated=frozenset(name for part in parts for name in part.saturated),
         term_peaks=_largest(part.term_peaks for part in parts),
+        coarsest=_largest(part.coarsest for part in parts),
         worst=worst_rows.merge(part.worst for part in parts),
         stale=frozenset(name for part in parts for name in part.stale),
         feeder=max(part.feeder for part in parts),
@@ -197,7 +199,7 @@ class TotalsMemory:
         names += [info.name for info in graph.parameters]  # if stale
         if layout.stack_levels is not None:
             room += ROOM_A_REPLICA * layout.replicas
-        if graph.integer_sums:  # Each parameter has two peaks, and may have saturated.
+        if graph.integer_sums:  # Each parameter has two sizes, and may have saturated.
             names += [use.parameter for use in graph.uses] * 3
             room += ROOM_A_LEAF * graph.leaves
         room += sum(ROOM_A_NAME + len(name.encode()) for name in names)

@@ -12,6 +12,7 @@ from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, nullcontext
 from functools import partial
+from typing import cast
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -19,6 +20,7 @@ from msgspec.structs import replace
 from samebits.arithmetic import float_mode, kernels, selftest
 from samebits.arithmetic.kernels import Array
 from samebits.arithmetic.tree import Span
+from samebits.compat import capped_quanta
 from samebits.data import Dataset
 from samebits.errors import Damaged, Refused, SamebitsError
 from samebits.graph.nodes import ParameterInfo
@@ -58,6 +60,10 @@ from samebits.zero.whole_matrices import WholeMatrices
 
 class StepAbandoned(Exception):
     """Raised on every rank at the leader's order or a feed's stop, before a step changes state."""
+
+
+def _summary(total: Totals, attempt: quanta.Try) -> quanta.Summary:
+    return quanta.Summary(attempt, total.saturated, total.term_peaks, total.coarsest, total.peaks)
 
 
 class Worker:
@@ -176,7 +182,7 @@ class Worker:
         step = self._step + 1
         if self._memory.host in self.kept_weights.early_readers:
             self.optimizer.set_masters_apart()
-            self._allow_through(step if scored else step + self._delay)
+            self._allow_through(self._last_to_begin(step, scored, quanta.FIRST_TRY))
         elif isinstance(self.compute, IntegerCompute) and not self._memory.left.blocks:
             self.compute.warm_up(step)
 
@@ -200,40 +206,34 @@ class Worker:
         Pipeline stages run later passes among this step's, so they need that for a last step too.
         """
         began, compute = time.perf_counter(), self.compute
+        attempt = quanta.first_try(self._spec, step)
 
         # 1. Forward and backward, with the reduce-scatter behind them. With a delay, this step's
         # began in the last call, and the next step's go on through the rest of this one.
-        self._allow_through(step if scored else step + self._delay)
+        self._allow_through(self._last_to_begin(step, scored, attempt))
         self._checks.work_on(step)
         ours = compute.passes(step)
         ours = replace(ours, checks=self._checks.redo(step))
 
         # 2. The rest of the reduce-scatter: each owner gets its shard of the batch's gradient.
-        self._checks.enter("reduction")
-        with self._span("reduce-scatter"):
-            ours = compute.reduce(step, ours)
+        ours = self._reduce(step, ours)
         ours = replace(ours, checks=self._checks.with_first_kinds(step, ours.checks))
-        with self._span("check"):
-            self._check_weights(step)
 
-        # 3. All-reduce the loss, the count of targets and the gradient's norm.
+        # 3. All-reduce the loss, the count of targets and the gradient's norm. If integer sums
+        # didn't fit their quanta, parts 1 to 3 come once more.
         buckets = self._all_gather_for(step).expect(step)
-        not_finite = compute.not_finite(step)
-        ours = replace(ours, named=ours.named | named(self.optimizer.loads()))
-        if norms:
-            ours = replace(ours, named=ours.named | named(self.optimizer.layer_squares(not_finite)))
-        if row_hash := self._replica.rows.hash_of(step):
-            ours = replace(ours, readers={row_hash: frozenset([self._memory.host])})
-        ours = replace(ours, flags=flags(), seconds=time.perf_counter() - began)
-        self._totals.root = Span(0, self._spec.leaves(step))
-        with self._span("totals"):
-            total = compute.all_reduce(step, ours)
-        if row_hash and len(total.readers) > 1:
-            self._refuse_other_rows(step, row_hash, total.readers)
+        total = self._add_up(step, ours, norms, flags, began)
         checked = self._checks.conclude(step, total.checks, self._third_opinion)
-        if total.flags & ABANDON and not (checked and checked.difference):
+        may_abandon = not (checked and checked.difference)
+        if total.flags & ABANDON and may_abandon:
             raise StepAbandoned
-        decision = self._decide(step, total)
+        if again := quanta.next_try(self._spec, step, _summary(total, attempt)):
+            attempt = again
+            ours = self._try_again(step, attempt, scored, buckets)
+            total = self._add_up(step, ours, norms, flags, began)
+            if total.flags & ABANDON and may_abandon:
+                raise StepAbandoned
+        decision = self._decide(step, total, attempt)
         if recorder := self.optimizer.recorder:
             recorder.add_decision(decision)
         before_update(total.flags)
@@ -317,11 +317,17 @@ class Worker:
             total = self.compute.all_reduce(step, part)
         return require_digest(step, total, expected)
 
+    def _last_to_begin(self, step: int, scored: bool, attempt: quanta.Try) -> int:
+        """No work is done ahead of a try that only measures, since the second would wait for it."""
+        measures = attempt.number == 1 and quanta.measures(self._spec, step)
+        return step if scored or measures else step + self._delay
+
     def _allow_through(self, last: int) -> None:
         """Let the compute side begin these steps, once the working copies are on their way."""
         if not self._get_rows(self._step + 1):
             raise StepAbandoned if self._feeding.is_stopped else no_function(self._step + 1)
-        if self._step == 0 and isinstance(self.compute, IntegerCompute):
+        needs_quanta = capped_quanta.needs_first(self._spec, self._step + 1)
+        if needs_quanta and isinstance(self.compute, IntegerCompute):
             self._set_first_quanta(self.compute)
         elif self._holds_masters:
             self._all_gather_now(self._step + 2, later=1)
@@ -341,7 +347,7 @@ class Worker:
 
     def _set_first_quanta(self, compute: IntegerCompute) -> None:
         """No gradient has been seen yet, so the first leaves' are measured."""
-        first = quanta.first(self._spec, compute.peaks_by_leaf())
+        first = capped_quanta.first(self._spec, compute.peaks_by_leaf())
         self._detach_snapshot()
         self.optimizer.set_quanta(first)
         for later in range(1 + self._delay):
@@ -372,6 +378,45 @@ class Worker:
         """The all-gather of the working copy that `step` reads, and its update then writes."""
         return self._all_gathers[self._memory.turn_of(step)]
 
+    def _reduce(self, step: int, ours: Totals) -> Totals:
+        self._checks.enter("reduction")
+        with self._span("reduce-scatter"):
+            ours = self.compute.reduce(step, ours)
+        with self._span("check"):
+            self._check_weights(step)
+        return ours
+
+    def _add_up(
+        self, step: int, ours: Totals, norms: bool, flags: Callable[[], int], began: float
+    ) -> Totals:
+        not_finite = self.compute.not_finite(step)
+        ours = replace(ours, named=ours.named | named(self.optimizer.loads()))
+        if norms:
+            ours = replace(ours, named=ours.named | named(self.optimizer.layer_squares(not_finite)))
+        if row_hash := self._replica.rows.hash_of(step):
+            ours = replace(ours, readers={row_hash: frozenset([self._memory.host])})
+        ours = replace(ours, flags=flags(), seconds=time.perf_counter() - began)
+        self._totals.root = Span(0, self._spec.leaves(step))
+        with self._span("totals"):
+            total = self.compute.all_reduce(step, ours)
+        if row_hash and len(total.readers) > 1:
+            self._refuse_other_rows(step, row_hash, total.readers)
+        return total
+
+    def _try_again(
+        self, step: int, attempt: quanta.Try, scored: bool, buckets: list[int]
+    ) -> Totals:
+        """This rank's totals of a second try, which reads the same working copy as the first."""
+        compute, all_gather = cast(IntegerCompute, self.compute), self._all_gather_for(step)
+        if recorder := self.optimizer.recorder:
+            recorder.drop_sums()
+        all_gather.cancel()
+        compute.retry(step, attempt)
+        self._allow_through(self._last_to_begin(step, scored, attempt))
+        ours = self._reduce(step, compute.passes(step))
+        all_gather.resume(buckets)
+        return ours
+
     def _check_weights(self, step: int) -> None:
         """Checks the weights that this step read, and that no update here will check."""
         for each in self._all_gathers:  # The next weights come as differences from the latest.
@@ -392,7 +437,7 @@ class Worker:
             "the same data. A row must depend on its index alone."
         )
 
-    def _decide(self, step: int, total: Totals) -> optimizer.Decision:
+    def _decide(self, step: int, total: Totals, attempt: quanta.Try) -> optimizer.Decision:
         spec = self._spec
         if total.flags & TRIAL:  # Nothing is committed, and spot checks need more steps.
             spec = replace(spec, train=replace(spec.train, non_finite="skip"))
@@ -407,8 +452,10 @@ class Worker:
             self._totals.all_reduce(Totals(f"the check after step {step}", self.rank))
         try:
             with naming_bad_data(spec, self.job.data, step):
-                gradient = total.exact_sum, total.peaks, total.term_peaks
-                return optimizer.decide(spec, step, total.loss, divisor, *gradient)
+                summary = _summary(total, attempt) if spec.graph.integer_sums else None
+                has_weight = metrics.has_weight(spec.graph, total.sums, total.count)
+                totals = total.loss, divisor, total.exact_sum, summary, has_weight
+                return optimizer.decide(spec, step, *totals)
         except SamebitsError:
             self._all_gather_for(step).cancel()
             raise
@@ -453,6 +500,7 @@ class Worker:
     def _record(self, decision: optimizer.Decision, total: Totals, seconds: float) -> StepRecord:
         hosts = range(len(self.layout.ranks))
         found = metrics.of_step(self._spec.graph, total.sums, total.count)
+        found |= metrics.of_retry(quanta.retried(self._spec, decision.step, decision.attempt))
         compute = (total.compute.get(x, 0.0) + total.kept_compute.get(x, 0.0) for x in hosts)
         return StepRecord(
             decision.step,

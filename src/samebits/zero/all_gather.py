@@ -316,8 +316,12 @@ class WeightAllGather:
             self._copy.label(reader, self._rounds)
 
     def cancel(self) -> None:
-        """The run has stopped before the update, so no owner will send what was expected."""
+        """No owner will send what was expected: the run has stopped, or the step is tried again."""
         self._awaited.clear()
+
+    def resume(self, buckets: list[int]) -> None:
+        """After `cancel`, await the `buckets` that `expect` gave again."""
+        self._awaited = set(buckets)
 
     def _messages(self, bucket: int) -> set[Message]:
         return {message for _, message in self._sends[bucket]}

@@ -7,7 +7,6 @@ import samebits
 from samebits.interop.export.loss_terms import why_unclear
 from tests.interop.pytorch.modules import VOCAB, small, torch
 from tests.interop.pytorch.published import WithLoss, job_of, trained
-from tests.interop.pytorch.test_penalties import Penalized
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -47,15 +46,3 @@ def test_a_very_small_edit_with_another_operation_is_no_stock_model(tmp_path):
     module.lm_head.register_forward_hook(lambda _, x, logits: 1e3 * (logits / 1e3).tanh())
     run = trained(tmp_path / "run", *samebits.from_torch(module))
     assert is_refused(lambda: samebits.export(run, tmp_path / "out"))
-
-
-def test_a_late_batch_that_would_lose_its_penalty_is_refused():
-    def job(known):
-        model, weights = samebits.from_torch(Penalized("clamp"))
-        data = {"x": np.ones((len(known), 3)), "known": known}
-        train = samebits.Train(201, 100, leaf_rows=100, gradients="integer")
-        return samebits.Job(model, data, train, weights=weights)
-
-    first = job(np.ones(20_100, bool))
-    last = first.spec.order(first.data, first.spec.rows(201))
-    assert is_refused(job(~np.isin(np.arange(20_100), last)).require_fit_for_a_new_run)

@@ -2,12 +2,14 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import samebits
+from samebits.arithmetic.tree import Span
+from samebits.data.dataset import sample_order
 from samebits.job.resuming import by_the_first_rules
 from tests.interop.pytorch.modules import small, torch
 from tests.interop.pytorch.published import ROWS, WithLoss, trained
-from tests.job.begun import assert_only_resumes
 
 DIVISORS = {
     "clamp": lambda known: known.sum().clamp(min=1),
@@ -110,20 +112,23 @@ def test_however_the_mean_is_written(tmp_path, mean):
 
 
 @pytest.mark.parametrize(
-    ("divisor", "known", "gradients", "advice"),
+    ("divisor", "known", "gradients"),
     [
-        ("cast", KNOWN * np.float32(0.3), "fp32", "1e-8"),
-        *((name, KNOWN, "integer", "fp32") for name in DIVISORS),
-        ("plus", KNOWN * np.float32(0.3), "integer", "fp32"),
+        ("cast", KNOWN * np.float32(0.3), "fp32"),
+        *((name, KNOWN, "integer") for name in DIVISORS),
+        ("plus", KNOWN * np.float32(0.3), "integer"),
     ],
 )
-def test_a_new_run_is_refused_if_it_could_lose_the_penalty(
-    tmp_path, divisor, known, gradients, advice
-):
-    with pytest.raises(samebits.Refused, match=f"may have no target.*{advice}"):
-        samebits.train_reference(job_of(divisor, known, gradients=gradients), tmp_path)
-    labelled = np.full_like(known, known.max())
-    job_of(divisor, labelled, gradients=gradients).require_fit_for_a_new_run()
+def test_a_step_is_refused_if_it_would_lose_the_penalty(tmp_path, divisor, known, gradients):
+    job = job_of(divisor, known, gradients=gradients)
+    empty = [step for step in (1, 2, 3) if 0 not in job.spec.order(job.data, job.spec.rows(step))]
+    with pytest.raises(samebits.Refused, match=f"step {empty[0]} has no target.*train.skip"):
+        samebits.train_reference(job, tmp_path / "refused")
+    assert len(list(samebits.committed_steps(tmp_path / "refused"))) < empty[0]
+    skipping = job_of(divisor, known, gradients=gradients, skip=tuple(empty))
+    assert samebits.train_reference(skipping, tmp_path / "skipping").step == 3
+    labelled = job_of(divisor, np.full_like(known, known.max()), gradients=gradients)
+    assert samebits.train_reference(labelled, tmp_path / "labelled").step == 3
 
 
 LOST = {
@@ -142,22 +147,32 @@ def test_in_any_other_form_too_though_a_stored_run_goes_on(tmp_path, loss):
             return LOST[loss](super().forward(x)[:, 0], known, self.weight.square().sum())
 
     model, weights = samebits.from_torch(Written(3, 1))
-    job = samebits.Job(model, {"x": X, "known": ~KNOWN}, samebits.Train(2, 4), weights=weights)
-    assert_only_resumes(job, tmp_path, "may have no target")
+    data = {"x": X, "known": np.isin(np.arange(12), sample_order(12, 0, Span(0, 4)))}
+    job = samebits.Job(model, data, samebits.Train(3, 4), weights=weights)
+    with pytest.raises(samebits.Refused, match="step 2 has no target"):
+        samebits.train_reference(job, tmp_path / "new")
+    earlier = job.with_spec(replace(job.spec, needs_weight=False))
+    samebits.train_reference(earlier, tmp_path / "stored", until=1)
+    assert samebits.train_reference(job, tmp_path / "stored").step == 3
 
 
-def test_so_is_a_source_that_comes_late_or_a_smaller_batch():
-    def job(data):
+@pytest.mark.slow
+def test_ranks_refuse_a_late_batch_and_go_on_once_it_is_skipped(tmp_path):
+    def job(known):
         model, weights = samebits.from_torch(Penalized("clamp"))
-        return samebits.Job(
-            model, data, samebits.Train(99, 4, gradients="integer"), weights=weights
-        )
+        data = {"x": np.ones((len(known), 3)), "known": known}
+        train = samebits.Train(202, 100, leaf_rows=100, gradients="integer")
+        return samebits.Job(model, data, train, weights=weights)
 
-    full, sparse = (samebits.Arrays(x=X, known=known) for known in (KNOWN | True, KNOWN))
-    late = samebits.Mixture(full=(full, 1), sparse=(sparse, [(1, 0.0), (90, 1.0)]))
-    with pytest.raises(samebits.Refused, match="may have no target"):
-        job(late).require_fit_for_a_new_run()
-    assert job(full).other_batches.span[0] == 4
+    first = job(np.ones(20_200, bool))
+    late = job(~np.isin(np.arange(20_200), first.spec.order(first.data, first.spec.rows(201))))
+    with pytest.raises(samebits.Refused, match="step 201 has no target"):
+        samebits.train(late, tmp_path, ranks=2)
+    assert samebits.status(tmp_path).step == 200
+    samebits.amend(tmp_path, {"train.skip": [201]})
+    samebits.train(late, tmp_path, ranks=2)
+    assert [each.step for each in samebits.committed_steps(tmp_path) if each.skipped] == [201]
+    assert samebits.replay(tmp_path, job=late).equal == 202
 
 
 def test_ranks_get_the_same_bits(tmp_path):

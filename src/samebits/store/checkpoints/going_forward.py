@@ -39,7 +39,7 @@ def go_forward(
     has_products = optimizer.is_muon(logged.spec, info)  # They then take nearly all of the time.
     with using_threads(machine.core_count()) if has_products else nullcontext():
         for decision in logged.decisions:
-            sums.write_next(gradient, state)
+            sums.write_next(gradient, state, decision)
             optimizer.update_alone(logged.spec, info, decision, state, gradient)
 
 

@@ -78,6 +78,10 @@ class SumsRecorder:
             self._codes.setdefault(run[0].id, []).append(self._room[:size].tobytes())
             self.nbytes += size
 
+    def drop_sums(self) -> None:
+        """Forgets the last step's, which is computed again."""
+        self.nbytes -= sum(len(codes.pop()) for codes in self._codes.values())
+
     def add_decision(self, decision: Decision) -> None:
         if self._describes:
             self._decisions.append(decision)
@@ -110,20 +114,22 @@ class CodedRun:
 class CodedRows(NamedTuple):
     """The `runs` that cover consecutive rows of a parameter, from `start` on."""
 
+    parameter: str
     start: int
     runs: list[CodedRun]
 
-    def write_next(self, gradient: Floats, state: Sequence[Floats]) -> None:
+    def write_next(self, gradient: Floats, state: Sequence[Floats], decision: Decision) -> None:
         """Writes the next step's gradient. `state` has these rows as they are before that step."""
         if not self.runs:  # The loss doesn't depend on the parameter.
             gradient.fill(0)
+        sizes = decision.attempt.quanta(self.parameter, state[-1][:, 0])
         for run in self.runs:
             sums = run.next_sums(gradient.shape[1:])
             first = max(run.rows.start, self.start)
             stop = min(run.rows.stop, self.start + len(gradient))
             ours = slice(first - self.start, stop - self.start)
             theirs = slice(first - run.rows.start, stop - run.rows.start)
-            quanta.gradient(gradient[ours], sums[theirs], state[-1][ours, 0])
+            quanta.gradient(gradient[ours], sums[theirs], sizes[ours])
 
 
 class LoggedSteps:
@@ -164,6 +170,7 @@ class LoggedSteps:
         codes = self._read([id for each in runs for id in each])
         return [
             CodedRows(
+                piece[0].parameter,
                 piece[0].start,
                 [CodedRun(rows, codes[id], self._where) for id, rows in each.items()],
             )

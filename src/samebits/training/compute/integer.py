@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from samebits.arithmetic.tree import Span
 from samebits.calls.builder import UNCUT, Crossing
+from samebits.compat import capped_quanta
 from samebits.data import Dataset
 from samebits.graph.blocks import Block
 from samebits.layout.layout import Layout
@@ -61,6 +62,8 @@ class IntegerCompute(ABC):
         self._shipping = ThreadPoolExecutor(1, "gradients")
         self._shipping.submit(sums.sums[mesh.rank].will_use)
         self._running: dict[int, Future[Totals]] = {}
+        self._attempts: dict[int, quanta.Try] = {}  # the latest of each step that is running
+        self._computed = quanta.FIRST_TRY  # the one that the passes' thread is at
         self._not_finite: dict[int, set[str]] = {}
         self._failure: BaseException | None = None
         self._idle_since = time.perf_counter()
@@ -87,7 +90,7 @@ class IntegerCompute(ABC):
     def peaks_by_leaf(self) -> Iterator[quanta.Peaks]:
         """The peaks of step 1's first leaves, which replicas measure side by side."""
         self.warm_up(1)
-        leaves = quanta.first_leaves(self._spec)
+        leaves = capped_quanta.first_leaves(self._spec)
         for start in leaves[::MEASURED_AT_ONCE]:
             some = leaves[start : start + MEASURED_AT_ONCE]
             found = {leaf: self._between_passes(partial(self.first_peaks, leaf)) for leaf in some}
@@ -108,17 +111,30 @@ class IntegerCompute(ABC):
         return last_kept
 
     def allow(self, step: int) -> None:
-        self._running[step] = self._submit(partial(self._compute_step, step))
-        self._shipping.submit(self._ship, partial(self._reduce_scatter.ship, step))
+        self._begin(step, quanta.first_try(self._spec, step))
+
+    def retry(self, step: int, attempt: quanta.Try) -> None:
+        """Compute a step again, for all ranks together. The next one keeps any sums that it has."""
+        for later in self._running.values():
+            later.result()
+        self._kept.forget(step)
+        self._reduce_scatter.kept_leaves.pop(step, None)
+        self._totals.all_reduce(Totals(f"another try of step {step}", self._mesh.rank))
+        self._begin(step, attempt)
+
+    def _begin(self, step: int, attempt: quanta.Try) -> None:
+        self._attempts[step] = attempt
+        self._running[step] = self._submit(partial(self._compute_step, step, attempt))
+        self._shipping.submit(self._ship, partial(self._reduce_scatter.ship, step, attempt))
 
     def passes(self, step: int) -> Totals:
         return self._kept.with_results(step, self._running.pop(step).result())
 
     def reduce(self, step: int, part: Totals) -> Totals:
         self._kept.wait_for_sums(step)
-        squares, peaks = self._reduce_scatter.collect(step)
-        finite = part.squares is not None
-        return replace(part, squares=in_decimal(squares if finite else None), peaks=peaks)
+        squares, coarsest, peaks = self._reduce_scatter.collect(step, self._attempts.pop(step))
+        exact_sum = None if part.squares is None else in_decimal(squares)
+        return replace(part, squares=exact_sum, coarsest=coarsest, peaks=peaks)
 
     def not_finite(self, step: int) -> set[str]:
         return self._not_finite.pop(step)
@@ -155,7 +171,7 @@ class IntegerCompute(ABC):
         return result
 
     def _note(self, note: ledger.Note) -> None:
-        if self._ledger:
+        if self._ledger and self._computed.number == 1:
             self._ledger.note(note)
 
     def _peak_finder(self) -> PeakFinder:
@@ -182,9 +198,13 @@ class IntegerCompute(ABC):
         if self._spec.train.delay:
             os.nice(_NICENESS)  # on Linux, of this thread alone
 
-    def _compute_step(self, step: int) -> Totals:
+    def _compute_step(self, step: int, attempt: quanta.Try) -> Totals:
         self._mesh.timeline.since("step wait", self._idle_since)
-        self._accumulator.begin_step(step, self._memory.copies[self._memory.turn_of(step)].quanta)
+        self._computed = attempt
+        if self._ledger and attempt.number > 1:
+            self._ledger.note_overwriting()
+        copy = self._memory.copies[self._memory.turn_of(step)]
+        self._accumulator.begin_step(step, copy.quanta, attempt)
         self._note(ledger.Opened(step, self._kept.sources(step)))
         part = self._replica.finish(step, self._run_passes(step))
         flags = self._accumulator.end_step()

@@ -12,6 +12,7 @@ from samebits.arithmetic.tree import Span
 from samebits.calls.builder import Crossing
 from samebits.data import Dataset
 from samebits.layout.pass_order import Pass
+from samebits.optim import quanta
 from samebits.results import held_out
 from samebits.training.compute.fixed_paths import FixedPaths
 from samebits.training.compute.integer import IntegerCompute
@@ -29,9 +30,9 @@ class StagedCompute(IntegerCompute):
         self._unreported = 0.0  # the last leaf's seconds, until rank 0 has been told
         self._received: dict[int, int] = {}  # by slot, the hash of its forward pass's inputs
 
-    def allow(self, step: int) -> None:
-        self._paths.allow(step)
-        super().allow(step)
+    def _begin(self, step: int, attempt: quanta.Try) -> None:
+        self._paths.allow(step)  # For a second try, that takes back the next step, which is done.
+        super()._begin(step, attempt)
 
     def halt(self) -> None:
         self._paths.halt()

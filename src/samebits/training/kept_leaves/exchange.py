@@ -79,6 +79,11 @@ class KeptLeaves:
         used = (each.offer for each in memory.sealed if self._is_used(each.offer))
         return max((offer.step for offer in used), default=0)
 
+    def forget(self, step: int) -> None:
+        """The step's first try is over, and another has other quanta."""
+        self._steps.pop(step, None)
+        self._missing.pop(step, None)
+
     def finished(self) -> dict[int, int]:
         """How many leaves need no pass, by step."""
         return {step: len(kept.finished) for step, kept in self._steps.items()}

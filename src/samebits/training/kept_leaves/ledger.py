@@ -43,7 +43,11 @@ class Closed(Struct, frozen=True, array_like=True, tag=3):
     flags: dict[str, int]
 
 
-Note = Opened | Began | Passed | Closed
+class Overwritten(Struct, frozen=True, array_like=True, tag=4):
+    """A second try of some step has taken the accumulator, and nothing is noted of that."""
+
+
+Note = Opened | Began | Passed | Closed | Overwritten
 _DECODER = msgspec.msgpack.Decoder(Note)
 
 
@@ -53,6 +57,7 @@ class StepNotes(NamedTuple):
     passed: dict[int, LeafResult | None]
     flags: dict[str, int] | None  # unless the accumulator still has them
     seconds: float = 0.0
+    is_overwritten: bool = False
 
 
 NOT_OPENED = StepNotes((), [], {}, {})
@@ -73,6 +78,11 @@ class Ledger:
             self._tape.clear()
         self._tape.append(msgspec.msgpack.encode(note))
 
+    def note_overwriting(self) -> None:
+        for tape in self._tapes:
+            if tape.records():
+                tape.append(msgspec.msgpack.encode(Overwritten()))
+
     def read(self) -> dict[int, StepNotes] | None:
         """By step, or None if any notes are missing."""
         steps = {}
@@ -88,5 +98,6 @@ class Ledger:
                     {note.leaf: note.result for note in notes if isinstance(note, Passed)},
                     next((note.flags for note in notes if isinstance(note, Closed)), None),
                     max((note.seconds for note in notes if isinstance(note, Passed)), default=0.0),
+                    Overwritten() in notes,
                 )
         return steps

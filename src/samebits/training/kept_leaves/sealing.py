@@ -65,8 +65,10 @@ class Sealer:
         memory, layout, stage = self._memory, self._layout, self._memory.stage
         opened = [steps[step] for steps in self._notes.values() if step in steps]
         is_forgotten = any(step not in x and max(x, default=0) > step for x in self._notes.values())
+        if is_forgotten or any(notes.is_overwritten for notes in opened):
+            return None
         flags = self._flags(step)
-        if is_forgotten or any(each & quanta.NOT_FINITE for each in flags.values()):
+        if any(each & quanta.NOT_FINITE for each in flags.values()):
             return None
         replicas = [self._replica(x, step) for x in layout.ranks_on(memory.host)[:: layout.tp]]
         passed = {leaf: result for each in replicas for leaf, result in each.passed.items()}

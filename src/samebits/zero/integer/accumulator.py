@@ -48,12 +48,12 @@ class IntegerAccumulator:
         self._rank, self._progress = rank, memory.progress
         self._steps = 0
 
-    def begin_step(self, step: int, sizes: Mapping[str, Array]) -> None:
-        """`sizes` has each parameter row's quantum."""
+    def begin_step(self, step: int, sizes: Mapping[str, Array], attempt: quanta.Try) -> None:
+        """`sizes` has each row's quantum in the working copy, where it arrives with the row."""
         self._steps += 1
-        self._quanta, self._leaves = sizes, 0
+        self._of_state, self._attempt, self._leaves = sizes, attempt, 0
         self._offsets = quanta.Offsets(self._spec, step)
-        self._touched: set[str] = set()
+        self._quanta: dict[str, Array] = {}  # of this rank's rows, once it has touched them
         self._unfinished = self._own_buckets.start  # the first such bucket
         for flags in self._flags.values():
             flags.fill(0)
@@ -127,14 +127,18 @@ class IntegerAccumulator:
         return [writer(x, ()), kernels.add_rounded.bind(rows, rounding.flags, x, *rounding[1:])]
 
     def _rounding(self, name: str, rows: Array | slice, first: bool) -> Rounding:
-        sizes = self._quanta[name][self._rows[name]][rows]
+        sizes = self._quanta[name][rows]
         return Rounding(self._flags[name][rows], sizes, self._offset, self._caps[name], first)
 
     def _touch(self, name: str) -> bool:
         """Whether this is the step's first write to a parameter's sums."""
-        if name in self._touched:
+        if name in self._quanta:
             return False
-        self._touched.add(name)
+        sizes = self._of_state[name][self._rows[name]]
+        if name in self._attempt.floors:
+            self._sums.raised[name][:] = self._attempt.quanta(name, sizes)
+            sizes = self._sums.raised[name]
+        self._quanta[name] = sizes
         self._wait_until_read(self._bucket_of[name])
         return True
 

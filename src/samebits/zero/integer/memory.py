@@ -59,7 +59,8 @@ def _read_by_other_operations(graph: Graph) -> set[str]:
 class Sums:
     """One rank's sums `of` each parameter, and how many `leaves` each bucket's are of.
 
-    The rounding's `offset` and `flags` are shared too, so that other ranks can help with it.
+    The rounding's `offset` and `flags` are shared too, so that other ranks can help with it. So
+    are the `raised` quanta, of a try that doesn't use the working copy's as they are.
     """
 
     def __init__(
@@ -70,10 +71,13 @@ class Sums:
         self.of: dict[str, Array] = {}
         self.offset = shared.array(1, np.float32)
         self.flags: dict[str, Array] = {}
+        self.raised: dict[str, Array] = {}
         shapes = {info.name: local_shape(info, tp) for info in summed}
         space = memory.view(np.int32)
         flags = shared.array(sum(shape[0] for shape in shapes.values()), np.int32)
+        raised = shared.array(len(flags), np.float32)
         for name, shape in shapes.items():
+            self.raised[name], raised = np.split(raised, [shape[0]])
             self.flags[name], flags = np.split(flags, [shape[0]])
             self.of[name] = space[: math.prod(shape)].reshape(shape)
             space = space[padded_size(math.prod(shape), _LINE) :]

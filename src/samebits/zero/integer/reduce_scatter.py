@@ -38,7 +38,8 @@ class Reduced(NamedTuple):
     """What an owner's rows of the gradient add to the step's totals."""
 
     squares: int | None
-    peaks: dict[str, float]
+    coarsest: dict[str, float]  # quanta
+    peaks: dict[str, float]  # in their place, for an earlier spec
 
 
 class _Total:
@@ -98,13 +99,13 @@ class IntegerReduceScatter:
         self._numbers = {info.name: at for at, info in enumerate(spec.graph.parameters)}
         mesh.listen(_OPERATION, self._room_for)
 
-    def ship(self, step: int) -> None:
+    def ship(self, step: int, attempt: quanta.Try) -> None:
         """Send each bucket once this host has finished it. For one thread, step after step."""
         self._steps += 1
         outbox = None
         for at, bucket in enumerate(self._relayed):
             self._written.wait(bucket, self._steps)
-            if at == 0:
+            if at == 0 and attempt.number == 1:  # No later generation can use another try's sums.
                 outbox = self._outbox_for(step)
             with self._mesh.timeline.span("encode", step=step, bucket=bucket):
                 self._ship_bucket(step, bucket, outbox)
@@ -118,9 +119,9 @@ class IntegerReduceScatter:
             sums = total.parts[self._own[bucket].index(piece)]
             sums.reshape(-1)[start : start + len(values)] += values
 
-    def collect(self, step: int) -> Reduced:
+    def collect(self, step: int, attempt: quanta.Try) -> Reduced:
         """Wait for the step's sums, and leave their values in the optimizer's gradients."""
-        squares, peaks = [], {}
+        squares, coarsest, peaks = [], {}, {}
         of_later_stages: dict[str, list[Array]] = defaultdict(list)
         for bucket, pieces in self._own.items():
             total = self._totals[step % self._in_flight, bucket]
@@ -136,14 +137,18 @@ class IntegerReduceScatter:
                         operations.add(sums, more)
                         more.fill(0)
                     gradient = self._optimizer.gradients.dense[name]
-                    operations.scale(gradient, sums, self._optimizer.quanta[name])
-                    peaks[name] = quanta.peak(gradient)
+                    sizes = attempt.quanta(name, self._optimizer.quanta[name])
+                    operations.scale(gradient, sums, sizes)
+                    if self._spec.uncapped_sums:
+                        coarsest[name] = float(sizes.max())
+                    else:
+                        peaks[name] = quanta.peak(gradient)
                     if recorder := self._optimizer.recorder:
                         recorder.add_sums(piece.blocks, sums)
                     sums.fill(0)
                 total.leaves = 0
             squares.append(self._optimizer.squares(bucket))
-        return Reduced(clipping.add_squares(squares), peaks)
+        return Reduced(clipping.add_squares(squares), coarsest, peaks)
 
     def _leaves_in_frames(self, step: int) -> int:
         return self._spec.leaves(step) - self.kept_leaves.get(step, 0)

@@ -1,0 +1,19 @@
+"""Specs with `uncapped_sums` give their stored steps. If one fails, fix the code."""
+
+import pytest
+
+from samebits.job import Job
+from samebits.reference.trainer import Reference
+from samebits.spec import Spec
+from tests.frozen.test_arithmetic1 import line
+from tests.frozen.uncapped_sums import BURST, RECIPES, STEPS, STORED, job
+
+
+@pytest.mark.parametrize("plain", [False, True])
+@pytest.mark.parametrize("name", RECIPES)
+def test_a_stored_spec_gives_its_stored_steps(name, plain):
+    spec = Spec.decode((STORED / f"{name}.json").read_bytes())
+    trainer = Reference(Job.stored(spec, job(name).data), plain)
+    records = [trainer.step() for _ in range(STEPS)]
+    assert list(map(line, records)) == (STORED / f"{name}.txt").read_text().splitlines()
+    assert "retried/up.weight" in records[BURST - 1].metrics
