@@ -1,5 +1,7 @@
 """Losses and slow stores cost a bounded number of steps, and no job restarts for ever."""
 
+from collections import Counter
+
 import pytest
 from msgspec.structs import replace
 
@@ -11,7 +13,17 @@ from samebits.config import Checkpoints, Cluster, Evaluation
 from samebits.errors import Unavailable
 from samebits.store.log.entries import Checkpoint
 from tests.cluster.simulation.chains import with_sums
-from tests.cluster.simulation.scenes import ENDLESS, errors, pick, roles, training
+from tests.cluster.simulation.scenes import (
+    ENDLESS,
+    TIMEOUT,
+    errors,
+    goes_on_undisturbed,
+    last_hosts,
+    members,
+    pick,
+    roles,
+    training,
+)
 from tests.cluster.simulation.schedules import kill_rank
 from tests.cluster.simulation.world import Host, World
 
@@ -126,3 +138,46 @@ def test_a_full_save_goes_after_its_twin_and_before_later_increments():
     for save in saves:
         assert tracker.whole_checkpoint() == [save]
         tracker.on_saved([save], 0.0)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("rack", [3, 6, 10])
+def test_a_cut_between_two_racks_costs_time_in_proportion_to_their_hosts(rack):
+    def one_rank_each(hosts, _):
+        return {}, (1,) * len(hosts)
+
+    world = training(2 * rack + 1, cluster=Cluster(min_hosts=2), place=one_rank_each)
+    others = members(world)
+    world.cut(others[:rack], others[rack:], 10**6)
+    assert trains_again(world, 3 * rack * TIMEOUT)
+    assert goes_on_undisturbed(world, rack * TIMEOUT)
+
+
+def trains_again(world, most):
+    return world.run(most, lambda: any(number > 1 for number, _ in world.promises.logged))
+
+
+class FarHost(Host):
+    """Each of its requests takes `world.delays[name]` longer, and its ranks wait for commits."""
+
+    def _perform(self, request):
+        self.world.after(self.world.delays[self.name], super()._perform, request)
+
+    def deliver(self, event):
+        if isinstance(event, m.Written):
+            event = replace(event, seconds=0.02 + self.world.delays[self.name])
+            super().deliver(m.Activity(event.generation, held_up=True))
+        super().deliver(event)
+
+
+@pytest.mark.parametrize("slow", ["leader", "all"])
+def test_a_leader_makes_way_if_only_its_own_path_to_the_store_is_slow(slow):
+    world = with_sums(World(steps=ENDLESS, cluster=Cluster(min_hosts=2)))
+    world.delays = Counter()
+    for _ in range(4):
+        FarHost(world, expected=4)
+    world.run(5)
+    first = world.leader
+    world.delays.update({host.name: 2 for host in (world.hosts if slow == "all" else [first])})
+    world.run(4 * TIMEOUT)
+    assert (world.leader is first) == (first.name in last_hosts(world)) == (slow == "all")

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.plans import GenerationPlan, Orders
-from samebits.cluster.protocol.stragglers import OUTLIER, Stragglers
+from samebits.cluster.protocol.stragglers import NOISE, OUTLIER, Stragglers
 from samebits.cluster.protocol.time_kept import STEPS_TIMED, RecentTimes, TimeKept
 from samebits.errors import Diverged
 from samebits.results.digest import finish
@@ -96,6 +96,7 @@ class CommitTracker:
         self.stragglers = Stragglers(plan)
         self._usual_part: m.Written | None = None  # of the oldest save: the median host's
         self._save_began = 0.0
+        self._write_seconds: dict[str, float] = {}  # of each host's last part of a save
         self.activities: dict[str, m.Activity] = {}  # by host
         self._written: dict[int, dict[str, m.Written]] = {}
 
@@ -177,6 +178,7 @@ class CommitTracker:
                 if self.ready:
                     self.time_kept.on_ready(now)
             case m.Written() if self.is_saving:
+                self._write_seconds[host] = report.seconds
                 self._on_written(host, report, now)
             case m.WeightsArrived():
                 self.awaiting_weights.discard(host)
@@ -260,6 +262,15 @@ class CommitTracker:
         due = {name: usual.seconds * max(size / sizes[host], 1.0) for name, size in sizes.items()}
         waited = now - self._save_began
         return [name for name in self.workers if name not in parts and waited > OUTLIER * due[name]]
+
+    def wrote_slowly(self, host: str) -> bool:
+        """Whether its last part of a save took far longer a byte than most."""
+        if host not in self._write_seconds:
+            return False
+        usual = median_low(self._write_seconds.values())
+        sizes = {name: self.activities.get(name, m.Activity()).part_bytes for name in self.workers}
+        due = usual * max(sizes[host] / median_low(sizes.values()), 1.0)
+        return self._write_seconds[host] > OUTLIER * due + NOISE
 
     def _oldest_save(self) -> dict[str, m.Written]:
         """Its parts by host, in the order in which they came."""

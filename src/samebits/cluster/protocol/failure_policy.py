@@ -105,6 +105,8 @@ class FailurePolicy:
         self._cases: dict[tuple[str, object], _Case] = {}
         self._proven: set[str] = set()  # the hosts that made the last checkpoint
         self._link_ends: set[str] = set()
+        self._cut_off: list[str] = []  # left out for their links, since the job last trained
+        self._cut_at: float | None = None  # when the first of those links failed
         self._turn = 0
         self._unsaved = 0  # generations whose ranks have failed since the last save
         self.failed_generation = 0  # the last of those
@@ -117,6 +119,7 @@ class FailurePolicy:
     def on_saved(self, workers: Collection[str]) -> None:
         self._membership.note_first_save(set(workers) - self._proven)
         self._proven, self._link_ends = set(workers), set()
+        self._cut_off, self._cut_at = [], None
         self.spares = Spares()
         self._unsaved = 0
         self._cases = {key: c for key, c in self._cases.items() if not RULES[key[0]].until_saved}
@@ -221,6 +224,8 @@ class FailurePolicy:
         cause = f"on host {host}, {text}" if len(plan.hosts) > 1 and host else text
         alike = sorted(name for name, t in troubles.items() if name and _way(t) == way)
         if trouble.kind == "link":
+            if state.position > plan.step:
+                self._cut_off, self._cut_at = [], None
             ends = [name for name, t in troubles.items() for name in (name, plan.host_of(t.peer))]
             return Verdict(cause + self._on_link(ends, plan, text))
         if trouble.kind == "kept leaf":  # The next generation keeps none.
@@ -379,14 +384,19 @@ class FailurePolicy:
     def _on_link(self, ends: Collection[str], plan: GenerationPlan, text: str) -> str:
         """Leave out the host named most often, of those that the last such failure named too.
 
-        Once is not enough, as a rank's death can reach the leader as a lost link first.
+        Once is not enough, as a rank's death can reach the leader as a lost link first. A
+        cut may take many generations to clear, so no host returns before the job has trained.
         """
+        now = self._context.now
+        self._cut_at = self._cut_at or now
+        self.quarantine.begin_again(self._cut_off, cost := round(now - self._cut_at))
         counts = Counter(ends)
         again = [host.name for host in plan.hosts if host.name in counts.keys() & self._link_ends]
         self._link_ends = set(counts)
         if not again:
             return ""
-        return self.leave_out([max(reversed(again), key=lambda name: counts[name])], text)
+        self._cut_off.append(max(reversed(again), key=lambda name: counts[name]))
+        return self.leave_out(self._cut_off[-1:], text, cost)
 
     def _newcomers(self, plan: GenerationPlan) -> list[str]:
         """The hosts that have joined those that made the last checkpoint."""

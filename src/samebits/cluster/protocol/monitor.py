@@ -288,10 +288,16 @@ class GenerationMonitor:
         return is_due and tracker.save_now(self._context.now)
 
     def _waits_for_uploads(self) -> bool:
-        """Whether to halt for hosts with slow uploads. A stop would wait for those too."""
+        """Whether to halt for hosts with slow uploads. A stop would wait for those too.
+
+        If the leader's are slow, so are its commits, each of which is many requests in a row.
+        """
         tracker, policy, now = self.tracker, self._policy, self._context.now
         is_held_up = any(activity.held_up for activity in tracker.activities.values())
-        slow = self._uploaders.find(tracker.late_writers(now) if is_held_up else [], now)
+        late = tracker.late_writers(now) if is_held_up else []
+        if is_held_up and tracker.wrote_slowly(self._context.name):
+            late.append(self._context.name)
+        slow = self._uploaders.find(late, now)
         names = [name for name in slow if name not in policy.quarantine]
         if not 0 < len(names) <= policy.spare_hosts(len(tracker.plan.hosts)):
             return False

@@ -40,10 +40,20 @@ class Quarantine:
         record = self._record(name)
         if name in self:  # The job needed it all the same.
             return round(record.until - self._context.now)
-        first = max(FIRST_TERM * self._context.timeout, 2 * cost)
-        seconds: float = first * 2 ** min(record.terms, MOST_DOUBLINGS)
+        seconds = self._term(record.terms, cost)
         self._hold(Quarantined(name, reason, seconds, record.terms + 1))
         return seconds
+
+    def begin_again(self, names: Iterable[str], cost: float) -> None:
+        """These hosts' terms start now, since the fault that they had a part in goes on."""
+        for name in names:
+            if (record := self._record(name)).terms:
+                seconds = max(self._term(record.terms - 1, cost), record.until - self._context.now)
+                self._hold(Quarantined(name, record.reason, seconds, record.terms))
+
+    def _term(self, earlier: int, cost: float) -> float:
+        first = max(FIRST_TERM * self._context.timeout, 2 * cost)
+        return first * 2.0 ** min(earlier, MOST_DOUBLINGS)
 
     def strike(self, name: str, way: str, allowed: int) -> bool:
         """Count a fault. Returns whether the host has had more than `allowed` in this way."""
