@@ -140,6 +140,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Evidence that names no machine](machines-in-doubt.md)
 - [What grows on 256 small hosts](many-small-hosts.md)
 - [The time kept on a spot fleet](spot-fleet.md)
+- [Counting lost generations](setbacks.md)
 - [Stages on 64 real hosts](stages-on-64-hosts.md)
 - [An hour of the 2B job on a real spot fleet](an-hour-on-real-hosts.md)
 - [Checking 0.5.0 against the earlier releases](checking-0.5.0.md)

@@ -4,6 +4,8 @@
 
 **How it shows:** Each loss begins the load again, so a job takes no step while losses come sooner than a load ends.
 
+It no longer restarts for ever: [the job ends with code 75](../setbacks.md) after ten such generations and a watchdog.
+
 **Cause:** A step needs all of the state, and each block has one owner. A killed host's blocks can only come from the store.
 
 **Why no rule of the leader's helps:** If hosts are lost faster than the store can give back one host's blocks, some block is always missing. Waiting, or another choice of hosts, doesn't change that. It would take a second copy of the state in memory, which doubles what ZeRO is there to save.

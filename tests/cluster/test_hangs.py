@@ -80,6 +80,7 @@ def test_the_watchdog_halts_ranks_that_are_alive_but_stuck(run):
     run.stop()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("place", ["read blocks", "batch", "shard"])
 def test_the_watchdog_leaves_ranks_whose_bytes_are_moving(run, place):
     """An upload gets three watchdogs."""

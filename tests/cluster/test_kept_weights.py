@@ -80,6 +80,7 @@ def test_weights_that_changed_in_memory_reach_no_commit(run, recipe, flipped):
     run.stop()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("recipe", ["adamw in fp32", "adamw in bf16"])
 def test_copies_that_another_hosts_update_has_reached_are_not_taken_for_whole(run, recipe):
     """The survivors never begin the update, so both have the same mix of old and new rows."""
