@@ -536,8 +536,10 @@ def compute_times_are_the_hosts(history):
             working = [replica for replica in replicas if replica <= timed]
             even = entry["generation"] in fresh and step == began + 1
             even &= not integer
-            # Every replica measures the first quanta. A late step's passes may precede its trace.
-            traced = not (integer and step == 1) and not (train.get("delay") and step > began + 1)
+            # Only a last try has times. A late step's passes may precede its trace.
+            retried = any(name.startswith("retried/") for name in record.get("metrics", ()))
+            twice = retried or (integer and step <= 1 + train.get("delay", 0))
+            traced = not twice and not (train.get("delay") and step > began + 1)
             share = math.ceil(batch / len(replicas)) if even else batch
             passes = {}
             for host, ranks in enumerate(hosts):
