@@ -44,6 +44,7 @@ from samebits.history.fork import fork as fork
 from samebits.history.prune import prune as prune
 from samebits.history.readmit import readmit as readmit
 from samebits.history.recover import recover as recover
+from samebits.history.restore import restore as restore
 from samebits.history.rewind import rewind as rewind
 from samebits.history.rewind import skip_damaged as skip_damaged
 from samebits.inference.evaluation import evaluate as evaluate

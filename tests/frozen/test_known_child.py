@@ -33,11 +33,9 @@ def test_evidence_in_the_parent_reaches_the_child(parent):
     assert samebits.verify(child).unproven
 
 
-def test_a_folder_that_a_sweep_spared_goes_later(parent, monkeypatch):
-    samebits.train_reference(format4.job("increments"), parent, until=4, overrides=SAVING)
+def test_a_folder_that_a_sweep_spared_goes_with_the_next(parent):
     assert (parent / SPARED).exists()
-    monkeypatch.setattr("samebits.store.checkpoints.deletion.LONGEST_RESTORE", -60)
-    samebits.train_reference(format4.job("increments"), parent, until=5, overrides=SAVING)
+    samebits.train_reference(format4.job("increments"), parent, until=4, overrides=SAVING)
     assert not (parent / SPARED).exists()
 
 

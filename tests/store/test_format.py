@@ -38,7 +38,9 @@ def test_todays_writer_makes_the_frozen_shard_byte_for_byte(tmp_path):
     ours, frozen = (
         json.loads((x / folder / "manifest.json").read_bytes()) for x in (tmp_path, FOURTH)
     )
-    assert ours.keys() == frozen.keys() and ours["shards"] == frozen["shards"]
+    assert (
+        ours.keys() == frozen.keys() | {"known_amendments"} and ours["shards"] == frozen["shards"]
+    )
     name = f"{folder}/rank-00000-000.shard"
     assert (tmp_path / name).read_bytes() == (FOURTH / name).read_bytes()
 

@@ -1,18 +1,16 @@
-"""Known issues of the store. Each test passes once its issue is fixed."""
+"""The store at its documented limits. An expected failure passes once its issue is fixed."""
 
 import shutil
-from contextlib import suppress
 
 import pytest
 
 import samebits
 from samebits.errors import Damaged
 from samebits.store.log.records import entry_name
-from samebits.store.restores.agreement import require_consistent
 from tests.frozen import format4
 from tests.history.test_recover import older_backup  # noqa: F401
 from tests.store.restores.test_restores import job, prepare, run, spoil, state_of  # noqa: F401
-from tests.store.writer import Writer, flip
+from tests.store.writer import Writer, flip, load
 
 # ruff: noqa: F811
 
@@ -31,29 +29,27 @@ def test_an_increment_in_mid_chain_that_is_kept_for_good_gets_a_full_save(run):
     assert 34 in [each.step for each in state_of(run).full_checkpoints]
 
 
-@pytest.mark.xfail(strict=True, raises=Damaged, reason="It looks just like one lost entry.")
-def test_a_restore_by_files_of_a_backup_that_is_one_entry_behind_resumes(local):
+def test_a_restore_by_files_of_a_backup_that_is_one_entry_behind_needs_recover(local):
     writer = Writer(local).save(1)
     backup = writer.log.state
     writer.train(2).save(3)
     local.delete(entry_name(backup.entries))
-    with suppress(Damaged):
+    with pytest.raises(Damaged, match="is missing"):
         writer.save(4)
-    require_consistent(local)
-    assert Writer(local).log.state.latest == backup.latest
+    assert samebits.recover(local.url).step == 3
+    load(local, Writer(local).log.state.latest)
 
 
-@known_issue("No copy of its bytes is left.")
-def test_a_run_whose_log_is_lost_gets_over_a_rotten_description(prepare, run):
+def test_a_run_whose_log_is_lost_gets_over_a_rotten_description(prepare, run, tmp_path):
     prepare(run, 2)
     prepare(run, 4)
     flip(run / state_of(run).checkpoints[0].folder / "run.json", 100)
     shutil.rmtree(run / "log")
-    samebits.recover(run)
-    assert samebits.verify(run).ok
+    assert any(line.startswith("Gave up") for line in samebits.recover(run).changes)
+    assert samebits.verify(run).ok and samebits.backup(run, tmp_path / "backup").ok
+    assert samebits.verify(tmp_path / "backup").ok and not samebits.recover(run).changes
 
 
-@pytest.mark.xfail(strict=True, raises=Damaged, reason="Its description may have had an amendment.")
 def test_a_restore_by_files_that_listed_a_save_before_its_manifest_resumes(prepare, run):
     prepare(run, 2)
     backup = state_of(run)
@@ -65,3 +61,17 @@ def test_a_restore_by_files_that_listed_a_save_before_its_manifest_resumes(prepa
         if path.name != "manifest.json":
             path.unlink()
     prepare(run, 4)
+    assert state_of(run).latest.digest == later.latest.digest
+
+
+def test_but_not_if_that_manifest_knows_of_an_amendment_that_the_log_lacks(prepare, run):
+    prepare(run, 2)
+    entries = state_of(run).entries
+    samebits.amend(run, {"optimizer.lr": 1e-5}, step=7)
+    prepare(run, 4)
+    later = state_of(run)
+    for index in range(entries, later.entries):
+        (run / entry_name(index)).unlink()
+    (run / later.latest.folder / "run.json").unlink()
+    with pytest.raises(Damaged, match="lack an amendment"):
+        prepare(run, 4)

@@ -48,7 +48,7 @@ from samebits.store.evidence.findings import forget_finding, unlogged_findings
 from samebits.store.log.held_out import held_out_in
 from samebits.store.log.run_log import RunLog
 from samebits.store.once import check_once
-from samebits.store.restores.agreement import read_for_a_start, require_consistent
+from samebits.store.restores.agreement import require_consistent
 from samebits.store.starting import keep_weights, stored_weights
 from samebits.system.processes import default_ranks
 from samebits.system.signals import fatal_by_default
@@ -194,12 +194,12 @@ def resolve_for(
     if job is None:
         read = partial(from_the_run, run, overrides, joining)
         try:
-            return read_for_a_start(open_store(run), partial(read, timeout))
+            return read(timeout)
         except Unavailable as error:
             if given is not None or not isinstance(error.__context__, TimeoutError):
                 raise
         # The run may have a longer time-out, since its store is slow.
-        return read_for_a_start(open_store(run), partial(read, Store.timeout))
+        return read(Store.timeout)
 
     def stored() -> tuple[Spec, Weights | None]:
         log = RunLog.open(run, timeout)
@@ -275,7 +275,7 @@ def job_for(
 
     The caller refuses any difference that is left. It is `alone` if it starts no ranks.
     """
-    log = read_for_a_start(store, partial(RunLog, store))
+    log = RunLog(store)
     job = with_a_feeder(with_the_runs_rows(as_it_was_forked(job, log), [log]))
     _seal(job, log)
     log = RunLog(store)  # Hashing takes long, and another host may have begun the run.

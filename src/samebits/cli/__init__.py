@@ -19,7 +19,7 @@ from samebits.userfiles import outage
 COMMANDS = (
     *("init", "prepare", "kernels", "plan", "train", "join", "reference"),
     *("status", "log", "rows", "trace", "amend", "rewind", "readmit", "prune", "fork"),
-    *("backup", "recover"),
+    *("backup", "restore", "recover"),
     *("eval", "score", "generate", "export"),
     *("verify", "replay", "inspect", "diff", "report"),
 )

@@ -87,7 +87,7 @@ def backup(run: Run, to: Run) -> Backup:
     source, target = open_store(run), open_store(to)
     finish_incoming(source)  # Either may be a backup that was cut off.
     open_settled(source)
-    if _is_inside(target, source):
+    if is_inside(target, source):
         raise Refused(f"Can't back up {source.url} into itself. Give another place.")
     try:
         return _back_up(source, target)
@@ -97,7 +97,7 @@ def backup(run: Run, to: Run) -> Backup:
     return _back_up(source, target)
 
 
-def _is_inside(target: Store, source: Store) -> bool:
+def is_inside(target: Store, source: Store) -> bool:
     """Whether it is the run or lies in it, under any name that a link or a mount gives it."""
     if not (os.path.isabs(target.url) and os.path.isabs(source.url)):
         return target.path("").startswith(source.path(""))
@@ -234,9 +234,9 @@ def _copy_checkpoints(
     copied: set[str] = set()
     for round in range(1, ATTEMPTS + 1):
         # These go first too, so that a checkpoint is of use even if the log never comes.
-        _copy_files_named_by_hash(source, target, copied)
+        copy_files_named_by_hash(source, target, copied)
         log = _log_to_copy(source)
-        intents = _intents_of(log)  # now, since a later save lets the run delete them
+        intents = intents_of(log)  # now, since a later save lets the run delete them
         _require_free_folders(source, target, log.state)
         kept = log.state.checkpoints
         found = {each: copier.copy(each) for each in reversed(kept)}
@@ -250,7 +250,7 @@ def _copy_checkpoints(
             continue
         if kept and len(lacking) == len(kept):
             raise Damaged(f"{source.url} has no whole checkpoint. `samebits verify` says why.")
-        _copy_files_named_by_hash(source, target, copied)
+        copy_files_named_by_hash(source, target, copied)
         problems = [problem for each in kept if each not in retired for problem in found[each]]
         problems += [copier.undescribed[each] for each in undescribed - retired]
         return log, intents, lacking | retired, problems
@@ -260,7 +260,7 @@ def _copy_checkpoints(
     )
 
 
-def _intents_of(log: RunLog) -> dict[str, bytes]:
+def intents_of(log: RunLog) -> dict[str, bytes]:
     """The files that tell of its last amendment and of open doubts, if the copy loses its log."""
     return {
         each.name: encode_hashed(each)[0]
@@ -324,7 +324,7 @@ def _require_amendments_steps(source: Store, target: Store, state: RunState) -> 
         )
 
 
-def _copy_files_named_by_hash(source: Store, target: Store, copied: set[str]) -> None:
+def copy_files_named_by_hash(source: Store, target: Store, copied: set[str]) -> None:
     """Copies the sound ones that aren't `copied` yet. The log may not need the others."""
 
     def copy(name: str) -> None:

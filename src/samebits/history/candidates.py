@@ -8,7 +8,7 @@ from samebits.errors import Damaged, Refused
 from samebits.results.record import StepRecord
 from samebits.store.checkpoints.contents import CheckpointReader
 from samebits.store.checkpoints.folders import committed_checkpoints, is_past_the_log, list_folders
-from samebits.store.checkpoints.manifests import Manifest, amendments_hash
+from samebits.store.checkpoints.manifests import Manifest, has_the_amendments_of
 from samebits.store.checkpoints.retention import kept_for_good
 from samebits.store.checkpoints.self_description import intact_description
 from samebits.store.checkpoints.soundness import Depth, FileCheck
@@ -98,7 +98,9 @@ class Candidates:
         # The user has seen the folders of these generations, and chosen another step.
         self._declined = max((entry.outdated for entry in self._rewinds.values()), default=0)
 
-    def choose(self, step: int | None, same_amendments: bool) -> Candidate | None:
+    def choose(
+        self, step: int | None, same_amendments: bool, only: Checkpoint | None = None
+    ) -> Candidate | None:
         """The checkpoint of `step`, or the best one, to go on from. None is the run's start."""
         log, state = self._log, self._state
         later = [each for each in self._sound if is_past_the_log(state, each.checkpoint)]
@@ -106,6 +108,7 @@ class Candidates:
         own.sort(key=lambda x: (x.checkpoint.step, x.checkpoint in state.checkpoints), reverse=True)
         if step is not None:
             order = [each for each in later + own + self._sound if each.checkpoint.step == step]
+            order = [each for each in order if only in (None, each.checkpoint)]
         elif any(doubts(log.store, log.state)):
             order = self._unvoided(self._since_the_last_choice(later) + later + own)
         else:  # Nothing speaks against the log's history, so the run stays in it.
@@ -143,7 +146,7 @@ class Candidates:
     def has_known_amendments(self, candidate: Candidate) -> bool:
         """A checkpoint with no description can go on only with the log's amendments."""
         checkpoint, manifest, described, _ = candidate
-        if described or manifest.amendments == amendments_hash(self._state, checkpoint.step):
+        if described or has_the_amendments_of(self._state, manifest):
             return True
         return self._log.digest_of(checkpoint.step) == checkpoint.digest
 

@@ -17,7 +17,12 @@ from samebits.compat.stated_amendments import Bring, why_not_the_same
 from samebits.config import Cluster, Overrides
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.history.candidates import Candidate, Candidates, find_candidates
-from samebits.history.repairs import rebuild_descriptions, rebuild_frozen_shards, restore_files
+from samebits.history.repairs import (
+    give_up_descriptions,
+    rebuild_descriptions,
+    rebuild_frozen_shards,
+    restore_files,
+)
 from samebits.history.rewind import skip_damaged
 from samebits.job import Job
 from samebits.store import Store, open_store
@@ -108,6 +113,13 @@ def recover(
     step = None if step is None else operator.index(step)
     store = open_store(run)
     require_idle(store, Cluster().timeout)
+    return recover_idle(store, step, bring if same_amendments else None)
+
+
+def recover_idle(
+    store: Store, step: int | None, bring: Bring | None = None, only: Checkpoint | None = None
+) -> Recovery:
+    """`recover` for a run that no host leads. Of a step's checkpoints, it may take `only` one."""
     claim_checkpoints(store)
     finish_incoming(store)
     stored = committed_checkpoints(store, list_folders(store))
@@ -121,8 +133,8 @@ def recover(
         if step and all(folder.step != step for folder in list_folders(store)):
             steps = ", ".join(map(str, sorted({each.step for each, _ in stored}))) or "none"
             raise Refused(f"{store.url} has no whole checkpoint of step {step}. It has: {steps}.")
-        repairs += [f"Skipped: {problem}" for problem in skip_damaged(run)]
-        recovery = _choose_and_go_on(store, step, bring if same_amendments else None)
+        repairs += [f"Skipped: {problem}" for problem in skip_damaged(store.url)]
+        recovery = _choose_and_go_on(store, step, bring, only)
     except (Refused, Damaged) as error:
         if not repairs:
             raise
@@ -132,7 +144,9 @@ def recover(
     return replace(recovery, changes=(*repairs, *recovery.changes))
 
 
-def _choose_and_go_on(store: Store, step: int | None, bring: Bring | None) -> Recovery:
+def _choose_and_go_on(
+    store: Store, step: int | None, bring: Bring | None, only: Checkpoint | None
+) -> Recovery:
     """`bring` is None unless the user has stated that the amendments are the same."""
     log = RunLog.open(store.url)
     changes = list(rebuild_descriptions(log))
@@ -144,7 +158,7 @@ def _choose_and_go_on(store: Store, step: int | None, bring: Bring | None) -> Re
         state = fold(state, _void_for(state, fault))
     faults = [*first_found(store, log.state), *lost]
     candidates = Candidates(log, state, found, faults)
-    chosen = candidates.choose(step, same_amendments=bring is not None)
+    chosen = candidates.choose(step, bring is not None, only)
     witness = newest_witness(store, log.state)
     goal = _Goal(candidates, chosen, step is not None, witness)
     if chosen and not candidates.is_the_logs(chosen.checkpoint):
@@ -158,6 +172,7 @@ def _choose_and_go_on(store: Store, step: int | None, bring: Bring | None) -> Re
     changes += _unmark(log)
     changes += _repeat_evidence(log)
     changes += _give_up_lost_rows(log)
+    changes += give_up_descriptions(log)
     changes += _left_behind(log, goal)
     for intent, then in amendment_intents(store, log.state, Outcome.LOST):
         if then.all_amendments != log.state.all_amendments:  # They were left behind.

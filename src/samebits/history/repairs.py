@@ -16,6 +16,8 @@ from samebits.store.checkpoints.self_description import (
     SelfDescription,
     description_name,
     intact_description,
+    mark_of_a_lost_description,
+    read_description,
 )
 from samebits.store.hashed import CHECKPOINT_FORMAT, encode_hashed
 from samebits.store.log.enclosures import unpacked
@@ -64,22 +66,35 @@ def rebuild_frozen_shards(log: RunLog, found: Sequence[Candidate]) -> Iterator[s
 
 def rebuild_descriptions(log: RunLog) -> Iterator[str]:
     """Writes the `run.json` of each kept checkpoint that has lost it, from the log of its time."""
-    store = log.store
-    for checkpoint in log.state.checkpoints:
+    for manifest in _kept_manifests(log):
+        is_lost = manifest.run and not intact_description(log.store, manifest)
+        if is_lost and (data := _description_from_the_log(log, manifest)):
+            yield f"Rebuilt {_write_description(log.store, manifest, data)} from the log."
+
+
+def give_up_descriptions(log: RunLog) -> Iterator[str]:
+    """Marks as lost each kept checkpoint's `run.json` that is still damaged or missing.
+
+    The run's log and its next checkpoint say all that it said, so `verify` and `backup` pass again.
+    """
+    for manifest in _kept_manifests(log):
         try:
-            manifest = read_manifest(store, checkpoint)
-        except Damaged:  # It will be set aside.
-            continue
-        if not manifest.run or intact_description(store, manifest):
-            continue
-        name = description_name(manifest)
-        if data := _description_from_the_log(log, manifest):
-            store.replace(name, data)
-            store.settled(name)
-            yield f"Rebuilt {name} from the log."
-        else:
-            advice = "Copy it from a backup, or `prune` that step once there is a later one."
-            yield f"The log can't rebuild {name}, which no load needs. {advice}"
+            read_description(log.store, manifest)
+        except Damaged:
+            name = _write_description(log.store, manifest, mark_of_a_lost_description(manifest))
+            yield f"Gave up {name}, which the log can't rebuild, and no load needs."
+
+
+def _kept_manifests(log: RunLog) -> Iterator[Manifest]:
+    for checkpoint in log.state.checkpoints:
+        with suppress(Damaged):  # It will be set aside.
+            yield read_manifest(log.store, checkpoint)
+
+
+def _write_description(store: Store, manifest: Manifest, data: bytes) -> str:
+    store.replace(name := description_name(manifest), data)
+    store.settled(name)
+    return name
 
 
 def _description_from_the_log(log: RunLog, manifest: Manifest) -> bytes | None:

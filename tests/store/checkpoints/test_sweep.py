@@ -13,7 +13,6 @@ from samebits.errors import Damaged, Refused
 from samebits.models.arrays import FromArrays
 from samebits.store import open_store
 from samebits.store.backends.directory import Directory
-from samebits.store.backends.files import in_threads
 from samebits.store.checkpoints.commit import commit_checkpoint
 from samebits.store.checkpoints.deletion import SWEPT, collect_garbage, delete_unneeded
 from samebits.store.checkpoints.links import UNLINKED
@@ -331,7 +330,7 @@ def test_an_old_entry_that_cannot_be_read_ends_no_sweep(local, monkeypatch, numb
             raise OSError(number, "It has rotted")
         return call()
 
-    for module in "records", "holes":
+    for module in "log.records", "restores.missing_entries":
         monkeypatch.setattr(f"samebits.store.{module}.FOLDER_ENTRIES", 100)
     writer = Writer(local).train(3, batch=1)
     writer.manifest(3, writer.shards(3))
@@ -352,7 +351,7 @@ def test_no_later_generation_deletes_again_what_is_being_restored(store, files):
     assert steps_in(Writer(store).store) == [1, 4, 5]
 
 
-def test_a_restore_that_lists_and_then_deletes_leaves_no_hole(store):
+def test_a_tool_that_lists_and_then_deletes_leaves_a_hole_that_costs_no_later_save(store):
     writer = Writer(store, keep=9).save(1)
     backup = writer.log.state
     listed = writer.save(2).log.state
@@ -362,91 +361,26 @@ def test_a_restore_that_lists_and_then_deletes_leaves_no_hole(store):
         store.delete(entry_name(index))
     with pytest.raises(Damaged, match="is missing"):
         writer.save(5)
-    assert RunLog(store).state == backup and len(store.files("log-set-aside")) == 5
+    assert samebits.recover(store.url).step == 4
+    load(store, Writer(store).log.state.latest)
 
 
-@pytest.mark.parametrize("files", ["", ".shard"])
-def test_nor_what_a_restore_copies_over_just_before_it_is_retired(store, files, monkeypatch):
-    writer = Writer(store).save(1, 2)
-    wait_for_the_clock(store)
-    for name, data in copy_of(store, writer.log.state.checkpoints[0].folder).items():
-        if name.endswith(files):
-            store.replace(name, data)
-    for step in 3, 4:
-        commit(writer, step)
-    assert steps_in(store) == [1, 3, 4]
-    monkeypatch.setattr(
-        "samebits.store.checkpoints.deletion.LONGEST_RESTORE", -1
-    )  # No log has followed.
-    commit(writer, 5)
-    assert steps_in(store) == [4, 5]
-
-
-def test_nor_if_the_next_generation_comes_before_its_sweep(store):
-    writer = Writer(store).save(1, 2).train(3)
-    first = writer.log.state.checkpoints[0]
-    writer.append(Saved(writer.manifest(3, writer.shards(3))))
-    writer.append(Retired((first,)))
-    wait_for_the_clock(store)
+def test_what_another_tool_copies_over_a_live_run_may_be_deleted_but_restore_brings_it_back(
+    store, tmp_path
+):
+    writer = Writer(store).save(1)
+    first = writer.log.state.latest
+    samebits.backup(store.url, tmp_path / "backup")
+    writer.save(2)
     for name, data in copy_of(store, first.folder).items():
         store.replace(name, data)
+    commit(writer, 3)
+    assert steps_in(store) == [2, 3]
+    assert samebits.restore(tmp_path / "backup", store.url).step == 1
     load(Writer(store).store, first)
 
 
-def test_nor_one_whose_file_was_emptied_and_still_has_its_old_time(local, monkeypatch):
-    """That is how ext4 shows a file that `cp` is opening."""
-
-    def details(directory, folder):
-        found = real(directory, folder)
-        if folder == first.folder and shard in found:
-            found[shard] = 0, found[shard][1]
-        return found
-
-    def delete_as_if_unchanged(directory, folder, *_):
-        directory.delete(folder)
-        return True
-
-    writer, real = Writer(local).save(1, 2), Directory.details
-    first, shard = writer.log.state.checkpoints[0], "rank-00000-000.shard"
-    monkeypatch.setattr(Directory, "details", details)
-    monkeypatch.setattr(Directory, "delete_unchanged", delete_as_if_unchanged)
-    monkeypatch.setattr(
-        "samebits.store.checkpoints.deletion.LONGEST_RESTORE", -1
-    )  # It was saved long ago.
-    commit(writer, 3)
-    load(local, first)
-    commit(writer, 4)
-    assert steps_in(local) == [3, 4]  # It is still empty, so it was only damaged.
-
-
-@pytest.mark.parametrize("is_before", [False, True])
-def test_nor_what_it_copies_over_during_the_deletion(store, monkeypatch, request, is_before):
-    def restore():
-        for name, data in backup.items():
-            store.replace(name, data)
-        backup.clear()
-
-    def delete_and_restore(backend, name):
-        if is_before and name.startswith(first.folder):
-            restore()
-        delete(backend, name)
-        if name.startswith(first.folder):
-            restore()
-
-    if is_before and store.backend.remote:
-        reason = "A bucket can't look and delete in one request."
-        request.applymarker(pytest.mark.xfail(strict=True, raises=Damaged, reason=reason))
-    writer, delete = Writer(store).save(1, 2), type(store.backend).delete
-    backup = copy_of(store, (first := writer.log.state.checkpoints[0]).folder)
-    wait_for_the_clock(store)
-    monkeypatch.setattr(type(store.backend), "delete", delete_and_restore)
-    for step in 3, 4:
-        commit(writer, step)
-    assert not backup
-    load(store, first)
-
-
-def test_but_a_backup_drops_what_is_retired_in_whatever_order_it_came(store, tmp_path):
+def test_a_backup_drops_what_is_retired_in_whatever_order_it_came(store, tmp_path):
     def train_and_back_up(until):
         keys = {"checkpoint.every": 2, "checkpoint.keep": 2}
         samebits.train_reference(small_job(), tmp_path / "original", until=until, overrides=keys)
@@ -462,38 +396,6 @@ def test_but_a_backup_drops_what_is_retired_in_whatever_order_it_came(store, tmp
     assert steps_in(store) == [4]
 
 
-def test_a_directory_gives_back_a_folder_that_changed_just_before_it_was_moved(local):
-    first = Writer(local).save(1).log.state.latest
-    seen, (name, data) = local.details(first.folder), copy_of(local, first.folder).popitem()
-    wait_for_the_clock(local)
-    local.replace(name, data)
-    assert not local.backend.delete_unchanged(first.folder, seen)
-    load(local, first)
-
-
-def test_a_folder_that_cannot_be_renamed_is_deleted_in_place(local, monkeypatch):
-    def as_in_an_overlay(*_):
-        raise OSError(errno.EXDEV, "Invalid cross-device link")
-
-    writer = Writer(local.with_patience(0)).save(1, 2)
-    monkeypatch.setattr("pathlib.Path.rename", as_in_an_overlay)
-    commit(writer, 3)
-    assert steps_in(local) == [2, 3]
-
-
-def test_one_that_a_killed_sweep_had_moved_away_goes_with_the_next(local, monkeypatch):
-    def rename_and_die(path, target):
-        os.rename(path, target)
-        raise KeyboardInterrupt
-
-    writer = Writer(local).save(1, 2)
-    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
-        patch.setattr("pathlib.Path.rename", rename_and_die)
-        commit(writer, 3)
-    commit(Writer(local), 4)
-    assert len(os.listdir(local.path("checkpoints"))) == 2
-
-
 def with_a_hole(store, takes_the_checkpoint):
     """A restore has deleted the entries that it had listed, and the leader was then killed."""
     writer = Writer(store, keep=9).save(1)
@@ -507,22 +409,16 @@ def with_a_hole(store, takes_the_checkpoint):
     return backup
 
 
-@pytest.mark.parametrize("hosts", [1, 4])
-def test_nor_if_the_leader_is_killed_before_it_notices(store, hosts):
-    backup = with_a_hole(store, takes_the_checkpoint=True)
-
-    def start(_):
-        require_consistent(store)
-        return RunLog(store).state
-
-    with pytest.warns(UserWarning, match="cut back under its last job"):
-        assert in_threads(start, range(hosts)) == [backup] * hosts
-    assert len(store.files("log-set-aside")) == 5
-    assert Writer(store).save(2).log.state.saved == 2
+def test_so_it_does_if_the_leader_is_killed_before_it_notices(store):
+    with_a_hole(store, takes_the_checkpoint=True)
+    with pytest.raises(Damaged, match="is missing"):
+        Writer(store)
+    assert samebits.recover(store.url).step == 3
+    assert Writer(store).save(4).log.state.saved == 4
 
 
 @pytest.mark.parametrize("takes_the_checkpoint", [True, False])
-def test_nor_if_it_had_logged_only_steps_meanwhile(local, takes_the_checkpoint):
+def test_or_if_it_had_logged_only_steps_meanwhile(local, takes_the_checkpoint):
     writer = Writer(local, keep=9).save(1)
     backup = writer.log.state
     listed = writer.save(2).log.state
@@ -531,11 +427,8 @@ def test_nor_if_it_had_logged_only_steps_meanwhile(local, takes_the_checkpoint):
         local.delete(listed.latest.folder)
     for index in range(backup.entries, listed.entries):
         local.delete(entry_name(index))
-    require_consistent(local)
-    if takes_the_checkpoint:
-        assert Writer(local).log.state.latest == backup.latest
-    else:
-        assert not local.files("log-set-aside") and samebits.recover(local.url).step == 2
+    assert samebits.recover(local.url).step == (1 if takes_the_checkpoint else 2)
+    load(local, Writer(local).log.state.latest)
 
 
 def test_a_start_gives_up_no_checkpoint_for_entries_that_were_only_lost(local):

@@ -440,21 +440,23 @@ def test_a_checkpoint_that_a_live_job_retired_during_a_restore_can_be_copied_aga
     """The tool had skipped its files as equal, so nothing showed the job that it was wanted."""
     backup = backup_at(job, run, 4, tmp_path / "backup", until=10)
     replace_folder(backup, run, "log")
-    with pytest.raises(Damaged, match="copy its checkpoints again"):
+    with pytest.raises(Damaged, match="samebits restore"):
         prepare(run)
-    shutil.copytree(backup / "checkpoints", run / "checkpoints", dirs_exist_ok=True)
+    samebits.restore(backup, run)
     steps = []
     prepare(run, on_step=steps.append)
     assert steps[0].step == 5 and is_finished(run, digests)
 
 
-def test_a_start_closes_a_restores_hole_that_only_steps_follow(run, prepare, train, digests):
+def test_recover_closes_another_tools_hole_that_only_steps_follow(run, prepare, train, digests):
     prepare(run, 4)
     entries = state_of(run).entries
     listed = (writer := Writer(open_store(run))).train(7, batch=1).log.state.entries
     writer.train(8)
     for index in range(entries, listed):
         writer.store.delete(entry_name(index))
-    with pytest.warns(UserWarning, match="cut back under its last job"):
+    with pytest.raises(Damaged, match="is missing"):
         train(run)
+    assert samebits.recover(run).step == 4
+    train(run)
     assert is_finished(run, digests)

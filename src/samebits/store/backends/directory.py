@@ -6,7 +6,7 @@ import mmap
 import os
 import shutil
 import stat
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from fnmatch import fnmatch
 from pathlib import Path
@@ -109,38 +109,6 @@ class Directory:
                 status = os.stat(f"{self._root}/{folder}/{name}")
                 found[name] = (status.st_size, status.st_ctime)
         return found
-
-    def delete_unchanged(
-        self, folder: str, seen: Mapping[str, tuple[int, float]], ignored: Collection[str] = ()
-    ) -> bool | None:
-        """Deletes a folder, unless a file that isn't `ignored` differs from the `details` `seen`.
-
-        The files are first moved out of reach, so whatever is copied to their names later stays.
-        None means that they can't be, as in a lower layer of an overlay.
-        """
-        path = self._pinned_path(folder)
-        for left in path.parent.glob(".deleting-*"):  # by a writer that was killed
-            shutil.rmtree(left, ignore_errors=True)
-        hidden = f".deleting-{os.urandom(8).hex()}"
-        try:
-            old = path.rename(path.with_name(hidden))
-        except OSError:
-            return None
-        self._durable.discard(path)
-        with suppress(FileNotFoundError):  # Another writer is deleting it too.
-            with suppress(OSError):  # Inside it, any sweep finds them after a kill.
-                path.mkdir(exist_ok=True)
-                old = old.rename(path / hidden)
-            found = Directory(old).details(".")
-            changed = {name for name, _ in found.items() - seen.items()}.difference(ignored)
-            for name in found if changed else ():
-                with suppress(FileExistsError):
-                    os.link(old / name, path / name)
-            self.delete(f"{folder if old.parent == path else os.path.dirname(folder)}/{hidden}")
-            with suppress(OSError):
-                path.rmdir()
-            sync_folder(path.parent)
-        return not path.exists()
 
     def _pinned_path(self, name: str) -> Path:
         top, _, rest = name.partition("/")

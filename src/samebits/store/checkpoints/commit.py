@@ -16,6 +16,7 @@ from samebits.store.checkpoints.deletion import collect_garbage
 from samebits.store.checkpoints.manifests import (
     PENDING,
     Manifest,
+    known_amendments_hash,
     manifest_name,
     problem_with,
 )
@@ -85,7 +86,8 @@ def write_manifest(
         raise Incomplete(f"The checkpoint of step {step} can't be committed: {problem}.")
     if description:
         described, run = encode_hashed(description, CHECKPOINT_FORMAT)
-        manifest = replace(manifest, run=run)
+        known = known_amendments_hash(description.state)
+        manifest = replace(manifest, run=run, known_amendments=known)
         store.create(description_name(manifest), [described])
     data, hash = encode_hashed(manifest, CHECKPOINT_FORMAT)
     if len(data) > MAX_DOCUMENT_BYTES:

@@ -1,8 +1,7 @@
 """Deletes checkpoints: only those that the log has given up, and that no remaining one needs."""
 
-import math
 import os
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
 from functools import cached_property, partial
 from itertools import compress
@@ -10,8 +9,7 @@ from itertools import compress
 from msgspec import Struct
 
 from samebits.errors import Damaged, SamebitsError, Unavailable
-from samebits.store.backends.directory import Directory
-from samebits.store.backends.files import Details, Store
+from samebits.store.backends.files import Store
 from samebits.store.checkpoints.chains import kept_folders
 from samebits.store.checkpoints.folders import Folder, LoggedSaves, checkpoint_in, list_folders
 from samebits.store.checkpoints.leftovers import find_leftovers
@@ -21,28 +19,23 @@ from samebits.store.checkpoints.retention import is_garbage
 from samebits.store.checkpoints.soundness import Depth, FileCheck
 from samebits.store.hashed import decode_hashed, encode_hashed
 from samebits.store.log.entries import Checkpoint, RunState
-from samebits.store.log.records import head_of, pack_folders
+from samebits.store.log.records import entry_name, head_of, pack_folders
 from samebits.store.log.run_log import RunLog
 from samebits.store.restores.intents import Outcome
 from samebits.store.restores.lost_amendments import delete_described_amendments
 from samebits.store.restores.lost_evidence import delete_settled_evidence
 from samebits.store.restores.marks import is_pending, is_voided
-from samebits.store.restores.missing_entries import LONGEST_RESTORE
 from samebits.store.restores.void_notes import finish_intents, mark_voided
 
 SWEPT = "cluster/swept"
 
 
 class _Swept(Struct, frozen=True):
-    """All that a log of so many `entries` had given up was deleted, but for the `left` folders.
-
-    Those that were being `copied_over` are to go later.
-    """
+    """All that a log of so many `entries` had given up was deleted, but for the `left` folders."""
 
     entries: int
     head: str
     left: list[str]
-    copied_over: list[str] = []
 
 
 def collect_garbage(
@@ -51,12 +44,12 @@ def collect_garbage(
     """Deletes the remains of failed saves, and the folders that were just `retired`.
 
     With None it deletes all that the log has ever retired, unless it was deleted once before.
-    Only a store that `is_backup` needs no guard against a restore that is under way.
+    A store that `is_backup` keeps no record of that.
 
     That the log doesn't name a folder proves nothing, since the log may be the older of the two.
     This also packs the log, which is the other chore that no commit should wait for.
     """
-    shared, judge = claim_checkpoints(store), _Judge(store, state, retired, is_backup)
+    shared, judge = claim_checkpoints(store), _Judge(store, state, retired)
     folders = list_folders(store)
     unkept = [each for each in folders if is_garbage(state, *each) and each.name not in shared]
     garbage = list(compress(unkept, store.each(judge.is_known_garbage, unkept)))
@@ -64,8 +57,8 @@ def collect_garbage(
         # A folder that was restored since has another log, which may keep what `state` has retired.
         if not (head := head_of(ours, state)):
             return
-        deleted = delete_unneeded(ours, state, garbage, folders, judge.delete)
-        if (deleted or judge.copied_over) and not is_backup:
+        deleted = delete_unneeded(ours, state, _but_restored(ours, state, garbage), folders)
+        if deleted and not is_backup:
             judge.note(ours, head, [each for each in unkept if each not in deleted])
         if retired is None:  # A writer may have died between an entry and its marks.
             ours.each(partial(_clear_marks, ours, state), state.with_files)
@@ -81,12 +74,21 @@ def collect_garbage(
     pack_folders(store, state.entries)
 
 
+def _but_restored(store: Store, state: RunState, garbage: list[Folder]) -> list[Folder]:
+    """A sweep may be late, and a restore or a recovery may since have taken up its garbage."""
+    if not garbage or store.appeared(entry_name(state.entries)) is None:
+        return garbage
+    with suppress(Damaged):
+        kept = kept_folders(RunLog(store).state)
+        return [each for each in garbage if each.name not in kept]
+    return []
+
+
 def delete_unneeded(
     store: Store,
     state: RunState,
     garbage: Sequence[Folder],
     folders: Sequence[Folder],
-    delete: Callable[[Store, Folder], bool] | None = None,
 ) -> list[Folder]:
     """Deletes the `garbage`, but for what the other `folders` are built on. Returns what went.
 
@@ -100,7 +102,8 @@ def delete_unneeded(
         if folder.is_increment and folder.name not in logged:
             needed.update(_chain_of(store, state, folder, folders))
     unneeded = [each for each in garbage if each.name not in needed]
-    return list(compress(unneeded, store.each(partial(delete or _delete, store), unneeded)))
+    store.each(partial(_delete, store), unneeded)
+    return unneeded
 
 
 def stands_in_for_its_twin(store: Store, state: RunState, folder: Folder) -> bool:
@@ -121,30 +124,10 @@ def _chain_of(
     return [each.name for each in earlier if base and base[0] <= each.step < increment.step]
 
 
-def _delete(store: Store, folder: Folder) -> bool:
+def _delete(store: Store, folder: Folder) -> None:
     if not os.path.islink(store.path(folder.name)):  # What a link leads to is not the run's.
         store.delete(f"{folder.name}/{MANIFEST}")  # First, so that the rest never looks whole.
     store.delete(folder.name)
-    return True
-
-
-def _saved_files(store: Store, folder: str) -> dict[str, Details]:
-    """Its files but for the mark of a void or rewind, which may come at any time."""
-    return {name: each for name, each in store.details(folder).items() if name != VOIDED}
-
-
-def _delete_unchanged(store: Store, folder: str, seen: dict[str, Details]) -> bool:
-    """`_delete`, unless one of its `_saved_files` differs from what was `seen`."""
-    if isinstance(backend := store.backend, Directory) and os.access(store.path(folder), os.W_OK):
-        delete = partial(backend.delete_unchanged, folder, seen, [VOIDED])
-        if (is_gone := store.retry("delete", folder, delete)) is not None:
-            return is_gone
-    if not _saved_files(store, folder).items() <= seen.items():
-        return False
-    store.delete(f"{folder}/{MANIFEST}")
-    if is_unchanged := _saved_files(store, folder).items() <= seen.items():
-        store.delete(folder)
-    return is_unchanged
 
 
 def _clear_marks(store: Store, state: RunState, checkpoint: Checkpoint) -> None:
@@ -169,34 +152,15 @@ def _unmarked(store: Store, state: RunState) -> Iterator[Folder]:
 class _Judge:
     """Tells which of the folders that the log doesn't keep may be deleted."""
 
-    def __init__(
-        self, store: Store, state: RunState, retired: Collection[str] | None, is_backup: bool
-    ) -> None:
+    def __init__(self, store: Store, state: RunState, retired: Collection[str] | None) -> None:
         self._store, self._state, self._retired = store, state, retired
-        self._is_backup = is_backup
         self._saves = LoggedSaves(store, state)
-        self.copied_over: list[str] = []
-        self._seen: dict[Folder, dict[str, Details]] = {}
-        self._times: dict[Checkpoint, float] = {}
 
     def is_known_garbage(self, folder: Folder) -> bool:
         with suppress(Unavailable, Damaged):  # What can't be read costs only this space.
             if self._state.checks.discarded(*folder.place):
                 return True
-            if not self._may_delete(folder):
-                return False
-            if not self._is_being_copied_over(folder):
-                return True
-            self.copied_over.append(folder.name)
-        return False
-
-    def delete(self, ours: Store, folder: Folder) -> bool:
-        """Deletes it, unless a restore has begun to copy over it since it was judged."""
-        if folder not in self._seen or os.path.islink(ours.path(folder.name)):
-            return _delete(ours, folder)
-        if _delete_unchanged(ours, folder.name, self._seen[folder]):
-            return True
-        self.copied_over.append(folder.name)
+            return self._may_delete(folder)
         return False
 
     def note(self, ours: Store, head: str, remaining: Sequence[Folder]) -> None:
@@ -204,12 +168,12 @@ class _Judge:
         ours = ours.with_patience(0)
         with suppress(SamebitsError):  # The next sweep's record covers this one.
             left = [each.name for each in remaining if not self._has_come_back(each)]
-            swept = _Swept(self._state.entries, head, left, sorted(self.copied_over))
+            swept = _Swept(self._state.entries, head, left)
             ours.replace(SWEPT, encode_hashed(swept)[0])
 
     def _may_delete(self, folder: Folder) -> bool:
         store, state = self._store, self._state
-        if folder.name in (self._retired or ()) or self._was_copied_over(folder):
+        if folder.name in (self._retired or ()):
             return True
         files = store.files(folder.name)
         if not files and store.backend.remote:  # MinIO goes on listing some that have gone.
@@ -227,37 +191,6 @@ class _Judge:
         if not is_replaced or stands_in_for_its_twin(store, state, folder):
             return False
         return self._saves.has(folder)
-
-    def _is_being_copied_over(self, folder: Folder) -> bool:
-        """Whether a file of it was written lately, and after the job had made a later save.
-
-        That is how a restore looks until it gets to the log, and it may keep this checkpoint.
-        """
-        state, full = self._state, self._state.full_checkpoints
-        own = (each for each in full if each.generation == full[-1].generation)
-        later = [each for each in own if each.step > folder.step]
-        is_known = self._was_copied_over(folder)
-        if self._is_backup or not (is_known or later):
-            return False
-        files = self._seen[folder] = _saved_files(self._store, folder.name)
-        if PENDING in files or not (files and state.latest):
-            return False
-        # A file that is being overwritten is empty a moment before its time changes.
-        is_emptied = not (is_known or all(each.size for each in files.values()))
-        changed_at = max(each.changed_at for each in files.values())
-        if not (is_known or is_emptied or changed_at > self._saved_at(later[0])):
-            return False
-        is_recent = is_emptied or self._saved_at(state.latest) < changed_at + LONGEST_RESTORE
-        return is_recent and (is_known or self._saves.has_name(folder))
-
-    def _was_copied_over(self, folder: Folder) -> bool:
-        return self._last_sweep is not None and folder.name in self._last_sweep[1].copied_over
-
-    def _saved_at(self, checkpoint: Checkpoint) -> float:
-        if checkpoint not in self._times:
-            manifest = self._store.details(checkpoint.folder).get(MANIFEST)
-            self._times[checkpoint] = manifest.changed_at if manifest else math.inf
-        return self._times[checkpoint]
 
     def _has_come_back(self, folder: Folder) -> bool:
         """Whether it was gone after the last sweep. If it was committed, it is being restored."""

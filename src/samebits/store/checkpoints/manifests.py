@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Mapping, Sequence
 
+import msgspec
 from blake3 import blake3
 from msgspec import Struct
 
@@ -29,6 +30,9 @@ class Manifest(Struct, frozen=True, omit_defaults=True):
     `run` is the hash of the checkpoint's description of its run. Release 0.4.0 wrote none, but
     only the `amendments_hash` of its `amendments`, and earlier ones neither.
 
+    `known_amendments` is the hash of all amendments in that description, even those still to come.
+    It shows whether a log has them, if the description is lost.
+
     An increment's own shards hold sums. Its `chain` has its base and the increments since, each
     with the hash of a manifest that names its files.
     """
@@ -42,6 +46,7 @@ class Manifest(Struct, frozen=True, omit_defaults=True):
     run: str | None = None
     chain: tuple[Checkpoint, ...] = ()
     interim: bool = False
+    known_amendments: str | None = None
 
     def __post_init__(self) -> None:
         self.checkpoint("")  # which checks that the chain leads here
@@ -79,6 +84,18 @@ def amendments_hash(state: RunState, step: int) -> str:
     """A hash of the amendments that the steps up to `step` were computed with."""
     lines = (f"{each.after} {each.spec}\n" for each in state.amendments_before(step))
     return blake3("".join(lines).encode()).hexdigest()
+
+
+def known_amendments_hash(state: RunState) -> str:
+    known = [(x.after, x.spec, x.sources, x.settings) for x in state.all_amendments]
+    return blake3(msgspec.json.encode(known, order="sorted")).hexdigest()
+
+
+def has_the_amendments_of(state: RunState, manifest: Manifest) -> bool:
+    """Whether a manifest alone shows that its checkpoint has the amendments of this state."""
+    if manifest.known_amendments:
+        return manifest.known_amendments == known_amendments_hash(state)
+    return manifest.amendments == amendments_hash(state, manifest.step)
 
 
 @read_twice

@@ -10,7 +10,7 @@ from msgspec import Struct
 from samebits.errors import Damaged
 from samebits.store.backends.files import Store, read_twice
 from samebits.store.checkpoints.manifests import Manifest
-from samebits.store.hashed import decode_hashed
+from samebits.store.hashed import CHECKPOINT_FORMAT, decode_hashed, encode_hashed
 from samebits.store.log.entries import RunState
 from samebits.store.log.records import has_entry
 
@@ -31,6 +31,15 @@ class SelfDescription(Struct, frozen=True):
         return has_entry(store, self.state.entries - 1, self.head)
 
 
+class _Lost(Struct, frozen=True):
+    lost: str | None  # the hash of the description
+
+
+def mark_of_a_lost_description(manifest: Manifest) -> bytes:
+    """What `recover` writes in place of a description of which no copy is left."""
+    return encode_hashed(_Lost(manifest.run), CHECKPOINT_FORMAT)[0]
+
+
 def description_name(manifest: Manifest) -> str:
     return f"{manifest.folder}/{RUN_FILE}"
 
@@ -45,14 +54,19 @@ def file_names(manifest: Manifest) -> list[str]:
 def read_description(store: Store, manifest: Manifest) -> SelfDescription | None:
     """The description of the run that was saved beside a checkpoint.
 
-    It is None for a fork's first checkpoint, and for one that a release before 0.5.0 saved.
+    It is None for a fork's first checkpoint, for one that a release before 0.5.0 saved, and once
+    `recover` has given it up.
     """
     if manifest.run is None:
         return None
     return decode_description(store, manifest, store.read(description_name(manifest)))
 
 
-def decode_description(store: Store, manifest: Manifest, data: bytes | None) -> SelfDescription:
+def decode_description(
+    store: Store, manifest: Manifest, data: bytes | None
+) -> SelfDescription | None:
+    if data == mark_of_a_lost_description(manifest):
+        return None
     name = description_name(manifest)
     description, hash = decode_hashed(data, SelfDescription, store.path(name))
     if hash != manifest.run:

@@ -62,7 +62,6 @@ from samebits.store.restores.intents import (
 )
 from samebits.store.restores.marks import is_pending
 from samebits.store.restores.missing_entries import (
-    close_hole_of_a_restore,
     missing_entries,
     set_aside,
 )
@@ -188,8 +187,6 @@ class RunLog:
 
     def _require_whole(self) -> None:
         if missing := missing_entries(self.store, self.state):
-            if self._written:
-                close_hole_of_a_restore(self.store, self.state, missing)
             with with_advice_on_damage(self.store):
                 name = self.store.path(entry_name(missing[0]))
                 raise Damaged(f"The log entry {name} is missing.")

@@ -9,13 +9,16 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 
-from msgspec.structs import replace
-
 from samebits.errors import Damaged
-from samebits.store.backends.files import Result, Store
-from samebits.store.checkpoints.folders import all_past_the_log, saved_past_the_log
+from samebits.store.backends.files import Store
+from samebits.store.checkpoints.folders import saved_past_the_log
 from samebits.store.checkpoints.links import require_own_link
-from samebits.store.checkpoints.manifests import MANIFEST, Manifest, amendments_hash
+from samebits.store.checkpoints.manifests import (
+    MANIFEST,
+    Manifest,
+    amendments_hash,
+    has_the_amendments_of,
+)
 from samebits.store.checkpoints.self_description import intact_description
 from samebits.store.checkpoints.soundness import Depth, FileCheck
 from samebits.store.log.enclosures import restore_enclosed
@@ -23,13 +26,11 @@ from samebits.store.log.entries import Checkpoint, RunState
 from samebits.store.log.records import Record, entry_name
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.settling import durable_log
-from samebits.store.log.survey import last_good_state, survey
 from samebits.store.restores.incoming import finish_incoming
 from samebits.store.restores.intents import Outcome, evidence_in, read_intents
 from samebits.store.restores.lost_amendments import lost_amendments
 from samebits.store.restores.lost_evidence import began_from_a_run, unlogged_evidence
 from samebits.store.restores.marks import is_voided
-from samebits.store.restores.missing_entries import close_hole_after_a_kill
 from samebits.store.restores.splices import splice_in
 from samebits.store.restores.void_notes import finish_intents, lost_faults, notes_after_entry
 from samebits.trust.unproven import why_unproven
@@ -43,7 +44,6 @@ _INTENT_LOOKS, _LOOK_SECONDS = 30, 0.1
 def require_consistent(store: Store) -> None:
     """Finishes what earlier writers left undone, and then calls `require_current`."""
     finish_incoming(store)
-    _close_hole(store)
     finish_intents(store, *Outcome)
     try:
         log = durable_log(store)
@@ -53,30 +53,6 @@ def require_consistent(store: Store) -> None:
     if log.state.checks.faults:  # Their writers may have had no time or room for notes.
         notes_after_entry(store, log.state)
     require_current(store)
-
-
-def read_for_a_start(store: Store, read: Callable[[], Result]) -> Result:
-    """A start's first `read` of the log, which a restore's hole can make unreadable."""
-    with suppress(Damaged):
-        return read()
-    _close_hole(store)
-    return read()
-
-
-def _close_hole(store: Store) -> None:
-    with suppress(Damaged):  # The job's start reports that.
-        close_hole_after_a_kill(store, lambda: _state_despite_a_hole(store))
-
-
-def _state_despite_a_hole(store: Store) -> RunState:
-    """If only steps follow a hole, and none of its checkpoints is left, the state before it."""
-    try:
-        return RunLog(store).state
-    except Damaged:
-        state = last_good_state(found := survey(store))
-        if not state.start or all_past_the_log(store, state):
-            raise
-    return replace(state, entries=found[-1].index + 1, live=True)
 
 
 def require_current(store: Store, find: Doubts | None = None) -> None:
@@ -116,7 +92,7 @@ def doubts(store: Store, state: RunState) -> Iterator[str]:
             if files.is_whole(checkpoint):
                 yield (
                     f"ends before the checkpoint of step {checkpoint.step}, and its last is gone. "
-                    "(If you restored a backup under a running job, copy its checkpoints again.)"
+                    "(If you copied a backup under a running job, use `samebits restore`.)"
                 )
 
 
@@ -157,9 +133,10 @@ def pending_rewind(store: Store, step: int) -> str | None:
 
 def has_the_logs_amendments(store: Store, state: RunState, manifest: Manifest) -> bool:
     """Whether a checkpoint's steps are known to have been computed with this state's amendments."""
-    description = intact_description(store, manifest)
-    its = amendments_hash(description.state, manifest.step) if description else manifest.amendments
-    return its == amendments_hash(state, manifest.step)
+    if description := intact_description(store, manifest):
+        step = manifest.step
+        return amendments_hash(description.state, step) == amendments_hash(state, step)
+    return has_the_amendments_of(state, manifest)
 
 
 def outdated_log(store: Store, doubt: str) -> Damaged:

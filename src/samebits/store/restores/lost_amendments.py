@@ -11,7 +11,7 @@ from operator import attrgetter
 from samebits.errors import Damaged
 from samebits.store.backends.files import Store
 from samebits.store.checkpoints.folders import all_past_the_log
-from samebits.store.checkpoints.manifests import Manifest, amendments_hash, manifest_name
+from samebits.store.checkpoints.manifests import Manifest, has_the_amendments_of, manifest_name
 from samebits.store.checkpoints.self_description import intact_description
 from samebits.store.log.entries import Checkpoint, RunState
 from samebits.store.log.records import Record, scan
@@ -34,9 +34,10 @@ def lost_amendments(store: Store, state: RunState) -> Iterator[str]:
         if description := intact_description(store, manifest):
             if _lacks(store, state, description.state) and not description.is_in_the_log(store):
                 yield f"lacks {where}"
+        elif has_the_amendments_of(state, manifest):
+            continue
         elif manifest.amendments:
-            if manifest.amendments != amendments_hash(state, manifest.step):
-                yield f"lacks {where}"
+            yield f"lacks {where}"
         elif not (_accounts_for(store, state, manifest) or is_voided(store, state, checkpoint)):
             yield f"may lack {where}"
     for _, then in amendment_intents(store, state, Outcome.LOST):
