@@ -27,6 +27,13 @@ def join(run, hosts, *arguments):
     return run.adopt([sys.executable, "-u", "-c", line, run.url])
 
 
+def stop(hosts):
+    for host in hosts:
+        host.terminate()
+    for host in hosts:
+        host.ends_with(75)
+
+
 def require_the_references_steps(run, folder, recipe):
     samebits.train_reference(job(recipe), folder, until=max(run.state.step, 1))
     assert digests(folder).startswith(digests(run.url))
@@ -50,8 +57,19 @@ def test_a_joiner_with_other_rows_is_left_out(run, tmp_path, recipe):
     state = run.goes_on(2)
     (left_out,) = state.current.quarantined
     assert "other rows for step" in left_out.reason
-    for host in hosts:
-        host.terminate()
-    for host in hosts:
-        host.ends_with(75)
+    stop(hosts)
     require_the_references_steps(run, tmp_path / "alone", recipe)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("recipe", RECIPES)
+def test_equal_scripts_go_on_through_a_kill_and_a_join(run, tmp_path, recipe):
+    lost, *hosts = (join(run, 2, recipe) for _ in range(3))
+    state = run.goes_on(3)
+    lost.kill()
+    state = run.goes_on(2, after=state.generation)
+    hosts.append(join(run, 2, recipe))
+    run.goes_on(3, after=state.generation)
+    stop(hosts)
+    require_the_references_steps(run, tmp_path / "alone", recipe)
+    assert all(each.row_hash and not each.kept_rows for each in samebits.committed_steps(run.url))

@@ -21,6 +21,7 @@ from samebits.training.spawn import run_ranks
 from tests.frozen.callers_rows import Line, digests
 from tests.jobs import ROOT
 
+INTEGER = {"gradients": "integer"}
 BUFFER = mmap.mmap(-1, 8)
 
 
@@ -79,15 +80,18 @@ def either_start(request, monkeypatch):
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    "recipe", [{}, {"gradients": "integer"}, {"gradients": "integer", "delay": 1}]
+    ("recipe", "stages"),
+    [({}, 1), (INTEGER, 1), (INTEGER | {"delay": 1}, 1), (INTEGER, 2)],
+    ids=["tree", "integer", "delay", "stages"],
 )
-def test_a_row_that_a_copy_would_lose_is_trained_on(tmp_path, recipe):
+def test_a_row_that_a_copy_would_lose_is_trained_on(tmp_path, recipe, stages):
     """No sample has row 3."""
     train = samebits.Train(5, 20, leaf_rows=2, **recipe)
     job = samebits.Job(Layers(), Forgetful(100, [3]), train, samebits.Optimizer(kind="muon"))
     samebits.train_reference(job, tmp_path / "one")
-    samebits.train(job, tmp_path / "run", ranks=3, hosts=2, tp=1)
-    assert digests(tmp_path / "run") == digests(tmp_path / "one")
+    layout = {"layout.stages": stages}
+    samebits.train(job, tmp_path / "run", ranks=3, hosts=2, tp=1, overrides=layout)
+    assert records(tmp_path / "run") == records(tmp_path / "one")
     hashes = [step_rows(job, step).hash for step in range(1, 6)]
     assert [hash for _, hash in records(tmp_path / "run")] == hashes and len(set(hashes)) == 5
 
