@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import samebits
 from samebits import nn
@@ -219,13 +220,17 @@ class Scaled(Line):
 
 
 def fading_job(precision="fp32", delay=0):
-    """Step 2 has no gradient. From step 3 on only the first leaf has one, which is rounded away."""
+    """Step 2 has no gradient. From step 3 on only the first leaf has one, which is rounded away.
+
+    Its spec is an earlier one, since a new run would compute that step again.
+    """
     data = {"x": np.tile(np.linspace(-1, 1, 8), (48, 1)), "y": np.ones((48, 1))}
     data["scale"] = np.zeros((48, 1))
     train = Train(10**6, 8, max_tp=2, gradients="integer", precision=precision, delay=delay)
     order = Job(Scaled(), data, train, MUON).spec.order(data["y"], Span(0, 48))
     data["scale"][order[:8]], data["scale"][order[16::8]] = 1, 1e-12
-    return Job(Scaled(), data, train, MUON)
+    job = Job(Scaled(), data, train, MUON)
+    return job.with_spec(replace(job.spec, uncapped_sums=False))
 
 
 @pytest.mark.parametrize(("precision", "delay"), [("fp32", 0), ("int8", 1)])
@@ -235,7 +240,7 @@ def test_all_ranks_tell_a_gradient_that_is_rounded_away_from_none(precision, del
     for _ in range(3):
         trainer.step()
         sizes.append(trainer.arrays["up.weight"][-1][:, -1].copy())
-    assert (sizes[1] == sizes[0]).all() and (sizes[2] < sizes[1] * 1e-9).all()
+    assert (sizes[1] == sizes[0]).all() and (sizes[2] == sizes[1] * np.float32(63 / 64)).all()
     assert sharded(job, layout_of([2, 2], tp=2, micro_batch=1), range(1, 7)) == reference(job, 6)
 
 
