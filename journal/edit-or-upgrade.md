@@ -73,3 +73,9 @@ A record of all of a library's variables at the start doesn't help, since the up
 
 So the run can only say what it does. Its notice claimed that the upgrade was the cause, and went only to `on_event`: a script without that callback was told nothing.
 It now says that a change inside a library is not in the stored graph, and is a Python warning if there is no callback.
+
+## 0.7.0: no telling
+
+The hash could not see a library's variable that a script sets, and the 16 compared rows could miss its effect. Each fix had hashed one more input. We deleted the hash, the comparison and the patches for scripts of 0.5.0, about 540 lines.
+A script with another graph is refused, and `stored_job` resumes its run. Of the five frozen scripts of 0.5.0, one now needs that. A config of a built-in model still resumes, since no code of the user's is in its trace.
+Tracing by a graph's first rules stays. It compares graphs exactly, and the frozen tests of old specs need it.

@@ -1,4 +1,4 @@
-# A restore by files can leave a manifest without its description (open)
+# A restore by files can leave a manifest without its description
 
 **Found by:** `history/restore_by_files_confirms_saves_past_a_hole`, in one run on crowded cores. It passed six more.
 
@@ -7,8 +7,8 @@
 **Cause:** The run was gone, so this is from the message, which a test reproduces. The restore listed a live save's `run.json` before its manifest was written, and so deleted only the first.
 A start then can't tell which amendments that checkpoint knew of.
 
-**No fix was tried.** The store is just as if an older log had been restored and that file lost, and then training on could drop an amendment in silence. The advised `recover` works, and deletes nothing.
+**Fix:** A manifest has the hash of all amendments that the run knew of at that save. A start goes on if its log has the same ones.
 
-**Test:** `tests/store/test_open_limits.py`: `test_a_restore_by_files_that_listed_a_save_before_its_manifest_resumes`, an expected failure.
+**Test:** `tests/store/test_open_limits.py`: `test_a_restore_by_files_that_listed_a_save_before_its_manifest_resumes`.
 
 **Cost:** None.
