@@ -8,7 +8,7 @@
 
 **Fix:** Such an ending makes suspects of its generation's machines, and the next start logs that, as it does an old dispute.
 
-**Limit:** If the old release went on after that ending, it is no evidence.
+If the old release went on after that ending, [readers look for it in the log](old_releases_own_rewind_erases_its_dispute.md).
 
 **Test:** `test_a_failed_self_test_that_only_an_old_ending_names_is_evidence` in `tests/frozen/test_undecided.py`.
 

@@ -47,6 +47,7 @@ from samebits.history.recover import recover as recover
 from samebits.history.restore import restore as restore
 from samebits.history.rewind import rewind as rewind
 from samebits.history.rewind import skip_damaged as skip_damaged
+from samebits.history.vouch import vouch as vouch
 from samebits.inference.evaluation import evaluate as evaluate
 from samebits.inference.generation import generate as generate
 from samebits.inference.loaded import load as load

@@ -1,16 +1,20 @@
 """A stored run whose job ended because a step had two results."""
 
 import shutil
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
 import samebits
+from samebits.store.hashed import encode_hashed
+from samebits.store.log import appending
 from samebits.store.log.entries import Ended, Generation, Host, Rewound, Steps
 from samebits.store.log.run_log import RunLog
 from samebits.trust.authors import authors_of
 from samebits.trust.spans import between
 from samebits.trust.unproven import disputed_step, unproven_gaps
+from tests.audit.runs import command
 from tests.frozen.later_runs import steps_of
 from tests.frozen.undecided import STORED
 
@@ -87,10 +91,73 @@ def test_a_failed_self_test_that_only_an_old_ending_names_is_evidence(tmp_path, 
     assert samebits.verify(run).ok
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="That rewind dropped the ending.")
-def test_an_earlier_releases_own_rewind_keeps_its_dispute(tmp_path, monkeypatch):
-    run = shutil.copytree(STORED / "run", tmp_path / "run")
+def as_then(monkeypatch, run, *entries):
+    """Logs entries as release 0.4.0 did, with no word of the unproven steps."""
     with monkeypatch.context() as patch:
         patch.setattr("samebits.store.log.appending.with_rechecks", lambda entry, state: entry)
-        RunLog.open(run).append(Rewound(4))
-    assert samebits.verify(run).unproven
+        for entry in entries:
+            assert RunLog.open(run).append(entry)
+
+
+@pytest.fixture(params=["rewind", "restart", "both"])
+def dropped(tmp_path, monkeypatch, request):
+    run = shutil.copytree(STORED / "run", tmp_path / "run")
+    hosts, saved = (Host("a-0", 1, hostname="a"),), RunLog.open(run).state.latest
+    rewind, restart = [Rewound(4)], [Generation(4, "a-0", hosts, saved), Ended(4, "stopped")]
+    entries = {"rewind": rewind, "restart": restart, "both": rewind + restart}
+    as_then(monkeypatch, run, *entries[request.param])
+    return run
+
+
+def test_an_earlier_releases_own_rewind_or_restart_keeps_its_dispute(dropped, monkeypatch):
+    assert "samebits vouch" in samebits.verify(dropped).unproven[0]
+    monkeypatch.setenv("NODE_NAME", "a")
+    for _ in range(2):
+        with pytest.raises(samebits.Diverged, match=r"another machine.*samebits vouch"):
+            samebits.train_reference(STORED / "job.toml", dropped)
+        assert samebits.status(dropped).unproven
+    monkeypatch.setenv("NODE_NAME", "b")
+    samebits.train_reference(STORED / "job.toml", dropped)
+    assert samebits.verify(dropped).ok and steps_of(dropped) == (STORED / "steps.txt").read_text()
+
+
+@pytest.mark.parametrize("is_logged", [False, True])
+def test_a_user_may_vouch_for_those_steps(dropped, monkeypatch, is_logged):
+    monkeypatch.setenv("NODE_NAME", "a")
+    if is_logged:
+        with pytest.raises(samebits.Diverged):
+            samebits.train_reference(STORED / "job.toml", dropped)
+    assert "Vouched for steps" in command("vouch", dropped, "--reason", "I replayed them.").stdout
+    assert samebits.verify(dropped).ok
+    samebits.train_reference(STORED / "job.toml", dropped)
+    assert samebits.verify(dropped).ok and steps_of(dropped) == (STORED / "steps.txt").read_text()
+
+
+def test_but_for_no_others(tmp_path):
+    run = shutil.copytree(STORED / "run", tmp_path / "run")
+    for _ in range(2):
+        with pytest.raises(samebits.Refused, match="only a recheck"):
+            samebits.vouch(run, "I trust them.")
+        assert samebits.verify(run).unproven
+        samebits.rewind(run, 4)
+
+
+def test_a_rewind_past_all_of_the_suspects_steps_left_nothing_unproven(tmp_path, monkeypatch):
+    run = shutil.copytree(STORED / "run", tmp_path / "run")
+    as_then(monkeypatch, run, Rewound(4), Rewound(0))
+    assert samebits.verify(run).ok
+
+
+def test_a_dropped_self_test_is_evidence_too_and_reaches_a_fork(tmp_path, monkeypatch):
+    config, hosts = STORED / "job.toml", (Host("a-0", 1, hostname="a"),)
+    monkeypatch.setattr(appending, "encode_hashed", partial(encode_hashed, format=2))
+    monkeypatch.setenv("NODE_NAME", "a")
+    samebits.train_reference(config, run := tmp_path / "run", until=4)
+    samebits.fork(run, config, fork := tmp_path / "fork")
+    failed = Generation(2, "a-0", hosts, RunLog.open(run).state.latest)
+    failed = replace(failed, versions={"samebits": "0.3.0"})
+    ending = Ended(2, "failed", "Rank 0: The self-test got wrong bits in rows.", 4)
+    as_then(monkeypatch, run, failed, ending, replace(failed, number=3), Ended(3, "stopped"))
+    assert samebits.verify(run).unproven and samebits.verify(fork).unproven
+    samebits.vouch(run, "It was another machine's.")
+    assert samebits.verify(run).ok and samebits.verify(fork).ok

@@ -13,7 +13,7 @@ from xxhash import xxh3_128
 
 import samebits
 from samebits.store import open_store
-from samebits.store.log.entries import Amended, Entry, Rewound
+from samebits.store.log.entries import Rewound
 from samebits.store.log.run_log import RunLog
 from tests.store.writer import Writer, arrays_of, load, record_of
 
@@ -25,7 +25,8 @@ HEAD = "e6737d4366a930e930cf4a978fe73a74f3745431d241bca36f9a673cb2996664"
 def test_the_frozen_store_opens_and_goes_on(tmp_path):
     log = RunLog.open(shutil.copytree(FROZEN, tmp_path / "run"))
     assert log.head == HEAD and log.sources() == {"data": {"kind": "zipf"}}
-    assert {type(record.entry) for record in log.history()} == set(Entry.__args__) - {Amended}
+    kinds = {type(record.entry).__name__ for record in log.history()}
+    assert kinds == {"Start", "Generation", "Steps", "Saved", "Retired", "Ended", "Rewound"}
     assert log.steps() == [record_of(step) for step in (3, 4, 6, 7)]  # 5 was in the lost entry
     assert [c.step for c in log.state.checkpoints + log.state.voided] == [2, 6, 8]
     for checkpoint in log.state.checkpoints + log.state.voided:

@@ -28,6 +28,7 @@ from samebits.errors import Damaged, Unavailable
 from samebits.history.interject import interject
 from samebits.history.overlap import require_untrained, with_samples
 from samebits.history.parent_steps import require_proven_origin
+from samebits.history.vouch import log_dropped_endings
 from samebits.inference.feeder import with_a_feeder
 from samebits.job import Job, resolve
 from samebits.job.amended import HostJob, for_the_run, has_spec
@@ -296,6 +297,7 @@ def job_for(
         if (path, finding) in unlogged_findings(store, log.state):  # Each host kept its own copy.
             _log_finding(log, finding)
         forget_finding(path, store)
+    log_dropped_endings(log)
     require_the_suspected_name(log)
     require_proven_origin(log, job, listener(None, on_event), may_replay=not joining, plain=alone)
     eras = eras_of(log)

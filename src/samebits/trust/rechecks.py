@@ -82,6 +82,7 @@ class Suspicion(Struct, frozen=True, omit_defaults=True):
 
     If the suspects gave one of a `disputed` step's results, which has this `difference`, the
     suspicion ends as soon as that result is known to be the right one.
+    An earlier release had `dropped` its evidence, so a user may vouch for the steps.
     """
 
     cause: str
@@ -92,6 +93,7 @@ class Suspicion(Struct, frozen=True, omit_defaults=True):
     disputed: Count = 0
     difference: str = LOGGED
     repeated: tuple[Gap, ...] = ()
+    dropped: bool = False
 
 
 class EarlierTry(Struct, frozen=True):
@@ -127,6 +129,7 @@ class Rechecks(Struct, frozen=True, omit_defaults=True):
     accused: dict[str, Count] = {}
     earlier: tuple[EarlierTry, ...] = ()  # since the last evidence of a wrong result
     replayed: dict[str, tuple[Agreement, ...]] = {}
+    has_dropped_endings: bool = False  # See `old_endings`.
 
     @property
     def doubted(self) -> set[str]:

@@ -16,6 +16,11 @@ from samebits.trust.rechecks import ANY_MACHINE, LOGGED, Suspicion
 from samebits.trust.spans import between, steps_in, without
 from samebits.trust.suspicions import not_cleared, not_repeated
 
+ADVICE_TO_VOUCH = (
+    " An earlier release went on after that. If you made sure then that no wrong step was left,"
+    " say so with `samebits vouch RUN --reason TEXT`."
+)
+
 
 def suspicions(state: RunState) -> list[Suspicion]:
     """The stored ones, and one for the steps that machines in doubt have trained since."""
@@ -65,15 +70,16 @@ def unproven_steps(state: RunState, put_off: Iterable[Gap] = ()) -> set[int]:
 def why_unproven(state: RunState, step: int, after: int = 0) -> str | None:
     """Why the run's state after `step` is unproven, if that is for a step later than `after`."""
     found = [
-        (gap.first, each.cause)
+        (gap.first, each)
         for each in reversed(suspicions(state))
         for gap in between(each.steps + each.cleared, after + 1, step)
         if each.steps
     ]
     if not found:
         return None
-    first, cause = min(found, key=lambda each: each[0])
-    return f"{cause}, and nothing has checked step {first} since."
+    first, suspicion = min(found, key=lambda each: each[0])
+    advice = ADVICE_TO_VOUCH if suspicion.dropped else ""
+    return f"{suspicion.cause}, and nothing has checked step {first} since.{advice}"
 
 
 def cause_of_doubt(state: RunState, step: int) -> str:

@@ -49,6 +49,7 @@ from samebits.trust.rechecks import ANY_MACHINE, LOGGED, Agreement, Dispute, Ear
 from samebits.trust.spans import between, steps_in, without
 from samebits.trust.suspicions import not_rechecked, with_suspicions
 from samebits.trust.unproven import (
+    ADVICE_TO_VOUCH,
     cause_of_doubt,
     disputed_step,
     open_voids,
@@ -125,6 +126,8 @@ class Recheck(NamedTuple):
             return text
         if not disputed_step(state):
             text += "".join(_advice_to_readmit(machine, state) for machine in suspects[:3])
+        if any(each.dropped for each in suspicions(state)):
+            text += ADVICE_TO_VOUCH
         if state.latest:
             text += (
                 " To go on here from weights that may be wrong, run `samebits fork"

@@ -9,6 +9,7 @@ import warnings
 from collections.abc import Callable, Sequence
 from typing import NamedTuple, TypeVar
 
+from samebits.compat.old_endings import with_dropped_endings
 from samebits.errors import Damaged, Refused, SamebitsError, Unavailable
 from samebits.store.backends.files import Store, open_store
 from samebits.store.checkpoints.folders import checkpoint_in
@@ -109,7 +110,7 @@ def verdict_on(
 
     A fork that was made from a named folder answers for its parent only if the `accepted` count.
     """
-    own = why_unproven(state, step) or pending_rewind(store, step)
+    own = why_unproven(with_dropped_endings(store, state), step) or pending_rewind(store, step)
     own = own or doubt_from_a_finding(store, state, step)
     unproven = [own] if own else []
     try:

@@ -14,6 +14,7 @@ from functools import cached_property
 from msgspec import Struct
 from msgspec.structs import replace
 
+from samebits.compat.old_endings import with_dropped_endings
 from samebits.errors import Damaged, Refused, SamebitsError
 from samebits.store.backends.files import Store, open_store
 from samebits.store.checkpoints.folders import checkpoint_in, list_folders, saved_past_the_log
@@ -213,7 +214,7 @@ def origin_of(store: Store, state: RunState) -> Origin | None:
 def doubt_about_rewound(log: RunLog, checkpoint: Checkpoint) -> str | None:
     """Why a checkpoint that the log has voided or rewound is unproven, if it is."""
     departed = Departed(log.history(), checkpoint.step, checkpoint.digest)
-    state = log.state
+    state = with_dropped_endings(log.store, log.state)
     return departed.reason or why_unproven(state, departed.shared or 0)
 
 
@@ -378,7 +379,7 @@ class _Parent:
         return any(each.time > read_record(self._child, 0).time for each in self._history[:1])
 
     def _logged_doubt(self) -> str | None:
-        state, shared = self.state, self._departed[0]
+        state, shared = with_dropped_endings(self.store, self.state), self._departed[0]
         if shared is not None:
             return why_unproven(state, shared) or doubt_from_a_finding(self.store, state, shared)
         lost = "a restore has lost that step, and there has been"

@@ -40,6 +40,7 @@ from samebits.store.log.entries import (
     Saved,
     Start,
     Steps,
+    Vouched,
 )
 from samebits.store.log.records import (
     STATE_EVERY,
@@ -207,7 +208,7 @@ class RunLog:
         with with_advice_on_damage(self.store):
             record = parse(self.store, index, data)
             pruned = isinstance(record.entry, Retired) and not record.entry.damage
-            if harmless := pruned or isinstance(record.entry, Amended):
+            if harmless := pruned or isinstance(record.entry, Amended | Vouched):
                 self._accept(record)
         return harmless
 
