@@ -75,3 +75,16 @@ def test_but_not_if_that_manifest_knows_of_an_amendment_that_the_log_lacks(prepa
     (run / later.latest.folder / "run.json").unlink()
     with pytest.raises(Damaged, match="lack an amendment"):
         prepare(run, 4)
+
+
+def test_a_chain_that_loses_a_file_after_its_last_commit_costs_only_time(run, tmp_path):
+    for place in run, tmp_path / "whole":
+        shutil.copytree(format4.STORED / "increments", place)
+    before = state_of(run)
+    assert before.latest.is_increment
+    next((run / before.latest.folder).glob("*.shard")).unlink()
+    until, steps = before.step + 1, []
+    samebits.train_reference(format4.job("increments"), run, until=until, on_step=steps.append)
+    samebits.train_reference(format4.job("increments"), tmp_path / "whole", until=until)
+    assert steps[0].step <= before.saved
+    assert state_of(run).latest.digest == state_of(tmp_path / "whole").latest.digest

@@ -18,6 +18,7 @@ from samebits.store.checkpoints.contents import CheckpointReader
 from samebits.store.checkpoints.snapshot import write_shards
 from samebits.store.log.records import entry_name
 from samebits.store.log.run_log import RunLog
+from samebits.store.restores import agreement
 from samebits.store.restores.agreement import require_not_voided
 from tests.jobs import small_job
 from tests.store.writer import Writer, flip, spied
@@ -460,3 +461,19 @@ def test_recover_closes_another_tools_hole_that_only_steps_follow(run, prepare, 
     assert samebits.recover(run).step == 4
     train(run)
     assert is_finished(run, digests)
+
+
+def test_a_start_beside_a_live_job_reads_none_of_its_saves(local, monkeypatch):
+    def read_and_fall_behind(store):
+        log = RunLog(store)
+        writer.save(writer.log.state.step + 1)
+        return log
+
+    def note(method, name, call):
+        names.append(name)
+        return call()
+
+    writer, names = Writer(local).save(1), []
+    monkeypatch.setattr(agreement, "RunLog", read_and_fall_behind)
+    agreement.require_current(spied(local, note))
+    assert names and not [name for name in names if name.startswith("checkpoints/step")]

@@ -65,6 +65,8 @@ def require_current(store: Store, find: Doubts | None = None) -> None:
             log = RunLog(store)
         except Damaged:  # Whoever opens the log reports that.
             return
+        if store.appeared(entry_name(log.state.entries)) is not None:
+            continue  # All that was saved since would be read, as if the log had lost it.
         if not log.state.start or not (doubt := next((find or doubts)(store, log.state), None)):
             return
         # A live job saves past any log that was just read, and has passed this check itself.
