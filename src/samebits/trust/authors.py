@@ -21,7 +21,7 @@ def authors(state: RunState) -> tuple[Gap, ...]:
     """
     stays = list(state.self_tests.saved)
     if current := state.current:
-        first = current.checkpoint.step + 1 if current.checkpoint else 1
+        first = current.hosts_since + 1
         forgotten = Gap(state.first_step + 1, min(first - 1, state.step - STEPS_REMEMBERED))
         stays += current.authors or [forgotten]
         stays += [Gap(first, state.position, name) for name in current.workers or current.hostnames]

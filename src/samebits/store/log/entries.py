@@ -175,6 +175,10 @@ class Generation(Struct, frozen=True, tag="generation"):
     `cores` and `nodes` say which ones each machine's hosts have, or last had. The `thinned`
     machines have lost some. It hands on their `marks`, and if it has no spot checks, those of all
     machines before it.
+
+    If its hosts take the fleet's step, their processes began in the generation `fleet`. That is an
+    earlier one if only the leader is new. In a state, its hosts are those of the last `Members`,
+    which followed step `members_after`.
     """
 
     number: Number
@@ -200,11 +204,48 @@ class Generation(Struct, frozen=True, tag="generation"):
     old_authors: OldAuthors | UnsetType = UNSET  # those that no longer fit in `authors`
     release: Release | UnsetType = UNSET
     setbacks: Setbacks | UnsetType = UNSET
+    fleet: Number | UnsetType = UNSET
+    members_after: Number | UnsetType = UNSET
+
+    @property
+    def hosts_since(self) -> int:
+        """The step after which it has had just these hosts."""
+        return self.members_after or (self.checkpoint.step if self.checkpoint else 0)
 
     @property
     def hostnames(self) -> dict[str, None]:
         """The hostnames of the hosts that are spot-checked, in order."""
         return dict.fromkeys(host.hostname for host in self.hosts if host.hostname)
+
+
+class Members(Struct, frozen=True, tag="members", omit_defaults=True):
+    """Changes the hosts of a live fleet, which may all have a part in its next steps.
+
+    A host is named before it gets any work, and until the steps that were open when it went are
+    committed. The fields from `hosts` on replace those of the generation.
+    """
+
+    generation: Number
+    cause: str
+    hosts: tuple[Host, ...]
+    workers: tuple[str, ...]
+    quarantined: tuple[Quarantined, ...] = ()
+    thinned: tuple[str, ...] = ()
+    marks: dict[str, Number] = {}
+    cores: dict[str, tuple[str, ...]] = {}
+    authors: tuple[Gap, ...] = ()
+    old_authors: OldAuthors | UnsetType = UNSET
+
+    @staticmethod
+    def of(changed: Generation, cause: str) -> "Members":
+        """From the entry that a generation with those hosts would have."""
+        return Members(changed.number, cause, **{x: getattr(changed, x) for x in _OF_HOSTS})
+
+    def applied_to(self, generation: Generation, step: int) -> Generation:
+        return replace(generation, members_after=step, **{x: getattr(self, x) for x in _OF_HOSTS})
+
+
+_OF_HOSTS = Members.__struct_fields__[2:]
 
 
 class Steps(Struct, frozen=True, tag="steps", omit_defaults=True):
@@ -328,7 +369,7 @@ class Amended(Struct, frozen=True, tag="amended"):
         return f"Amended from {step}{reason}: {'; '.join(self.changes) or 'no later changes'}."
 
 
-Entry = Start | Generation | Steps | Saved | Retired | Vouched | Ended | Rewound | Amended
+Entry = Start | Generation | Members | Steps | Saved | Retired | Vouched | Ended | Rewound | Amended
 
 
 class RunState(Struct, frozen=True):

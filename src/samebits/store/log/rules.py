@@ -16,6 +16,7 @@ from samebits.store.log.entries import (
     Entry,
     Generation,
     Illegal,
+    Members,
     Retired,
     Rewound,
     RunState,
@@ -50,6 +51,8 @@ def _fold(state: RunState, entry: Entry) -> RunState:
         case Generation():
             state = _begin(settled(state), entry)
             return replace(state, elections=(*state.elections, state.entries - 1)[-ELECTIONS_KEPT:])
+        case Members():
+            return _change_members(state, entry)
         case Steps():
             return _advance(state, entry)
         case Saved():
@@ -124,9 +127,9 @@ def _begin(state: RunState, entry: Generation) -> RunState:
         f"generation {entry.number} doesn't start from a kept checkpoint",
     )
     position = entry.checkpoint.step if entry.checkpoint else 0
-    checks = state.checks.after_thinning(entry.thinned, state.step)
-    checks = checks.after_start(entry.hostnames, position, state.step)
-    state = replace(state, checks=replace(checks, earlier=checks.earlier | entry.marks))
+    if entry.fleet and entry.fleet != entry.number:
+        _require_same_fleet(state, entry)
+    state = _with_hosts(state, entry, position)
     state = replace(state, followed=len(state.amendments_through(position)))
     if state.current and state.current.layout.get("isa") != entry.layout.get("isa"):
         # A self-test says nothing of what other kernels computed.
@@ -134,6 +137,33 @@ def _begin(state: RunState, entry: Generation) -> RunState:
     return replace(
         state, generation=entry.number, current=entry, live=True, ended=None, position=position
     )
+
+
+def _require_same_fleet(state: RunState, entry: Generation) -> None:
+    """Hosts keep their work through a change of leader only if nothing else has happened."""
+    last = state.current
+    if not (state.live and last and last.fleet == entry.fleet):
+        raise Illegal(f"the fleet of generation {entry.fleet} is over")
+    _require(entry.checkpoint == state.latest, "a fleet goes on from its last checkpoint")
+    is_amended = len(state.amendments_through(state.saved)) != state.followed
+    _require(not is_amended, "an amendment ends a fleet")
+    dropped = {host.name for host in last.hosts} - {host.name for host in entry.hosts}
+    _require(not dropped, f"hosts {sorted(dropped)} may have a part in the open steps")
+
+
+def _change_members(state: RunState, entry: Members) -> RunState:
+    _require_live(state, entry.generation)
+    if not (state.current and state.current.fleet):
+        raise Illegal(f"generation {entry.generation} is no fleet")
+    current = entry.applied_to(state.current, state.position)
+    return replace(_with_hosts(state, current, state.position), current=current)
+
+
+def _with_hosts(state: RunState, entry: Generation, step: int) -> RunState:
+    """The state's spot checks, once the entry's hosts go on after `step`."""
+    checks = state.checks.after_thinning(entry.thinned, state.step)
+    checks = checks.after_start(entry.hostnames, step, state.step)
+    return replace(state, checks=replace(checks, earlier=checks.earlier | entry.marks))
 
 
 def _advance(state: RunState, entry: Steps) -> RunState:
@@ -167,8 +197,7 @@ def _save(state: RunState, checkpoint: Checkpoint) -> RunState:
     )
     _require(bool(chain_of(state, checkpoint)), f"step {checkpoint.step} has an incomplete chain")
     if (current := state.current) and current.workers:
-        loaded = current.checkpoint.step if current.checkpoint else 0
-        tests = state.self_tests.after_save(current.workers, loaded, checkpoint.step)
+        tests = state.self_tests.after_save(current.workers, current.hosts_since, checkpoint.step)
         state = replace(state, self_tests=tests)
     # A full save goes before the increments that were committed while it was written.
     own = (c for c in state.checkpoints if c.generation == state.generation)
