@@ -1,0 +1,248 @@
+"""What the leader and the hosts of a fleet tell each other: a `Table` and a `Report`.
+
+Both describe a state and never an event, so one that is lost, late or repeated does no harm. Each
+leaves out the large parts that the other side has said it has.
+"""
+
+from typing import NamedTuple
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from samebits.optim.optimizer import Decision
+from samebits.optim.quanta import Try
+from samebits.results.worst_rows import Worst
+from samebits.store.checkpoints.shards import Shard
+from samebits.store.log.entries import Checkpoint
+
+# Exact sums by name, and their counts. They are too large for MessagePack, and so in decimal.
+NamedSums = dict[str, tuple[str | None, int]]
+
+
+class Serial(NamedTuple):
+    """Orders all that leaders say. A new leader has a later generation."""
+
+    generation: int = 0
+    number: int = 0
+
+
+class TryId(NamedTuple):
+    """Names a try of a step by all that decides its frames.
+
+    `inputs` is a hash of the fleet's first generation, the amended spec, every shard's weights and
+    quanta, and the try's floors.
+    """
+
+    step: int
+    inputs: bytes
+
+
+# The table
+
+
+class Member(Struct, frozen=True, array_like=True):
+    """A host that the log names. Other hosts dial its `address`, where it proves its `key`."""
+
+    name: str
+    address: str
+    key: bytes
+
+
+class Ownership(Struct, frozen=True, array_like=True):
+    """A host's turn with a shard. Until it has the state, any `donor` keeps its own for it."""
+
+    host: str
+    tenure: Serial
+    donor: str = ""
+
+
+class Roster(Struct, frozen=True):
+    """The hosts, and the owner of each shard by its number."""
+
+    members: tuple[Member, ...]
+    owners: tuple[Ownership, ...]
+
+
+class OpenStep(Struct, frozen=True):
+    """A step whose leaves may be computed. `weights` has a hash of what it reads of each shard."""
+
+    id: TryId
+    attempt: Try
+    weights: tuple[bytes, ...]
+
+
+class Commit(Struct, frozen=True):
+    """The last committed `step`, and the `chain` from which any shard of it can be rebuilt.
+
+    The chain is empty until the initial state is saved. `states` has a hash of each shard's part of
+    the digest, once the leader has seen those parts add up to the committed one.
+    """
+
+    step: int
+    chain: tuple[Checkpoint, ...]
+    states: tuple[bytes, ...] = ()
+    open: tuple[OpenStep, ...] = ()
+
+
+class Decided(Struct, frozen=True):
+    """What owners are to prepare from their totals of that try. `hash` is the decision's."""
+
+    id: TryId
+    decision: Decision
+    hash: bytes
+
+
+class Save(Struct, frozen=True):
+    """A full save of a committed step. The owners of the `missing` shards are to write them."""
+
+    step: int
+    missing: tuple[int, ...]
+
+
+class Claim(Struct, frozen=True, array_like=True):
+    """A leaf that a host is to compute."""
+
+    serial: Serial
+    id: TryId
+    leaf: int
+
+
+class Table(Struct, frozen=True, tag=True, omit_defaults=True):
+    """From the leader to one host. A part that is None is as in the last table that it had `seen`.
+
+    The leader has `heard` the host's report of that number. `claims` has those that are news.
+    Files are named for the generation of `serial`, so a new leader needs them written again.
+    """
+
+    serial: Serial
+    heard: int
+    roster: Roster | None = None
+    commit: Commit | None = None
+    decided: Decided | None = None
+    saves: tuple[Save, ...] | None = None
+    claims: tuple[Claim, ...] = ()
+
+    def after(self, last: "Table") -> "Table":
+        """This table with all its parts, and only the claims that `last` can't have had."""
+        return replace(
+            self,
+            roster=self.roster or last.roster,
+            commit=self.commit or last.commit,
+            decided=self.decided or last.decided,
+            saves=last.saves if self.saves is None else self.saves,
+            claims=tuple(claim for claim in self.claims if claim.serial > last.serial),
+        )
+
+
+# The report
+
+
+class Hashes(Struct, frozen=True, array_like=True):
+    """A shard's part of a step's digest, and hashes of what each of the next two steps reads."""
+
+    digest: bytes
+    weights: tuple[bytes, bytes]
+
+
+class _OfShard(Struct, frozen=True, array_like=True, tag=True):
+    """What an owner says of a shard. It counts only while that tenure lasts."""
+
+    shard: int
+    tenure: Serial
+
+
+class Settled(_OfShard, frozen=True):
+    """The owner has the state after `step`."""
+
+    step: int
+    hashes: Hashes
+
+
+class Added(_OfShard, frozen=True):
+    """The total has every term of these leaves: a bit for each, the lowest first."""
+
+    id: TryId
+    leaves: bytes
+
+
+class Summed(_OfShard, frozen=True):
+    """The total is whole. `squares` is None if it isn't finite, and `flags` are its frames'.
+
+    `peak` is the gradient's, and `coarsest` the largest quantum of the try.
+    """
+
+    id: TryId
+    squares: str | None
+    peak: float
+    coarsest: float
+    flags: int
+    named: NamedSums = {}
+
+
+class Stored(_OfShard, frozen=True):
+    """The whole total is durable. Shard 0's owner stores the decision too, and gives its hash."""
+
+    id: TryId
+    files: tuple[Shard, ...]
+    decided: bytes = b""
+
+
+class Prepared(_OfShard, frozen=True):
+    """The decision with that hash would give these. The state is still that of the step before."""
+
+    id: TryId
+    decided: bytes
+    hashes: Hashes
+
+
+class Written(_OfShard, frozen=True):
+    """The shard's part of a full save is durable."""
+
+    step: int
+    files: tuple[Shard, ...]
+
+
+Fact = Settled | Added | Summed | Stored | Prepared | Written
+
+
+class LeafResult(Struct, frozen=True, array_like=True):
+    """What a leaf gives besides its frames, and the `seconds` that its passes took."""
+
+    loss: float
+    targets: int
+    named: NamedSums
+    worst: Worst
+    seconds: float
+
+
+class Leaf(Struct, frozen=True, array_like=True):
+    """A claimed leaf of an open try. It has no `result` until its passes have ended.
+
+    While it is `coming`, the host will bring every frame of it to any owner that lacks one.
+    """
+
+    id: TryId
+    leaf: int
+    coming: bool = True
+    result: LeafResult | None = None
+
+
+class Report(Struct, frozen=True, tag=True, omit_defaults=True):
+    """From a host to the leader. It answers the table that the host has `seen`.
+
+    `facts` has those that changed after the report that the table's leader had heard, and a leader
+    that has heard none gets the last `roster` and `commit` too. The host has `room` for so many
+    more leaves, of the steps that it is `ready` for. Its transfers with the `stalled` hosts don't
+    move. `moves` grows whenever its work on a shard gets on, as by a file or an update.
+    """
+
+    number: int
+    seen: Serial
+    facts: tuple[Fact, ...] = ()
+    leaves: tuple[Leaf, ...] = ()
+    room: int = 0
+    ready: tuple[int, ...] = ()
+    stalled: tuple[str, ...] = ()
+    moves: int = 0
+    roster: Roster | None = None
+    commit: Commit | None = None

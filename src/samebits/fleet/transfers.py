@@ -1,0 +1,104 @@
+"""What the hosts of a fleet ask of each other, and the answers. Bytes follow each as its payload.
+
+Any request may be repeated, and nothing that an answer brings is used before its hash is checked.
+"""
+
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from samebits.fleet.messages import Serial, TryId
+
+
+class Term(NamedTuple):
+    """One leaf's gradient from one of the graph's uses of a parameter."""
+
+    leaf: int
+    use: int
+
+
+class Part(Struct, frozen=True, array_like=True):
+    """`size` bytes of code for a parameter's rows from `start` to `stop`.
+
+    If it has only some of them, `touched` has a bit for each row, the lowest first.
+    """
+
+    start: int
+    stop: int
+    size: int
+    touched: bytes = b""
+
+
+class Frame(Struct, frozen=True, tag=True):
+    """A shard's sum of exactly these `terms`. An owner adds it whole, if it has none of them yet.
+
+    The payload has the codes of its `parts`, and rows that none of them has are zero. `checksum`
+    was taken when those were made. `flags` are those of `optim.quanta`.
+    """
+
+    id: TryId
+    shard: int
+    terms: tuple[Term, ...]
+    flags: int
+    parts: tuple[Part, ...]
+    checksum: bytes
+
+
+class Deliver(Struct, frozen=True, tag=True):
+    """`Done` means that the owner of that tenure will never need this frame again."""
+
+    tenure: Serial
+    frame: Frame
+
+
+class Offer(Struct, frozen=True, tag=True):
+    """Which of these terms does a new owner lack? It may have got the last one's total."""
+
+    tenure: Serial
+    id: TryId
+    shard: int
+    terms: tuple[Term, ...]
+
+
+class FetchWeights(Struct, frozen=True, tag=True):
+    """What `step` reads of a shard. The asker has what step `since` read, unless that is None."""
+
+    shard: int
+    step: int
+    since: int | None = None
+
+
+class FetchShard(Struct, frozen=True, tag=True):
+    """From the heir of that tenure to its donor."""
+
+    shard: int
+    tenure: Serial
+
+
+class Done(Struct, frozen=True, tag=True):
+    pass
+
+
+class Later(Struct, frozen=True, tag=True):
+    """The host can't answer that now. One of the two may have an old table."""
+
+
+class Lacking(Struct, frozen=True, tag=True):
+    terms: tuple[Term, ...]
+
+
+class Weights(Struct, frozen=True, tag=True):
+    """The payload has any quanta, and then the weights or their differences from step `since`."""
+
+    since: int | None
+
+
+class HandedShard(Struct, frozen=True, tag=True):
+    """The payload has the state after `step`, and then each of the `totals`, coded as a frame."""
+
+    step: int
+    totals: tuple[Frame, ...]
+
+
+Request = Deliver | Offer | FetchWeights | FetchShard
+Answer = Done | Later | Lacking | Weights | HandedShard
