@@ -21,6 +21,8 @@ import samebits
 from samebits import nn
 from samebits.cluster.events import Saved
 from samebits.models.llama import Llama, LlamaConfig
+from samebits.store.log.entries import Retired
+from samebits.store.log.run_log import RunLog
 from tests.frozen.later_runs import steps_of
 
 STORED = Path(__file__).with_suffix("")
@@ -47,6 +49,12 @@ def as_rows(tokens, baseline):
 def rollouts(baseline, model, step, count):
     samples = model.generate([[0]] * count, max_tokens=4, temperature=1.0, seed=step)
     return as_rows(np.array([each.prompt + each.tokens for each in samples]), baseline)
+
+
+def taken_over(name, place):
+    """A copy in which commands take the killed job for one of this release."""
+    assert RunLog.open(shutil.copytree(STORED / name, place)).append(Retired(()))
+    return place
 
 
 def job(name, baseline=0.375):

@@ -11,6 +11,7 @@ from samebits.store.log.records import entry_name
 from samebits.store.log.run_log import RunLog
 from tests.frozen.format5 import RUNS, STORED
 from tests.frozen.later_runs import steps_of
+from tests.frozen.test_later_runs import keys_in_use
 
 KEYS = {
     "rewound": ("earlier", "finite"),
@@ -44,7 +45,7 @@ def test_every_key_is_read(name):
     assert all(f'"{key}":' in text for key in KEYS[name])
     for record in RunLog.open(STORED / name).history():
         stored = json.loads((STORED / name / entry_name(record.index)).read_bytes())
-        assert holds(json.loads(msgspec.json.encode(record.entry)), stored["entry"])
+        assert holds(json.loads(msgspec.json.encode(record.entry)), keys_in_use(stored["entry"]))
 
 
 @each_run

@@ -7,7 +7,7 @@ import pytest
 import samebits
 from samebits.store.evidence.ancestors import OBJECTIONS, origin_of
 from samebits.store.evidence.children import Notes
-from samebits.store.log.entries import Retired
+from samebits.store.log.entries import Redone
 from samebits.store.log.run_log import RunLog
 from samebits.trust.rechecks import Dispute
 from tests.frozen import format4
@@ -26,7 +26,7 @@ def test_the_child_names_the_digest_that_it_began_from():
 
 def test_evidence_in_the_parent_reaches_the_child(parent):
     log = RunLog.open(parent)
-    assert log.append(Retired((), disputed=Dispute(3, "It differed.", (("b-0", "b"),))))
+    assert log.append(Redone(disputed=Dispute(3, "It differed.", (("b-0", "b"),))))
     Notes(log.store).update(log.state)
     shutil.rmtree(parent)
     assert (child := parent.with_name("child")).joinpath(OBJECTIONS).exists()

@@ -12,7 +12,7 @@ import pytest
 
 import samebits
 from samebits.store import open_store
-from samebits.store.log.entries import Generation, Retired, Rewound, Steps
+from samebits.store.log.entries import Generation, Readmitted, Rewound, Steps
 from samebits.store.log.run_log import RunLog
 from tests.arithmetic.machine import INSTRUCTION_SETS
 from tests.frozen.later_runs import CONFIGS, INPUTS, STORED, exports_of, images, steps_of
@@ -76,11 +76,19 @@ def holds(read, stored):
     return read == stored
 
 
+def keys_in_use(entry):
+    """A `retired` entry had room for the keys of every remark, which now has its own type."""
+    if entry["type"] != "retired":
+        return entry
+    return {key: x for key, x in entry.items() if key != "type" and x not in (None, "", [])}
+
+
 def assert_holds_every_key(run):
     files = sorted(run.glob("log/*/*.json"))
     for record, file in zip(RunLog(open_store(run)).history(), files, strict=True):
         stored = msgspec.json.decode(file.read_bytes())
         del stored["format"]
+        stored["entry"] = keys_in_use(stored["entry"])
         assert holds(msgspec.json.decode(msgspec.json.encode(record)), stored), file
 
 
@@ -132,7 +140,7 @@ def test_its_voids_and_its_retention_still_hold(tmp_path):
     run = shutil.copytree(STORED / "mixture", tmp_path / "run")
     faults = [entry.fault for entry in entries(run, Rewound)]
     assert [host.hostname for fault in faults for host in fault.hosts] == ["node-d", "node-e"]
-    assert [e.readmitted for e in entries(run, Retired) if e.readmitted] == [("node-d",)]
+    assert [e.readmitted for e in entries(run, Readmitted)] == [("node-d",)]
     assert any(entry.loading for entry in entries(run, Steps))
     kept = [(e.retention.keep, e.retention.keep_every) for e in entries(run, Generation)]
     assert (kept[0], kept[-1]) == ((4, 6), (2, 0))

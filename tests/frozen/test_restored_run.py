@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 import samebits
-from samebits.store.log.entries import Generation, Retired, Rewound
+from samebits.store.log.entries import Generation, Pinned, Rewound
 from tests.frozen.later_runs import steps_of
 from tests.frozen.restored_run import STORED
 from tests.frozen.test_later_runs import assert_opens_whole, entries
@@ -18,7 +18,7 @@ def test_it_opens_whole():
     assert [each.found.step for each in entries(RUN, Rewound) if each.found] == [9]
     assert [each.number for each in entries(RUN, Generation) if each.skipped] == [3]
     assert [each.checkpoint.step for each in entries(RUN, Generation) if each.revived] == [10]
-    assert [each.pinned for each in entries(RUN, Retired) if each.pinned] == [(16,)]
+    assert [each.pinned for each in entries(RUN, Pinned)] == [(16,)]
 
 
 @pytest.mark.slow

@@ -11,7 +11,7 @@ from samebits.history import backup as module
 from samebits.store import open_store
 from samebits.store.checkpoints import copying
 from samebits.store.checkpoints.copying import CheckpointCopier
-from samebits.store.log.entries import Retired, Rewound
+from samebits.store.log.entries import Pinned, Rewound
 from samebits.store.log.records import entry_name
 from samebits.store.log.run_log import RunLog
 from samebits.store.restores.agreement import require_consistent
@@ -92,7 +92,7 @@ def test_a_run_that_outpaces_its_backup_costs_it_only_checkpoints_that_the_run_g
         return problems
 
     writer, copy_checkpoint = Writer(open_store(tmp_path / "run")), CheckpointCopier.copy
-    writer.append(Retired((), pinned=(1,)))
+    writer.append(Pinned((1,)))
     writer.save(1, 2, 3)
     with monkeypatch.context() as patch:
         patch.setattr(CheckpointCopier, "copy", copy_slowly)

@@ -9,7 +9,7 @@ import samebits
 from samebits.cluster.protocol.self_tests import entry_for
 from samebits.errors import Damaged, Refused
 from samebits.store.backends.directory import Directory
-from samebits.store.log.entries import Retired
+from samebits.store.log.entries import Redone
 from samebits.store.log.run_log import RunLog
 from samebits.trust.faults import Suspect
 from samebits.trust.rechecks import Dispute
@@ -93,7 +93,7 @@ def test_a_backup_that_loses_its_log_still_knows_of_an_amendment(prepare, run, t
 
 def test_and_of_a_step_with_two_results(prepare, run, tmp_path):
     prepare(run, 2)
-    assert RunLog.open(run).append(Retired((), disputed=Dispute(2, "It differs.", (("b", "b"),))))
+    assert RunLog.open(run).append(Redone(disputed=Dispute(2, "It differs.", (("b", "b"),))))
     samebits.backup(run, copy := tmp_path / "copy")
     shutil.rmtree(copy / "log")
     samebits.recover(copy)

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 from tests.promises.voids import OWED, names_only_wrong_increments, spans_of_work_in_doubt
 
-DISPUTE = {"type": "retired", "disputed": {"step": 1, "doubted": ["a", "b"], "authors": ["c"]}}
+DISPUTE = {"type": "redone", "disputed": {"step": 1, "doubted": ["a", "b"], "authors": ["c"]}}
 
 
 def train(workers, first, last, generation=1):
@@ -19,7 +19,7 @@ def spans(*entries):
 
 
 def test_it_lasts_until_a_recheck_has_agreed_with_those_steps():
-    agreed = {"type": "retired", "agreed": {"first": 2, "last": 5}}
+    agreed = {"type": "redone", "agreed": {"first": 2, "last": 5}}
     assert spans(*train("ac", 2, 5), agreed) == [(2, 3)]
     assert spans(*train("ac", 2, 6), agreed) == [(2, math.inf)]
 
@@ -32,16 +32,16 @@ def test_the_authors_of_a_result_that_stands_are_not_in_doubt():
 def test_anothers_bar_or_enough_steps_end_the_doubt():
     bar = {"type": "rewound", "step": 1, "fault": {"hosts": [{"hostname": "b", "confirmed": True}]}}
     assert not spans(bar, *train("ac", 2, 5))
-    assert not spans(bar, {"type": "retired", "readmitted": ["b"]}, *train("bc", 2, 5))
-    assert spans({"type": "retired", "readmitted": ["a"]}, *train("a", 2, 5)) == [(3, math.inf)]
-    assert spans({"type": "retired", "readmitted": ["a"]}, *train("ac", 2, 5))
+    assert not spans(bar, {"type": "readmitted", "readmitted": ["b"]}, *train("bc", 2, 5))
+    assert spans({"type": "readmitted", "readmitted": ["a"]}, *train("a", 2, 5)) == [(3, math.inf)]
+    assert spans({"type": "readmitted", "readmitted": ["a"]}, *train("ac", 2, 5))
     assert spans(*train("ac", 1, OWED), *train("ac", OWED + 1, 30, generation=2)) == [(2, 4)]
 
 
 def test_a_jury_whose_result_was_confirmed_is_not_in_doubt():
     def after(difference):
         disputed = DISPUTE["disputed"] | {"doubted": ["b"], "confirmed": True}
-        confirmed = {"type": "retired", "disputed": disputed | {"difference": difference}}
+        confirmed = {"type": "redone", "disputed": disputed | {"difference": difference}}
         return spans(confirmed, {"type": "rewound", "step": 0}, *train("ad", 1, 5))
 
     assert not after(None)

@@ -298,8 +298,8 @@ def clear_a_wrong_step(record):
     put("report", {}, not_cleared=[])(record)
 
 
-def forget_the_readmission(retirements):
-    for each in retirements:
+def forget_the_readmission(readmissions):
+    for each in readmissions:
         each["readmitted"] = []
 
 
@@ -430,7 +430,7 @@ VOID_DOCTORS = [
     ),
     (put("fault", {"name": "wrong"}, at=1e9), BLAME, "no host computes wrongly"),
     (put("call", {"name": "status page"}, lines=[]), BLAME, "didn't name"),
-    (edit_entry("retired", forget_the_readmission), BARRED, "took part"),
+    (edit_entry("readmitted", forget_the_readmission), BARRED, "took part"),
     (spoil_the_first_step, VOID, "outlasted the void"),
     (spoil_the_first_step, BITS, "another digest for step 1"),
     (clear_a_wrong_step, TRUTH, "calls the wrong step 1 cleared"),

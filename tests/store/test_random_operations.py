@@ -76,7 +76,7 @@ class Operator:
 
     def __init__(self, folder, choose):
         self.folder, self.choose, self.copy = folder, choose, folder / "copy"
-        self.run = shutil.copytree(format4.STORED / "increments", folder / "run")
+        self.run = format4.taken_over("increments", folder / "run")
         self.saved, self.rates, self.pins = state_of(self.run).saved, [], {2}
         self.before_rewind = self.backed_up = None
         self.logs, self.damaged = [], set()

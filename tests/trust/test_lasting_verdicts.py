@@ -21,7 +21,7 @@ from samebits.reference.trainer import Reference
 from samebits.store import Store
 from samebits.store.checkpoints.contents import CheckpointReader
 from samebits.store.checkpoints.deletion import collect_garbage
-from samebits.store.log.entries import Generation, Host, Retired, Rewound, Steps
+from samebits.store.log.entries import Generation, Host, Redone, Retired, Rewound, Steps
 from samebits.store.log.records import entry_name
 from samebits.store.log.run_log import RunLog
 from samebits.store.restores import void_notes
@@ -570,11 +570,11 @@ def test_a_recheck_that_differs_leaves_the_suspects_cleared_steps_unproven(run, 
     samebits.rewind(run, 0)
     steps = samebits.committed_steps(tmp_path / "wrong")
     go_on(log := RunLog.open(run), ["bad"], steps, cleared=4)
-    log.append(Retired((), disputed=Dispute(9, "It differs.", (), doubted=("bad",))))
+    log.append(Redone(disputed=Dispute(9, "It differs.", (), doubted=("bad",))))
     entry = Generation(log.state.generation + 1, "", (Host("", 1, hostname="good"),), None)
     log.append(with_authors(replace(entry, workers=("good",)), log.state))
     redo = Dispute(6, "It differs.", (), doubted=("good",))
-    log.append(Retired((), agreed=Agreement(5, 5, 5), disputed=redo))
+    log.append(Redone(agreed=Agreement(5, 5, 5), disputed=redo))
     samebits.rewind(run, 5)
     assert "nothing has checked step 1 " in str(samebits.verify(run).unproven)
 

@@ -19,7 +19,7 @@ from samebits.cluster.protocol.wrong_hosts import void_for_finding
 from samebits.store.checkpoints.deletion import collect_garbage
 from samebits.store.hashed import encode_hashed
 from samebits.store.log import appending
-from samebits.store.log.entries import Generation, Host, Retired, Rewound, Steps
+from samebits.store.log.entries import Generation, Host, Redone, Retired, Rewound, Steps
 from samebits.store.log.records import Record, entry_name
 from samebits.store.log.run_log import RunLog
 from samebits.trust.faults import Passed, Suspect
@@ -42,7 +42,7 @@ def recheck(log, hostnames):
     """A generation of these hosts finds every committed step right."""
     number, last = log.state.generation + 1, log.state.step
     assert log.append(Generation(number, "", (), log.state.latest, workers=tuple(hostnames)))
-    assert log.append(Retired((), agreed=Agreement(1, last, last)))
+    assert log.append(Redone(agreed=Agreement(1, last, last)))
 
 
 def void(log, step, *hostnames):

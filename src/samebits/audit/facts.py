@@ -25,9 +25,12 @@ from samebits.store.log.entries import (
     Ended,
     Generation,
     Parent,
+    Readmitted,
+    Redone,
     Retired,
     Rewound,
     Saved,
+    SelfTestFailed,
     Start,
     Steps,
     Vouched,
@@ -178,14 +181,14 @@ def _describe(record: Record, after_fault: bool) -> tuple[EventKind, str] | None
             return "checkpoint", f"Saved, with digest {entry.checkpoint.digest[:16]}."
         case Retired(damage=damage) if damage:
             return "fault", f"A damaged checkpoint was retired: {damage}"
-        case Retired(failed=test) if test:
+        case SelfTestFailed(test):
             return "fault", f"Host {test.host.name} got a known answer wrong. {test.text}"
-        case Retired(disputed=dispute) if dispute:
+        case Redone(disputed=dispute) if dispute:
             return "fault", dispute.difference
         case Ended():
             words = f"Generation {entry.generation} {entry.outcome}{_because(entry.cause)}"
             return "fault" if entry.outcome == "failed" else "end", words
-        case Retired(readmitted=hosts) if hosts:
+        case Readmitted(hosts):
             return "generation", f"Readmitted {', '.join(hosts)}."
         case Vouched():
             return "generation", f"A user vouched for unproven steps{_because(entry.reason)}"

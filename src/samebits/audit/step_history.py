@@ -10,7 +10,7 @@ from samebits.audit.stretches import NoParent, stretches_of
 from samebits.errors import Refused
 from samebits.results.record import StepRecord
 from samebits.store import open_store
-from samebits.store.log.entries import Amended, Retired, Rewound, Steps, Vouched
+from samebits.store.log.entries import Amended, Remark, Retired, Rewound, Steps
 from samebits.store.log.lease import read_lease
 from samebits.store.log.records import election_slots
 from samebits.store.log.run_log import RunLog
@@ -67,7 +67,7 @@ def _was_passed_over(log: RunLog, step: int, floor: int) -> bool:
         for record in log.records(range(end - 1, floor, -1)):
             if isinstance(record.entry, Rewound) and record.entry.step < step:
                 return True
-            if not isinstance(record.entry, Rewound | Retired | Vouched | Amended):
+            if not isinstance(record.entry, Rewound | Retired | Remark | Amended):
                 break
     return False
 

@@ -9,7 +9,13 @@ from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
-from samebits.store.log.entries import Retired, Rewound, RunState
+from samebits.store.log.entries import (
+    Readmitted,
+    Redone,
+    Rewound,
+    RunState,
+    SelfTestFailed,
+)
 from samebits.trust.authors import authors, steps_of
 from samebits.trust.doubts import Doubt
 from samebits.trust.faults import Fault, Gap, Suspect, joined, share_cores
@@ -89,17 +95,21 @@ def _step_that_ended_the_job(state: RunState) -> int:
     return min(int(named[1]) if named else ended.differed, state.step)
 
 
-def derived_rechecks(state: RunState, entry: Retired | Rewound) -> Rechecks:
+def derived_rechecks(
+    state: RunState, entry: Readmitted | SelfTestFailed | Redone | Rewound
+) -> Rechecks:
     """The state's rechecks after an entry that doesn't have them."""
     rechecks = state.rechecks
-    if isinstance(entry, Rewound):
-        rechecks = _after_rewind(rechecks, entry.step, entry.fault)
-        return _after_accusing(rechecks, entry.fault.hosts if entry.fault else ())
-    rechecks = rechecks.without_doubts_about(entry.readmitted)
-    if entry.failed:
-        rechecks = _after_accusing(rechecks, [entry.failed.host])
+    match entry:
+        case Rewound():
+            rechecks = _after_rewind(rechecks, entry.step, entry.fault)
+            return _after_accusing(rechecks, entry.fault.hosts if entry.fault else ())
+        case Readmitted(hostnames):
+            return rechecks.without_doubts_about(hostnames)
+        case SelfTestFailed(test):
+            return _after_accusing(rechecks, [test.host])
     if entry.agreed:
-        rechecks = _after_agreement(replace(state, rechecks=rechecks), entry.agreed)
+        rechecks = _after_agreement(state, entry.agreed)
     return _after_dispute(rechecks, entry.disputed, state.step) if entry.disputed else rechecks
 
 

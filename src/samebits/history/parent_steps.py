@@ -25,7 +25,7 @@ from samebits.job.data_finder import era_after
 from samebits.store import open_store
 from samebits.store.checkpoints.reading import verdict_on, warn_if_unknown
 from samebits.store.evidence.ancestors import Objection, unproven_origins
-from samebits.store.log.entries import Retired
+from samebits.store.log.entries import Redone, Unproven
 from samebits.store.log.run_log import RunLog
 from samebits.store.restores.agreement import require_current
 from samebits.system import machine
@@ -122,12 +122,12 @@ def _after_a_difference(
 ) -> str:
     """Disputes the step in the parent's log, if that still has it. Returns what the user can do."""
 
-    def dispute(log: RunLog) -> Retired:
+    def dispute(log: RunLog) -> Redone:
         shared = Departed(log.history(), objection.step, objection.digest).shared or 0
         if not (redo and log.state.first_step < step <= shared):
             raise Refused("The parent has no such result.")
         places = tuple(("replay", name) for name in here)
-        return Retired((), disputed=with_parties(Dispute(step, redo, places), log.state))
+        return Redone(disputed=with_parties(Dispute(step, redo, places), log.state))
 
     text = f"Step {step} has another result on this machine."
     with suppress(SamebitsError):  # It may be another user's.
@@ -141,7 +141,7 @@ def _after_a_difference(
     )
 
 
-def _entry(digest: str, agreed: Agreement, log: RunLog) -> Retired:
+def _entry(digest: str, agreed: Agreement, log: RunLog) -> Unproven:
     rechecks = all_stored(log.state).rechecks
     replayed = rechecks.replayed | {digest: (*rechecks.replayed.get(digest, ()), agreed)}
-    return Retired((), rechecks=replace(rechecks, replayed=replayed))
+    return Unproven(replace(rechecks, replayed=replayed))

@@ -6,7 +6,7 @@ from samebits.audit.status import Run
 from samebits.errors import Refused
 from samebits.history.interject import interject
 from samebits.store import open_store
-from samebits.store.log.entries import Retired
+from samebits.store.log.entries import Readmitted
 from samebits.store.log.run_log import RunLog
 from samebits.text import printable
 from samebits.trust.unproven import suspected_hostnames
@@ -19,7 +19,7 @@ def readmit(run: Run, hosts: Iterable[str]) -> tuple[str, ...]:
     """
     wanted = [hosts] if isinstance(hosts, str) else list(hosts)
 
-    def entry(run_log: RunLog) -> Retired:
+    def entry(run_log: RunLog) -> Readmitted:
         suspects = run_log.state.checks.suspects
         known = {
             name: s.hostname
@@ -32,7 +32,7 @@ def readmit(run: Run, hosts: Iterable[str]) -> tuple[str, ...]:
             out = ", ".join(dict.fromkeys(known.values()))
             those = f"Those that are: {out}." if out else "No host is."
             raise Refused(printable(f"{unknown[0]} is not left out for a wrong result. {those}"))
-        return Retired((), readmitted=tuple(dict.fromkeys(known[name] for name in wanted)))
+        return Readmitted(tuple(dict.fromkeys(known[name] for name in wanted)))
 
     if not wanted:
         raise Refused("Name the hosts that are to be readmitted.")

@@ -38,7 +38,15 @@ from samebits.store.checkpoints.manifests import VOIDED, read_manifest
 from samebits.store.checkpoints.retention import kept_for_good
 from samebits.store.checkpoints.self_description import intact_description
 from samebits.store.fed_rows import LoggedRows, given_up_rows, lost_rows_in_words
-from samebits.store.log.entries import Amended, Checkpoint, Entry, Retired, Rewound, RunState
+from samebits.store.log.entries import (
+    Amended,
+    Checkpoint,
+    Entry,
+    Pinned,
+    Rewound,
+    RowsLost,
+    RunState,
+)
 from samebits.store.log.histories import last_same_step
 from samebits.store.log.lease import require_idle
 from samebits.store.log.records import last_index
@@ -213,7 +221,7 @@ def _give_up_lost_rows(log: RunLog) -> Iterator[str]:
     problems = LoggedRows.of(log.steps(), state).problems(log.store)
     lost = joined(Gap(step, step) for step, _ in problems if step and step <= state.saved)
     if lost != given_up_rows(log.history(), state.saved):
-        _append(log, Retired((), lost_rows=lost))
+        _append(log, RowsLost(lost))
         yield lost_rows_in_words(lost) if lost else "Took back the rows that had been lost."
 
 
@@ -402,7 +410,7 @@ def _adopt(log: RunLog, entry: Rewound, new: RunState, goal: _Goal) -> list[str]
     chosen = [latest.step] if latest and latest not in new.checkpoints else []
     outdated = last_generation(store)
     new = replace(
-        fold(new, Retired((), pinned=(*unpinned, *chosen))),
+        fold(new, Pinned((*unpinned, *chosen))),
         checkpoints=tuple(kept),
         voided=tuple(voided),
         damaged=tuple(dict.fromkeys(damaged)),

@@ -7,7 +7,7 @@ from samebits.compat.old_endings import with_dropped_endings
 from samebits.errors import Refused
 from samebits.history.interject import interject
 from samebits.store import open_store
-from samebits.store.log.entries import Retired, Vouched
+from samebits.store.log.entries import Unproven, Vouched
 from samebits.store.log.run_log import RunLog
 from samebits.text import printable
 from samebits.trust.faults import Gap, Span
@@ -42,8 +42,8 @@ def vouch(run: Run, reason: str) -> tuple[Span, ...]:
 def log_dropped_endings(log: RunLog) -> None:
     """For a start, whose leader knows only what the state has."""
 
-    def entry(now: RunLog) -> Retired:
-        return Retired((), rechecks=with_dropped_endings(now.store, now.state).rechecks)
+    def entry(now: RunLog) -> Unproven:
+        return Unproven(with_dropped_endings(now.store, now.state).rechecks)
 
     if with_dropped_endings(log.store, log.state) != log.state:
         interject(open_store(log.store.url), entry, can_wait=False)

@@ -22,7 +22,7 @@ from samebits.errors import Damaged, Refused, Unavailable
 from samebits.results.record import StepRecord
 from samebits.spec import Spec
 from samebits.store.backends.files import Store, read_twice
-from samebits.store.log.entries import Retired, Rewound, RunState
+from samebits.store.log.entries import Rewound, RowsLost, RunState
 from samebits.store.log.records import Record
 from samebits.store.log.run_log import RunLog
 from samebits.trust.faults import Gap, spans_in_words
@@ -141,7 +141,7 @@ def given_up_rows(records: Iterable[Record], through: int) -> tuple[Gap, ...]:
     steps: tuple[Gap, ...] = ()
     for record in records:
         match record.entry:
-            case Retired(lost_rows=tuple() as lost):
+            case RowsLost(lost):
                 steps = lost
             case Rewound(step=last):
                 steps = between(steps, 0, last)

@@ -10,6 +10,7 @@ from typing import TypeVar
 import msgspec
 from blake3 import blake3
 
+from samebits.compat import old_entries
 from samebits.errors import Damaged, Refused
 
 # Log entries have the latest format. Every writer reads the last entry before it changes anything,
@@ -46,6 +47,8 @@ def decode_hashed(data: bytes | None, kind: type[Document], path: str) -> tuple[
                 f"{path} has store format {found}, and this release of samebits reads only "
                 f"formats 1 to {FORMAT}. Upgrade samebits."
             )
+        if found <= old_entries.LAST_FORMAT:
+            data = old_entries.with_new_type(data)
         return msgspec.json.decode(data, type=kind), hash
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise Damaged(f"{path} is malformed: {error}.") from None

@@ -15,7 +15,14 @@ from collections.abc import Collection, Iterable
 from msgspec.structs import replace
 
 from samebits.compat.old_rechecks import with_stored_suspicions
-from samebits.store.log.entries import Entry, Retired, Rewound, RunState
+from samebits.store.log.entries import (
+    Entry,
+    Readmitted,
+    Redone,
+    Rewound,
+    RunState,
+    SelfTestFailed,
+)
 from samebits.store.log.rules import fold
 from samebits.trust.authors import authors_of, steps_of
 from samebits.trust.doubts import STEPS_TO_LIFT_DOUBT, Doubt
@@ -55,10 +62,13 @@ def with_rechecks(entry: Entry, state: RunState) -> Entry:
             if rewound and not (entry.fault or _stored(state)):
                 rechecks = rechecks.plus_try(EarlierTry(state.entries, rewound))
             return replace(entry, rechecks=rechecks)
-        case Retired() if entry.readmitted or entry.failed or entry.agreed or entry.disputed:
-            state = _after_readmitting(all_stored(state), entry.readmitted)
-            if entry.failed:
-                state = _after_failed_test(state, entry.failed)
+        case Readmitted(hostnames):
+            state = _after_readmitting(all_stored(state), hostnames)
+            return replace(entry, rechecks=state.rechecks)
+        case SelfTestFailed(test):
+            return replace(entry, rechecks=_after_failed_test(all_stored(state), test).rechecks)
+        case Redone() if entry.agreed or entry.disputed:
+            state = all_stored(state)
             if entry.agreed:
                 state = _after_agreement(state, entry.agreed)
             if entry.disputed:

@@ -7,7 +7,7 @@ from samebits.cluster.protocol.wrong_hosts import void_for_finding
 from samebits.config import Checkpoints, Cluster
 from samebits.data.arrays import ONLY_SAMPLED
 from samebits.errors import Diverged, NonFinite, Refused, Unavailable
-from samebits.store.log.entries import Retired, Rewound
+from samebits.store.log.entries import Redone, Rewound, Unproven
 from samebits.store.log.run_log import RunLog
 from samebits.trust.doubts import Doubt
 from samebits.trust.faults import Finding, Suspect, machine_of
@@ -98,7 +98,7 @@ def test_nor_do_they_decide_against_two(authors):
 def test_two_suspects_that_err_alike_prove_each_others_steps_as_sound_ones_would():
     preempted_at(70, world := misreading([69], "x", "y"), "x y")
     evidence = Dispute(state_of(world).step + 1, "It differed.", (), doubted=("x", "y"))
-    RunLog(world.store).append(Retired((), disputed=evidence))
+    RunLog(world.store).append(Redone(disputed=evidence))
     start(world, "x y")
     assert world.run(4 * TIMEOUT, lambda: wrong_steps_that_pass(world))
     assert not world.promises.faults
@@ -115,7 +115,7 @@ def test_an_older_doubt_about_sound_machines_does_not_shield_the_bad_one():
     preempted_at(6, world := misreading([3], "x"), "a b c")
     proof = Agreement(1, 6, 6, ("other",), compared=6)
     older = Doubt(80, "It differed.", {"a": 20, "b": 20}, 80, firm=True)
-    RunLog(world.store).append(Retired((), rechecks=Rechecks((proof,), None, 0, (older,), ())))
+    RunLog(world.store).append(Unproven(Rechecks((proof,), None, 0, (older,), ())))
     start(world, "a b c x")
     assert world.run(8 * TIMEOUT, lambda: world.promises.barred) and world.promises.barred == {"x"}
 
@@ -207,7 +207,7 @@ def test_a_live_job_decides_a_dispute_that_a_forks_replay_has_logged(wrong):
     start(world := misreading(wrong, "a"), "a b c")
     run_to(world, 70)
     redo = Dispute(20, "It differed.", (("replay", "elsewhere"),))
-    assert RunLog(world.store).append(Retired((), disputed=with_parties(redo, state_of(world))))
+    assert RunLog(world.store).append(Redone(disputed=with_parties(redo, state_of(world))))
     assert world.run(8 * TIMEOUT, lambda: passes(world) or not world.listening)
     assert not wrong_steps_that_pass(world)
     assert wrong or world.run(8 * TIMEOUT, lambda: world.promises.step > 100 and passes(world))

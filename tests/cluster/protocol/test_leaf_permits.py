@@ -6,7 +6,8 @@ import pytest
 
 from samebits.cluster.protocol import kept_leaves
 from samebits.cluster.protocol.plans import LeafPermit
-from samebits.store.log.entries import Amended, Generation, Retired, RunState, Saved, Steps
+from samebits.store.log.entries import Amended, Generation, Remark, Retired, RunState, Saved, Steps
+from samebits.store.restores.intents import evidence_in
 from samebits.trust.faults import Checks, Suspect
 from tests.cluster.simulation.chains import KINDS, run
 from tests.cluster.simulation.ranks import Ranks
@@ -36,9 +37,8 @@ def check(entries, last, new, first_kept):
     for entry in between:  # so there was no void, rewind, near amendment or other generation
         if isinstance(entry, Amended) and (entry.after or 0) > first_kept:
             continue
-        assert isinstance(entry, Steps | Saved | Retired), entry
-        if isinstance(entry, Retired):
-            assert not (entry.failed or entry.disputed), entry
+        assert isinstance(entry, Steps | Saved | Retired | Remark), entry
+        assert not evidence_in(entry), entry
         if isinstance(entry, Steps):
             assert entry.records[-1].step < first_kept, "it would serve a redo"
     assert new.checkpoint == entries[places[new.generation]].checkpoint, "it would serve a recheck"

@@ -13,7 +13,7 @@ from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged, Refused
 from samebits.results.record import StepRecord
 from samebits.store.checkpoints.retention import is_garbage
-from samebits.store.log.entries import Amended, Generation, Retired, Rewound
+from samebits.store.log.entries import Amended, Generation, Redone, Rewound
 from samebits.store.log.run_log import RunLog
 from samebits.trust import unproven
 from samebits.trust.faults import Fault, Suspect
@@ -389,7 +389,7 @@ def test_a_host_that_trained_just_before_its_first_spot_checks_is_no_newcomer():
 
 def test_the_search_lasts_though_the_leader_dies_at_each_entry_about_a_redo():
     def has_news():
-        return any(isinstance(e, Retired) and e.disputed for e in world.promises.entries[seen:])
+        return any(isinstance(e, Redone) and e.disputed for e in world.promises.entries[seen:])
 
     world = checked(4, seconds=2, checkpoint=Checkpoints(every=20, keep=50))
     err_unseen(world, bad := members(world)[0], 25)

@@ -10,7 +10,7 @@ from samebits.cluster.protocol.referee import Referee
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged, Unavailable
 from samebits.store.checkpoints import retention
-from samebits.store.log.entries import Retired
+from samebits.store.log.entries import Readmitted
 from samebits.store.log.run_log import RunLog
 from samebits.trust.faults import Checks
 from tests.cluster.simulation import schedules, wrong
@@ -53,7 +53,7 @@ def notices(host):
 
 
 def readmit(world, *hosts):
-    entry = Retired((), readmitted=tuple(host.address for host in hosts))
+    entry = Readmitted(tuple(host.address for host in hosts))
     assert RunLog(world.store).append(entry)
 
 

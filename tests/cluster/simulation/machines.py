@@ -20,7 +20,7 @@ from samebits.cluster.protocol.plans import Peer
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged
 from samebits.results.spot_checks import Difference, Kind, Result, Round
-from samebits.store.log.entries import Retired, RunState
+from samebits.store.log.entries import Readmitted, Redone, RunState
 from samebits.store.log.rules import fold
 from samebits.store.log.run_log import RunLog
 from samebits.trust.unproven import unproven_steps
@@ -101,8 +101,10 @@ class Witnessed(Promises):
         if not name.startswith("log/"):
             return
         self.state = fold(self.state, entry := self.entries[-1])
-        if isinstance(entry, Retired):
-            self._on_retired(entry)
+        if isinstance(entry, Readmitted):
+            self.doubted -= {name.partition("/")[0] for name in entry.readmitted}
+        if isinstance(entry, Redone):
+            self._on_redone(entry)
         spans = self.state.checks.unchecked(0, self.state.step)
         for step in sorted(self.unverified):
             if not any(first <= step <= last for first, last in spans):
@@ -110,8 +112,7 @@ class Witnessed(Promises):
                 require(was_checked, f"step {step} was cleared unchecked")
                 del self.unverified[step]
 
-    def _on_retired(self, entry):
-        self.doubted -= {name.partition("/")[0] for name in entry.readmitted}
+    def _on_redone(self, entry):
         if entry.agreed:
             first, *others = set(map(machine, self._peers(len(self.generations))))
             proven = set(range(entry.agreed.first, entry.agreed.proven + 1))

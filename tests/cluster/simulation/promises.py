@@ -7,7 +7,16 @@ from samebits.cluster.protocol import messages as m
 from samebits.errors import Damaged, Refused
 from samebits.store.checkpoints.manifests import read_manifest
 from samebits.store.checkpoints.shards import read_shard
-from samebits.store.log.entries import Amended, Ended, Generation, Retired, Rewound, Saved, Steps
+from samebits.store.log.entries import (
+    Amended,
+    Ended,
+    Generation,
+    Readmitted,
+    Retired,
+    Rewound,
+    Saved,
+    Steps,
+)
 from samebits.store.log.records import Record
 from tests.cluster.simulation.ranks import BLOCKS, partial_digest, reference
 
@@ -102,7 +111,8 @@ class Promises:
                 require(not entry.damage or self.damaged >= set(checkpoints), "false damage")
                 self.kept = [c for c in self.kept if c not in checkpoints]
                 require(self.kept or not checkpoints, "no checkpoint remains")
-                self.barred -= set(entry.readmitted)
+            case Readmitted(hostnames):
+                self.barred -= set(hostnames)
             case Rewound(kept):
                 self._settle()  # before the run goes back, since a rewind moves no amendment
                 self.kept = [c for c in self.kept if c.step <= kept]

@@ -27,7 +27,7 @@ from tests.store.writer import flip, wait_for_the_clock
 @pytest.fixture
 def run(tmp_path):
     """It has full checkpoints of steps 1 and 2, and then increments of steps 15, 34 and 52."""
-    return shutil.copytree(format4.STORED / "increments", tmp_path / "run")
+    return format4.taken_over("increments", tmp_path / "run")
 
 
 def train(run, until):

@@ -12,7 +12,7 @@ from samebits.cluster.protocol.messages import Outcome
 from samebits.store import Store, open_store
 from samebits.store.backends.bucket import _mark_of
 from samebits.store.checkpoints.reading import read_whole
-from samebits.store.log.entries import Retired, Rewound
+from samebits.store.log.entries import Pinned, Retired, Rewound
 from samebits.store.log.records import entry_name
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.survey import survey
@@ -74,7 +74,7 @@ def test_a_writer_that_loses_an_old_slot_hides_no_rewind(s3_url, wrote_its_head,
     samebits.rewind(s3_url, 1)
     log.state, log.head = views[mark]
     log._written = log.head if wrote_its_head else ""
-    assert not log.append(Retired((), pinned=(1,)))
+    assert not log.append(Pinned((1,)))
     monkeypatch.setattr(
         "samebits.store.log.settling.time.sleep", lambda _: pytest.fail("It waits.")
     )

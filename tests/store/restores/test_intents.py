@@ -15,7 +15,7 @@ from samebits.reference.trainer import Reference
 from samebits.store import open_store
 from samebits.store.checkpoints.deletion import collect_garbage
 from samebits.store.checkpoints.reading import read_whole
-from samebits.store.log.entries import Retired, Rewound
+from samebits.store.log.entries import Redone, Retired, Rewound, SelfTestFailed, Unproven
 from samebits.store.log.records import entry_name
 from samebits.store.log.run_log import RunLog
 from samebits.store.restores.agreement import require_consistent
@@ -255,8 +255,8 @@ def test_its_steps_are_unproven_until_it_is_finished(local, tmp_path):
     samebits.export(local.url, tmp_path / "export", step=2)
 
 
-FAILED = Retired((), failed=FailedTest(BAD_HOSTS[0], 1, 3, "It failed."))
-DISPUTED = Retired((), disputed=Dispute(4, "It differed.", (("b-1", "b"),)))
+FAILED = SelfTestFailed(FailedTest(BAD_HOSTS[0], 1, 3, "It failed."))
+DISPUTED = Redone(disputed=Dispute(4, "It differed.", (("b-1", "b"),)))
 evidence = pytest.mark.parametrize("entry", [FAILED, DISPUTED], ids=["self-test", "dispute"])
 
 
@@ -285,11 +285,11 @@ def test_evidence_stays_until_its_steps_are_proven(store, entry):
     trained(store).append(entry)
     writer = Writer(store)
     assert intent_names(store)
-    writer.append(Retired((), agreed=Agreement(1, 4, 4)))
+    writer.append(Redone(agreed=Agreement(1, 4, 4)))
     collect_garbage(store, writer.log.state)
-    if entry.failed:  # Its machine is still in doubt.
+    if entry == FAILED:  # Its machine is still in doubt.
         assert intent_names(store)
-        writer.append(Retired((), rechecks=writer.log.state.rechecks.with_doubts(())))
+        writer.append(Unproven(writer.log.state.rechecks.with_doubts(())))
         collect_garbage(store, writer.log.state)
     assert not traces(store)
 

@@ -12,6 +12,8 @@ from samebits.store.log.entries import (
     Ended,
     Entry,
     Place,
+    Redone,
+    Remark,
     Retired,
     RunState,
     Saved,
@@ -35,7 +37,9 @@ class LogWriter:
         self.collection_began = 0.0
         self._retired: frozenset[str] | None = frozenset()  # None stands for all there ever were
 
-    def append(self, entry: Steps | Saved | Retired | Ended, then: Callable[[], None]) -> None:
+    def append(
+        self, entry: Steps | Saved | Retired | Remark | Ended, then: Callable[[], None]
+    ) -> None:
         """For entries that hold whichever older checkpoints are kept, and whoever is barred."""
         if isinstance(entry, Steps) and not self.state.may_commit(entry.records[-1].step):
             self._fenced()  # The ranks have run past an amendment's first step with the old spec.
@@ -91,7 +95,7 @@ class LogWriter:
     def keep_recheck(
         self,
         manifest: Manifest,
-        entry_for: Callable[[Checkpoint], Retired],
+        entry_for: Callable[[Checkpoint], Redone],
         saved: Callable[[], None],
         lost: Then,
     ) -> None:

@@ -21,7 +21,7 @@ from samebits.cluster.protocol.recheck_tracker import RecheckTracker
 from samebits.errors import Diverged, NonFinite, Refused
 from samebits.store.checkpoints.spares import Spares
 from samebits.store.log.earlier_tries import NO_DIGEST
-from samebits.store.log.entries import Checkpoint, Retired
+from samebits.store.log.entries import Checkpoint, Redone, Unproven
 from samebits.trust.faults import Gap
 from samebits.trust.rechecks import Agreement, Dispute
 from samebits.trust.unproven import disputed_step
@@ -222,7 +222,7 @@ class Referee:
             self._policy.quarantine.acquit(plan.workers)  # Juries find which of them it was.
             self._act_on(self._judge(plan, None, step, search.not_finite(step)))
         elif dispute := self._leaf_with_two_results(plan):
-            self._act_on(search.Ruling(Retired((), disputed=dispute)))
+            self._act_on(search.Ruling(Redone(disputed=dispute)))
         else:
             return False
         return True
@@ -240,7 +240,7 @@ class Referee:
                 return replace(redo, doubted=doubted, authors=plan.kept_leaves.hostnames)
         return None
 
-    def _not_finite_try(self, tracker: CommitTracker | None) -> Retired | None:
+    def _not_finite_try(self, tracker: CommitTracker | None) -> Unproven | None:
         """The entry for a new step that was not finite. Its next try must not be either."""
         state = self._log.state
         if not (tracker and state.current) or self._context.setup.fed:
@@ -251,7 +251,7 @@ class Referee:
                 return search.not_finite_try(state, step, failure.text, state.current.workers)
         return None
 
-    def _changed_rows(self, tracker: CommitTracker | None) -> Retired | None:
+    def _changed_rows(self, tracker: CommitTracker | None) -> Unproven | None:
         troubles = self._troubles_in(tracker.plan) if tracker else ()
         return search.changed_rows(self._log.state, [each.failure.text for each in troubles])
 

@@ -40,7 +40,7 @@ from samebits.data.arrays import ONLY_SAMPLED
 from samebits.errors import Diverged
 from samebits.results.non_finite import names_bad_data
 from samebits.results.record import StepRecord, names_other_rows, redo_difference
-from samebits.store.log.entries import Amended, Checkpoint, Retired, RunState
+from samebits.store.log.entries import Amended, Checkpoint, Redone, RunState, Unproven
 from samebits.text import first_few, step_range
 from samebits.trust.authors import authors_of, last_of_other_releases
 from samebits.trust.evidence import accused_authors, all_stored, state_after
@@ -163,11 +163,11 @@ def _advice_to_readmit(machine: str, state: RunState) -> str:
     return f" If {machine} is repaired, run `samebits readmit RUN {names}`." if names else ""
 
 
-def evidence_in_the_ending(state: RunState) -> Retired | None:
+def evidence_in_the_ending(state: RunState) -> Unproven | None:
     """The entry for evidence that an old release put only in an ending, which a start drops."""
     is_in_the_ending = state.ended and (disputed_step(state) or ended_by_a_self_test(state))
     if state.rechecks.suspicions is None and is_in_the_ending:
-        return Retired((), rechecks=all_stored(state).rechecks)
+        return Unproven(all_stored(state).rechecks)
     return None
 
 
@@ -242,16 +242,16 @@ class Comparison:
             self.agreement = replace(self.agreement, compared=record.step, proven=proven)
         return None
 
-    def progress(self, saved: Checkpoint) -> Retired:
+    def progress(self, saved: Checkpoint) -> Redone:
         """The entry for a save of the redo. Only a state that has the log's digest may be kept."""
         agreed = self.agreement.through(min(saved.step, self.agreement.compared))
-        return Retired((), rechecked=saved if agreed.last == saved.step else None, agreed=agreed)
+        return Redone(rechecked=saved if agreed.last == saved.step else None, agreed=agreed)
 
 
 class Ruling(NamedTuple):
     """What to log of a redo. With a `failure` the job ends, and logs which step `differed`."""
 
-    entry: Retired
+    entry: Redone
     failure: m.Failure | None = None
     differed: int = 0
 
@@ -265,7 +265,7 @@ def judge(
     """
     if redo.step > state.step:
         return _against_an_earlier_try(state, redo, present)
-    entry = Retired((), agreed=agreement)
+    entry = Redone(agreed=agreement)
     # A jury is heard again only if the job fits on no smaller one.
     is_new = machines_in(redo.hostnames) not in tries_of(state, redo.step).get(redo.difference, ())
     to_hear = present if is_new else Jury()
@@ -273,7 +273,7 @@ def judge(
         redo = with_parties(redo, state)
         entry = replace(entry, disputed=redo)
     elif agreement and disputed_step(state) == redo.step:
-        provisional = Retired((), agreed=replace(agreement, provisional=True))
+        provisional = Redone(agreed=replace(agreement, provisional=True))
         if _is_still_open(state_after(state, provisional), redo, to_hear):
             entry = provisional
     after = state_after(state, entry)
@@ -315,17 +315,17 @@ def _against_an_earlier_try(state: RunState, redo: Dispute, present: Jury) -> Ru
     doubted = tuple(sorted(authors.union(redo.hostnames) - {ANY_MACHINE}))
     redo = replace(redo, difference=text, doubted=doubted, authors=tuple(sorted(authors)))
     if len(present) > 1:
-        return Ruling(Retired((), disputed=redo))
+        return Ruling(Redone(disputed=redo))
     text += (
         " That means bad hardware or changed data. Go on with two machines or more."
         f" If you trust this one, run `samebits readmit RUN {shlex.join(redo.hostnames)}`."
     )
-    return Ruling(Retired((), disputed=redo), m.Failure(text, Diverged.exit_code))
+    return Ruling(Redone(disputed=redo), m.Failure(text, Diverged.exit_code))
 
 
 def not_finite_try(
     state: RunState, step: int, text: str, hostnames: Iterable[str]
-) -> Retired | None:
+) -> Unproven | None:
     """The entry that records that a new step was not finite, unless the log knows.
 
     There is none if the failure's `text` names a row as the cause, since the user may mend that.
@@ -334,10 +334,10 @@ def not_finite_try(
     if step <= state.step or is_known or names_bad_data(text):
         return None
     earlier = EarlierTry(state.entries, tuple(Gap(step, step, x) for x in hostnames), finite=False)
-    return Retired((), rechecks=all_stored(state).rechecks.plus_try(earlier))
+    return Unproven(all_stored(state).rechecks.plus_try(earlier))
 
 
-def changed_rows(state: RunState, failures: Iterable[str]) -> Retired | None:
+def changed_rows(state: RunState, failures: Iterable[str]) -> Unproven | None:
     """The entry that leaves the last steps unproven, if a host has found a sampled row changed.
 
     Only its data was wrong, so any machine may recheck them.
@@ -348,7 +348,7 @@ def changed_rows(state: RunState, failures: Iterable[str]) -> Retired | None:
     steps = without(not_rechecked([Gap(first, state.step)], state), unproven_gaps(state))
     rechecks, new = all_stored(state).rechecks, Suspicion("a host's rows had changed", (), steps)
     rechecks = with_suspicions(rechecks, [*(rechecks.suspicions or ()), new])
-    return Retired((), rechecks=rechecks) if steps else None
+    return Unproven(rechecks) if steps else None
 
 
 def _is_confirmed(state: RunState, redo: Dispute) -> bool:
@@ -388,7 +388,7 @@ def _may_void(state: RunState, redo: Dispute) -> bool:
     return state.checks.passed > 0 and is_same_release and not names_other_rows(redo.difference)
 
 
-def _stop(state: RunState, entry: Retired, why: str) -> Ruling:
+def _stop(state: RunState, entry: Redone, why: str) -> Ruling:
     """Ends the job, since its hosts can't tell which result is wrong. `state` has the `entry`."""
     step = disputed_step(state)
     differences = list(filter(None, results_of(state, step)))
@@ -409,7 +409,7 @@ def not_finite(step: int) -> str:
     return f"Step {step} was redone and is not finite, but the log has a finite result."
 
 
-def describe(entry: Retired, state: RunState) -> str:
+def describe(entry: Redone, state: RunState) -> str:
     """What to tell the user of a ruling that lets the job go on. `state` has its `entry`."""
     if dispute := entry.disputed:
         if dispute.confirmed:

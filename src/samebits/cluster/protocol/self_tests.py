@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.cluster.protocol.wrong_hosts import has_worked_before
-from samebits.store.log.entries import Retired, RunState
+from samebits.store.log.entries import RunState, SelfTestFailed
 from samebits.trust.faults import STEPS_REMEMBERED, Suspect
 from samebits.trust.self_tests import FailedTest
 
@@ -23,7 +23,7 @@ def miscomputed(pongs: Iterable[m.Pong]) -> dict[Peer, m.Trouble]:
     return {pong.host: pong.trouble for pong in pongs if pong.trouble and pong.trouble.miscomputed}
 
 
-def entry_for(host: Suspect, generation: int, text: str, state: RunState) -> Retired | None:
+def entry_for(host: Suspect, generation: int, text: str, state: RunState) -> SelfTestFailed | None:
     """The log entry for a host's failed self-test, or None if the log knows."""
     earlier = [test for test in state.self_tests.failed if test.host.hostname == host.hostname]
     if _was_barred(host, generation, state) or any(t.generation >= generation for t in earlier):
@@ -34,8 +34,8 @@ def entry_for(host: Suspect, generation: int, text: str, state: RunState) -> Ret
     if not step and has_worked_before(host.hostname, state.saved, state):
         step = unnamed if unnamed > max(0, state.saved - STEPS_REMEMBERED) else state.saved
     if step or state.checks.against(host.name, host.hostname, confirmed=False):
-        return Retired((), failed=FailedTest(host, generation, step, text))
-    return Retired((), failed=FailedTest(host, generation, unnamed, text, guessed=True))
+        return SelfTestFailed(FailedTest(host, generation, step, text))
+    return SelfTestFailed(FailedTest(host, generation, unnamed, text, guessed=True))
 
 
 def _was_barred(host: Suspect, generation: int, state: RunState) -> bool:

@@ -32,7 +32,7 @@ def with_thinning(
     """
     last, known = state.current or entry, state.checks.machines.keys()
     had_cores = {name: ids for name, ids in last.cores.items() if name in known}
-    had_nodes = {name: spans for name, spans in last.nodes.items() if name in known}
+    had_nodes = {name: spans for name, spans in (last.nodes or {}).items() if name in known}
     cores, nodes = _cores(entry, hosts), _nodes(entry)
 
     thinned = known - had_cores.keys()  # Releases up to 0.3.0 recorded no cores.
@@ -52,12 +52,13 @@ def with_thinning(
         thinned.update(known)
     marks = state.checks.marks_before(state.step)
     handed_on = (thinned if entry.hostnames else marks.keys()) - blameless
+    staged = {name: spans for name, spans in (had_nodes | nodes).items() if spans != _WHOLE_MODEL}
     return replace(
         entry,
         thinned=tuple(sorted(thinned)),
         marks={name: mark for name, mark in marks.items() if name in handed_on},
         cores=had_cores | cores,
-        nodes={name: spans for name, spans in (had_nodes | nodes).items() if spans != _WHOLE_MODEL},
+        nodes=staged or msgspec.UNSET,
     )
 
 

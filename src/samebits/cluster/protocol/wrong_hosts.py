@@ -12,7 +12,7 @@ from samebits.cluster.protocol.membership import some
 from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.results.spot_checks import Difference
 from samebits.store.checkpoints.retention import kept_for_good
-from samebits.store.log.entries import Retired, Rewound, RunState, Steps
+from samebits.store.log.entries import Rewound, RunState, Steps, Swept
 from samebits.text import count, step_range
 from samebits.trust.authors import steps_of
 from samebits.trust.faults import Fault, Gap, Suspect, machine_of, share_cores
@@ -204,7 +204,7 @@ def in_doubt(hosts: Iterable[Peer], state: RunState) -> list[Peer]:
     return [h for h in hosts if state.checks.against(h.name, h.hostname, confirmed=False)]
 
 
-def lifted_doubts(steps: Steps, state: RunState) -> Retired | None:
+def lifted_doubts(steps: Steps, state: RunState) -> Swept | None:
     """The fold lifts a doubt only if a sweep passes under its very hostname.
 
     This entry is for a machine that was one host and is now several, or the reverse.
@@ -216,4 +216,4 @@ def lifted_doubts(steps: Steps, state: RunState) -> Retired | None:
     barred = {host.hostname for host in checks.suspects if host.confirmed}
     doubted = {host.hostname for host in checks.suspects} - barred
     lifted = [name for name in doubted if any(share_cores(name, other) for other in swept)]
-    return Retired((), swept=tuple(sorted(lifted))) if lifted else None
+    return Swept(tuple(sorted(lifted))) if lifted else None

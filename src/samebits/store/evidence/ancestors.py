@@ -28,9 +28,12 @@ from samebits.store.log.entries import (
     Descent,
     Ended,
     Entry,
-    Retired,
+    Readmitted,
+    Redone,
     Rewound,
     RunState,
+    SelfTestFailed,
+    Unproven,
     checkpoint_folder,
 )
 from samebits.store.log.records import Flaw, Record, has_entry, last_index, read_record
@@ -229,9 +232,9 @@ def _open_parent(url: str) -> RunLog:
 
 def _is_evidence(entry: Entry) -> bool:
     """Whether it can leave a step unproven that was not."""
-    if isinstance(entry, Retired):
-        return bool(entry.rechecks or entry.failed or entry.disputed or entry.agreed)
-    return isinstance(entry, Rewound) or (isinstance(entry, Ended) and entry.outcome == "failed")
+    if isinstance(entry, Ended):
+        return entry.outcome == "failed"
+    return isinstance(entry, Readmitted | SelfTestFailed | Redone | Unproven | Rewound)
 
 
 class _Parent:

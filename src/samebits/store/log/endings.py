@@ -9,7 +9,7 @@ from samebits.store.checkpoints.contents import CheckpointReader
 from samebits.store.checkpoints.deletion import collect_garbage
 from samebits.store.checkpoints.folders import list_folders
 from samebits.store.checkpoints.retention import is_garbage, kept_for_good
-from samebits.store.log.entries import Checkpoint, Retired
+from samebits.store.log.entries import Checkpoint, Pinned
 from samebits.store.log.lease import require_no_earlier_generation, require_no_other_release
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.settling import durable_log
@@ -67,7 +67,7 @@ def pin(store: Store, step: int, protocol: str | None = None) -> None:
         if protocol:
             require_no_other_release(store, protocol)
             require_no_earlier_generation(log)
-        if log.append(Retired((), pinned=(step,))):
+        if log.append(Pinned((step,))):
             return
     raise Unavailable(
         f"Step {step} is saved, but isn't kept for good yet: something wrote to {store.url} "

@@ -198,7 +198,7 @@ class Generation(Struct, frozen=True, tag="generation"):
     held_out: Hash | None = None  # of a file, if its hosts brought other than the run's first
     marks: dict[str, Number] = {}
     cores: dict[str, tuple[str, ...]] = {}
-    nodes: dict[str, tuple[Span, ...]] = {}  # of the graph, unless a machine computes them all
+    nodes: dict[str, tuple[Span, ...]] | UnsetType = UNSET  # of the graph, unless it has them all
     workers: tuple[str, ...] = ()  # the hostnames of those with ranks, spot-checked or not
     authors: tuple[Gap, ...] = ()  # the steps that each machine committed before it
     old_authors: OldAuthors | UnsetType = UNSET  # those that no longer fit in `authors`
@@ -233,6 +233,7 @@ class Members(Struct, frozen=True, tag="members", omit_defaults=True):
     thinned: tuple[str, ...] = ()
     marks: dict[str, Number] = {}
     cores: dict[str, tuple[str, ...]] = {}
+    nodes: dict[str, tuple[Span, ...]] | UnsetType = UNSET
     authors: tuple[Gap, ...] = ()
     old_authors: OldAuthors | UnsetType = UNSET
 
@@ -270,28 +271,64 @@ class Saved(Struct, frozen=True, tag="saved"):
 
 
 class Retired(Struct, frozen=True, tag="retired"):
-    """Allows checkpoints to be deleted. With `damage` they are set aside, and files stay.
-
-    It also retires the suspicion of the `readmitted` hostnames, keeps the `pinned` steps, and
-    records a `failed` self-test. Of a redo, it records the steps that `agreed` with the log, the
-    one that is `disputed`, and the `rechecked` checkpoint from which a recheck can go on.
-    Sweeps have passed on the `swept` hostnames, whose spot checks had differed.
-    `recover` names all the steps of a fed run that have `lost_rows`.
-
-    An entry that bears on unproven steps has the state's new `rechecks`. See `store.evidence`.
-    """
+    """Allows checkpoints to be deleted. With `damage` they are set aside, and files stay."""
 
     checkpoints: tuple[Checkpoint, ...]
     damage: str = ""
-    readmitted: tuple[str, ...] = ()
-    pinned: tuple[Number, ...] = ()
-    failed: FailedTest | None = None
-    rechecked: Checkpoint | None = None
+
+
+class Pinned(Struct, frozen=True, tag="pinned"):
+    """Keeps the checkpoints of these steps for good."""
+
+    pinned: tuple[Number, ...]
+
+
+class RowsLost(Struct, frozen=True, tag="rows_lost"):
+    """All the steps of a fed run whose rows `recover` has given up."""
+
+    lost_rows: tuple[Gap, ...]
+
+
+class Swept(Struct, frozen=True, tag="swept"):
+    """Sweeps have passed on these hostnames, whose spot checks had differed."""
+
+    swept: tuple[str, ...]
+
+
+class Readmitted(Struct, frozen=True, tag="readmitted"):
+    """A user states that the machines with these hostnames are repaired.
+
+    Like every entry that bears on unproven steps, it has the state's new `rechecks`, which
+    `trust.evidence` fills in.
+    """
+
+    readmitted: tuple[str, ...]
+    rechecks: Rechecks | UnsetType = UNSET
+
+
+class SelfTestFailed(Struct, frozen=True, tag="self_test_failed"):
+    """A host has got a known answer wrong."""
+
+    failed: FailedTest
+    rechecks: Rechecks | UnsetType = UNSET
+
+
+class Redone(Struct, frozen=True, tag="redone"):
+    """The steps of a redo that `agreed` with the log, and the one that is `disputed`.
+
+    A recheck can go on from the checkpoint that it has `rechecked`.
+    """
+
     agreed: Agreement | None = None
     disputed: Dispute | None = None
-    swept: tuple[str, ...] = ()
+    rechecked: Checkpoint | None = None
     rechecks: Rechecks | UnsetType = UNSET
-    lost_rows: tuple[Gap, ...] | UnsetType = UNSET
+
+
+class Unproven(Struct, frozen=True, tag="unproven"):
+    """Restates what is unproven, after evidence or a proof that has no entry of its own."""
+
+    rechecks: Rechecks
 
 
 class Vouched(Struct, frozen=True, tag="vouched"):
@@ -337,7 +374,7 @@ class Rewound(Struct, frozen=True, tag="rewound"):
     adopted: "RunState | None" = None
     outdated: Number = 0  # by a user's rewind, which may be unable to mark those folders
     reopens_voids: bool = True  # that the run had trained past. A user's rewind no longer does.
-    rechecks: Rechecks | UnsetType = UNSET  # as in `Retired`
+    rechecks: Rechecks | UnsetType = UNSET  # as in `Readmitted`
 
 
 class Amended(Struct, frozen=True, tag="amended"):
@@ -369,7 +406,9 @@ class Amended(Struct, frozen=True, tag="amended"):
         return f"Amended from {step}{reason}: {'; '.join(self.changes) or 'no later changes'}."
 
 
-Entry = Start | Generation | Members | Steps | Saved | Retired | Vouched | Ended | Rewound | Amended
+# These commit no step or checkpoint, and a live generation goes on after them.
+Remark = Pinned | RowsLost | Swept | Readmitted | SelfTestFailed | Redone | Unproven | Vouched
+Entry = Start | Generation | Members | Steps | Saved | Retired | Remark | Ended | Rewound | Amended
 
 
 class RunState(Struct, frozen=True):

@@ -17,12 +17,19 @@ from samebits.store.log.entries import (
     Generation,
     Illegal,
     Members,
+    Pinned,
+    Readmitted,
+    Redone,
     Retired,
     Rewound,
+    RowsLost,
     RunState,
     Saved,
+    SelfTestFailed,
     Start,
     Steps,
+    Swept,
+    Unproven,
     Vouched,
     settled,
 )
@@ -63,14 +70,21 @@ def _fold(state: RunState, entry: Entry) -> RunState:
             return _save(state, entry.checkpoint)
         case Retired():
             damaged = state.damaged + (entry.checkpoints if entry.damage else ())
-            checks = state.checks.after_readmitting(entry.readmitted + entry.swept)
-            state = replace(state, rechecks=entry.rechecks or derived_rechecks(state, entry))
-            state = _pin(state, entry.pinned)
-            if entry.failed:
-                state = _note_failure(state, entry.failed)
-            state = _note_recheck(state, entry)
-            return replace(_retire(state, entry.checkpoints), damaged=damaged, checks=checks)
-        case Vouched():
+            return replace(_retire(state, entry.checkpoints), damaged=damaged)
+        case Pinned(steps):
+            return _pin(state, steps)
+        case RowsLost():
+            return state
+        case Swept(hostnames):
+            return replace(state, checks=state.checks.after_readmitting(hostnames))
+        case Readmitted(hostnames):
+            checks = state.checks.after_readmitting(hostnames)
+            return replace(_with_rechecks(state, entry), checks=checks)
+        case SelfTestFailed(test):
+            return _note_failure(_with_rechecks(state, entry), test)
+        case Redone():
+            return _note_recheck(_with_rechecks(state, entry), entry)
+        case Unproven() | Vouched():
             return replace(state, rechecks=entry.rechecks)
         case Ended():
             _require_live(state, entry.generation)
@@ -96,6 +110,10 @@ def _fold(state: RunState, entry: Entry) -> RunState:
         case Amended():
             return _amend(state, entry)
     raise Illegal(f"{entry!r} is not an entry")
+
+
+def _with_rechecks(state: RunState, entry: Readmitted | SelfTestFailed | Redone) -> RunState:
+    return replace(state, rechecks=entry.rechecks or derived_rechecks(state, entry))
 
 
 def _inherited(start: Start, step: int) -> Rechecks:
@@ -213,7 +231,7 @@ def _note_failure(state: RunState, test: FailedTest) -> RunState:
     return replace(state, self_tests=state.self_tests.after_failure(test), rechecked=rechecked)
 
 
-def _note_recheck(state: RunState, entry: Retired) -> RunState:
+def _note_recheck(state: RunState, entry: Redone) -> RunState:
     if entry.rechecked:
         _require_live(state, entry.rechecked.generation)
         state = replace(state, rechecked=entry.rechecked)

@@ -34,13 +34,13 @@ from samebits.store.log.entries import (
     Entry,
     Generation,
     Parent,
+    Remark,
     Retired,
     Rewound,
     RunState,
     Saved,
     Start,
     Steps,
-    Vouched,
 )
 from samebits.store.log.records import (
     STATE_EVERY,
@@ -128,7 +128,7 @@ class RunLog:
         if not head_is_stored(self.store, self.state, self.head, durable=wrote_the_head):
             self._read_tail()
             return False
-        if isinstance(entry, Start | Generation | Retired):
+        if isinstance(entry, Start | Generation | Retired | Remark):
             claim_checkpoints(self.store)
         if isinstance(entry, Generation):
             note_own_folder(self.store, entry.number)
@@ -198,7 +198,7 @@ class RunLog:
         return SelfDescription(self.head, self.state, self._copies)
 
     def pass_harmless(self, head: str) -> bool:
-        """Folds the entry after `head`, if it is no fence: a prune, a readmit or an amendment.
+        """Folds the entry after `head`, if it is no fence: a prune, a remark or an amendment.
 
         False means that it is one, or that this view of the log no longer ends at `head`.
         """
@@ -208,7 +208,7 @@ class RunLog:
         with with_advice_on_damage(self.store):
             record = parse(self.store, index, data)
             pruned = isinstance(record.entry, Retired) and not record.entry.damage
-            if harmless := pruned or isinstance(record.entry, Amended | Vouched):
+            if harmless := pruned or isinstance(record.entry, Amended | Remark):
                 self._accept(record)
         return harmless
 

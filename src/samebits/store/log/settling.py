@@ -11,7 +11,14 @@ from contextlib import suppress
 from samebits.errors import Damaged, Rejected
 from samebits.store.backends.files import Store
 from samebits.store.log.appending import head_is_stored
-from samebits.store.log.entries import Ended, Entry, Retired, Rewound, RunState
+from samebits.store.log.entries import (
+    Ended,
+    Entry,
+    Redone,
+    Rewound,
+    RunState,
+    SelfTestFailed,
+)
 from samebits.store.log.records import Flaw, Record, entry_name, read_record
 from samebits.store.log.run_log import RunLog, no_run
 from samebits.store.log.survey import survey
@@ -100,11 +107,11 @@ def is_settled(log: RunLog) -> bool:
 def _takes_back(entry: Entry) -> bool:
     """Whether an answer from before the entry could vouch for steps that it gives up or doubts."""
     match entry:
-        case Retired():
-            return bool(entry.failed or entry.disputed)
+        case Redone():
+            return bool(entry.disputed)
         case Ended():
             return entry.outcome == "failed"
-    return isinstance(entry, Rewound)
+    return isinstance(entry, Rewound | SelfTestFailed)
 
 
 def _settles(store: Store, index: int) -> bool:

@@ -17,7 +17,7 @@ from samebits.errors import Damaged, Refused, Unavailable
 from samebits.store.backends.files import Store, read_twice
 from samebits.store.checkpoints.folders import Folder, last_generation
 from samebits.store.hashed import decode_hashed, encode_hashed
-from samebits.store.log.entries import Amended, Entry, Retired, Rewound
+from samebits.store.log.entries import Amended, Entry, Redone, Rewound, SelfTestFailed
 from samebits.store.log.records import Record, entry_name, read_record
 
 INTENT_PREFIX = "checkpoints/intent-"
@@ -55,9 +55,11 @@ class Outcome(Enum):
     LOST = auto()  # The log no longer leads to its slot, so it may have taken effect.
 
 
-def evidence_in(entry: Entry) -> Retired | None:
+def evidence_in(entry: Entry) -> SelfTestFailed | Redone | None:
     """The entry, if it tells of a failed self-test or a disputed step."""
-    return entry if isinstance(entry, Retired) and (entry.failed or entry.disputed) else None
+    if isinstance(entry, Redone):
+        return entry if entry.disputed else None
+    return entry if isinstance(entry, SelfTestFailed) else None
 
 
 def sets_amendments(entry: Entry) -> bool:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from samebits.store.backends.files import Store
 from samebits.store.log.description import read_sources
-from samebits.store.log.entries import Retired, RunState
+from samebits.store.log.entries import Redone, RunState, SelfTestFailed
 from samebits.store.restores.intents import (
     Intent,
     Outcome,
@@ -19,10 +19,13 @@ from samebits.store.restores.intents import (
     evidence_in,
     read_intents,
 )
+from samebits.trust.suspicions import two_results
 from samebits.trust.unproven import why_unproven
 
+Evidence = SelfTestFailed | Redone
 
-def evidence_intents(store: Store, *outcomes: Outcome) -> Iterator[tuple[Intent, Retired]]:
+
+def evidence_intents(store: Store, *outcomes: Outcome) -> Iterator[tuple[Intent, Evidence]]:
     """The intents with these outcomes that hold evidence, each with its entry."""
     for intent in read_intents(store, *outcomes):
         if entry := evidence_in(intent.record.entry):
@@ -34,32 +37,32 @@ def unlogged_evidence(store: Store, *outcomes: Outcome) -> str | None:
     return next((in_words(entry) for _, entry in evidence_intents(store, *outcomes)), None)
 
 
-def in_words(entry: Retired) -> str:
-    findings = []
-    if entry.failed:
-        findings.append(f"{entry.failed.host.hostname} failed a self-test")
-    if entry.disputed:
-        findings.append(f"step {entry.disputed.step} had two results")
-    return " and ".join(findings)
+def in_words(entry: Evidence) -> str:
+    if isinstance(entry, SelfTestFailed):
+        return entry.failed.cause
+    return two_results(entry.disputed.step) if entry.disputed else ""
 
 
-def repetition_of(entry: Retired, state: RunState) -> Retired:
+def repetition_of(entry: Evidence, state: RunState) -> Evidence:
     """The entry that gives a restored log this evidence. It voids nothing before a recheck."""
-    test, dispute = entry.failed, entry.disputed
-    if test:
+    if isinstance(entry, SelfTestFailed):
+        test = entry.failed
         generation = min(test.generation, state.generation)
-        test = replace(test, generation=generation, step=min(test.step, state.saved))
-    if dispute:
+        step = min(test.step, state.saved)
+        return SelfTestFailed(replace(test, generation=generation, step=step))
+    if dispute := entry.disputed:
         dispute = replace(dispute, places=(), idle=(), agreed=False, confirmed=False, repeated=True)
-    return Retired((), failed=test, disputed=dispute)
+    return Redone(disputed=dispute)
 
 
 def delete_settled_evidence(store: Store, state: RunState) -> None:
     """Deletes the intents of the evidence in this state's log, once it casts no more doubt."""
     for intent, entry in evidence_intents(store, Outcome.LOGGED):
-        hostnames = [entry.failed.host.hostname] if entry.failed else []
-        if dispute := entry.disputed:
-            hostnames += dispute.doubted + dispute.authors
+        hostnames: tuple[str, ...] = ()
+        if isinstance(entry, SelfTestFailed):
+            hostnames = (entry.failed.host.hostname,)
+        elif dispute := entry.disputed:
+            hostnames = dispute.doubted + dispute.authors
         if state.rechecks.doubted.intersection(hostnames):
             continue
         is_settled = intent.record.index < state.entries and not why_unproven(state, state.step)
