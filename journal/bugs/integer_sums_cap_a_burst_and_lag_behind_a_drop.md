@@ -4,6 +4,6 @@
 
 **Cause:** Quanta were set before a step's terms were known, so each guard against one error made the other worse.
 
-**Fix:** A step that saturates is computed again, and quanta fall at once. [The design](../uncapped-sums.md) has the numbers.
+**Fix:** A step that saturates, or whose whole gradient is under its quanta, is computed again, and quanta fall at once. [The design](../uncapped-sums.md) has the numbers.
 
 **Test:** `tests/optim/test_unbiased_sums.py` and `tests/training/test_second_tries.py`.
