@@ -94,7 +94,7 @@ def _bound(
                 return math.inf
             return 2 * (math.sqrt(shape[-1]) * math.prod(inputs[1:2]) + sum(inputs[2:]))
         case "attention":
-            (queries, keys, values, *_), (scale, rate) = inputs, node.floats
+            (queries, keys, values, *_), (scale, rate, *_) = inputs, node.floats
             scores = _SUM_SLACK * shape[-1] * (2 * queries) * (2 * keys) * max(scale, 1)
             mean = _SUM_SLACK * values / (1 - rate)
             return mean if max(scores, shape[1] * mean) <= _LARGEST else math.inf

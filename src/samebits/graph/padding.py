@@ -145,6 +145,8 @@ def _may_refuse(graph: Graph, index: int) -> bool:
         return not _is_below(graph, node.inputs[0], node.ints[0])
     if node.op == "expert_linear":
         return not _is_below(graph, node.inputs[2], node.ints[0])
+    if node.op == "attention":
+        return len(node.floats) > 2  # It has a finite mask.
     return node.op in ("integer", "sum", "cumsum") and graph.types[index].dtype == "int32"
 
 

@@ -193,6 +193,7 @@ def attention(
     mask: Tensor | None = None,
     window: int | None = None,
     sinks: Tensor | None = None,
+    penalty: float | None = None,
 ) -> Tensor:
     """Self-attention on tensors of shape [batch, length, heads * head_dim].
 
@@ -205,6 +206,8 @@ def attention(
     sees no key gives zeros. Generation takes a sequence as one document with no padding.
 
     `sinks` has a logit for each head. It joins the scores in the softmax, but has no value.
+    `penalty` is for a model that only lowers hidden scores by that much. A call is then refused
+    if its scores might outweigh that.
     """
     require(
         window is None or (type(window) is int and 0 < window < 2**31),
@@ -218,7 +221,8 @@ def attention(
     sunk = [] if sinks is None else [_sinks_by_query(sinks / scale, q, heads)]
     inputs = q, k, v, *sunk, *frequencies, *_documents(documents), *masks
     ints = (heads, causal, window) if window else (heads, causal)
-    return record("attention", *inputs, ints=ints, floats=(scale, dropout), name=name)
+    floats = (scale, dropout) if penalty is None else (scale, dropout, penalty)
+    return record("attention", *inputs, ints=ints, floats=floats, name=name)
 
 
 def _sinks_by_query(sinks: Tensor, q: Tensor, heads: int) -> Tensor:

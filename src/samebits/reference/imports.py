@@ -19,7 +19,7 @@ from samebits.arithmetic.machine import using_threads
 from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
-from samebits.graph.nodes import ParameterInfo
+from samebits.graph.nodes import Node, ParameterInfo
 from samebits.interop.pytorch.calls import ONE_MODE
 from samebits.interop.pytorch.model import Imported
 from samebits.job.comparison import (
@@ -182,13 +182,13 @@ def _plain_graph(job: Job, model: Imported, batch: int) -> Graph:
     """The model's graph in float32, for one row at a time, without dropout or adapters."""
     plain = {"precision": "fp32", "gradients": "fp32", "delay": 0, "leaf_rows": 1, "ramp": ()}
     graph = nn.trace(model, model.fields, replace(job.draft.train, batch=batch, **plain))
-    nodes = [
-        replace(node, floats=(*node.floats[:-1], 0.0))
-        if node.op in ("dropout", "attention")
-        else node
-        for node in graph.nodes
-    ]
-    return replace(graph, nodes=tuple(nodes))
+    return replace(graph, nodes=tuple(map(_without_dropout, graph.nodes)))
+
+
+def _without_dropout(node: Node) -> Node:
+    if node.op == "attention":
+        return replace(node, floats=(node.floats[0], 0.0, *node.floats[2:]))
+    return replace(node, floats=(0.0,)) if node.op == "dropout" else node
 
 
 def _as_stored(model: Imported, info: ParameterInfo, source: Array) -> Array:

@@ -7,6 +7,7 @@ from samebits.graph.nodes import Node, Type
 from samebits.graph.ops.base import Op, require, require_dtype
 
 Value = TypeVar("Value")
+LEAST_PENALTY = 1e4  # A score that is lowered by less may well get some weight.
 
 
 class Settings(NamedTuple):
@@ -34,7 +35,8 @@ class Attention(Op):
     """Inputs: queries, keys and values as [batch, length, columns]; any sinks, which are
     unscaled scores of [batch, length, heads]; then `optional_inputs`.
 
-    Ints: `Settings`. Floats: the scale of the scores, and the dropout rate.
+    Ints: `Settings`. Floats: the scale of the scores, the dropout rate, and for a finite mask
+    its penalty: see graph/finite_masks.py.
     """
 
     def constants(self, types: Sequence[Type]) -> Sequence[int]:
@@ -51,7 +53,8 @@ class Attention(Op):
 
     def infer(self, node: Node, types: Sequence[Type]) -> Type:
         q, k, v, *sinks = types[: learning_inputs(types)]
-        rest, (scale, rate) = types[learning_inputs(types) :], node.floats
+        rest = types[learning_inputs(types) :]
+        scale, rate, *penalty = node.floats
         heads, _, window = Settings(*node.ints)
         rotary = [x for x in rest if x.dtype == "float32"]
         require_dtype("The inputs of attention", "float32", q, k, v)
@@ -92,6 +95,10 @@ class Attention(Op):
             )
         require(window >= 0, f"The window of attention can't be {window}.")
         require(scale > 0, f"The scale of attention must be above 0, not {scale}.")
+        require(
+            len(penalty) < 2 and all(x >= LEAST_PENALTY for x in penalty),
+            f"A mask's penalty must be at least {LEAST_PENALTY:g}, not {penalty and penalty[0]}.",
+        )
         require(0 <= rate < 1, f"A dropout rate must be at least 0 and under 1, not {rate}.")
         require(
             all(dim % 2 == 0 and x.shape == (dim // 2,) for x in rotary),
@@ -118,4 +125,5 @@ class Attention(Op):
         return bool(kv_heads % tp_size and tp_size % kv_heads)
 
     def cached(self, node: Node, types: Sequence[Type]) -> int:
-        return types[1].shape[-1] + types[2].shape[-1]
+        lengths = 8 * node.ints[0] if node.floats[2:] else 0  # the room of two float64s a head
+        return types[1].shape[-1] + types[2].shape[-1] + lengths

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from samebits.arithmetic.floats import Array
+from samebits.graph.ops.attention import LEAST_PENALTY
 from samebits.interop.pytorch.calls import (
     ROWS,
     Call,
@@ -21,7 +22,7 @@ from samebits.interop.pytorch.calls import (
 from samebits.interop.pytorch.diagonals import all_of, elementwise, lower_triangle
 from samebits.interop.pytorch.rotary import without_rotary
 
-_NEVER = -1e4  # A score that is lowered by this much gets no weight in float32.
+_NEVER = -LEAST_PENALTY
 _NEVER_FOR_FLOATS = -1e30  # A spike in the data can raise a score by more than that.
 
 
@@ -74,10 +75,8 @@ class _Mask:
             value = bias["value"]
             if not all_of(elementwise(lambda x: (x == 0) | (x <= _NEVER), value)):
                 raise _Unfit
-            if not all_of(elementwise(lambda x: (x == 0) | (x <= _NEVER_FOR_FLOATS), value)):
-                self.weakest = _NEVER
-            elif not all_of(elementwise(lambda x: (x == 0) | np.isinf(x), value)):
-                self.weakest = max(self.weakest, _NEVER_FOR_FLOATS)
+            if not all_of(elementwise(lambda x: (x == 0) | np.isinf(x), value)):
+                self.excludes(float(elementwise(lambda x: np.where(x, x, -np.inf), value).max()))
             self.fixed.append(elementwise(np.equal, value, 0))
         elif source.op == "where" and _is_zero(source[1]) and self.excludes(source[2]):
             self.allow(self._as_seen(source[0], source, bias))
@@ -263,10 +262,12 @@ def _rewrite(
     alike &= k.shape[2:] == q.shape[2:]
     if not alike or scale <= 0 or any(x.batch != 0 or x.shape[0] != ROWS for x in (q, k, v)):
         raise _Unfit
-    if mask.minds_spikes and mask.weakest > _NEVER_FOR_FLOATS and any(map(_reads_floats, (q, k))):
+    is_finite = mask.minds_spikes and mask.weakest > _NEVER_FOR_FLOATS
+    if is_finite and any(map(_reads_floats, (q, k))):
         raise _Unfit
     causal, window = mask.pattern()
     q, k, scale, rotary = without_rotary(q, k, scale, buffers)
     settings = {"causal": causal, "window": window, "rotary": rotary, "scale": scale, "rate": rate}
     seen = {"keys": mask.keys, "padding": mask.padding, "sinks": mask.sinks}
-    call.become("attention", q=q, k=k, v=v, **seen, **settings)
+    penalty = -mask.weakest if is_finite and causal else None
+    call.become("attention", q=q, k=k, v=v, penalty=penalty, **seen, **settings)

@@ -114,6 +114,7 @@ def _attention(s: Scope, c: Call) -> Value:
         scale=c["scale"],
         dropout=c["rate"],
         window=c["window"],
+        penalty=c["penalty"],
         sinks=c["sinks"] and s[c["sinks"]].laid([1]).reshape(-1),
         documents=s.documents,
         mask=s.with_rows(reduce(and_, keys)) if keys else None,

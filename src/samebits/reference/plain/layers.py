@@ -8,6 +8,7 @@ import numpy as np
 
 from samebits.arithmetic import elementary, kernels, random
 from samebits.arithmetic.floats import F32, Array
+from samebits.graph.finite_masks import require_hidden, squared_lengths
 from samebits.graph.nodes import Shape
 from samebits.graph.ops.attention import Settings, learning_inputs, optional_inputs
 from samebits.reference.plain.primitives import (
@@ -119,7 +120,7 @@ def _rotary(x: Array, frequencies: Array | None, positions: Array, inverse: bool
 
 
 def attention(c: Context, q: Array, k: Array, v: Array, *rest: Array) -> Result:
-    (heads, causal, window), (scale, rate) = Settings(*c.node.ints), c.node.floats
+    (heads, causal, window), (scale, rate, *penalty) = Settings(*c.node.ints), c.node.floats
     frequencies, documents, mask = optional_inputs(c.input_types, (q, k, v, *rest))
     sequences, length, width = q.shape
     group = width // k.shape[2]  # the query heads that share one key and value head
@@ -149,6 +150,8 @@ def attention(c: Context, q: Array, k: Array, v: Array, *rest: Array) -> Result:
     queries = _rotary(by_head(q), frequencies, positions)
     keys = _rotary(by_head(k, heads // group), frequencies, positions).repeat(group, 2)
     values = by_head(v, heads // group).repeat(group, 2)
+    if penalty:
+        require_hidden(c.node, squared_lengths(queries, keys))
 
     def backward(dy: Array) -> list[Gradient]:
         dsinks = [np.empty_like(x) for x in sinks]

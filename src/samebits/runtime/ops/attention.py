@@ -13,6 +13,8 @@ from samebits.arithmetic.floats import Array
 from samebits.calls.builder import Builder, Decoding, Run
 from samebits.calls.site import Gradient, Lowered, Site
 from samebits.calls.views import View
+from samebits.graph.finite_masks import require_hidden, squared_lengths
+from samebits.graph.nodes import Node
 from samebits.graph.ops.attention import Settings, learning_inputs, optional_inputs
 from samebits.runtime import documents
 from samebits.runtime.ops import cached_attention
@@ -35,6 +37,10 @@ def _angles_at(cos: Array, sin: Array, frequencies: bytes, positions: Array) -> 
     """The tables grow by doubling, so that few are made."""
     tables = _rotary_tables(frequencies, max(256, 1 << int(positions.max()).bit_length()))
     cos[...], sin[...] = (table[positions] for table in tables)
+
+
+def _check_the_mask(node: Node, q: Array, k: Array, group: int, first: int) -> None:
+    require_hidden(node, squared_lengths(q, k, group, first))
 
 
 def attention(b: Builder, site: Site) -> Lowered:
@@ -64,11 +70,13 @@ class _Heads:
 
     def lower(self) -> Lowered:
         b, site = self.b, self.site
-        scale, rate = site.node.floats
+        scale, rate, *penalty = site.node.floats
         q = self._rotated(self._by_head(site.inputs[0], self.key_dim))
         k = self._rotated(self._used_heads(site.inputs[1], self.key_dim, "keys"))
         v = self._used_heads(site.inputs[2], self.value_dim, "values")
         q, k, v = (self._by_sequence(x) for x in (q, k, v))
+        if penalty:
+            self._check_the_mask(q, k)
         options: dict[str, object] = {
             "group": self.group,
             "first": self.first % self.group,
@@ -119,6 +127,15 @@ class _Heads:
             return gradients + [None] * (len(site.inputs) - len(gradients))
 
         return out.reshape(*b.shape(site.type)), backward
+
+    def _check_the_mask(self, q: View, k: View) -> None:
+        b, node = self.b, self.site.node
+        heads = self.group, self.first % self.group
+        if b.decoding:
+            name = f"lengths/{self.site.number}"
+            b.call(cached_attention.check_the_mask, node, b.decoding.pool, name, q, k, *heads)
+        else:
+            b.call(_check_the_mask, node, q, k, *heads)
 
     def _by_head(self, x: View, dim: int) -> View:
         return self.b.packed(x).reshape(self.sequences * self.length, -1, dim)

@@ -7,6 +7,18 @@ import numpy as np
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
 from samebits.calls.caches import CachePool
+from samebits.graph.finite_masks import require_hidden, squared_lengths
+from samebits.graph.nodes import Node
+
+
+def check_the_mask(
+    node: Node, pool: CachePool, name: str, q: Array, k: Array, group: int, first: int
+) -> None:
+    """The cache keeps the queries' lengths too, since a new key is hidden from old queries."""
+    pool.write(name, squared_lengths(q, k, group, first))
+    for cache, where in pool.new:
+        places = cache.places(0, cache.length + where.stop - where.start)
+        require_hidden(node, pool.arrays[name][None, :, places].swapaxes(1, 2))
 
 
 def attend(
