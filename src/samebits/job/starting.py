@@ -24,11 +24,12 @@ from samebits.interop.pytorch.transformers_models import (
 )
 from samebits.models.architecture import built_in_parts, table_of
 from samebits.models.arrays import FromArrays
+from samebits.models.lazy_arrays import unread_state
 from samebits.models.peft import FromAdapter
 from samebits.models.published_parts import changing_weights, from_each_source
 from samebits.models.renaming import by_models_names
 from samebits.models.trained import lineage
-from samebits.models.trained.naming import StateDict, starting_arrays
+from samebits.models.trained.naming import FOREIGN, StateDict, starting_arrays
 
 
 def as_weights(
@@ -108,10 +109,18 @@ def parts_and_ties(model: nn.Module, weights: models.Weights | None) -> Table:
         "other_architectures": parts[1:],
         "tied": msgspec.to_builtins(weights.tied) if isinstance(weights, FromArrays) else None,
         DRAWN_WITH: weights.seed if isinstance(weights, FromArrays) else None,
+        FOREIGN: _foreign_tensors(model, weights),
         EDITED: _edited_settings(model, weights),
         "adapter_held": sorted(weights.held) if isinstance(weights, FromAdapter) else None,
     }
     return {key: value for key, value in keys.items() if value}
+
+
+def _foreign_tensors(model: nn.Module, weights: models.Weights | None) -> list[str]:
+    """The starting tensors that an imported module has no place for."""
+    if not (isinstance(model, Imported) and isinstance(weights, FromArrays)):
+        return []
+    return sorted(set(weights.unused) - unread_state(model.module).keys())
 
 
 def _edited_settings(model: nn.Module, weights: models.Weights | None) -> Table:

@@ -24,6 +24,8 @@ from samebits.models.trained.model import Trained
 from samebits.store.evidence.ancestors import WEIGHTS_DIGEST
 from samebits.store.log.records import has_log
 
+FOREIGN = "foreign_tensors"  # in the sources: the starting tensors that an import's module hasn't
+
 
 class LazyTensor(NamedTuple):
     """Read only when it is needed, so that an export holds one tensor at a time."""
@@ -94,14 +96,15 @@ def _holds_several(trained: Trained) -> bool:
 
 
 def source_tensors(trained: Trained) -> dict[str, LazyTensor]:
-    """Every tensor of the source once."""
+    """Every tensor of the source once, but for an import only those of its module."""
     places, starting = source_places(trained), trained.starting
     if starting is None:
         return tensors_at(trained, places)
-    index = starting.index
+    index, foreign = starting.index, set(trained.sources.get(FOREIGN, ()))
     found = {
         name: LazyTensor(e.shape, partial(starting.rest, name), np.dtype(e.dtype))
         for name, e in index.rest.items()
+        if name not in foreign
     }
     for name, tied in _tied(trained, places).items():
         if name in found:
