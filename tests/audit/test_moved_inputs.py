@@ -307,12 +307,15 @@ def test_a_mixture_that_is_brought_must_have_the_runs_weights():
     assert samebits.train_reference(samebits.stored_job("run", mixture(3)), "run").step == 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Release 0.2.0 recorded no settings.")
-def test_a_run_whose_release_recorded_no_settings_keeps_them():
+def test_a_run_whose_release_recorded_no_settings_takes_the_defaults_and_says_so():
     run = shutil.copytree(LATER / "mixture", Path("mixture"))
     keys = PLACES | {"held_out.other.files": str(LATER / "inputs/other.npy")}
-    samebits.train_reference(None, run, overrides=keys)
-    assert steps_of(run) == (LATER / "mixture.txt").read_text()
+    events = []
+    samebits.train_reference(None, run, overrides=keys, on_event=events.append)
+    assert any("at their defaults" in x.text for x in events if isinstance(x, Notice))
+    texts = steps_of(run), (LATER / "mixture.txt").read_text()
+    found, wanted = ([line.split(" eval/")[0] for line in x.splitlines()] for x in texts)
+    assert found == wanted and texts[0] != texts[1]
 
 
 def test_a_host_with_a_config_is_told_to_leave_it_out_for_an_amendments_moved_data():

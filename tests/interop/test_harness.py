@@ -239,11 +239,12 @@ def test_an_export_with_bytes_says_how_to_evaluate_it(folder, tmp_path):
     assert ours == about(theirs)
 
 
-@pytest.mark.xfail(strict=True, raises=TypeError, reason="A start token is dropped from answers.")
-def test_hf_needs_no_option_for_an_export_with_bytes(folder, tmp_path):
-    samebits.export(folder / "run", tmp_path, tokenizer="bytes")
+def test_hf_fails_without_that_option_and_the_export_names_it(folder, tmp_path):
+    notes = samebits.export(folder / "run", tmp_path, tokenizer="bytes").notes
+    assert any("prefix_token_id=10" in note for note in notes)
     peer = needs.module("lm_eval.models.huggingface").HFLM(str(tmp_path), device="cpu")
-    peer.loglikelihood(requests("loglikelihood", ("", "Number")))
+    with pytest.raises(TypeError):
+        peer.loglikelihood(requests("loglikelihood", ("", "Number")))
 
 
 def test_a_cache_gives_no_other_imported_folders_scores(tmp_path):

@@ -14,6 +14,7 @@ from samebits.config import Settings
 from samebits.errors import Refused
 from samebits.reference.imports import require_as_in_pytorch
 from samebits.store import open_store
+from samebits.system import machine
 from tests import needs
 from tests.interop.pytorch import modules
 from tests.interop.pytorch.modules import VOCAB, torch
@@ -159,6 +160,7 @@ def test_what_would_train_otherwise_is_refused_before_a_step(tmp_path, message):
 
 
 @pytest.mark.parametrize(("limit", "batches"), [(32, None), (99, (64, 64)), (9999, (1, 1281))])
+@pytest.mark.skipif(machine.core_count() == 1, reason="On one core, no other process is started.")
 def test_other_processes_make_the_checks_exports(tmp_path, monkeypatch, limit, batches):
     monkeypatch.setattr(capture, "_WORTH_A_PROCESS", 0)
     job = job_of(Net(lambda m, h: h if len(h) < limit else 2 * h), batch=64, leaf_rows=1)

@@ -73,13 +73,14 @@ def test_a_plain_layer_that_was_given_lazy_data_is_refused(large):
     assert np.asarray(samebits.from_torch(head)[1].arrays()["weight"]).tolist() == weight.tolist()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PyTorch tells no class of it.")
-def test_a_plain_tensor_that_is_given_lazy_data_has_memory(large):
+def test_a_plain_tensor_gets_memory_by_a_copy_but_not_by_lazy_data(large):
+    weight = large(small("olmo2")).lm_head.weight
     plain = torch.zeros(1)
-    plain.data = large(small("olmo2")).lm_head.weight.data
+    plain.data = weight.data
     address = plain.data_ptr()  # To show the tensor would crash PyTorch.
     del plain
-    assert address
+    assert not address
+    assert torch.zeros(weight.shape).copy_(weight.data).tolist() == weight.tolist()
 
 
 def test_set_is_refused_and_not_lost(large):
