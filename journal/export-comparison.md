@@ -14,7 +14,7 @@ graph in float32 on real rows. If it doesn't, or nothing can be compared, nothin
 
 | Option | Why not |
 |---|---|
-| Import the stock class again, and require an equal graph | It would also catch an edit that no row reaches. But every harmless patch gives another graph, as may another version of PyTorch, and a capture takes longer than a pass. Not built. |
+| Import the stock class again, and require an equal graph | It would also catch an edit that no row reaches. But every harmless patch gives another graph, as may another version of PyTorch, and a capture takes longer than a pass. Not built at first: see [the last section](#equal-graphs-after-all). |
 | Compare on trained weights in the exporting process | That process may still have the patch. |
 | Write the weights without a config, with a note | In Python a note is easily missed, and `--overwrite` would replace a model that loads by one that doesn't. |
 
@@ -111,3 +111,34 @@ The operations are the same, and only the user's purpose differs. The same holds
 
 An edit that no compared row reaches does leave a trace, in the graph. But an equal graph from the stock class can only confirm. An unequal one shows nothing, since every harmless patch, wrapper,
 adapter and other version of PyTorch gives one too, and those must export. So the rows would still decide each case that they decide today, after a second capture. [A narrower comparison](bugs/export_misses_a_very_small_edit.md) came later.
+
+## Equal graphs after all
+
+Three guesses had grown around the rows: a record of the user's lines that branch, a search of 256 rows for the user's conditions, and a comparison of the numbers in two graphs. Each
+still let something through: a soft cap at 1,000, and a separator that no sampled row had. The section above took it as given that harmless patches must export. Giving that up
+removes the whole kind: the export now walks both graphs back from the logits, and they must be equal. The rows stay, since only they show that the files load under the right names.
+
+Far fewer harmless cases are asked than I had feared, since an import already rewrites norms, attention and rotary steps into one form. A fused norm, a subclass, `torch.compile`, DPO and adapters all still pass.
+Of the existing tests, three kinds now need `--as-class`: a hook that changes only gradients, a wrapper that makes its own mask and positions, and one that shifts a decoder's labels itself.
+
+The stock class must be imported as the run's module was. Each of these was a false refusal, or would have been one:
+
+| What differed | What is done |
+|---|---|
+| TP splits, dropout, adapters and balancing | The walk steps over them. A matrix is known by its tensor and its rows, however it is stored. |
+| eager or fused attention, which no config records | Both are tried. So a refusal costs two captures. |
+| A fused layer is cut into queries, keys and values only if it is used once. DPO uses it twice. | The stock import leaves whole what the run left whole. |
+| weights that were tied by hand | The stock model's names go through the run's aliases. |
+| A class token takes its rows from the first field by name, which may be the labels. | An input that only gives a shape isn't followed. |
+| a module or an export that was cast to 16 bits | A constant may be the other's, rounded to either 16-bit type. |
+| `logits_to_keep` | A cut of positions just before the output layer is allowed. |
+
+I had planned to number both graphs' values from their inputs, as for the built-in Llama. That needs to know which node is each argument. Walking back from the logits finds that out, and gives a place for the message.
+
+The kept rows could not go. Random tokens alone would do for text, but boxes, token types and images' placeholders need the data's ranges and layout.
+
+30 families of language models were each exported as they are, and loaded in bfloat16 with eager attention, a mask and adapters. All 30 passed the first way, and none the second at first:
+a mask's lowest number is another in each type, and rounding float32's gives infinity. One more failure was a bug in telling a field of the data behind a `detach`. All 60 pass now.
+A module that `.to()` has cast to 16 bits has rounded rotary frequencies. Where the import keeps their table as a constant, as with eager attention and a mask, it is still refused.
+
+The tests fork each comparison's process from one that has only imported the libraries. In the product it is still a new process, and one test keeps that.

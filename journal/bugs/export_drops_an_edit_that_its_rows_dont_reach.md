@@ -6,8 +6,10 @@
 
 **Cause:** Values on a few rows say nothing of a branch that they don't take.
 
-**Fix:** The capture records whether the user's code compares, clamps or looks up tokens or activations before the loss. Such a model needs `--as-class`.
+**First fix:** The capture recorded whether the user's code compares, clamps or looks up tokens or activations. Code that only made positions was left to the rows, which missed a rare separator.
 
-**Test:** `test_a_branch_that_no_compared_row_takes_needs_the_users_word` in `tests/exporting/test_as_loaded.py`.
+**Fix:** [The graphs must be equal](../export-comparison.md#equal-graphs-after-all) up to the logits.
 
-**Cost:** So does an exact copy of a stock model that has such a line.
+**Test:** `test_a_branch_that_no_compared_row_takes_needs_the_users_word` in `tests/interop/export/test_as_loaded.py`.
+
+**Cost:** A wrapper that makes its own mask or positions needs `--as-class`, even if that is harmless.

@@ -1,11 +1,7 @@
 """The rows that a run of a transformers model keeps, to check its exports.
 
 They have the padding of real rows, and made-up values, since a run is shared without its data.
-A user's code may treat some tokens specially. Its conditions must hold just where they really do.
 """
-
-from collections.abc import Iterator
-from contextlib import suppress
 
 import msgspec
 import numpy as np
@@ -13,45 +9,35 @@ from numpy.typing import NDArray
 
 from samebits.arithmetic import random
 from samebits.arithmetic.floats import Array
-from samebits.calls.group import Alone
 from samebits.config import Table
 from samebits.data.dataset import Batch, Dataset
 from samebits.data.text.tokenizer import as_list
-from samebits.errors import Refused, SamebitsError
-from samebits.graph.expressions import before_layout
-from samebits.graph.graph import LINEAR, Graph, needed_nodes
+from samebits.errors import Refused
+from samebits.graph.graph import Graph
 from samebits.graph.nodes import Constant
-from samebits.graph.origins import data_nodes
 from samebits.interop.hf.settings import text_settings
 from samebits.interop.pytorch.transformers_models import MODELS, TransformersModel
 from samebits.job.comparison import ROWS_SEARCHED, most_rows
-from samebits.runtime.program import Forward
 
 KEPT_ROWS = "kept_rows"  # in the sources: each field's values
 _MOST, _LEAST = 8, 2  # rows
 _MOST_BYTES = 2 << 20
-_MOST_COMPARED = 16  # values in a constant that are kept as special tokens
 _LAYOUT = ("position_ids", "token_type_ids", "documents")
 
 
 def rows_to_keep(graph: Graph, data: Dataset, sources: Table) -> Table:
-    """The key for a run's sources. There is none for large rows, if no export needs them, or if
-    made-up ones would take other branches.
-    """
+    """The key for a run's sources. There is none for large rows, or if no export needs them."""
     models = msgspec.convert(sources.get(MODELS, ()), list[TransformersModel])
     if KEPT_ROWS in sources or data.is_fed or not any(model.stock_class for model in models):
         return {}
     row_bytes = sum(np.empty(x.shape, x.dtype).nbytes for x in graph.fields.values())
     if _LEAST * row_bytes > _MOST_BYTES:
         return {}
-    real = chosen_rows(graph, data, models[0].config, sources, _MOST_BYTES // row_bytes)
+    real = chosen_rows(graph, data, models[0].config, _MOST_BYTES // row_bytes)
     if sum(x.nbytes for x in real.values()) > _MOST_BYTES:
         return {}
-    conditions = _conditions(graph, sources, real)
-    special = [*_special_tokens(models[0].config), *_compared_values(graph, conditions)]
+    special = _special_tokens(models[0].config)
     rows = {name: _made_up(name, values, special) for name, values in real.items()}
-    if conditions and not _meet_the_same(graph, conditions, real, rows):
-        return {}
     kept = {k: Constant(x.shape, graph.fields[k].dtype, x.tobytes()) for k, x in rows.items()}
     return {KEPT_ROWS: msgspec.to_builtins(kept)}
 
@@ -60,67 +46,6 @@ def _special_tokens(config: Table) -> list[int]:
     keys = config | text_settings(config)
     ids = (as_list(keys[key]) for key in keys if key.endswith(("_token_id", "_token_index")))
     return [id for each in ids for id in each if isinstance(id, int)]
-
-
-def _conditions(graph: Graph, sources: Table, rows: Batch) -> list[int]:
-    """The first comparisons and look-ups of the data's own values that reach a linear layer."""
-    if "transformers" in sources and not sources.get("own_code"):  # They are all the stock class's.
-        return []
-    nodes, data = graph.nodes, data_nodes(graph.nodes)
-    layers = [node.inputs[0] for node in nodes if node.op in LINEAR]
-    raw: set[int] = set()
-    found = []
-    for at in needed_nodes(nodes, layers) if layers else ():
-        node = nodes[at]
-        if node.op == "input":
-            if not _stays_real(node.name, rows[node.name]):
-                raw.add(at)
-        elif at in data and node.op != "positions" and not raw.isdisjoint(node.inputs):
-            table = {"take": 0, "embedding": 1}.get(node.op)
-            looks_up = table is not None and node.inputs[table] not in raw
-            if node.op in ("equal", "less") or looks_up:
-                found.append(at)
-            else:
-                raw.add(at)
-    return found
-
-
-def _compared_values(graph: Graph, conditions: list[int]) -> list[int]:
-    nodes, values = graph.nodes, []
-    sides = (side for at in conditions if nodes[at].op == "equal" for side in nodes[at].inputs)
-    for node in (nodes[before_layout(nodes, side)] for side in sides):
-        if node.op == "constant":
-            array = graph.constants[node.ints[0]].array()
-            if array.dtype.kind == "i" and array.size <= _MOST_COMPARED:
-                values += array.ravel().tolist()
-    return values
-
-
-def _outcomes(graph: Graph, conditions: list[int], rows: Batch) -> Iterator[list[Array]]:
-    """Each row's values of the conditions, which the next row's overwrite."""
-    forward = Forward(graph, conditions, 1, Alone(), {})
-    for at in range(len(next(iter(rows.values())))):
-        yield forward.run({name: x[at : at + 1] for name, x in rows.items()})
-
-
-def _meet_the_same(graph: Graph, conditions: list[int], real: Batch, made_up: Batch) -> bool:
-    pairs = zip(*(_outcomes(graph, conditions, rows) for rows in (real, made_up)), strict=True)
-    try:
-        return all(all(map(np.array_equal, *pair)) for pair in pairs)
-    except SamebitsError:  # A made-up value may be outside a table.
-        return False
-
-
-def _rows_that_branch(graph: Graph, conditions: list[int], rows: Batch) -> list[int]:
-    """The rows in which each condition's values have the least and greatest sum, unless all do."""
-    if not conditions:
-        return []
-    ranges = []
-    with suppress(SamebitsError):  # Training refuses such a row.
-        for values in _outcomes(graph, conditions, rows):
-            ranges.append([x.sum(dtype=float) * np.array([-1, 1]) for x in values])
-    found = np.argmax(ranges, 0)[np.ptp(ranges, 0) > 0].tolist() if ranges else []
-    return list(dict.fromkeys(found))
 
 
 def _stays_real(name: str, values: Array) -> bool:
@@ -154,10 +79,8 @@ def kept_rows(sources: Table) -> Batch | None:
     return {name: values.array() for name, values in fields.items()}
 
 
-def chosen_rows(
-    graph: Graph, data: Dataset, config: Table, sources: Table, most: int = _MOST
-) -> Batch:
-    """A few rows of a sample of `data`: the least to the most padded, and some that branch."""
+def chosen_rows(graph: Graph, data: Dataset, config: Table, most: int = _MOST) -> Batch:
+    """A few rows of a sample of `data`, from the least to the most padded."""
     if any(data.fields.get(name) != field for name, field in graph.fields.items()):
         raise Refused(f"The model reads {graph.fields}, but the data has {dict(data.fields)}.")
     sample = data.read(indices := _spread(len(data), ROWS_SEARCHED))
@@ -170,9 +93,7 @@ def chosen_rows(
             padding += (values == config.get("pad_token_id")).sum(1)
     sample = {name: sample[name].astype(x.dtype) for name, x in graph.fields.items()}
     count = max(most_rows(graph, min(most, _MOST)), _LEAST)
-    needed = _rows_that_branch(graph, _conditions(graph, sources, sample), sample)[: _MOST - _LEAST]
-    others = _spread(len(indices), max(count - len(needed), _LEAST))
-    chosen = list(dict.fromkeys([*np.argsort(padding, kind="stable")[others], *needed]))
+    chosen = np.argsort(padding, kind="stable")[_spread(len(indices), count)]
     return {name: values[chosen] for name, values in sample.items()}
 
 

@@ -149,7 +149,7 @@ def test_a_branch_that_no_compared_row_takes_needs_the_users_word(tmp_path):
     module.model.embed_tokens.register_forward_hook(
         lambda _, ids, x: torch.where(ids[0][..., None] == 2, -8 * x, x)
     )
-    with pytest.raises(samebits.Refused, match=r"decides by the data at .*torch\.where"):
+    with pytest.raises(samebits.Refused, match=r"The run has where in model\.embed_tokens"):
         export(trained(tmp_path / "run", *from_torch(module)), tmp_path / "out")
 
 
@@ -260,11 +260,12 @@ def from_padding(ids):
 
 
 @pytest.mark.parametrize("kind", ["olmo2", "gpt2", "lfm2"])
-def test_a_wrapper_may_make_a_mask_and_positions_from_its_padding(tmp_path, kind):
+def test_a_wrapper_that_makes_a_mask_and_positions_needs_the_users_word(tmp_path, kind):
     keys = {"layer_types": ["conv", "full_attention"], **HEADS} if kind == "lfm2" else {}
     run = trained(tmp_path / "run", *from_torch(WithArguments(small(kind, **keys), from_padding)))
-    export(run, tmp_path / "out")
-    assert_same_logits(run, load(tmp_path / "out"))
+    with pytest.raises(samebits.Refused, match="has another graph"):
+        export(run, tmp_path / "out")
+    assert_same_logits(run, load(uncompared(run, type(small(kind, **keys)).__name__)))
 
 
 @pytest.mark.parametrize("way", ["equal", "range", "table"])
@@ -288,14 +289,13 @@ def test_a_separator_that_sets_positions_is_not_hidden_by_made_up_rows(tmp_path,
     ids[:, -1] = ids[2, 3] = 4000  # The rows that are chosen by their padding only end with it.
     job = job_of(*from_torch(module), data := {"masked_ids": ids, "targets": ids})
     samebits.train_reference(job, run := tmp_path / "run")
-    with pytest.raises(samebits.Refused, match="differ" if way == "equal" else "Pass its data"):
+    with pytest.raises(samebits.Refused, match="has another graph"):
         export(run, tmp_path / "out")
     if way == "table":
-        with pytest.raises(samebits.Refused, match="differ"):
+        with pytest.raises(samebits.Refused, match="has another graph"):
             export(run, tmp_path / "out", data=data)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="The rows are a sample.")
 def test_nor_is_one_that_no_sampled_row_has(tmp_path):
     def positions(ids):
         return {"position_ids": (ids == 4000).long().cumsum(1) + torch.arange(ids.shape[1])}
@@ -305,7 +305,7 @@ def test_nor_is_one_that_no_sampled_row_has(tmp_path):
     module = WithArguments(small("gpt2", vocab_size=5000), positions)
     job = job_of(*from_torch(module), {"inputs": ids, "targets": ids})
     samebits.train_reference(job, tmp_path / "run")
-    with pytest.raises(samebits.Refused):
+    with pytest.raises(samebits.Refused, match="has another graph"):
         export(tmp_path / "run", tmp_path / "out")
 
 
@@ -317,10 +317,11 @@ def test_a_look_up_that_made_up_rows_would_miss_does_not_keep_a_job_from_trainin
     module.register_buffer("table", torch.arange(VOCAB) % 2)
     job = job_of(*from_torch(module), {"inputs": IDS + 4000, "targets": IDS})
     samebits.train_reference(job, tmp_path / "run")
-    assert kept_rows(job.sources) is None
+    with pytest.raises(samebits.Refused, match="--as-class"):
+        export(tmp_path / "run", tmp_path / "out")
 
 
-def test_a_wrapper_may_shift_its_labels_for_a_decoder(tmp_path):
+def test_a_wrapper_that_shifts_its_labels_for_a_decoder_needs_the_users_word(tmp_path):
     class Shifting(WithLoss):
         def forward(self, input_ids, labels):
             shifted = torch.nn.functional.pad(labels[:, :-1], (1, 0))
@@ -334,12 +335,13 @@ def test_a_wrapper_may_shift_its_labels_for_a_decoder(tmp_path):
     module = Shifting(transformers.T5ForConditionalGeneration(config))
     data = {"input_ids": IDS, "labels": np.where(np.tri(4, 9, 5), IDS, -100)}
     samebits.train_reference(job_of(*from_torch(module), data), tmp_path / "run")
-    assert "gives the run's outputs" in export(tmp_path / "run", tmp_path / "out").notes[-1]
+    with pytest.raises(samebits.Refused, match=r"has another graph.*outputs are close"):
+        export(tmp_path / "run", tmp_path / "out")
 
 
-def test_but_it_may_not_change_a_token(tmp_path):
+def test_so_does_one_that_changes_a_token(tmp_path):
     module = WithArguments(small("olmo2"), lambda ids: {"input_ids": ids.masked_fill(ids == 2, 5)})
-    with pytest.raises(samebits.Refused, match="decides by the data"):
+    with pytest.raises(samebits.Refused, match="makes or changes its input_ids"):
         export(trained(tmp_path / "run", *from_torch(module)), tmp_path / "out")
 
 
@@ -411,3 +413,14 @@ def test_transformers_4_takes_no_default_for_a_setting(tmp_path, kind, keys, wan
     assert_same_logits(run, load(out))
     again = trained(tmp_path / "again", *pretrained(out))
     assert_same_logits(again, load(out), step=0)
+
+
+def test_a_student_leaves_out_the_layers_that_only_its_teachers_folder_has(tmp_path):
+    student = small("olmo2", num_hidden_layers=1)
+    run = trained(
+        tmp_path / "run", from_torch(student)[0], saved(small("olmo2"), tmp_path / "base")
+    )
+    out = uncompared(run, "Olmo2ForCausalLM")
+    assert read_header(out / "model.safetensors")[1].keys() == student.state_dict().keys()
+    assert samebits.state_dict(run).keys() == student.state_dict().keys()
+    assert_same_logits(run, load(out))

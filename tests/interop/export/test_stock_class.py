@@ -113,7 +113,7 @@ def test_an_edited_copy_counts_even_before_training_reaches_the_edit(tmp_path, m
     module = code.LlamaForCausalLM(llama().config)
     module.gradient_checkpointing_enable()
     assert_refused(module, tmp_path, steps=60)
-    with pytest.raises(samebits.Refused, match="decides by the data"):
+    with pytest.raises(samebits.Refused, match="has another graph"):
         samebits.export(tmp_path / "run", tmp_path / "out", step=0)
 
 
@@ -156,13 +156,13 @@ def test_each_of_several_heads_counts(tmp_path):
     assert_refused(module, tmp_path, DATA | {"next_sentence_label": IDS[:, 0] % 2})
 
 
-def test_a_hook_that_rounds_otherwise_in_16_bits_is_no_edit(tmp_path):
+def test_a_hook_that_changes_only_gradients_needs_the_users_word(tmp_path):
     module = llama().bfloat16()
     module.model.norm.register_forward_hook(lambda _, x, y: 0.1 * y + 0.9 * y.detach())
-    assert_stock(module, tmp_path, CAUSAL)
+    assert_refused(module, tmp_path, match="has another graph")
 
 
-def test_nor_is_a_fused_norm_in_16_bits(tmp_path, monkeypatch):
+def test_a_fused_norm_in_16_bits_is_no_edit(tmp_path, monkeypatch):
     def fused(self, x):
         return torch.nn.functional.rms_norm(x, x.shape[-1:], self.weight, self.variance_epsilon)
 

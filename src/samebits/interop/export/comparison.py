@@ -17,6 +17,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.machine import using_threads
@@ -25,7 +26,7 @@ from samebits.data.dataset import Batch
 from samebits.errors import Refused
 from samebits.graph.graph import Graph, needed_nodes
 from samebits.interop.export import stock_process
-from samebits.interop.export.imported import unrounded_tensors
+from samebits.interop.export.imported import uncompiled, unrounded_tensors
 from samebits.interop.export.predictions import (
     fields_behind,
     labels_of,
@@ -33,7 +34,8 @@ from samebits.interop.export.predictions import (
     tokens_behind,
     with_all_positions,
 )
-from samebits.interop.export.settings import Settings, changed_setting, settings_of
+from samebits.interop.export.same_graph import Traced
+from samebits.interop.export.stock_graph import Claim
 from samebits.interop.hf import tensors
 from samebits.interop.hf.folder import CONFIG
 from samebits.interop.hf.load import WEIGHTS
@@ -59,13 +61,14 @@ class Comparison:
 
     trained: Trained
     class_name: str
+    prefix: str  # of the model of transformers in the module
     rows: Sequence[Batch]
     adapter: Path | None = None  # a folder for PEFT to load onto the stock model
 
     def difference(
         self, config: bytes, weights: Path, dtype: tensors.FloatName, loaded_in: str = "float32"
-    ) -> tuple[float, str | None]:
-        """The largest difference on any row, as a part of the largest output, and any setting's.
+    ) -> tuple[float, str]:
+        """The largest difference on any row, over the largest output, and any in the graphs.
 
         The stock model has the constants that it gets if it is `loaded_in` that type.
         """
@@ -79,8 +82,9 @@ class Comparison:
                 with using_threads(machine.core_count()):  # See interop/pytorch/near_ties.py.
                     choices = choices_of(graph, working(), row, [at])
                 np.savez(folder / f"choices.{number}", *choices.values())
+            (folder / stock_process.CLAIM).write_bytes(msgspec.msgpack.encode(self._claim()))
             self._run_stock(folder, config, weights, arguments, loaded_in)
-            gaps, changed = [], self._changed_setting(folder / "settings.json")
+            gaps, changed = [], (folder / stock_process.DIFFERENCE).read_text()
             with using_threads(machine.core_count()):
                 for number, (at, row) in enumerate(passes):
                     nodes = list({at, with_all_positions(graph, at)})
@@ -90,12 +94,18 @@ class Comparison:
                     del ours  # A row's logits can take gigabytes.
         return max(gaps), changed
 
-    def _changed_setting(self, stock: Path) -> str | None:
-        if not stock.exists():
-            return None
-        graph = self.trained.graph
-        ours = settings_of(graph, predictions(graph), set(self.trained.base_parameters))
-        return changed_setting(ours, msgspec.json.decode(stock.read_bytes(), type=Settings))
+    def _claim(self) -> Claim:
+        trained, graph = self.trained, self.trained.graph
+        places = {
+            name: replace(place, tensor=uncompiled(place.tensor))
+            for name, place in source_places(trained).items()
+        }
+        tied = trained.starting.index.aliases if trained.starting else {}
+        aliases = {uncompiled(name): uncompiled(first) for name, first in tied.items()}
+        adapters = frozenset(trained.rows.keys() - set(trained.base_parameters))
+        first_passes = {n * len(self.rows): at for n, at in enumerate(predictions(graph))}
+        run = Traced(graph, places, adapters)
+        return Claim(run, trained.train, first_passes, uncompiled(self.prefix), aliases)
 
     def _run_stock(
         self, folder: Path, config: bytes, weights: Path, arguments: Sequence[Batch], loaded_in: str
@@ -110,13 +120,7 @@ class Comparison:
             (folder / "parameters").mkdir()
         for number, named in enumerate(arguments):
             np.savez(folder / f"{number}.npz", allow_pickle=False, **named)
-        done = subprocess.run(
-            [sys.executable, "-P", stock_process.__file__, folder, self.class_name, loaded_in],
-            env=os.environ | _STOCK_SETTINGS,
-            stdin=subprocess.DEVNULL,
-            capture_output=True,
-            check=False,
-        )
+        done = _in_a_new_process(str(folder), self.class_name, loaded_in)
         if done.returncode < 0:
             raise Refused(f"Its process got signal {-done.returncode}, perhaps for lack of memory.")
         if done.returncode:
@@ -142,6 +146,16 @@ class Comparison:
         return working
 
 
+def _in_a_new_process(*arguments: str) -> subprocess.CompletedProcess[bytes]:
+    return subprocess.run(
+        [sys.executable, "-P", "-m", stock_process.__name__, *arguments],
+        env=os.environ | _STOCK_SETTINGS,
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        check=False,
+    )
+
+
 def _stock_arguments(graph: Graph, prediction: int, row: Batch) -> Batch:
     """The fields that a prediction is computed from, under transformers' names where those differ.
 
@@ -157,12 +171,13 @@ def _stock_arguments(graph: Graph, prediction: int, row: Batch) -> Batch:
         if sources != ["input_ids"] or size != row["input_ids"].size:
             arranged = Forward(graph, [tokens], 1, Alone(), {})
             for name in others if len(sources) == 1 else ():  # They are cut as the tokens are.
-                named[name] = arranged.run({sources[0]: row[name].astype(np.int32)})[0].copy()
+                (cut,) = arranged.run({sources[0]: row[name].astype(np.int32)})
+                named[name] = cut.astype(row[name].dtype)
             named["input_ids"] = arranged.run(row)[0].copy()
         masks = [x for x in others if x not in OF_TOKENIZERS and np.isin(row[x], (0, 1)).all()]
         if len(masks) == 1:
             named.setdefault("attention_mask", named[masks[0]])
-    return {name: x if x.dtype.kind == "f" else x.astype(np.int64) for name, x in named.items()}
+    return named
 
 
 def _stock_outputs(folder: Path, number: int, labels: set[str]) -> list[Array]:

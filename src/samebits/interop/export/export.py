@@ -76,10 +76,10 @@ def export(
     `adapter` are written alone, for PEFT. The weights' bytes don't depend on the layouts that
     trained them.
 
-    A model from PyTorch gets the config of a class of transformers only if that class gives the
-    run's outputs on a few rows, which come from its own data or from `data`. Otherwise the export
-    is refused. `as_class` takes the place of that comparison: it is the name of your own class, or
-    one such as "transformers.LlamaForCausalLM".
+    A model from PyTorch gets the config of a class of transformers only if that class has the
+    run's graph, and gives its outputs on a few rows, which come from its own data or from `data`.
+    Otherwise the export is refused. `as_class` takes the place of that comparison: it is the name
+    of your own class, or one such as "transformers.LlamaForCausalLM".
     """
     if dtype not in ("float32", "bfloat16"):
         raise Refused(f'dtype must be "float32" or "bfloat16", not {dtype!r}.')
@@ -100,7 +100,7 @@ def export(
         require_no_last_tokenizer(out, trained)
     check = None
     if contents.config and contents.claims_stock:
-        check = StockCheck(combined(checkpoints), contents.config, dataset)
+        check = StockCheck(combined(checkpoints), contents.config, contents.prefix, dataset)
     if contents.merged:
         _compare_adapter(contents, trained, dataset, notes)
     weights = folder.ADAPTER_WEIGHTS if adapter else WEIGHTS
@@ -150,7 +150,7 @@ def _compare_adapter(
     if not (model and model.config and model.claims_stock):
         return
     check, config = (
-        StockCheck(combined([trained]), model.config, data),
+        StockCheck(combined([trained]), model.config, model.prefix, data),
         folder.encoded(model.config),
     )
     with local_disk.temporary_folder() as name:

@@ -1,5 +1,5 @@
 """The rule for a model from PyTorch: its export names a class of transformers only if that class,
-unpatched, computes the trained function, or if the user has named it.
+unpatched, has the run's graph and gives its outputs, or if the user has named it.
 """
 
 import dataclasses
@@ -19,7 +19,6 @@ from samebits.interop.export.comparison import TOLERANCE, Comparison
 from samebits.interop.export.loss_terms import why_unclear
 from samebits.interop.export.predictions import predictions
 from samebits.interop.hf import tensors
-from samebits.interop.pytorch.own_branches import OWN_BRANCH
 from samebits.job.data_finder import DataFinder, eras_of
 from samebits.job.kept_rows import chosen_rows, kept_rows
 from samebits.models.trained.model import Trained
@@ -30,7 +29,7 @@ from samebits.store.log.run_log import RunLog
 class StockCheck:
     """Refuses at once if nothing can be compared, so that no weights are written in vain."""
 
-    def __init__(self, trained: Trained, config: Table, data: Dataset | None) -> None:
+    def __init__(self, trained: Trained, config: Table, prefix: str, data: Dataset | None) -> None:
         (self._name,) = config["architectures"]
         self._loaded_in = str(config.get("dtype"))
         if unclear := why_unclear(trained.graph):
@@ -44,7 +43,7 @@ class StockCheck:
             rows = _rows(trained, config, data)
         except Refused as reason:
             raise self._cannot_compare(reason) from None
-        self._comparison = Comparison(trained, self._name, rows)
+        self._comparison = Comparison(trained, self._name, prefix, rows)
 
     def require_same(
         self, config: bytes, weights: Path, dtype: tensors.FloatName, adapter: Path | None = None
@@ -60,16 +59,11 @@ class StockCheck:
         except (Refused, OSError) as reason:
             raise self._cannot_compare(reason) from None
         rows = f"{len(self._comparison.rows)} rows"
-        if gap <= TOLERANCE and (line := self._comparison.trained.sources.get(OWN_BRANCH)):
-            raise refusal_to_claim(
-                f"Your code decides by the data at {line}, so {rows} can't show that "
-                f"transformers' {self._name} computes the trained model on all others.",
-                self._name,
-            )
         if gap <= TOLERANCE and changed:
             raise refusal_to_claim(
-                f"transformers' {self._name} doesn't compute the trained model, which has "
-                f"{changed} that its config doesn't give. Their outputs are close on {rows}.",
+                f"transformers' {self._name} has another graph than the trained model. {changed} "
+                f"Their outputs are close on {rows}, which can't show that for all others. An "
+                "edit, a wrapper, or a run from other versions of the libraries can cause that.",
                 self._name,
             )
         if gap <= TOLERANCE:
@@ -92,13 +86,13 @@ def _rows(trained: Trained, config: Table, data: Dataset | None) -> list[Batch]:
     """Batches of one row each, from `data` or else from the run's own."""
     if data is not None:
         data.seal()
-        rows = chosen_rows(trained.graph, data, config, trained.sources)
+        rows = chosen_rows(trained.graph, data, config)
     elif fed := _fed_rows(trained):
-        rows = chosen_rows(trained.graph, fed, config, trained.sources)
+        rows = chosen_rows(trained.graph, fed, config)
     elif kept := kept_rows(trained.sources):
         rows = kept
     else:
-        rows = chosen_rows(trained.graph, _own_data(trained), config, trained.sources)
+        rows = chosen_rows(trained.graph, _own_data(trained), config)
     if {"inputs", "targets", "documents"} <= rows.keys():
         # transformers takes a row as one document. A 0 or a 1 here would be taken for a mask.
         rows = {**rows, "documents": np.full_like(rows["documents"], -1)}
@@ -120,10 +114,7 @@ def _fed_rows(trained: Trained) -> Dataset | None:
 
 def _own_data(trained: Trained) -> Dataset:
     """The training data of a run that keeps no rows, from the files that its config named."""
-    problem = (
-        "The run keeps no rows of its data, since they are large, its code decides by their "
-        "values, or it began before 0.5.0."
-    )
+    problem = "The run keeps no rows of its data, since they are large, or it began before 0.5.0."
     if "data" in trained.sources:
         finder = DataFinder(None, {}, trained.memo)
         for era in eras_of(RunLog.open(trained.name)):

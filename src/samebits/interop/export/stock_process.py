@@ -3,24 +3,29 @@
 It runs in a process of its own, which has none of the user's patches.
 Its folder has the model in `model`, and the arguments of each pass in `N.npz`. It writes the
 outputs of that pass to `N.OUTPUT.npy`. With experts, `choices.N.npz` has those that samebits chose.
-PEFT loads any `adapter` onto the model. `settings.json` gets the numbers in the class's graph.
+PEFT loads any `adapter` onto the model. `claim.msgpack` has the run's graph, and
+`difference.txt` gets where the class's parts from it, if it does.
 If there is a folder `parameters`, memory is short, and the model is kept in files there.
 """
 
 import copy
 import importlib
 import inspect
-import json
 import os
 import resource
-import runpy
 import sys
 import tempfile
-from contextlib import nullcontext, suppress
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import numpy as np
+
+from samebits.errors import Refused
+from samebits.interop.export.stock_graph import Claim, compared_outputs, difference
+
+CLAIM, DIFFERENCE = "claim.msgpack", "difference.txt"
 
 
 def main(folder: Path, class_name: str, loaded_in: str) -> None:
@@ -35,16 +40,41 @@ def main(folder: Path, class_name: str, loaded_in: str) -> None:
         model = stock.from_pretrained(folder / "model", **options)
     if loaded_in != "float32":
         _round_constants(model, getattr(torch, loaded_in))
-    with suppress(Exception):  # The user may have patched the class just so that it imports.
-        from samebits.interop.export.settings import stock_settings
-
-        found = stock_settings(torch, model.eval(), _arguments(model, folder / "0.npz"))
-        (folder / "settings.json").write_text(json.dumps(found))
+    claim = msgspec.msgpack.decode((folder / CLAIM).read_bytes(), type=Claim)
+    (folder / DIFFERENCE).write_text(_difference(model.eval(), claim, folder))
     if (folder / "adapter").exists():
         peft = importlib.import_module("peft")
         model = peft.PeftModel.from_pretrained(model, folder / "adapter").get_base_model()
     for path in folder.glob("[0-9]*.npz"):
         _run_pass(model.eval(), path)
+
+
+def _difference(model: Any, claim: Claim, folder: Path) -> str:
+    """No config says which of the class's two ways of attention the run's module had."""
+    usual = model.config._attn_implementation
+    ways = [usual, "eager"]
+    if all(node.op != "attention" for node in claim.run.graph.nodes):
+        ways.reverse()
+    found = []
+    for way in dict.fromkeys(ways):
+        model.set_attn_implementation(way)
+        found.append(_first_difference(model, claim, folder))
+        if not found[-1]:
+            break
+    model.set_attn_implementation(usual)
+    return found[0] if all(found) else ""
+
+
+def _first_difference(model: Any, claim: Claim, folder: Path) -> str:
+    torch = importlib.import_module("torch")
+    for number, prediction in claim.predictions.items():
+        arguments = _arguments(model, folder / f"{number}.npz")
+        try:
+            if found := difference(torch, model, claim, prediction, arguments):
+                return found
+        except Refused as error:  # The user may have patched the class just so that it imports.
+            return f"That class can't be imported as it is. {error}"
+    return ""
 
 
 def _round_constants(model: Any, dtype: Any) -> None:
@@ -61,11 +91,10 @@ def _round_constants(model: Any, dtype: Any) -> None:
 def _run_pass(model: Any, path: Path) -> None:
     torch = importlib.import_module("torch")
     arguments = {name: torch.from_numpy(x) for name, x in _arguments(model, path).items()}
+    arguments = {name: x if x.is_floating_point() else x.long() for name, x in arguments.items()}
     with torch.no_grad(), _same_choices(path.with_name(f"choices.{path.name}")):
         output = model(**arguments, return_dict=True)
-    tensors = {name: x for name, x in output.items() if torch.is_tensor(x) and x.ndim}
-    logits = {name: x for name, x in tensors.items() if name.endswith("logits")}
-    for name, tensor in (logits or tensors).items():
+    for name, tensor in compared_outputs(torch, output).items():
         np.save(path.with_suffix(f".{name}.npy"), tensor.numpy())
 
 
@@ -103,8 +132,8 @@ def _load_into_files(stock: Any, folder: Path, options: dict[str, Any]) -> Any:
 def _same_choices(path: Path) -> Any:
     if not path.exists():
         return nullcontext()
-    near_ties = runpy.run_path(str(Path(__file__).parents[1] / "pytorch/near_ties.py"))
-    return near_ties["SameChoices"](list(np.load(path).values()))
+    near_ties = importlib.import_module("samebits.interop.pytorch.near_ties")
+    return near_ties.SameChoices(list(np.load(path).values()))
 
 
 def _arguments(model: Any, path: Path) -> dict[str, Any]:

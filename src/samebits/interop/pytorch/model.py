@@ -26,14 +26,12 @@ from samebits.interop.pytorch.calls import (
 from samebits.interop.pytorch.freezing import ModuleParameter
 from samebits.interop.pytorch.installed_code import runs_users_code
 from samebits.interop.pytorch.module_weights import require_unchanged, weights_of
-from samebits.interop.pytorch.own_branches import OWN_BRANCH, own_branch
 from samebits.interop.pytorch.parameters import declared
 from samebits.interop.pytorch.recognition import READ_WHOLE, has_unclear_windows, recognized
 from samebits.interop.pytorch.saved_experts import recorded_names
 from samebits.interop.pytorch.scope import Scope
 from samebits.interop.pytorch.transformers_models import (
     layers_that_do_more,
-    models_in,
     recorded_configs,
     recorded_tensors,
 )
@@ -100,6 +98,7 @@ class Imported(Placed):
     bias_rate = 0.0
     needs_weight = False  # whether a batch without weight would lose the loss's penalty
     rules: Rules = NEWEST_RULES  # by which `read` recognizes layers
+    uncut: frozenset[str] = frozenset()  # the fused weights that `read` must leave whole
     origin: Table | None = None  # the `[model]` table of a published one
 
     def __init__(
@@ -263,9 +262,6 @@ class Imported(Placed):
         own: Table = {"own_code": True} if "transformers" in configs and self.has_own_code() else {}
         if has_unclear_windows(self._module, self._calls):
             own[MOVED_LAYERS] = True
-        prefixes = tuple(prefix for prefix, _ in models_in(self._module))
-        if configs and (line := own_branch(self._calls, prefixes)):
-            own[OWN_BRANCH] = line
         return {"captured_with": versions} | configs | own | recorded_names(self._module)
 
     def read(self, batch: int) -> None:
@@ -284,7 +280,7 @@ class Imported(Placed):
         if self.bias_rate:
             router_biases.recognize(self._module, loss)
         self._calls = recognized(
-            self._module, loss, self._metrics.values(), self._rounds, self.rules
+            self._module, loss, self._metrics.values(), self._rounds, self.rules, self.uncut
         )
         self.splits = splits.choose(self._calls, self._wishes)
         self._parameters, self.places = declared(self._module, self._calls, self.splits)

@@ -17,7 +17,12 @@ READ_WHOLE = {*KNOWN, *patterns.PARTS}  # Any other operation is read as PyTorch
 
 
 def recognized(
-    module: Any, loss: Call, metrics: Collection[Call], rounds: bool, rules: int
+    module: Any,
+    loss: Call,
+    metrics: Collection[Call],
+    rounds: bool,
+    rules: int,
+    uncut: Collection[str],
 ) -> list[Call]:
     """The calls behind the `loss`, rewritten. `rounds` is whether the run's products do."""
     buffers = [c["value"] for c in in_order(loss) if c.op == "constant" and len(c.shape) == 1]
@@ -27,7 +32,7 @@ def recognized(
     recurrences.recognize(loss)
     attention.recognize(loss, buffers, rules)
     rotary.recognize_partial(loss, buffers)
-    splits.cut_fused(loss)
+    splits.cut_fused(loss, uncut)
     splits.gather_shared_heads(loss)
     calls = in_order(loss)
     for call in calls:

@@ -1,7 +1,7 @@
 """Chooses how the TP group splits each parameter, and cuts fused layers into their parts."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from dataclasses import replace
 from fnmatch import fnmatchcase
 from typing import Literal, get_args
@@ -14,16 +14,17 @@ _LEAST_DEGREE = 4  # A pair of layers whose width allows less would limit all th
 _SMALL_TABLE = 16
 
 
-def cut_fused(root: Call) -> None:
+def cut_fused(root: Call, uncut: Container[str]) -> None:
     """Makes a layer of each part of one that is sliced at once, such as queries, keys and values.
 
     Otherwise a rank's columns would be all queries or all keys, and it would need the others'.
+    The weights in `uncut` stay whole.
     """
     calls = in_order(root)
     read_by, learning = readers(calls), with_gradient(root)
     for layer in calls:
         owned = [layer[key] for key in ("weight", "bias") if layer[key] is not None]
-        if layer.op != "dense" or any(len(read_by[each]) > 1 for each in owned):
+        if layer.op != "dense" or any(len(read_by[x]) > 1 or x["name"] in uncut for x in owned):
             continue
         chain = [(layer, len(layer.shape) - 1)]
         while len(after := read_by[chain[-1][0]]) == 1:
