@@ -181,6 +181,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Checkpoints that describe themselves](checkpoints-that-describe-themselves.md)
 - [No reader answers from before a rewind or a void that it could see](readers-and-rewinds.md)
 - [Durability on a MinIO with several drives](several-drives.md)
+- [Which replies of a bucket count](replies-of-a-bucket.md)
 - [Every step a checkpoint](every-step-a-checkpoint.md)
 - [Frozen weights, stored once](frozen-weights-once.md)
 - [Intents: a void is stored beside the checkpoints before it is logged](intents.md)

@@ -5,6 +5,7 @@ import math
 import pytest
 
 from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.actions import Terminate
 from samebits.cluster.protocol.commit_tracker import CommitTracker, History
 from samebits.cluster.protocol.time_kept import RecentTimes, TimeKept
 from samebits.config import Checkpoints
@@ -90,12 +91,14 @@ def test_hosts_that_wait_to_join_cost_their_share():
     assert last_times(world).shares()["waiting"] == pytest.approx(2 * 2 / (6 * 7 + 2 * 2), rel=0.02)
 
 
-def test_the_share_is_of_all_the_seconds_that_hosts_were_alive_through_a_stated_notice():
-    world = fleet(10, notice=120)
+@pytest.mark.parametrize("by_the_cloud", [False, True])
+def test_the_share_is_of_all_the_seconds_that_hosts_were_alive_through_a_notice(by_the_cloud):
+    world = fleet(10, notice=600 if by_the_cloud else 120)
     began = world.now - last_times(world).kept
     lives = dict.fromkeys(world.hosts, (began, math.inf))
     for host in members(world)[:3]:
-        host.terminate()
+        host.told_to_leave = True
+        host.deliver(Terminate(deadline=world.now + 120 if by_the_cloud else None))
         lives[host] = began, world.now + 120
     reach(world, 20)
     lives |= {Host(world): (world.now, math.inf) for _ in range(4)}

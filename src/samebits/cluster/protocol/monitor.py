@@ -82,8 +82,8 @@ class GenerationMonitor:
         self.overdue.advance()
         self._context.silence_limit = self._silence_limit()
         leavers = self._leavers()
-        notices = dict.fromkeys(leavers, self._context.setup.settings.cluster.notice or 0.0)
-        members = self._membership.members
+        members, stated = self._membership.members, self._context.setup.settings.cluster.notice
+        notices = {name: members[name].pong.seconds_left or stated or 0.0 for name in leavers}
         tracker.time_kept.on_hosts(members, self._planned, notices, self._context.now)
         if leavers:
             self._timing.on_leaving(leavers, min(members[name].deadline for name in leavers))
