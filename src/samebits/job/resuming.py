@@ -52,8 +52,11 @@ def _is_the_same_built_in(job: Job, stored: Spec, log: RunLog) -> bool:
     own = job.spec
     if own.graph == stored.graph or "data" not in job.sources or own.model is None:
         return False
-    is_same = (own.model, own.train, own.lora) == (stored.model, stored.train, stored.lora)
-    return is_same and own.data == stored.data and "data" in log.sources()
+    ours, theirs = (
+        (spec.model, spec.train, spec.lora, spec.data, spec.graph.parameters, spec.graph.fields)
+        for spec in (own, stored)
+    )
+    return ours == theirs and "data" in log.sources()
 
 
 def has_only_newer_rules(job: Job, stored: Graph) -> bool:
