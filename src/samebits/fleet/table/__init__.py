@@ -1,0 +1,12 @@
+"""The leader's side of the fleet's step, with no I/O or clock of its own. Start at `table`.
+
+    hosts      what each member has last said
+    status     how far each shard has got, by what its owner has said
+    owners     which host owns each shard
+    leaves     which host computes each leaf
+    steps      the committed step and the two open ones: their tries, decisions and hashes
+    saves      the full saves under way
+    deadlines  which hosts hold up the others
+
+It remembers nothing that the log and the hosts' next reports can't tell another leader.
+"""

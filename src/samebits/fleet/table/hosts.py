@@ -1,0 +1,54 @@
+"""What the leader knows of each member."""
+
+import math
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from samebits.fleet.messages import Claim, Member, Report, Serial
+
+
+class FleetHost(NamedTuple):
+    """A host that the log names. One with a notice must be gone when it `leaves_at`."""
+
+    member: Member
+    cores: int = 1
+    leaves_at: float = math.inf
+
+    @property
+    def is_leaving(self) -> bool:
+        return self.leaves_at < math.inf
+
+
+@dataclass
+class HostView:
+    """Only a report that answers a table since the host `joined` counts."""
+
+    host: FleetHost
+    joined: Serial
+    moved_at: float
+    report: Report = field(default_factory=lambda: Report(0, Serial()))
+    unseen_claims: list[Claim] = field(default_factory=list)
+    told: Serial = field(default_factory=Serial)
+    leaf_seconds: float = 0.0  # of its last leaf
+
+    @property
+    def name(self) -> str:
+        return self.host.member.name
+
+    @property
+    def has_reported(self) -> bool:
+        return self.report.number > 0
+
+    @property
+    def room(self) -> int:
+        return self.report.room - len(self.unseen_claims)
+
+    def take(self, report: Report, now: float) -> bool:
+        """Returns whether the report is news."""
+        if report.seen < self.joined or report.number <= self.report.number:
+            return False
+        if report.moves != self.report.moves or report.facts:
+            self.moved_at = now
+        self.report = report
+        self.unseen_claims = [claim for claim in self.unseen_claims if claim.serial > report.seen]
+        return True

@@ -1,0 +1,120 @@
+"""Which host computes each leaf. A leaf that some total lacks is given out until all have it."""
+
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from statistics import median
+
+from samebits.fleet.messages import Claim, LeafResult, Serial, TryId
+from samebits.fleet.table.hosts import HostView
+
+# An owner's report may come so long after that of the sender whose frames it has taken.
+REPORT_LAG = 1.0
+# In usual leaves' times: a late leaf gets a backup on a host that would idle, or before other work.
+LATE, OVERDUE = 1.5, 3.0
+LEAVERS_MARGIN = 1.3  # times its last leaf, which must fit in a leaver's notice
+_TIMES_KEPT = 64
+
+
+class TryLeaves:
+    """The leaves of one try. `results` has the first for each, and the host that gave it."""
+
+    def __init__(self, id: TryId, count: int) -> None:
+        self.id, self.count = id, count
+        self.results: dict[int, tuple[str, LeafResult]] = {}
+        self.added = 0  # a bit for each leaf that every total has
+        self.coming: dict[int, set[str]] = {}  # from these hosts
+        self.coming_at: dict[int, float] = {}  # when it last was
+        self.due_from: dict[int, float] = {}  # when it was last given out, or an heir came for it
+
+    def lacking(self) -> Iterator[int]:
+        for leaf in range(self.count):
+            if not (self.added >> leaf & 1 and leaf in self.results):
+                yield leaf
+
+
+class Leaves:
+    """A leaf is overdue only after `patience` more seconds."""
+
+    def __init__(self, patience: float, next_serial: Callable[[], Serial]) -> None:
+        self._patience, self._next_serial = patience, next_serial
+        self.tries: dict[TryId, TryLeaves] = {}  # the older step's first
+        self._times = deque[float](maxlen=_TIMES_KEPT)
+
+    def open(self, counts: dict[TryId, int]) -> None:
+        self.tries = {id: self.tries.get(id) or TryLeaves(id, n) for id, n in counts.items()}
+
+    def note(self, hosts: Iterable[HostView], now: float) -> None:
+        """Works out from the last reports what is coming."""
+        for each in self.tries.values():
+            each.coming = {}
+        for host in hosts:
+            coming = [(claim.id, claim.leaf) for claim in host.unseen_claims]
+            for leaf in host.report.leaves:
+                if leaf.coming:
+                    coming.append((leaf.id, leaf.leaf))
+                if leaf.result and leaf.id in self.tries:
+                    self._note_result(host, self.tries[leaf.id], leaf.leaf, leaf.result)
+            for id, number in coming:
+                if leaves := self.tries.get(id):
+                    leaves.coming.setdefault(number, set()).add(host.name)
+                    leaves.coming_at[number] = now
+                    leaves.due_from.setdefault(number, now)
+
+    def put_off(self, now: float) -> None:
+        """While an heir has yet to take frames, no leaf is late for want of them."""
+        for each in self.tries.values():
+            each.due_from |= dict.fromkeys(each.results, now)
+
+    def give_out(self, hosts: Iterable[HostView], last_step: int, now: float) -> None:
+        """The fastest hosts get the older step's leaves."""
+        free = sorted((host for host in hosts if host.room > 0), key=lambda x: x.leaf_seconds)
+        tries = [each for each in self.tries.values() if each.id.step <= last_step]
+        for leaves, leaf in self._by_urgency(tries, now) if free else ():
+            able = (host for host in free if self._can_take(host, leaves, leaf, now))
+            if host := next(able, None):
+                host.unseen_claims.append(Claim(self._next_serial(), leaves.id, leaf))
+                leaves.coming.setdefault(leaf, set()).add(host.name)
+                leaves.coming_at[leaf] = leaves.due_from[leaf] = now
+                if not (free := [host for host in free if host.room > 0]):
+                    return
+
+    def is_awaited(self, host: str) -> bool:
+        """Whether some total lacks a leaf that this host is bringing."""
+        tries = self.tries.values()
+        return any(host in x.coming.get(leaf, ()) for x in tries for leaf in x.lacking())
+
+    def _note_result(
+        self, host: HostView, leaves: TryLeaves, leaf: int, result: LeafResult
+    ) -> None:
+        if leaf not in leaves.results:
+            leaves.results[leaf] = host.name, result
+            host.leaf_seconds = result.seconds
+            self._times.append(result.seconds)
+
+    def _by_urgency(
+        self, tries: Sequence[TryLeaves], now: float
+    ) -> Iterator[tuple[TryLeaves, int]]:
+        usual = median(self._times) if self._times else None
+
+        def late(leaves: TryLeaves, factor: float, more: float) -> Iterator[tuple[TryLeaves, int]]:
+            for leaf in leaves.lacking() if usual is not None else ():
+                waited = now - leaves.due_from.get(leaf, now)
+                if leaf in leaves.coming and waited > factor * (usual or 0) + more:
+                    yield leaves, leaf
+
+        for leaves in tries:
+            for leaf in leaves.lacking():
+                is_new = leaf not in leaves.coming_at
+                if is_new or now - leaves.coming_at[leaf] > REPORT_LAG:
+                    yield leaves, leaf
+            yield from late(leaves, OVERDUE, self._patience)
+        for leaves in tries[:1]:
+            yield from late(leaves, LATE, REPORT_LAG)
+
+    def _can_take(self, host: HostView, leaves: TryLeaves, leaf: int, now: float) -> bool:
+        if leaves.id.step not in host.report.ready or host.name in leaves.coming.get(leaf, ()):
+            return False
+        if not host.host.is_leaving:
+            return True
+        needed = LEAVERS_MARGIN * host.leaf_seconds + REPORT_LAG
+        return host.leaf_seconds > 0 and now + needed < host.host.leaves_at

@@ -1,0 +1,78 @@
+"""Which host owns each shard. One moves only if its owner goes, or to even out the loads."""
+
+import heapq
+from collections.abc import Callable, Mapping, Sequence
+
+from samebits.fleet.messages import Ownership, Serial
+
+UNEVEN = 1.15  # times the mean load, above which a host gives shards away
+INTAKE = 1 / 3  # of the mean load, which a host may take in a step to even out the loads
+
+Cores = Mapping[str, int]  # of the hosts that may get shards
+
+
+class Owners:
+    """`of` has each shard's ownership. `handed` has the tenure that its donor had."""
+
+    def __init__(self, sizes: Sequence[int], next_serial: Callable[[], Serial]) -> None:
+        self._sizes, self._next_serial = sizes, next_serial
+        self.of = [Ownership("", Serial())] * len(sizes)
+        self.handed: dict[int, Serial] = {}
+        self._largest_first = sorted(range(len(sizes)), key=lambda shard: -sizes[shard])
+
+    def adopt(self, owners: Sequence[Ownership]) -> None:
+        """Takes over the latest tenures that an earlier leader gave."""
+        pairs = zip(self.of, owners, strict=True)
+        self.of = [max(pair, key=lambda each: each.tenure) for pair in pairs]
+
+    def loads(self) -> dict[str, int]:
+        loads: dict[str, int] = {}
+        for size, owner in zip(self._sizes, self.of, strict=True):
+            loads[owner.host] = loads.get(owner.host, 0) + size
+        return loads
+
+    def replace_the_gone(
+        self, staying: Cores, is_here: Callable[[str], bool], has_state: Callable[[int], bool]
+    ) -> None:
+        """Gives the largest such shard to the least loaded host, and so on."""
+        loads = self.loads()
+        heirs = [(loads.get(host, 0) / cores, host) for host, cores in staying.items()]
+        heapq.heapify(heirs)
+        for shard in self._largest_first:
+            owner = self.of[shard]
+            if owner.donor and (has_state(shard) or not is_here(owner.donor)):
+                owner = self.of[shard] = Ownership(owner.host, owner.tenure)
+                self.handed.pop(shard, None)
+            if owner.host in staying or not heirs:
+                continue
+            load, heir = heirs[0]
+            heapq.heapreplace(heirs, (load + self._sizes[shard] / staying[heir], heir))
+            self._move(shard, heir, hands_over=is_here(owner.host) and has_state(shard))
+
+    def even_out(self, cores: Cores, has_state: Callable[[int], bool]) -> None:
+        """Moves shards from the most loaded hosts, if that lowers the larger of the two loads."""
+        held = self.loads()
+        loads = {host: held.get(host, 0) / count for host, count in cores.items()}
+        mean = sum(self._sizes) / max(sum(cores.values()), 1)
+        intake = dict.fromkeys(cores, INTAKE * mean)
+        for shard in self._largest_first:
+            donor, size = self.of[shard].host, self._sizes[shard]
+            if not (intake and loads.get(donor, 0) > UNEVEN * mean and has_state(shard)):
+                continue
+            heir = min(intake, key=loads.__getitem__)
+            gain = size / cores[heir]
+            if (loads[heir] + gain) * UNEVEN < loads[donor]:
+                self._move(shard, heir, hands_over=True)
+                loads[donor] -= size / cores[donor]
+                loads[heir] += gain
+                intake[heir] -= gain
+                if intake[heir] <= 0:
+                    del intake[heir]
+
+    def _move(self, shard: int, heir: str, hands_over: bool) -> None:
+        """An owner that has no state yet passes on its own donor."""
+        last = self.of[shard]
+        if hands_over:
+            self.handed[shard] = last.tenure
+        donor = last.host if hands_over else last.donor
+        self.of[shard] = Ownership(heir, self._next_serial(), donor)

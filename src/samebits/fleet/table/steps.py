@@ -1,0 +1,185 @@
+"""The committed step and the two open ones: their tries, their decisions and their hashes."""
+
+from collections.abc import Sequence
+from operator import add
+
+import msgspec
+import numpy as np
+from blake3 import blake3
+from msgspec.structs import replace
+
+from samebits.arithmetic import tree
+from samebits.arithmetic.tree import Span
+from samebits.errors import Diverged
+from samebits.fleet import hashes
+from samebits.fleet.messages import (
+    Commit,
+    Decided,
+    Hashes,
+    LeafResult,
+    NamedSums,
+    OpenStep,
+    Summed,
+    TryId,
+)
+from samebits.fleet.shards import StateShard
+from samebits.optim import clipping, optimizer, quanta, schedules
+from samebits.results import digest, metrics, worst_rows
+from samebits.results.record import StepRecord
+from samebits.spec import Spec
+from samebits.store.log.entries import Checkpoint
+
+
+class UnvouchedState(Diverged):
+    """The shards don't add up to the committed digest, and nothing says which is wrong."""
+
+
+def digest_of(shards: Sequence[Hashes]) -> str:
+    return digest.finish(digest.add_encoded(each.digest for each in shards))
+
+
+class Steps:
+    """`digest` is that of `commit.step`, which for the initial state only the shards can tell.
+
+    Once the next step is `decided`, its `record` lacks only the digest and what the hosts did.
+    """
+
+    def __init__(
+        self, spec: Spec, shards: Sequence[StateShard], fleet: int, chain: tuple[Checkpoint, ...]
+    ) -> None:
+        self._spec, self._shards = spec, shards
+        self.fleet = fleet
+        self._origin = fleet, blake3(spec.encode()).digest()
+        self.commit = Commit(chain[-1].step if chain else 0, chain)
+        self.digest = chain[-1].digest if chain else ""
+        self.is_vouched = False
+        self.decided: Decided | None = None
+        self.record: StepRecord | None = None
+        self._decided_from: list[tuple[object, ...]] = []
+
+    @property
+    def next(self) -> OpenStep | None:
+        return self.commit.open[0] if self.commit.open else None
+
+    def adopt(self, known: Commit) -> None:
+        """Goes on with the steps that an earlier leader opened, so that no pass waits."""
+        step = self.commit.step
+        if known.step <= step:
+            tries = [*self.commit.open, *(each for each in known.open if each.id.step > step)]
+            latest = {x.id.step: x for x in sorted(tries, key=lambda x: x.attempt.number)}
+            states = known.states if known.step == step else ()
+            still_open = tuple(latest[each] for each in sorted(latest))
+            self.commit = replace(self.commit, states=self.commit.states or states, open=still_open)
+
+    def vouch(self, shards: Sequence[Hashes]) -> None:
+        """Takes every owner's hashes of the committed step, if they add up to its digest."""
+        found = digest_of(shards)
+        if self.digest not in ("", found):
+            raise UnvouchedState(
+                f"The hosts' state after step {self.commit.step} has the digest {found[:16]}, but "
+                f"the log has {self.digest[:16]}. Nothing was trained on it."
+            )
+        self._open_after(self.commit.step, self.commit.chain, shards)
+
+    def on_committed(self, chain: tuple[Checkpoint, ...], shards: Sequence[Hashes]) -> None:
+        self.decided = self.record = None
+        self._open_after(chain[-1].step, chain, shards)
+
+    def settle(self, summed: Sequence[Summed], results: Sequence[LeafResult]) -> None:
+        """Decides the next step from its whole totals, or opens its second try."""
+        spec, (current, *later) = self._spec, self.commit.open
+        step, summary = current.id.step, self._summary(current.attempt, summed)
+        if attempt := quanta.next_try(spec, step, summary):
+            again = self._try(step, attempt, current.weights)
+            self.commit = replace(self.commit, open=(again, *later))
+            return
+        sums = _added([each.named for each in summed] + [each.named for each in results])
+        targets = sum(each.targets for each in results)
+        squares = clipping.add_squares(_exact(each.squares) for each in summed)
+        divisor = metrics.divisor(spec.graph, sums, targets)
+        has_weight = metrics.has_weight(spec.graph, sums, targets)
+        loss = _summed_loss(results)
+        decision = optimizer.decide(spec, step, loss, divisor, squares, summary, has_weight)
+        self.decided = Decided(current.id, decision, _hash(decision))
+        self._decided_from = [_content(each) for each in summed]
+        found = metrics.of_step(spec.graph, sums, targets)
+        found |= metrics.of_saturation(summary.saturated, decision.grad_norm)
+        found |= metrics.of_retry(quanta.retried(spec, step, decision.attempt))
+        self.record = StepRecord(
+            step,
+            decision.loss,
+            decision.grad_norm,
+            targets,
+            seconds=0.0,
+            digest="",
+            skipped=not decision.applies,
+            lr=schedules.learning_rate(spec, step),
+            tokens_seen=spec.tokens_seen(step),
+            metrics=found,
+            worst=worst_rows.merge(each.worst for each in results),
+        )
+
+    def require_same_sums(self, summed: Sequence[Summed]) -> None:
+        """An heir adds a shard's total again, and must get what the decision was taken from."""
+        for each, before in zip(summed, self._decided_from, strict=True):
+            if _content(each) != before:
+                raise Diverged(
+                    f"Two hosts got different sums for {self._shards[each.shard].info.name} in "
+                    f"step {each.id.step}. Nothing of that step was committed."
+                )
+
+    def _open_after(
+        self, step: int, chain: tuple[Checkpoint, ...], shards: Sequence[Hashes]
+    ) -> None:
+        """A step that is open already keeps its try, unless its weights were others."""
+        opened = []
+        for later in range(min(2, self._spec.train.steps - step)):
+            number, weights = step + 1 + later, tuple(each.weights[later] for each in shards)
+            same = (x for x in self.commit.open if (x.id.step, x.weights) == (number, weights))
+            first = quanta.first_try(self._spec, number)
+            opened.append(next(same, None) or self._try(number, first, weights))
+        states = tuple(hashes.of_state(each.digest) for each in shards)
+        self.commit = Commit(step, chain, states, tuple(opened))
+        self.digest, self.is_vouched = digest_of(shards), True
+
+    def _try(self, step: int, attempt: quanta.Try, weights: tuple[bytes, ...]) -> OpenStep:
+        return OpenStep(
+            TryId(step, _hash((self._origin, step, attempt, weights))), attempt, weights
+        )
+
+    def _summary(self, attempt: quanta.Try, summed: Sequence[Summed]) -> quanta.Summary:
+        flags: dict[str, int] = {}
+        peaks: dict[str, float] = {}
+        coarsest: dict[str, float] = {}
+        for each in summed:
+            name = self._shards[each.shard].info.name
+            flags[name] = quanta.merged([flags.get(name, 0), each.flags])
+            peaks[name] = max(peaks.get(name, 0.0), each.peak)
+            coarsest[name] = max(coarsest.get(name, 0.0), each.coarsest)
+        saturated = quanta.flagged(flags, quanta.SATURATED)
+        return quanta.Summary(attempt, saturated, quanta.term_peaks(flags), coarsest, peaks)
+
+
+def _hash(value: object) -> bytes:
+    return blake3(msgspec.msgpack.encode(value, order="sorted")).digest(hashes.BYTES)
+
+
+def _content(summed: Summed) -> tuple[object, ...]:
+    return summed.squares, summed.peak, summed.coarsest, summed.flags, summed.named
+
+
+def _exact(decimal: str | None) -> int | None:
+    return None if decimal is None else int(decimal)
+
+
+def _added(parts: Sequence[NamedSums]) -> metrics.Sums:
+    items = (item for part in parts for item in part.items())
+    return metrics.add_by_name(
+        (name, metrics.Total(_exact(x), count)) for name, (x, count) in items
+    )
+
+
+@np.errstate(all="ignore")
+def _summed_loss(results: Sequence[LeafResult]) -> np.float32:
+    losses = {Span(leaf, leaf + 1): np.float32(each.loss) for leaf, each in enumerate(results)}
+    return tree.fold(Span(0, len(results)), losses, add)

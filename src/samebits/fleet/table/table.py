@@ -1,0 +1,274 @@
+"""The leader's table. Reports only update what it knows, and `advance` takes the next steps."""
+
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple, TypeVar
+
+from msgspec.structs import replace
+
+from samebits.errors import SamebitsError
+from samebits.fleet import messages as m
+from samebits.fleet.shards import shards_of
+from samebits.fleet.table.deadlines import Deadlines
+from samebits.fleet.table.hosts import FleetHost, HostView
+from samebits.fleet.table.leaves import Leaves
+from samebits.fleet.table.owners import Owners
+from samebits.fleet.table.saves import Saves, WholeSave
+from samebits.fleet.table.status import Status
+from samebits.fleet.table.steps import Steps, digest_of
+from samebits.results.record import StepRecord
+from samebits.spec import Spec
+from samebits.store.checkpoints.shards import Shard
+from samebits.store.log.entries import Checkpoint
+
+Item = TypeVar("Item")
+ROLL_CALL = 0.2  # of its patience, for which a new leader waits to hear every host
+
+
+class WholeStep(NamedTuple):
+    """A step that can be committed, with the files of its increment."""
+
+    record: StepRecord
+    files: tuple[Shard, ...]
+
+
+class FleetTable:
+    """The table of the `leader` of `generation`, from the last checkpoint of `chain` on.
+
+    The hosts' processes began in generation `fleet`. If that is an earlier one, it takes over what
+    they hold. No leaf after step `until` is given out, and the caller may lower that. After a
+    `failure`, such as a step that isn't finite, nothing more is decided.
+    """
+
+    def __init__(
+        self,
+        spec: Spec,
+        leader: str,
+        generation: int,
+        fleet: int,
+        chain: tuple[Checkpoint, ...],
+        until: int,
+        patience: float,
+        watchdog: float,
+        now: float,
+    ) -> None:
+        self._spec, self._shards = spec, shards_of(spec)
+        self._summed = [shard.number for shard in self._shards if shard.uses]
+        self.until = until
+        self.failure: SamebitsError | None = None
+        self._serial = m.Serial(generation, 0)
+        self._hosts: dict[str, HostView] = {}
+        self._owners = Owners([shard.size for shard in self._shards], self._next_serial)
+        self._leaves = Leaves(patience, self._next_serial)
+        self._steps = Steps(spec, self._shards, fleet, chain)
+        self._status = Status(spec, self._shards, generation, self._owners, self._steps)
+        self._saves = Saves(len(self._shards), generation)
+        self._deadlines = Deadlines(leader, patience, watchdog)
+        self._roll_call_until = now + ROLL_CALL * patience if fleet < generation else None
+        self._parts: dict[str, tuple[m.Serial, object]] = {}  # of tables, and when each changed
+        self._whole: tuple[list[m.Hashes], tuple[Shard, ...]] | None = None
+        self._committing: list[m.Hashes] = []
+        self._may_even_out = False
+        self._to_drop: dict[str, str] = {}
+        self._step_began = now
+
+    @property
+    def step(self) -> int:
+        """The last that is committed."""
+        return self._steps.commit.step
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether the shards have been seen to add up to the first digest."""
+        return self._steps.is_vouched
+
+    @property
+    def is_saving(self) -> bool:
+        return bool(self._saves)
+
+    def set_members(self, hosts: Iterable[FleetHost], now: float) -> None:
+        """All hosts that may work now. The log must name them already."""
+        views = {}
+        for host in hosts:
+            view = self._hosts.get(host.member.name) or HostView(host, self._next_serial(), now)
+            view.host = host
+            views[view.name] = view
+        self._hosts = views
+
+    def on_report(self, name: str, report: m.Report, now: float) -> None:
+        if not (name in self._hosts and self._hosts[name].take(report, now)):
+            return
+        self._status.add(report.facts)
+        for fact in report.facts:
+            if isinstance(fact, m.Written):
+                self._saves.add(fact)
+        if self._roll_call_until is not None:
+            if report.roster:
+                self._owners.adopt(report.roster.owners)
+            if report.commit:
+                self._steps.adopt(report.commit)
+
+    def advance(self, now: float) -> None:
+        """Takes time for each shard and leaf, so call it on a timer and not for each report."""
+        if self._roll_call_until is not None:
+            has_all = all(host.has_reported for host in self._hosts.values())
+            if not has_all and now < self._roll_call_until:
+                return
+            self._roll_call_until = None
+        self._place_shards()
+        self._note_leaves(now)
+        try:
+            if not self.failure:
+                self._advance_the_step(now)
+        except SamebitsError as error:
+            self.failure = error
+        self._note_leaves(now)  # of any try that has just opened
+        self._leaves.give_out(self._hosts.values(), self.until, now)
+        work = self._status.work_by_host(self._saves.wanted())
+        self._to_drop = self._deadlines.to_drop(self._hosts, self._owners.loads(), work, now)
+        self._publish()
+
+    def hosts_with_news(self) -> list[str]:
+        """Send these their tables now. Send all of them theirs with each heartbeat."""
+        changed = max((serial for serial, _ in self._parts.values()), default=m.Serial())
+        return [
+            name
+            for name, host in self._hosts.items()
+            if host.told < max([changed, host.joined, *(x.serial for x in host.unseen_claims)])
+        ]
+
+    def table_for(self, name: str) -> m.Table:
+        host = self._hosts[name]
+        host.told = self._serial
+        table = m.Table(self._serial, host.report.number, claims=tuple(host.unseen_claims))
+        news = {key: part for key, (at, part) in self._parts.items() if at > host.report.seen}
+        return replace(table, **news)
+
+    def take_whole_step(self, names: Sequence[str], now: float) -> WholeStep | None:
+        """The next step, once. Its record has the rows and seconds of these hosts, in order."""
+        record, decided = self._steps.record, self._steps.decided
+        if self._committing or not (self._whole and record and decided):
+            return None
+        self._committing, files = self._whole
+        rows, seconds = dict.fromkeys(names, 0), dict.fromkeys(names, 0.0)
+        for name, result in self._leaves.tries[decided.id].results.values():
+            rows[name] += self._spec.graph.leaf_rows
+            seconds[name] += result.seconds
+        record = replace(
+            record,
+            digest=digest_of(self._committing),
+            seconds=now - self._step_began,
+            rows=tuple(rows.values()),
+            compute=tuple(round(each, 4) for each in seconds.values()),
+        )
+        self._step_began = now
+        return WholeStep(record, files)
+
+    def on_committed(self, chain: tuple[Checkpoint, ...]) -> None:
+        """The log has the step that was taken, and its increment, which ends this `chain`."""
+        self._steps.on_committed(chain, self._committing)
+        self._whole, self._committing, self._may_even_out = None, [], True
+        self._status.forget_older_steps()
+        self._deadlines.on_committed()
+
+    def begin_save(self) -> None:
+        """Has the committed step saved in full. Steps go on meanwhile."""
+        self._saves.begin(self.step, self._steps.digest)
+
+    def whole_save(self) -> WholeSave | None:
+        return self._saves.whole()
+
+    def on_saved(self, step: int, chain: tuple[Checkpoint, ...]) -> None:
+        """That full save is committed or given up. `chain` is now the committed step's."""
+        self._saves.end(step)
+        self._steps.commit = replace(self._steps.commit, chain=chain)
+
+    def released(self) -> list[str]:
+        """The leavers that have handed over their shards, and whose leaves have arrived."""
+        needed = {name for owner in self._owners.of for name in (owner.host, owner.donor)}
+        leavers = (name for name, view in self._hosts.items() if view.host.is_leaving)
+        if self._roll_call_until is not None:
+            return []
+        return [name for name in leavers if not (name in needed or self._leaves.is_awaited(name))]
+
+    def to_drop(self) -> dict[str, str]:
+        """The hosts that hold up the job, and why. The caller knows which it can spare."""
+        return self._to_drop
+
+    def _next_serial(self) -> m.Serial:
+        self._serial = self._serial._replace(number=self._serial.number + 1)
+        return self._serial
+
+    def _place_shards(self) -> None:
+        """Loads are evened out just after a commit, when a move holds up the next one least."""
+        staying = {x.name: x.host.cores for x in self._hosts.values() if not x.host.is_leaving}
+        # A host that is still starting would hold up the commit.
+        started = {name: n for name, n in staying.items() if self._hosts[name].has_reported}
+        if not self.is_ready and not any(owner.host for owner in self._owners.of):
+            started = staying
+        owning = {owner.host for owner in self._owners.of}
+        heirs = {name: n for name, n in staying.items() if name in started or name in owning}
+        self._owners.replace_the_gone(
+            heirs or staying, self._hosts.__contains__, self._status.has_state
+        )
+        if self._may_even_out:
+            self._owners.even_out(started, self._status.has_state)
+            self._may_even_out = False
+
+    def _note_leaves(self, now: float) -> None:
+        ids = [each.id for each in self._steps.commit.open]
+        self._leaves.open({id: self._spec.leaves(id.step) for id in ids})
+        self._leaves.note(self._hosts.values(), now)
+        for leaves in self._leaves.tries.values():
+            leaves.added = -1
+            for shard in self._summed:
+                leaves.added &= self._status.added(shard, leaves.id)
+        if any(owner.donor for owner in self._owners.of):
+            self._leaves.put_off(now)
+
+    def _advance_the_step(self, now: float) -> None:
+        steps, self._whole = self._steps, None
+        settled = _all(map(self._status.settled, range(len(self._shards))))
+        if settled and not steps.is_vouched:
+            steps.vouch([each.hashes for each in settled])
+            if not steps.commit.chain:
+                self.begin_save()
+            if self._serial.generation == steps.fleet:
+                self._step_began = now
+            return
+        if not (steps.is_vouched and steps.next and steps.next.id.step <= self.until):
+            return
+        id = steps.next.id
+        summed = _all(self._status.of_try(m.Summed, shard, id) for shard in self._summed)
+        leaves = self._leaves.tries[id]
+        if not summed or len(leaves.results) < leaves.count:
+            return
+        if not steps.decided:
+            steps.settle(summed, [leaves.results[leaf][1] for leaf in range(leaves.count)])
+            return
+        steps.require_same_sums(summed)
+        ready = _all(self._status.ready(shard, steps.decided) for shard in range(len(self._shards)))
+        if settled and ready and steps.commit.chain:
+            files = tuple(file for _, files in ready for file in files)
+            self._whole = [prepared for prepared, _ in ready], files
+
+    def _publish(self) -> None:
+        members = tuple(view.host.member for view in self._hosts.values())
+        parts = {
+            "roster": m.Roster(members, tuple(self._owners.of)),
+            "commit": self._steps.commit,
+            "decided": self._steps.decided,
+            "saves": self._saves.wanted(),
+        }
+        for key, part in parts.items():
+            if part is not None and (key not in self._parts or self._parts[key][1] != part):
+                self._parts[key] = self._next_serial(), part
+
+
+def _all(items: Iterable[Item | None]) -> list[Item] | None:
+    """The items, unless one is missing."""
+    found = []
+    for item in items:
+        if item is None:
+            return None
+        found.append(item)
+    return found

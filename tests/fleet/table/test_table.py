@@ -1,0 +1,203 @@
+"""The leader's table keeps its invariants, and a change of hosts costs only what it must."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from samebits.errors import Diverged
+from samebits.fleet.table.owners import UNEVEN
+from samebits.fleet.table.steps import UnvouchedState
+from tests.fleet.table import toy_hosts
+from tests.fleet.table.simulation import LEAVES, PATIENCE, WATCHDOG, World, storm
+
+
+def running(hosts=4, **options):
+    world = World(hosts, **options)
+    world.run_to(4)
+    world.run(2)
+    world.acquisitions.clear()
+    return world
+
+
+def owners(world):
+    return [each.host for each in world.hosts[world.leader].table.roster.owners]
+
+
+def repeated_leaves(world):
+    return sum(count - 1 for count in Counter(each[1:3] for each in world.passes).values())
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_every_commit_is_whole_and_steps_go_on_after_a_storm(seed):
+    storm(seed)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("first", range(4, 304, 20))
+def test_many_storms(first):
+    for seed in range(first, first + 20):
+        storm(seed)
+
+
+def test_a_calm_fleet_computes_each_try_once_and_only_the_first_steps_have_two():
+    world = running()
+    world.run_to(8)
+    tries = Counter(id.step for id in {each[1] for each in world.passes})
+    assert [tries[step] for step in range(1, 9)] == [2, 2, 1, 1, 1, 1, 1, 1]
+    assert not (repeated_leaves(world) or world.acquisitions or world.dropped)
+
+
+def test_no_step_waits_for_a_full_save():
+    world = running()
+    world.run_to(12)
+    assert world.chain[0].step >= 5
+    assert max(record.seconds for _, record in world.commits[3:]) < toy_hosts.SAVE_SECONDS
+
+
+def test_a_loss_moves_only_the_lost_shards_and_repeats_only_the_lost_leaves():
+    world = running()
+    lost = {shard for shard, host in enumerate(owners(world)) if host == "h3"}
+    held = len(world.hosts["h3"].leaves)
+    world.kill("h3")
+    world.run_to(5)
+    assert {shard for _, shard, _, _ in world.acquisitions} == lost
+    assert repeated_leaves(world) <= held
+
+
+def test_without_spools_a_lost_total_is_computed_again():
+    world = running(spools=False)
+    world.kill("h3")
+    world.run_to(6)
+    assert 0 < repeated_leaves(world) <= 2 * LEAVES
+
+
+def test_a_further_change_begins_no_rebuild_again():
+    world = running(6)
+    world.kill("h3")
+    world.run(4)
+    rebuilding = {shard for _, shard, host, _ in world.acquisitions if host != "h4"}
+    world.acquisitions.clear()
+    world.kill("h4")
+    world.join()
+    world.elect()
+    world.run_to(5)
+    assert rebuilding and not rebuilding & {shard for _, shard, _, _ in world.acquisitions}
+
+
+def test_a_leaver_hands_over_its_shards_and_no_leaf_is_repeated():
+    world = running(spools=False)
+    world.give_notice("h3", 30)
+    world.run(29.5)
+    assert "h3" not in world.members, "it is released before its notice ends"
+    world.run_to(7)
+    assert {donor for _, _, _, donor in world.acquisitions} == {"h3"}
+    assert not repeated_leaves(world)
+
+
+def test_a_joiner_gets_leaves_at_once_and_then_its_part_of_the_shards():
+    world = running(2)
+    joiner = world.join()
+    world.run(6)
+    assert any(host == joiner for *_, host in world.passes)
+    world.run_to(12)
+    assert all(donor for _, _, _, donor in world.acquisitions)
+    assert len(world.acquisitions) < len(world.shards) / 2
+    loads = Counter()
+    for shard, host in zip(world.shards, owners(world), strict=True):
+        loads[host] += shard.size
+    assert max(loads.values()) < UNEVEN**2 * loads.total() / 3
+
+
+def test_a_new_leader_moves_no_shard_and_repeats_no_leaf():
+    world = running()
+    for _ in range(12):
+        world.elect()
+        world.run(3.25)
+    world.run_to(9)
+    assert not (repeated_leaves(world) or world.acquisitions)
+
+
+def test_passes_go_on_while_a_lost_leaders_shards_are_rebuilt():
+    world = running()
+    world.kill("h1")
+    while not world.acquisitions:
+        world.run(0.25)
+    passes = len(world.passes)
+    world.run(toy_hosts.REBUILD_SECONDS - 1)
+    assert len(world.passes) > passes and not world.table.is_ready
+
+
+def test_one_cut_link_costs_one_host():
+    world = running()
+    world.cuts.add(("h2", "h3"))
+    world.run_to(8, limit=120)
+    assert len(world.dropped) == 1 and world.dropped.keys() < {"h2", "h3"}
+
+
+def test_a_cut_between_two_racks_drops_the_smaller_at_once():
+    world = running(7)
+    small = {"h5", "h6", "h7"}
+    pairs = [(a, b) for a in small for b in world.hosts.keys() - small]
+    world.cuts.update(pairs, [pair[::-1] for pair in pairs])
+    world.run(toy_hosts.STALL_SECONDS + PATIENCE)
+    assert world.dropped.keys() == small
+
+
+def test_a_slow_hosts_leaf_gets_a_backup():
+    world = running()
+    world.join(leaf_seconds=10_000.0)
+    world.run_to(8, limit=120)
+    assert not world.dropped
+
+
+def test_a_host_with_a_slow_path_to_the_store_is_dropped():
+    world = running()
+    world.hosts["h3"].update_seconds = 1000
+    world.run_to(6, limit=90)
+    assert list(world.dropped) == ["h3"]
+
+
+def test_slow_updates_on_all_hosts_drop_none():
+    world = running()
+    for host in world.hosts.values():
+        host.update_seconds = 2 * WATCHDOG
+    world.run_to(6)
+    assert not world.dropped
+
+
+def test_an_heir_that_hangs_is_dropped():
+    world = running()
+    world.kill("h3")
+    world.hosts["h2"].is_stuck = True
+    world.run_to(6, limit=WATCHDOG + 60)
+    assert list(world.dropped) == ["h2"]
+
+
+def test_nothing_is_committed_while_an_owner_has_another_state():
+    world = running()
+    world.hashes_of = lambda shard, step: toy_hosts.hashes_of(shard, step - (shard == 1))
+    world.run(WATCHDOG / 2)
+    assert world.step == 4
+
+
+def test_a_new_leader_refuses_shards_that_dont_add_up_to_the_digest():
+    world = running()
+    world.hashes_of = lambda shard, step: toy_hosts.hashes_of(shard, step - (shard == 1))
+    world.elect()
+    for host in world.hosts.values():
+        host.table = replace(host.table, commit=None)
+    world.run_to(5)
+    assert isinstance(world.table.failure, UnvouchedState) and world.step == 4
+
+
+def test_an_heir_with_other_sums_than_were_decided_on_stops_the_step():
+    world = running()
+    world.hosts["h3"].update_seconds = 10
+    while world.hosts["h3"].table.decided.id.step < 5:
+        world.run(0.25)
+    lost = set(world.hosts["h3"].owned)
+    world.kill("h3")
+    world.squares = lambda shard: "2" if shard in lost else "1"
+    world.run_to(5)
+    assert isinstance(world.table.failure, Diverged) and world.step == 4

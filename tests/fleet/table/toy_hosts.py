@@ -1,0 +1,175 @@
+"""Hosts that follow a table as real ones do, on a simulated clock, with numbers for tensors."""
+
+import math
+from dataclasses import dataclass, field
+from functools import cache
+
+import numpy as np
+from blake3 import blake3
+from msgspec.msgpack import encode
+
+from samebits.fleet import messages as m
+from samebits.store.checkpoints.shards import BlockRange, Shard
+
+REBUILD_SECONDS, HANDOVER_SECONDS, UPDATE_SECONDS, SAVE_SECONDS = 6.0, 1.0, 1.0, 25.0
+STALL_SECONDS = 5.0
+TERM_FLAGS = int(np.float32(1).view(np.int32))
+
+
+@cache
+def hashes_of(shard, step):
+    def of(*what):
+        return blake3(repr((shard, *what)).encode())
+
+    reads = (of("weights", step + later).digest(16) for later in (1, 2))
+    return m.Hashes(of("state", step).digest(2048), tuple(reads))
+
+
+def file_of(shard, step, generation, has_sums):
+    ranges = (BlockRange(shard, 1, 4),)
+    return Shard(step, generation, shard, 0, "0" * 32, ranges, has_sums=has_sums)
+
+
+@dataclass
+class Owned:
+    tenure: m.Serial
+    busy_until: float
+    donor: str
+    step: int | None = None
+    totals: dict = field(default_factory=dict)  # each try's leaves
+    prepared: m.Decided | None = None
+    preparing: m.Decided | None = None
+    saves: dict = field(default_factory=dict)  # when each will be written
+
+
+class ToyHost:
+    def __init__(self, world, name, leaf_seconds, spools):
+        self.world, self.name, self.leaf_seconds, self.spools = world, name, leaf_seconds, spools
+        self.table = m.Table(m.Serial(), 0)
+        self.owned, self.given_up = {}, {}
+        self.leaves = {}  # when its passes end, and the tenures that have got its frames
+        self.blocked_since = {}
+        self.leaves_at, self.wakes_at = math.inf, 0.0
+        self.update_seconds, self.is_stuck = UPDATE_SECONDS, False
+        self.reports = self.moves = 0
+        self._first_said = {}
+        self._has_weights_at = world.now + 3
+
+    @property
+    def open(self):
+        return {each.id for each in self.table.commit.open} if self.table.commit else set()
+
+    def on_table(self, table):
+        if table.serial < self.table.serial:
+            return
+        self.table, now = table.after(self.table), self.world.now
+        for shard, owner in enumerate(self.table.roster.owners if self.table.roster else ()):
+            if shard in self.owned and self.owned[shard].tenure != owner.tenure:
+                self.given_up[shard] = self.owned.pop(shard)
+            if owner.host == self.name and shard not in self.owned:
+                seconds = HANDOVER_SECONDS if owner.donor else REBUILD_SECONDS
+                self.owned[shard] = Owned(owner.tenure, now + seconds, owner.donor)
+                self.world.acquisitions.append((now, shard, self.name, owner.donor))
+            if owner.donor != self.name:
+                self.given_up.pop(shard, None)
+        for claim in self.table.claims:
+            begins = max([now, *(ends for ends, _ in self.leaves.values())])
+            self.leaves[claim.id, claim.leaf] = begins + self.leaf_seconds, {}
+            self.world.passes.append((now, claim.id, claim.leaf, self.name))
+        self.leaves = {key: leaf for key, leaf in self.leaves.items() if key[0] in self.open}
+
+    def tick(self):
+        if self.table.commit and self.table.roster:
+            self._deliver()
+            for shard, owned in () if self.is_stuck else self.owned.items():
+                self._own(shard, owned)
+
+    def report(self):
+        now, table = self.world.now, self.table
+        self.reports += 1
+        self._first_said = {
+            (key := encode(fact)): self._first_said.get(key) or (self.reports, fact)
+            for shard, owned in self.owned.items()
+            for fact in self._facts(shard, owned)
+        }
+        leaves = tuple(
+            m.Leaf(id, leaf, self._is_coming(got), self._result(leaf) if ends <= now else None)
+            for (id, leaf), (ends, got) in self.leaves.items()
+        )
+        return m.Report(
+            self.reports,
+            table.serial,
+            tuple(fact for at, fact in self._first_said.values() if at > table.heard),
+            leaves,
+            room=int(all(ends <= now for ends, _ in self.leaves.values())),
+            ready=tuple(id.step for id in self.open if now >= self._has_weights_at),
+            stalled=tuple(x for x, at in self.blocked_since.items() if now - at > STALL_SECONDS),
+            moves=self.moves,
+            roster=None if table.heard else table.roster,
+            commit=None if table.heard else table.commit,
+        )
+
+    def _result(self, leaf):
+        return m.LeafResult(leaf + 1.0, 3, {}, (), self.leaf_seconds)
+
+    def _is_coming(self, got):
+        return self.spools or len(got) < len(self.world.shards)
+
+    def _deliver(self):
+        world, blocked = self.world, set()
+        for (id, leaf), (ends, got) in self.leaves.items():
+            for shard, owner in enumerate(self.table.roster.owners if ends <= world.now else ()):
+                if got.get(shard) == owner.tenure or (shard in got and not self.spools):
+                    continue
+                if not (peer := world.reach(self.name, owner.host)):
+                    blocked.add(owner.host)
+                elif (x := peer.owned.get(shard)) and x.tenure == owner.tenure and id in peer.open:
+                    x.totals.setdefault(id, set()).add(leaf)
+                    world.senders.setdefault(id.step, set()).add(self.name)
+                    got[shard] = owner.tenure
+        self.blocked_since = {x: self.blocked_since.get(x, world.now) for x in sorted(blocked)}
+
+    def _own(self, shard, owned):
+        world, table = self.world, self.table
+        if world.now < owned.busy_until:
+            self.moves += 1
+            return
+        if owned.step is None and owned.donor:
+            donor = world.reach(self.name, owned.donor)
+            given, owned.donor = donor and donor.given_up.get(shard), ""
+            if not given or given.step is None:
+                owned.busy_until = world.now + REBUILD_SECONDS
+                return
+            for id, leaves in given.totals.items():
+                owned.totals.setdefault(id, set()).update(leaves)
+        owned.step, owned.prepared = table.commit.step, owned.preparing
+        owned.totals = {id: leaves for id, leaves in owned.totals.items() if id in self.open}
+        for save in table.saves or ():
+            if shard in save.missing:
+                owned.saves.setdefault(save.step, world.now + SAVE_SECONDS)
+                self.moves += 1
+        decided = table.decided
+        if decided and decided != owned.preparing and self._is_whole(owned, decided.id):
+            owned.preparing, owned.busy_until = decided, world.now + self.update_seconds
+
+    def _is_whole(self, owned, id):
+        return owned.step == id.step - 1 and len(owned.totals.get(id, ())) == self.world.leaves
+
+    def _facts(self, shard, owned):
+        about, generation = (shard, owned.tenure), self.table.serial.generation
+        if owned.step is not None:
+            yield m.Settled(*about, owned.step, self.world.hashes_of(shard, owned.step))
+        for id, leaves in owned.totals.items():
+            bits = sum(1 << leaf for leaf in leaves)
+            yield m.Added(*about, id, bits.to_bytes(self.world.leaves // 8 + 1, "little"))
+            if self._is_whole(owned, id):
+                yield m.Summed(*about, id, self.world.squares(shard), 1.0, 0.5, TERM_FLAGS)
+        if (decided := owned.prepared) and self._is_whole(owned, decided.id):
+            step = decided.id.step
+            self.world.store.add(file := file_of(shard, step, generation, has_sums=True))
+            yield m.Stored(*about, decided.id, (file,), decided.hash)
+            yield m.Prepared(*about, decided.id, decided.hash, self.world.hashes_of(shard, step))
+        for save in self.table.saves or ():
+            if owned.saves.get(save.step, math.inf) <= self.world.now:
+                self.world.store.add(file := file_of(shard, save.step, generation, has_sums=False))
+                yield m.Written(*about, save.step, (file,))
