@@ -24,6 +24,7 @@ ENTRIES = [
     e.Readmitted(("a",), Rechecks()),
     e.SelfTestFailed(FailedTest(Suspect("a-0", "a", False), 1, 4, "It failed."), Rechecks()),
     e.Redone(Agreement(1, 4), rechecked=SAVED),
+    e.Redone(rechecked=SAVED),
     e.Redone(disputed=Dispute(4, "It differed.", ()), rechecks=Rechecks()),
     e.Unproven(Rechecks()),
 ]

@@ -16,6 +16,7 @@ _TYPES = {  # by the first of these keys that is set
     "failed": "self_test_failed",
     "agreed": "redone",
     "disputed": "redone",
+    "rechecked": "redone",
     "rechecks": "unproven",
 }
 
