@@ -5,8 +5,9 @@ drew the same row number 99% of the time. A text and its translation then met in
 
 | The key has | Verdict |
 |---|---|
-| the source's place or name | No. A fork may add or rename a source, or train on one alone, and each must go on in its epoch. |
-| its fingerprint | Chosen. The counts of rows taken are already kept by fingerprint. |
+| the source's place | No. One more source would reorder the others. |
+| its fingerprint | Built first, since counts of rows are kept by fingerprint. But one edited row then reordered its whole source, so two runs that differ in a mask or a repair could no longer be compared step by step. The test that plants a row showed it. |
+| its name | Chosen. A fork that renames a source records the earlier key. |
 
 A dataset that has given rows can't change its shuffle without repeating some. So `Spec.after` lists those whose shuffle differs from the new spec's rule, in `start.kept_shuffles`.
 It works both ways: a run's only data keeps the shared key in a new mixture, and a source keeps its own when it goes on alone.

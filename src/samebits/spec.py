@@ -61,7 +61,7 @@ class Place(Section, frozen=True):
     their counts in `taken` too.
     `tokens` corrects the count of tokens seen, for rows of another length. A fork that begins a
     new phase has the one that it `left`, so that it can still go on with that before its next step.
-    The datasets in `kept_shuffles` began under the other value of `separate_shuffles`, and keep it.
+    `kept_shuffles` has the shuffle that a dataset began with, if this spec would give it another.
     """
 
     step: Whole = 0
@@ -71,7 +71,7 @@ class Place(Section, frozen=True):
     tokens: int = 0
     left: LastPhase | None = None
     owed: tuple[tuple[str, int], ...] = ()
-    kept_shuffles: tuple[str, ...] = ()
+    kept_shuffles: tuple[tuple[str, str], ...] = ()
 
 
 class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
@@ -97,7 +97,7 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     unbiased_sums: bool = False  # whether each step draws their offsets, and zeros keep quanta
     fed: dict[str, Field] = {}  # the fields of a feed, whose rows the log names step by step
     carried_shares: bool = False  # whether a mixture's next phase makes up for the last's rounding
-    separate_shuffles: bool = False  # whether a dataset's fingerprint is part of its shuffle's key
+    separate_shuffles: bool = False  # whether a source's name is part of its shuffle's key
     uncapped_sums: bool = False  # whether a step whose integer sums saturate is computed again
     needs_weight: bool = False  # whether a batch without weight would lose the loss's penalty
 
@@ -140,10 +140,11 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         is_mixed = bool(self.mixture)
         return replace(self, carried_shares=is_mixed, separate_shuffles=is_mixed)
 
-    def shuffle(self, data: str) -> str:
+    def shuffle(self, data: str, source: str | None = None) -> str:
         """The name of the permutation that orders the dataset with this fingerprint."""
-        is_separate = self.separate_shuffles != (data in self.start.kept_shuffles)
-        return f"{SHARED_SHUFFLE} {data}" if is_separate else SHARED_SHUFFLE
+        source = source or next((x.name for x in self.mixture if x.data == data), None)
+        own = f"{SHARED_SHUFFLE} {source}" if self.separate_shuffles and source else SHARED_SHUFFLE
+        return dict(self.start.kept_shuffles).get(data, own)
 
     def order(self, data: Dataset, positions: Span) -> Indices:
         """The rows of `data` at these positions of the sample order."""
@@ -152,7 +153,7 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         if not self.mixture:
             return sample_order(len(data), self.train.seed, positions, self.shuffle(self.data))
         sizes = [share.rows for share in self.mixture]
-        shuffles = [self.shuffle(share.data) for share in self.mixture]
+        shuffles = [self.shuffle(share.data, share.name) for share in self.mixture]
         parts = []
         at = positions.hi
         while at > positions.lo:
@@ -205,7 +206,8 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
             place = Place(step, used.get(self.data, 0), taken=tuple(others))
         plain = replace(self, start=Place())
         # Another shuffle in the middle of an epoch would repeat some rows, and leave others out.
-        kept = tuple(sorted(data for data in used if parent.shuffle(data) != plain.shuffle(data)))
+        begun = ((data, parent.shuffle(data)) for data in sorted(used))
+        kept = tuple((data, own) for data, own in begun if own != plain.shuffle(data))
         placed = replace(self, start=replace(place, kept_shuffles=kept))
         if kept or plain.rows(step + 1).lo != place.rows or plain.rows_used(step) != used:
             return placed

@@ -41,7 +41,7 @@ def test_undoing_a_forks_weights_at_its_first_step_gives_the_parents_steps(fork)
 def test_a_fork_that_recorded_no_such_phase_keeps_its_order(monkeypatch, request):
     monkeypatch.setattr(Spec, "forked_from", Spec.after, raising=False)  # as up to release 0.4.0
     monkeypatch.setattr(MixturePhase, "owed_before", lambda phase, _: phase.owed)
-    monkeypatch.setattr(Spec, "shuffle", lambda spec, data: "data")
+    monkeypatch.setattr(Spec, "shuffle", lambda *_: "data")
     samebits.amend(fork := request.getfixturevalue("fork"), {WEIGHT: 2})
     train({}, run=fork, config=None)
     assert digests(fork)[8][:16] == "4335c90e0f423ec9" != digests("run")[8][:16]

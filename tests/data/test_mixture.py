@@ -41,7 +41,7 @@ def drawn(job, first, last, spec=None):
 
 def nth(name, count, shared=()):
     epoch, place = divmod(count, SIZES[name])
-    shuffle = "data" if name in shared else f"data {SOURCES[name].seal()}"
+    shuffle = "data" if name in shared else f"data {name}"
     return name, int(random.permute(3, shuffle, epoch, SIZES[name], [place])[0])
 
 

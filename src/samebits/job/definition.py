@@ -317,7 +317,8 @@ class Job:
         for share in spec.mixture:
             if due.get(share.data, 0) > taken.get(share.data, 0):
                 firsts = Span(0, min(share.rows, _ROWS_SEARCHED))
-                rows = sample_order(share.rows, train.seed, firsts, spec.shuffle(share.data))
+                shuffle = spec.shuffle(share.data, share.name)
+                rows = sample_order(share.rows, train.seed, firsts, shuffle)
                 searched[f"source {share.name}"] = sources_of(self.data)[share.name], rows
         if evaluation:
             for name, each in self._held_out().items():
