@@ -1,6 +1,10 @@
 """The hashes by which hosts check what they hold against the leader's table."""
 
+import numpy as np
 from blake3 import blake3
+from xxhash import xxh3_128
+
+from samebits.arithmetic.floats import Array
 
 BYTES = 16
 
@@ -8,3 +12,14 @@ BYTES = 16
 def of_state(partial_digest: bytes) -> bytes:
     """For `Commit.states`."""
     return blake3(partial_digest).digest(BYTES)
+
+
+def of_weights(weights: Array, quanta: Array | None) -> bytes:
+    """For `OpenStep.weights`: a shard's rows of a working copy, and any quanta of the state's.
+
+    Hosts take it before and after each leaf, so it is one that runs at the speed of memory.
+    """
+    hasher = xxh3_128(np.ascontiguousarray(weights).data)
+    if quanta is not None:
+        hasher.update(np.ascontiguousarray(quanta).data)
+    return hasher.digest()
