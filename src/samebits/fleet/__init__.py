@@ -1,6 +1,6 @@
 """The fleet's step, which outlives changes of hosts.
 
-1. State lives in fixed `shards`, each of which is updated, moved and rebuilt alone.
+1. State lives in fixed shards (`optim.state_shards`), each updated, moved and rebuilt alone.
 2. A total names its terms, so none is counted twice.
 3. A step is committed before it is applied.
 4. Every host can compute every leaf.

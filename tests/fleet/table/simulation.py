@@ -14,10 +14,10 @@ from msgspec import msgpack
 
 from samebits import Optimizer
 from samebits.fleet import messages as m
-from samebits.fleet.shards import shards_of
 from samebits.fleet.table.hosts import FleetHost
 from samebits.fleet.table.steps import digest_of
 from samebits.fleet.table.table import FleetTable
+from samebits.optim.state_shards import shards_of
 from samebits.store.log.entries import Checkpoint
 from tests.fleet.table import toy_hosts
 from tests.fleet.table.toy_hosts import ToyHost

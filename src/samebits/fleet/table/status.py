@@ -5,10 +5,10 @@ from typing import NamedTuple, TypeVar
 
 from samebits.fleet import hashes
 from samebits.fleet import messages as m
-from samebits.fleet.shards import StateShard
 from samebits.fleet.table.owners import Owners
 from samebits.fleet.table.saves import are_of
 from samebits.fleet.table.steps import Steps
+from samebits.optim.state_shards import StateShard
 from samebits.spec import Spec
 from samebits.store.checkpoints.shards import Shard
 

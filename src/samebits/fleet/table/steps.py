@@ -22,8 +22,8 @@ from samebits.fleet.messages import (
     Summed,
     TryId,
 )
-from samebits.fleet.shards import StateShard
 from samebits.optim import clipping, optimizer, quanta, schedules
+from samebits.optim.state_shards import StateShard
 from samebits.results import digest, metrics, worst_rows
 from samebits.results.record import StepRecord
 from samebits.spec import Spec

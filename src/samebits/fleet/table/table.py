@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from samebits.errors import SamebitsError
 from samebits.fleet import messages as m
-from samebits.fleet.shards import shards_of
 from samebits.fleet.table.deadlines import Deadlines
 from samebits.fleet.table.hosts import FleetHost, HostView
 from samebits.fleet.table.leaves import Leaves
@@ -15,6 +14,7 @@ from samebits.fleet.table.owners import Owners
 from samebits.fleet.table.saves import Saves, WholeSave
 from samebits.fleet.table.status import Status
 from samebits.fleet.table.steps import Steps, digest_of
+from samebits.optim.state_shards import shards_of
 from samebits.results.record import StepRecord
 from samebits.spec import Spec
 from samebits.store.checkpoints.shards import Shard

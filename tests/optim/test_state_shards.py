@@ -1,11 +1,10 @@
 """Shards cover the state once, and never cut a matrix that Muon orthogonalizes."""
 
 from samebits import Optimizer
-from samebits.fleet import shards
-from samebits.fleet.shards import shards_of
 from samebits.graph.blocks import blocks_of
 from samebits.models.llama import ExpertsConfig
-from samebits.optim import matrices
+from samebits.optim import matrices, state_shards
+from samebits.optim.state_shards import shards_of
 from tests.training.harness import job_of, llama
 
 
@@ -14,7 +13,7 @@ def spec_of(**shape):
 
 
 def test_they_have_every_block_once_and_in_order(monkeypatch):
-    monkeypatch.setattr(shards, "MOST_BLOCKS", 3)
+    monkeypatch.setattr(state_shards, "MOST_BLOCKS", 3)
     spec = spec_of(vocab=20_000)
     found = shards_of(spec)
     blocks = [block for run in blocks_of(spec.graph).values() for block in run]
