@@ -1,0 +1,69 @@
+"""A frame's payload: the codes of its parts, end to end. Parts may come in any order."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from xxhash import xxh3_128_digest
+
+from samebits.arithmetic.floats import Array
+from samebits.fleet.transfers import Part
+from samebits.store.checkpoints.sums import CODE_SLACK
+from samebits.zero.integer import coding
+from samebits.zero.integer.coding import Encoder
+
+Payload = bytes | bytearray | memoryview
+
+
+def encode(sums: Array, start: int, encoder: Encoder | None = None) -> tuple[Part, bytes]:
+    """`sums` are int32, for a parameter's rows from `start` on. An `encoder` saves making one."""
+    runs = (encoder or Encoder()).encode(np.ascontiguousarray(sums))
+    code = b"".join([*(bytes(run) for _, run in runs), CODE_SLACK])
+    return Part(start, start + len(sums), len(code)), code
+
+
+def encode_touched(sums: Array, rows: Array, encoder: Encoder | None = None) -> tuple[Part, bytes]:
+    """The same for some sorted, distinct `rows`, of which there must be at least one."""
+    start, stop = int(rows[0]), int(rows[-1]) + 1
+    touched = np.zeros(stop - start, np.bool_)
+    touched[rows - start] = True
+    _, code = encode(sums, start, encoder)
+    return Part(start, stop, len(code), np.packbits(touched, bitorder="little").tobytes()), code
+
+
+def checksum(payload: Payload) -> bytes:
+    return xxh3_128_digest(payload)
+
+
+def add(total_rows: Array, first_row: int, parts: Sequence[Part], payload: Payload) -> None:
+    """Adds a frame to the contiguous int32 total of a parameter's rows from `first_row` on.
+
+    Raises ValueError if it doesn't fit them. The total may then hold some of it.
+    """
+    codes = memoryview(payload)
+    _require_fit(parts, range(first_row, first_row + len(total_rows)), len(codes))
+    for part in parts:
+        code, codes = codes[: part.size], codes[part.size :]
+        rows = total_rows[part.start - first_row : part.stop - first_row]
+        if not part.touched:
+            coding.add([rows], code)
+            continue
+        bits = np.unpackbits(np.frombuffer(part.touched, np.uint8), bitorder="little")
+        touched = np.flatnonzero(bits[: len(rows)])
+        some = rows[touched]
+        coding.add([some], code)
+        rows[touched] = some
+
+
+def _require_fit(parts: Sequence[Part], rows: range, nbytes: int) -> None:
+    free = rows.start
+    for part in sorted(parts, key=lambda part: part.start):
+        if not free <= part.start <= part.stop <= rows.stop:
+            raise ValueError(
+                f"a part has rows {part.start} to {part.stop}, "
+                f"where only rows {free} to {rows.stop} are left"
+            )
+        if len(part.touched) not in (0, -(-(part.stop - part.start) // 8)) or part.size < 0:
+            raise ValueError(f"the part from row {part.start} has a wrong size")
+        free = part.stop
+    if (size := sum(part.size for part in parts)) != nbytes:
+        raise ValueError(f"a frame's parts have {size} bytes, but its payload has {nbytes}")
