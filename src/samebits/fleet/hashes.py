@@ -23,3 +23,11 @@ def of_weights(weights: Array, quanta: Array | None) -> bytes:
     if quanta is not None:
         hasher.update(np.ascontiguousarray(quanta).data)
     return hasher.digest()
+
+
+def of_sums(sums: Array) -> int:
+    """The sum of int32 values, modulo 2^32. Any one flipped bit changes it.
+
+    A total's is the sum of its frames', so a total that waits long needs no hash at each add.
+    """
+    return int(sums.view(np.uint32).sum(dtype=np.uint32))

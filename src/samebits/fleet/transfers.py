@@ -20,13 +20,15 @@ class Term(NamedTuple):
 class Part(Struct, frozen=True, array_like=True):
     """`size` bytes of code for a parameter's rows from `start` to `stop`.
 
-    If it has only some of them, `touched` has a bit for each row, the lowest first.
+    If it has only some of them, `touched` has a bit for each row, the lowest first. `sum` is
+    `hashes.of_sums` of the values.
     """
 
     start: int
     stop: int
     size: int
     touched: bytes = b""
+    sum: int = 0
 
 
 class Frame(Struct, frozen=True, tag=True):
@@ -69,7 +71,7 @@ class FetchWeights(Struct, frozen=True, tag=True):
 
 
 class FetchShard(Struct, frozen=True, tag=True):
-    """From the heir of that tenure to its donor."""
+    """From the heir of that tenure to its donor, for which `Done` means that it has nothing."""
 
     shard: int
     tenure: Serial
@@ -88,15 +90,18 @@ class Lacking(Struct, frozen=True, tag=True):
 
 
 class Weights(Struct, frozen=True, tag=True):
-    """The payload has any quanta, and then the weights or their differences from step `since`."""
+    """The payload is `weight_coding`'s: whole, or the difference from what step `since` read."""
 
     since: int | None
 
 
 class HandedShard(Struct, frozen=True, tag=True):
-    """The payload has the state after `step`, and then each of the `totals`, coded as a frame."""
+    """The payload has each of the `states`, and then each of the `totals`, coded as a frame.
 
-    step: int
+    A state is named by its step and its `hashes.of_state`. Earlier ones are those of full saves.
+    """
+
+    states: tuple[tuple[int, bytes], ...]
     totals: tuple[Frame, ...]
 
 
