@@ -88,6 +88,7 @@ def test_copies_that_another_hosts_update_has_reached_are_not_taken_for_whole(ru
     run.trap("save every step").touch()
     lost, *survivors = join_one_by_one(run, 1, 1, 1)
     run.trap("notes").touch()
+    run.wait(lambda: len(notes(run, "Step", run.state.step)) == 3, "all ranks' notes")
     run.arm("step")
     run.caught("step")
     run.wait(lambda: len(notes(run, "Step", run.state.saved + 1)) == 3, "all to begin one step")
