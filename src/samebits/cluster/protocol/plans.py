@@ -7,6 +7,7 @@ from typing import Any
 from msgspec import Struct
 
 from samebits.config import Checkpoints, Evaluation, Trace
+from samebits.fleet.shape import Shape
 from samebits.results.spot_checks import Turns
 from samebits.store.checkpoints.retention import save_due
 from samebits.store.log.entries import Amended, Checkpoint
@@ -42,7 +43,11 @@ class LeafPermit(Struct, frozen=True):
 
 
 class GenerationPlan(Struct, frozen=True):
-    """All that a generation's ranks need. They are numbered host by host, `ranks[i]` on host i."""
+    """All that a generation's ranks need. They are numbered host by host, `ranks[i]` on host i.
+
+    If they take the fleet's step, that `fleet` began in the generation of that number. Each host
+    then gets a plan with its own `shape`, or with none if its processes are to go on.
+    """
 
     generation: int
     hosts: tuple[Peer, ...]
@@ -65,6 +70,8 @@ class GenerationPlan(Struct, frozen=True):
     sitting_out: tuple[str, ...] = ()  # the hosts that must have no part in a recheck
     spot_checks: bool = True  # unless a recheck has too few machines to say which one is wrong
     caller: str = ""  # the host that calls a feed's function
+    fleet: int = 0
+    shape: Shape | None = None
 
     @property
     def step(self) -> int:
@@ -116,6 +123,7 @@ class Orders(Struct, frozen=True):
     A host may write a save once its `upload_ticket` is below `uploads`.
     With `abandon`, ranks don't apply the step under way, but save the one before and stop.
     Ranks that still have the state after step `rescue` save it, while the next step hangs.
+    The processes of that `fleet` go on, whichever generation the heartbeat names.
     """
 
     limit: int
@@ -129,6 +137,7 @@ class Orders(Struct, frozen=True):
     abandon: bool = False
     rescue: int = 0
     chain_is_broken: bool = False
+    fleet: int = 0
 
 
 HALT = (0, Orders(0))  # the generation and orders of a ping between generations
