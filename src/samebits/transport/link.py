@@ -9,7 +9,7 @@ import struct
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from typing import Protocol
 
@@ -19,6 +19,7 @@ from samebits.transport.addresses import Address
 from samebits.transport.frames import BadFrame, Credentials, Header, Keys, Reader, Signer, Tag
 from samebits.transport.liveness import Liveness, tune
 
+MEMORY_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
 MAX_STRANGERS = 512
 REDIAL_SECONDS = 0.05
 PROOF_TIME_OUTS = 40  # for a dialer that has its answer; the slowest that we have seen took 3
@@ -82,6 +83,7 @@ class Link:
         self.opened = self.has_spoken = False
         self.refused = False  # nothing listens at the address, or nothing that has the secret
         self.receiving_seconds = 0.0  # between frames' headers and their ends
+        self.received_bytes = 0
         self._loop = loop
         self._sock: socket.socket | None = None
         self._closed = self._blocked = self._at_header = False
@@ -279,6 +281,7 @@ class Link:
             if not count:
                 self._fail("the connection was closed")
                 return
+            self.received_bytes += count if self.opened else 0
             if data:
                 self._hand_out(sock, memoryview(data))
             else:
@@ -347,6 +350,11 @@ class Listener:
         self._sweeping = False
         loop.watch(sock, self._accept)
 
+    def close(self) -> None:
+        self._loop.unwatch(self._sock)
+        for link in list(self._strangers):
+            self._evict(link)
+
     def frame(self, link: Link, header: Header) -> tuple[list[memoryview], Callback]:
         raise BadFrame("a frame came before the proof")
 
@@ -397,3 +405,21 @@ def views(buffers: Sequence[object]) -> list[memoryview]:
     """The bytes of contiguous buffers, without a copy."""
     whole: Iterable[memoryview] = map(memoryview, buffers)  # type: ignore[arg-type]
     return [view.cast("B") for view in whole if view.nbytes]
+
+
+def cut(parts: Iterable[memoryview], size: int) -> Iterator[list[memoryview]]:
+    """The same bytes in pieces of `size`, but for the last."""
+    piece: list[memoryview] = []
+    room = size
+    for part in parts:
+        start = 0
+        while len(part) - start >= room:
+            yield [*piece, part[start : start + room]]
+            start += room
+            piece = []
+            room = size
+        if start < len(part):
+            piece.append(part[start:])
+            room -= len(part) - start
+    if piece:
+        yield piece
