@@ -4,7 +4,7 @@
 
 Release 0.6.0 delivered 37% of its hosts' solo rates on a real spot fleet, since every change of hosts ended all ranks. The new
 step has four rules: fixed shards, totals that name their terms, commit before apply, and every host computes every leaf. Before its parts
-could be built side by side, the messages and the log's entry had to be fixed. Nothing here was timed: these are choices of
+could be built side by side, the messages and the log's entry had to be fixed. These are choices of
 structure, checked in the table's simulator (`tests/fleet/table/`).
 
 ## Choices
@@ -41,6 +41,12 @@ The leader gives a leaf out until it has a result and every total has its terms.
 
 **Tables and reports leave out what the other side has acknowledged.** A shard's part of the digest has 2 KiB. With 577 shards and several reports a second, whole
 reports would cost the leader megabytes a second. Both still describe states: whatever isn't acknowledged is sent again.
+
+## The leader's time
+
+`python -m benchmarks.table` has the 9B model's 577 shards, 256 hosts and 512 leaves. In one run on a crowded Xeon, taking in a report from every host cost 2.1 ms of CPU
+(3.3 at most), and `advance` 9.6 ms (12.3 at most). The prototype, which decided at each report, had needed 2 to 6 s a round. A round of tables has 0.01 MB, but 14.7 MB when the roster and the commit both
+change. At 0.3 GB/s that is 50 ms a step, so it isn't worth a tree of relays.
 
 ## Wrong guesses
 
