@@ -47,7 +47,7 @@ def test_other_shapes_grains_and_optimizers(run, config, tmp_path):
 
 
 def test_tensors_are_compared_in_pieces_that_need_not_line_up(tmp_path, monkeypatch):
-    monkeypatch.setattr("samebits.store.checkpoints.going_forward.GROUP_BLOCKS", 1)
+    monkeypatch.setattr("samebits.optim.state_shards.MOST_BLOCKS", 1)
     states = []
     for grain in 1, 2:
         job = small_job(model__vocab=1501, train__max_tp=grain, train__seed=grain)

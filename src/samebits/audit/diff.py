@@ -8,14 +8,14 @@ from msgspec.structs import replace
 
 from samebits.audit.status import Run
 from samebits.errors import Damaged
-from samebits.graph.blocks import Block, blocks_of
+from samebits.graph.blocks import Block
 from samebits.graph.nodes import ParameterInfo
 from samebits.optim.optimizer import Floats
+from samebits.optim.state_shards import shards_of
 from samebits.results.record import StepRecord
 from samebits.spec import Spec, differences
 from samebits.store import open_store
 from samebits.store.checkpoints.contents import CheckpointReader
-from samebits.store.checkpoints.going_forward import groups_of
 from samebits.store.checkpoints.reading import was_retired
 from samebits.store.log.entries import Amended
 from samebits.store.log.run_log import RunLog
@@ -178,8 +178,8 @@ def _tensors(a: CheckpointReader, b: CheckpointReader, specs: list[Spec]) -> lis
 
 def _groups_by_parameter(spec: Spec) -> dict[str, list[Sequence[Block]]]:
     groups: dict[str, list[Sequence[Block]]] = {}
-    for group in groups_of(spec, blocks_of(spec.graph)):
-        groups.setdefault(group[0].parameter, []).append(group)
+    for shard in shards_of(spec):
+        groups.setdefault(shard.info.name, []).append(shard.blocks)
     return groups
 
 

@@ -2,6 +2,8 @@
 
 from typing import NamedTuple
 
+import numpy as np
+
 from samebits.arithmetic.floats import Array
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo, Shape
@@ -48,3 +50,10 @@ def matrices_of(graph: Graph, info: ParameterInfo) -> list[Matrix]:
     each = rows // count(graph, info)
     layers = _interleaved(graph, info)
     return [Matrix(info.name, start, (each, columns), layers) for start in range(0, rows, each)]
+
+
+def layers_in(graph: Graph, info: ParameterInfo, values: Array) -> list[Array]:
+    """Views of all that is orthogonalized alone, in the `values` of any whole matrices."""
+    first = matrices_of(graph, info)[0]
+    each = np.split(values, len(values) // first.shape[0])
+    return [layer for matrix in each for layer in first.layers(matrix)]

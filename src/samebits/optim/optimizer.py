@@ -256,14 +256,13 @@ def _advance_capped_quanta(
 def update_alone(
     spec: Spec, info: ParameterInfo, decision: Decision, arrays: Sequence[Floats], gradient: Floats
 ) -> None:
-    """`update` with Muon's earlier parts too, for which one process needs the whole parameter."""
+    """`update` with Muon's earlier parts too, for which one process needs whole matrices."""
     orthogonalized = None
     if decision.applies and is_muon(spec, info):
-        orthogonalized = np.empty(info.shape, kernels.BF16)
+        orthogonalized = np.empty(gradient.shape, kernels.BF16)
         direction(spec, decision, orthogonalized, arrays[1], gradient)
-        for matrix in matrices.matrices_of(spec.graph, info):
-            for layer in matrix.layers(orthogonalized[matrix.rows]):
-                muon.orthogonalize(layer)
+        for layer in matrices.layers_in(spec.graph, info, orthogonalized):
+            muon.orthogonalize(layer)
     update(spec, info, decision, arrays, gradient, orthogonalized)
 
 

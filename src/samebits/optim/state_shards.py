@@ -1,12 +1,13 @@
 """The fixed shards of a run's state. The spec alone decides them, so every host knows them."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from samebits.graph.blocks import BlockRun, blocks_of
+from samebits.graph.blocks import Block, BlockRun, blocks_of
 from samebits.graph.nodes import ParameterInfo
 from samebits.optim import matrices, optimizer
+from samebits.optim.optimizer import Floats
 from samebits.spec import Spec
 
 MOST_BLOCKS = 256  # in a shard that Muon doesn't update: about 4M values
@@ -34,6 +35,13 @@ class StateShard(NamedTuple):
     @property
     def size(self) -> int:
         return math.prod(self.shape)
+
+    def within(self, start: int, stop: int) -> slice:
+        """Where those rows of the parameter are in an array of this shard's."""
+        return slice(start - self.rows.start, stop - self.rows.start)
+
+    def by_block(self, state: Sequence[Floats]) -> dict[Block, list[Floats]]:
+        return {x: [array[self.within(x.start, x.stop)] for array in state] for x in self.blocks}
 
 
 def shards_of(spec: Spec) -> list[StateShard]:

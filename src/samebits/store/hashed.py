@@ -17,6 +17,7 @@ from samebits.errors import Damaged, Refused
 # so raising this number stops the earlier releases, which would misread what a run keeps.
 FORMAT = 6
 CHECKPOINT_FORMAT = 4  # of manifests and shards
+BY_CHECKSUM_FORMAT = 6  # of a manifest that has shards with checksums in their names
 _OPENING_BYTES = len('{"hash":"",') + 64
 
 Document = TypeVar("Document", bound=msgspec.Struct)

@@ -4,6 +4,7 @@ Shards and manifests count for nothing until a log entry names them, so a crash 
 either the old checkpoint or the new one, and at worst garbage, which is collected later.
 """
 
+from collections import Counter
 from collections.abc import Callable, Generator
 from typing import Any
 
@@ -11,7 +12,9 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from samebits.errors import Damaged, Refused
+from samebits.spec import Spec
 from samebits.store.backends.files import MAX_DOCUMENT_BYTES, Store
+from samebits.store.checkpoints import sums
 from samebits.store.checkpoints.deletion import collect_garbage
 from samebits.store.checkpoints.manifests import (
     PENDING,
@@ -23,7 +26,7 @@ from samebits.store.checkpoints.manifests import (
 from samebits.store.checkpoints.retention import to_retire
 from samebits.store.checkpoints.scrub import Scrubber
 from samebits.store.checkpoints.self_description import SelfDescription, description_name
-from samebits.store.hashed import CHECKPOINT_FORMAT, encode_hashed
+from samebits.store.hashed import BY_CHECKSUM_FORMAT, CHECKPOINT_FORMAT, encode_hashed
 from samebits.store.log.entries import (
     Checkpoint,
     Place,
@@ -89,7 +92,8 @@ def write_manifest(
         known = known_amendments_hash(description.state)
         manifest = replace(manifest, run=run, known_amendments=known)
         store.create(description_name(manifest), [described])
-    data, hash = encode_hashed(manifest, CHECKPOINT_FORMAT)
+    by_checksum = any(shard.by_checksum for shard in manifest.shards)
+    data, hash = encode_hashed(manifest, BY_CHECKSUM_FORMAT if by_checksum else CHECKPOINT_FORMAT)
     if len(data) > MAX_DOCUMENT_BYTES:
         raise Incomplete(f"A manifest would have {len(data):,} bytes, and the limit is 64 MiB.")
     checkpoint = manifest.checkpoint(hash)
@@ -98,6 +102,21 @@ def write_manifest(
         raise Damaged(f"{store.path(manifest_name(checkpoint))} was made by another writer.")
     (scrubber or Scrubber(store)).require_files(manifest)
     return checkpoint
+
+
+def require_every_sum(spec: Spec, manifest: Manifest) -> None:
+    """Raises `Incomplete` unless a fleet's increment has each shard's sums, and only once."""
+    if not (manifest.chain and any(shard.by_checksum for shard in manifest.shards)):
+        return
+    found = Counter(block.id for shard in manifest.shards for block in shard.blocks)
+    for id, what in sums.blocks_by_shard(spec).items():
+        if (count := found.pop(id, 0)) != 1:
+            raise Incomplete(
+                f"The increment of step {manifest.step} can't be committed: it has {what} "
+                f"{count} times."
+            )
+    if found:
+        raise Incomplete(f"The increment of step {manifest.step} has a stray block {min(found)}.")
 
 
 def retired_between(before: RunState, after: RunState) -> frozenset[str]:

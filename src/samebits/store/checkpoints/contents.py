@@ -12,22 +12,17 @@ from samebits.errors import Damaged
 from samebits.graph.blocks import Block, blocks_of
 from samebits.graph.nodes import Shape
 from samebits.optim.optimizer import Floats, state_shapes
+from samebits.optim.state_shards import MOST_BLOCKS, StateShard, shards_of
 from samebits.results import digest
 from samebits.spec import Spec
 from samebits.store.backends.files import Store, in_threads
-from samebits.store.checkpoints.going_forward import GROUP_BLOCKS, by_block, go_forward, groups_of
+from samebits.store.checkpoints.going_forward import go_forward
 from samebits.store.checkpoints.manifests import Manifest, manifests_of, read_blocks, read_manifest
-from samebits.store.checkpoints.shards import (
-    Shard,
-    StoredBlock,
-    check_header,
-    located,
-    read_located,
-    read_shard,
-)
+from samebits.store.checkpoints.shards import BlockReader, Shard, check_header, read_shard
 from samebits.store.checkpoints.sums import LoggedSteps
 from samebits.store.log.entries import Checkpoint
 
+_WINDOW_BYTES, _ALL_WINDOWS_BYTES = 4 << 20, 64 << 20  # of sums that are read ahead
 Visit = Callable[[int, dict[int, Floats]], None]
 
 
@@ -44,18 +39,19 @@ class CheckpointReader:
         self._base = _FullReader(store, spec, base)
         self.blocks = self._base.blocks
         blocks = blocks_of(spec.graph) if later else {}
-        self._increments = store.each(partial(LoggedSteps, store, spec, blocks), later)
-        self._groups = list(groups_of(spec, blocks)) if later else []
-        self._parameters = {info.name: info for info in spec.graph.parameters}
+        window = min(_WINDOW_BYTES, _ALL_WINDOWS_BYTES // max(len(later), 1))
+        logged = partial(LoggedSteps, store, spec, blocks, window=window)
+        self._increments = store.each(logged, later)
+        self._shards = shards_of(spec) if later else []
 
     def read(self, blocks: Sequence[Block]) -> list[list[Floats]]:
         """Each block's arrays, from bytes that are checked against their checksums."""
         if not self._increments:
             return self._base.read(blocks)
-        places = {bisect_right(self._groups, x.id, key=lambda own: own[0].id) - 1 for x in blocks}
+        places = {bisect_right(self._shards, x.id, key=lambda at: at.blocks[0].id) for x in blocks}
         found: dict[Block, list[Floats]] = {}
         for place in sorted(places):
-            *_, state = self._states(self._groups[place])
+            *_, state = self._states(self._shards[place - 1])
             found |= state
         return [found[block] for block in blocks]
 
@@ -73,28 +69,28 @@ class CheckpointReader:
         totals = [digest.add([]) for _ in manifests]
         numbers = count()
 
-        def check_group(group: Sequence[Block]) -> None:
-            for total, state in zip(totals, self._states(group), strict=True):
+        def check_shard(shard: StateShard) -> None:
+            for total, state in zip(totals, self._states(shard), strict=True):
                 total += digest.add(digest.of_block(*block) for block in state.items())
             if visit:
-                for at in range(0, len(group), GROUP_BLOCKS):  # Muon's groups can have gigabytes.
-                    some = group[at : at + GROUP_BLOCKS]
+                for at in range(0, len(shard.blocks), MOST_BLOCKS):  # Muon's can have gigabytes.
+                    some = shard.blocks[at : at + MOST_BLOCKS]
                     visit(next(numbers), {x.id: np.concatenate(state[x], None) for x in some})
 
-        for group in self._groups:
-            check_group(group)
+        for shard in self._shards:
+            check_shard(shard)
         for manifest, total in zip(manifests, totals, strict=True):
             _require_digest(self.store, manifest, total)
 
-    def _states(self, group: Sequence[Block]) -> Iterator[dict[Block, list[Floats]]]:
-        """A group's blocks at the base, and then the same arrays after each increment."""
-        info, rows = self._parameters[group[0].parameter], group[-1].stop - group[0].start
-        state = [np.empty(shape, np.float32) for shape in state_shapes(self._spec, info, rows)]
-        blocks = by_block(group, state)
+    def _states(self, shard: StateShard) -> Iterator[dict[Block, list[Floats]]]:
+        """A shard's blocks at the base, and then the same arrays after each increment."""
+        shapes = state_shapes(self._spec, shard.info, shard.shape[0])
+        state = [np.empty(shape, np.float32) for shape in shapes]
+        blocks = shard.by_block(state)
         self._base.read_into({block.id: arrays for block, arrays in blocks.items()})
         yield blocks
         for logged in self._increments:
-            go_forward(logged, info, group, state)
+            go_forward(logged, shard, state)
             yield blocks
 
 
@@ -140,36 +136,15 @@ class _FullReader:
         self.blocks = [block for blocks in blocks_of(spec.graph).values() for block in blocks]
         if len(self.blocks) != self.manifest.block_count:
             raise misfit
-        self._homes = {
-            block.id: (number, offset, block)
-            for number, shard in enumerate(shards)
-            for offset, block in located(shard)
-        }
-        for block in self.blocks:
-            if self._homes[block.id][2].size != self._size(
-                block.parameter, block.stop - block.start
-            ):
-                raise misfit
-        self._checked: set[int] = set()  # the shards whose headers have been read
+        reader = BlockReader(store, shards)
+        self.read_into, sizes = reader.read_into, reader.sizes()
+        if any(sizes[x.id] != self._size(x.parameter, x.stop - x.start) for x in self.blocks):
+            raise misfit
 
     def read(self, blocks: Sequence[Block]) -> list[list[Floats]]:
         arrays = {x.id: [np.empty(shape, np.float32) for shape in self._shapes(x)] for x in blocks}
         self.read_into(arrays)
         return [arrays[block.id] for block in blocks]
-
-    def read_into(self, arrays: Mapping[int, Sequence[Floats]]) -> None:
-        places: dict[int, list[tuple[int, StoredBlock]]] = {}
-        for number, offset, stored in sorted(self._homes[id] for id in arrays):
-            places.setdefault(number, []).append((offset, stored))
-
-        def fill(number: int) -> None:
-            shard = self.manifest.shards[number]
-            if number not in self._checked:
-                check_header(self.store, shard)
-                self._checked.add(number)
-            read_located(self.store, shard, places[number], arrays)
-
-        self.store.each(fill, list(places))
 
     def check(self, visit: Visit | None) -> None:
         def digest_of(number: int) -> digest.Partial | Damaged:

@@ -9,7 +9,7 @@ from msgspec import Meta, Struct, field
 from xxhash import xxh3_128
 
 from samebits.errors import Damaged, Diverged, Unavailable
-from samebits.store.backends.files import Buffer, Store, as_bytes, read_twice
+from samebits.store.backends.files import Buffer, Store, as_bytes, in_threads, read_twice
 from samebits.store.hashed import CHECKPOINT_FORMAT
 from samebits.store.log.entries import Number, checkpoint_folder
 from samebits.system import pages
@@ -63,6 +63,9 @@ class Shard(Struct, frozen=True, omit_defaults=True):
 
     A tag ties a block to the shard's `checksum`. So a manifest needs no line for each block, and
     any copy of a block can be checked by itself. Format 1 has no tags, and a `table` of checksums.
+
+    In the fleet's step, `rank` is the number of a shard of the state. Two of its owners may write
+    it with other bytes, so that file is named `by_checksum`.
     """
 
     step: Number
@@ -74,6 +77,7 @@ class Shard(Struct, frozen=True, omit_defaults=True):
     table: tuple[StoredBlock, ...] = field(default=(), name="blocks")
     has_sums: bool = False  # if it is an increment's
     frozen: bool = False  # if checkpoints share it. Its four numbers are then 0.
+    by_checksum: bool = False
 
     def __post_init__(self) -> None:
         if bool(self.ranges) == bool(self.table):
@@ -96,6 +100,8 @@ class Shard(Struct, frozen=True, omit_defaults=True):
         if self.frozen:
             return f"{FROZEN_FOLDER}/{self.checksum}.shard"
         folder = checkpoint_folder(self.step, self.generation, self.has_sums)
+        if self.by_checksum:
+            return f"{folder}/{self.rank:05d}-{self.part:03d}-{self.checksum}.shard"
         return f"{folder}/rank-{self.rank:05d}-{self.part:03d}.shard"
 
     @property
@@ -136,6 +142,14 @@ class Draft:
         ranges = _ranges_of(self._blocks)
         shard = Shard(step, generation, rank, part, self.checksum, ranges, has_sums=has_sums)
         return self._write_as(store, shard, f"Rank {rank}'s")
+
+    def write_by_checksum(
+        self, store: Store, step: int, generation: int, number: int, part: int, has_sums: bool
+    ) -> Shard:
+        """`write` for a part of the state's shard of that `number`."""
+        place, ranges = (step, generation, number, part), _ranges_of(self._blocks)
+        shard = Shard(*place, self.checksum, ranges, has_sums=has_sums, by_checksum=True)
+        return self._write_as(store, shard, "This host's")
 
     def write_frozen(self, store: Store) -> Shard:
         """Stores it under a name that its bytes decide, in place of any damaged file there."""
@@ -186,6 +200,35 @@ def read_shard(store: Store, shard: Shard, wanted: Mapping[int, Sequence[Buffer]
     """Fills the arrays of those `wanted` blocks that `shard` holds, and checks every byte."""
     check_header(store, shard)
     read_located(store, shard, [at for at in located(shard) if at[1].id in wanted], wanted)
+
+
+class BlockReader:
+    """Reads any blocks of some shards, again and again. It checks each header only once."""
+
+    def __init__(self, store: Store, shards: Sequence[Shard]) -> None:
+        self._store, self._shards = store, shards
+        self._homes = {
+            block.id: (number, offset, block)
+            for number, shard in enumerate(shards)
+            for offset, block in located(shard)
+        }
+        self._checked: set[int] = set()
+
+    def sizes(self) -> dict[int, int]:
+        return {id: block.size for id, (*_, block) in self._homes.items()}
+
+    def read_into(self, wanted: Mapping[int, Sequence[Buffer]]) -> None:
+        places: dict[int, list[tuple[int, StoredBlock]]] = {}
+        for number, offset, stored in sorted(self._homes[id] for id in wanted):
+            places.setdefault(number, []).append((offset, stored))
+
+        def fill(number: int) -> None:
+            if number not in self._checked:
+                check_header(self._store, self._shards[number])
+                self._checked.add(number)
+            read_located(self._store, self._shards[number], places[number], wanted)
+
+        in_threads(fill, list(places))
 
 
 def check_shard(store: Store, shard: Shard) -> None:

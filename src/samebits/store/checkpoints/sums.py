@@ -22,10 +22,11 @@ from samebits.errors import Damaged
 from samebits.graph.blocks import BLOCK_ELEMENTS, Block
 from samebits.optim import quanta
 from samebits.optim.optimizer import Decision, Floats
+from samebits.optim.state_shards import shards_of
 from samebits.spec import Spec
-from samebits.store.backends.files import Store, in_threads
+from samebits.store.backends.files import Store
 from samebits.store.checkpoints.manifests import Manifest
-from samebits.store.checkpoints.shards import Blocks, read_shard
+from samebits.store.checkpoints.shards import BlockReader, Blocks, batches
 from samebits.system import pages
 
 DECISIONS, SPEC = 2**40, 2**40 + 1  # the ids of those two blocks
@@ -52,13 +53,28 @@ def _hash_of(spec: Spec) -> str:
     return blake3(spec.encode()).hexdigest()
 
 
+def _run_blocks(spec: Spec) -> int:
+    values = sum(math.prod(info.shape) for info in spec.graph.parameters if info.trainable)
+    return min(max(int(RUN_SHARE * values / BLOCK_ELEMENTS), 1), MOST_RUN_BLOCKS)
+
+
+def blocks_by_shard(spec: Spec) -> dict[int, str]:
+    """The blocks of an increment whose sums were recorded shard by shard, and what each holds."""
+    found = {DECISIONS: "its decisions", SPEC: "their spec"}
+    run = _run_blocks(spec)
+    for shard in shards_of(spec):
+        for block in map(shard.blocks.__getitem__, range(0, len(shard.blocks), run)):
+            if shard.uses:
+                found[block.id] = f"the sums of {block.parameter} from row {block.start} on"
+    return found
+
+
 class SumsRecorder:
     """Collects one owner's sums until they are saved. One owner of a job also `describes` them."""
 
     def __init__(self, spec: Spec, describes: bool) -> None:
         self._describes = describes
-        values = sum(math.prod(info.shape) for info in spec.graph.parameters if info.trainable)
-        self._run_blocks = min(max(int(RUN_SHARE * values / BLOCK_ELEMENTS), 1), MOST_RUN_BLOCKS)
+        self._run_blocks = _run_blocks(spec)
         self._spec_hash = _hash_of(spec) if describes else ""
         self._spec = zlib.compress(spec.encode()) if describes else b""
         self._room = np.empty(0, np.uint8)
@@ -135,20 +151,30 @@ class CodedRows(NamedTuple):
 class LoggedSteps:
     """The steps of one increment: their `decisions`, their `spec`, and any rows of their sums.
 
-    `spec` is any of the run's, and `blocks` are its graph's.
+    `spec` is any of the run's, and `blocks` are its graph's. A reader of one tensor after another
+    should give a `window`: so many bytes are then read at once, and kept for the next call.
     """
 
     def __init__(
-        self, store: Store, spec: Spec, blocks: Mapping[str, Sequence[Block]], manifest: Manifest
+        self,
+        store: Store,
+        spec: Spec,
+        blocks: Mapping[str, Sequence[Block]],
+        manifest: Manifest,
+        window: int = 0,
     ) -> None:
         self.manifest = manifest
-        self._store, self._blocks = store, blocks
+        self._blocks = blocks
         self._where = f"The checkpoint {store.path(manifest.folder)}"
-        self._sizes = {x.id: x.size for shard in manifest.shards for x in shard.blocks}
-        self._shard_of = {x.id: at for at, each in enumerate(manifest.shards) for x in each.blocks}
+        self._reader = BlockReader(store, manifest.shards)
+        self._sizes = self._reader.sizes()
         self._starts = sorted(self._sizes)
         if self._starts[-2:] != [DECISIONS, SPEC]:
             raise Damaged(f"{self._where} lacks its decisions or their spec.")
+        self._kept: dict[int, memoryview] = {}
+        runs = self._starts[:-2] if window else []
+        windows = (runs[each] for each in batches([self._sizes[id] for id in runs], window))
+        self._window_of = {id: ids for ids in windows for id in ids}
         try:
             logged = msgspec.msgpack.decode(self._unpacked(DECISIONS), type=_Decisions)
             is_same = logged.spec == _hash_of(spec)
@@ -167,7 +193,7 @@ class LoggedSteps:
     def read(self, pieces: Sequence[Sequence[Block]]) -> list[CodedRows]:
         """The sums of each piece, which is consecutive blocks of one trainable parameter."""
         runs = [self._runs_over(piece) for piece in pieces]
-        codes = self._read([id for each in runs for id in each])
+        codes = self._with_windows([id for each in runs for id in each])
         return [
             CodedRows(
                 piece[0].parameter,
@@ -191,6 +217,17 @@ class LoggedSteps:
                 runs[starts[at]] = range(whole[starts[at] - first].start, whole[last - first].stop)
         return runs
 
+    def _with_windows(self, ids: Sequence[int]) -> dict[int, memoryview]:
+        """Reads the whole windows of these blocks, and keeps the last."""
+        kept = self._kept
+        if not (ids and self._window_of):
+            return self._read(ids)
+        lacking = {other for id in ids if id not in kept for other in self._window_of[id]}
+        codes = kept | self._read(sorted(lacking)) if lacking else kept
+        if lacking:  # as copies, so that the rest's memory is freed
+            self._kept = {id: memoryview(bytes(codes[id])) for id in self._window_of[max(ids)]}
+        return codes
+
     def _unpacked(self, id: int) -> bytes:
         return zlib.decompress(self._read([id])[id][: self._sizes[id]])
 
@@ -203,6 +240,5 @@ class LoggedSteps:
         memory = pages.zeros(ends[-1]).data
         codes = {id: memory[ends[at] : ends[at + 1]] for at, id in enumerate(ids)}
         wanted = {id: [code[: self._sizes[id]]] for id, code in codes.items()}
-        shards = [self.manifest.shards[at] for at in sorted({self._shard_of[id] for id in ids})]
-        in_threads(lambda shard: read_shard(self._store, shard, wanted), shards)
+        self._reader.read_into(wanted)
         return codes
