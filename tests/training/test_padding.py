@@ -23,7 +23,7 @@ def chats(seq, **changes):
 
 def run_and_extents(job, layout, **options):
     def work(worker):
-        return harness.take_steps(worker, STEPS), {key[-1] for key in worker._replica._programs}
+        return harness.take_steps(worker, STEPS), {key[-1] for key in worker._replica.programs.made}
 
     results, extents = zip(*harness.on_workers(job, layout, work, **options), strict=True)
     return harness.gather(results), set().union(*extents) - {None}

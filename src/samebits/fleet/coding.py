@@ -3,9 +3,11 @@
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 from xxhash import xxh3_128_digest
 
 from samebits.arithmetic.floats import Array
+from samebits.fleet import hashes
 from samebits.fleet.transfers import Part
 from samebits.store.checkpoints.sums import CODE_SLACK
 from samebits.zero.integer import coding
@@ -16,9 +18,10 @@ Payload = bytes | bytearray | memoryview
 
 def encode(sums: Array, start: int, encoder: Encoder | None = None) -> tuple[Part, bytes]:
     """`sums` are int32, for a parameter's rows from `start` on. An `encoder` saves making one."""
+    checked = hashes.of_sums(sums)
     runs = (encoder or Encoder()).encode(np.ascontiguousarray(sums))
     code = b"".join([*(bytes(run) for _, run in runs), CODE_SLACK])
-    return Part(start, start + len(sums), len(code)), code
+    return Part(start, start + len(sums), len(code), sum=checked), code
 
 
 def encode_touched(sums: Array, rows: Array, encoder: Encoder | None = None) -> tuple[Part, bytes]:
@@ -26,8 +29,8 @@ def encode_touched(sums: Array, rows: Array, encoder: Encoder | None = None) -> 
     start, stop = int(rows[0]), int(rows[-1]) + 1
     touched = np.zeros(stop - start, np.bool_)
     touched[rows - start] = True
-    _, code = encode(sums, start, encoder)
-    return Part(start, stop, len(code), np.packbits(touched, bitorder="little").tobytes()), code
+    part, code = encode(sums, start, encoder)
+    return replace(part, stop=stop, touched=np.packbits(touched, bitorder="little").tobytes()), code
 
 
 def checksum(payload: Payload) -> bytes:

@@ -21,6 +21,7 @@ from samebits.runtime.lowering import Lowering
 from samebits.runtime.passes import ALL, Passes
 from samebits.runtime.passes.scheduling import ONLY_SLOT, Slot, backward_begins, schedule
 from samebits.system import pages
+from samebits.tensor_parallel.barriers import unless_abandoned
 from samebits.tensor_parallel.collectives import bytes_to_a_peer
 
 
@@ -139,6 +140,8 @@ class Program:
         self.arena_bytes, calls = self._bound.arena_bytes, self._bound.calls
         middle = indexOf((getattr(call, "func", None) for call in calls), backward_begins)
         self._forward, self._backward = calls[:middle], calls[middle:]
+        # Once this says so, the rest of a pass computes nothing. See `barriers.unless_abandoned`.
+        self.is_abandoned: Callable[[], object] | None = None
 
     def run(
         self,
@@ -165,12 +168,12 @@ class Program:
         run = self._bound.run
         run.batch, run.step, run.first_row, run.before_use = batch, step, first_row, before_use
         run.crossing = crossing
-        self._bound(self._forward)
+        self._bound(unless_abandoned(self._forward, self.is_abandoned))
         run.crossing = UNCUT  # which frees the frame
 
     def backward(self, accumulator: Accumulator | None, crossing: Crossing = UNCUT) -> None:
         self._bound.run.accumulator, self._bound.run.crossing = accumulator, crossing
-        _make(self._backward)
+        _make(unless_abandoned(self._backward, self.is_abandoned))
         self._bound.run.crossing = UNCUT
 
     def loss(self) -> tuple[np.float32, int]:

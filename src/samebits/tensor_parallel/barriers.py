@@ -6,7 +6,7 @@ arrival only just before a call that clashes with that touch.
 
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple, cast
 
 from samebits.arithmetic import kernels
@@ -40,6 +40,20 @@ def arrive(run: Run) -> None:
 
 def wait(run: Run) -> None:
     cast(Sharing, run.group).wait()
+
+
+def unless_abandoned(
+    calls: Iterable[Callable[[], object]], is_abandoned: Callable[[], object] | None
+) -> Iterable[Callable[[], object]]:
+    """Bound calls, of which only the barriers are left once their pass is abandoned.
+
+    So the group stays in step. If the answer is shared and stays true, a rank gets it before it
+    could read anything that another rank has left out.
+    """
+    if is_abandoned is None:
+        return calls
+    meetings = begin, arrive, wait
+    return (x for x in calls if not is_abandoned() or getattr(x, "func", None) in meetings)
 
 
 def whole(each: Call) -> tuple[Call, list[Touch]]:

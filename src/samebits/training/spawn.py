@@ -16,7 +16,7 @@ from samebits.errors import SamebitsError
 from samebits.system import machine, processes
 from samebits.system.inherited import Inherited
 from samebits.system.limits import require_files
-from samebits.system.loop import Loop
+from samebits.system.loop import Callback, Loop
 from samebits.system.processes import Child, Tell
 from samebits.system.stacks import busy_stacks
 from samebits.transport.addresses import LOOPBACK, Address, address_of, listen
@@ -64,11 +64,26 @@ def fork_rank(
     report_of: Callable[[BaseException], object],
     inherited: Inherited,
 ) -> Child:
-    """A process that runs `work`, and reports any error.
+    """As `fork_worker`, for a rank whose mesh `connect(loop, on_failure=...)` makes."""
 
-    `take_cores()` pins it and returns its load, and `connect(loop, on_failure=...)` makes its mesh.
-    It lives until it is killed: its peers may still be reading what it sent, and after an error
-    they would take its exit for a second failure.
+    def set_up(loop: Loop, tell: Tell, fail: Callable[[BaseException], None]) -> Callback:
+        load = take_cores()
+        return partial(work, RankProcess(connect(loop, on_failure=fail), tell, load))
+
+    return fork_worker(f"sb-rank-{rank}", set_up, report_of, inherited)
+
+
+def fork_worker(
+    name: str,
+    set_up: Callable[[Loop, Tell, Callable[[BaseException], None]], Callback],
+    report_of: Callable[[BaseException], object],
+    inherited: Inherited | None,
+) -> Child:
+    """A process that runs what `set_up(loop, tell, fail)` returns, and reports any error.
+
+    No thread starts before `set_up`, so that it can pin them all. The process lives until it is
+    killed: its peers may still be reading what it sent, and after an error they would take its
+    exit for a second failure.
     """
 
     def main(sock: socket.socket) -> None:
@@ -82,16 +97,15 @@ def fork_rank(
         def fail(error: BaseException) -> None:
             tell(report_of(error))
 
-        load = take_cores()  # before any thread starts, so that all of them are pinned
-        mesh = connect(loop, on_failure=fail)
+        work = set_up(loop, tell, fail)
         processes.in_background(loop.run, fail)
         try:
-            work(RankProcess(mesh, tell, load))
+            work()
         except BaseException as error:
             fail(error)
         threading.Event().wait()
 
-    return processes.fork(f"sb-rank-{rank}", main, inherited)
+    return processes.fork(name, main, inherited)
 
 
 def run_ranks(

@@ -68,7 +68,7 @@ class AssignedCompute:
         results, work = [], 0.0
         for each in self._micro_batches:
             program = replica.forward(step, each.leaves)
-            work += each.leaves.size * replica.share_computed[program]
+            work += each.leaves.size * replica.programs.share_computed[program]
             gradients = accumulator.for_micro_batch(each)
             results.append(replica.backward(program, step, each.leaves, gradients))
         part, leaves = replica.finish(step, results), sum(each.leaves.size for each in results)

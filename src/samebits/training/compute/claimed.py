@@ -11,7 +11,7 @@ from samebits.arithmetic.tree import Span
 from samebits.data import Dataset
 from samebits.training.compute.claims import Answer, Claims
 from samebits.training.compute.integer import MEASURED_AT_ONCE, IntegerCompute
-from samebits.training.compute.replica import PassResult
+from samebits.training.compute.programs import PassResult
 from samebits.training.totals import Totals
 
 

@@ -23,7 +23,8 @@ from samebits.layout.layout import Layout
 from samebits.optim import quanta
 from samebits.runtime.program import Program
 from samebits.spec import Spec
-from samebits.training.compute.replica import PassResult, Replica
+from samebits.training.compute.programs import PassResult
+from samebits.training.compute.replica import Replica
 from samebits.training.host_memory import HostMemory
 from samebits.training.kept_leaves import ledger, offers
 from samebits.training.kept_leaves.exchange import KeptLeaves
@@ -36,7 +37,7 @@ from samebits.zero.sharded_optimizer import ShardedOptimizer
 Result = TypeVar("Result")
 
 # Every host waits for an owner's update, and none for one host's next pass. So passes make way.
-_NICENESS = 10
+PASSES_NICENESS = 10
 MEASURED_AT_ONCE = 3  # leaves, for the first quanta, which usually need no more
 
 
@@ -196,7 +197,7 @@ class IntegerCompute(ABC):
         self._replica.start_stealing()
         self._mesh.timeline.follow_this_thread()
         if self._spec.train.delay:
-            os.nice(_NICENESS)  # on Linux, of this thread alone
+            os.nice(PASSES_NICENESS)  # on Linux, of this thread alone
 
     def _compute_step(self, step: int, attempt: quanta.Try) -> Totals:
         self._mesh.timeline.since("step wait", self._idle_since)

@@ -1,51 +1,30 @@
 """One rank's part in its replica: its TP group, its activations' memory and its programs."""
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import NamedTuple
-
-import numpy as np
+from collections.abc import Callable, Iterable, Sequence
 
 from samebits.arithmetic import float_mode
-from samebits.arithmetic.floats import Array
 from samebits.arithmetic.tree import Span
 from samebits.calls.builder import UNCUT, Crossing
 from samebits.calls.gradients import Accumulator
 from samebits.calls.group import Alone
 from samebits.data import Dataset
-from samebits.graph.graph import Graph
-from samebits.graph.padding import skippable
 from samebits.graph.shortening import Extent
 from samebits.job import Job
 from samebits.job.step_rows import RowReader
 from samebits.layout.layout import Layout
 from samebits.results import held_out, metrics, worst_rows
-from samebits.runtime.padding import MOST_SHORTENED, Extents, shortest_covering
-from samebits.runtime.passes.scheduling import Slot
-from samebits.runtime.program import Program, private_arena
+from samebits.runtime.padding import MOST_SHORTENED, shortest_covering
+from samebits.runtime.program import Program
 from samebits.runtime.scoring import Scorer
-from samebits.system import shared
 from samebits.system.stopwatch import Stopwatch
 from samebits.tensor_parallel.shared_memory import SharedGroup
 from samebits.tensor_parallel.tcp import MeshGroup
-from samebits.training.compute.weight_limit import WeightLimit
+from samebits.training.compute.programs import PassResult, Programs, should_steal
 from samebits.training.host_memory import HostMemory
 from samebits.training.spawn import RankProcess
 from samebits.training.spot_checks.checks import SpotChecks
 from samebits.training.totals import Totals, merge, named
 from samebits.zero.all_gather import WeightAllGather
-
-# With more threads for each core, one of them nearly always has work, and a thief only delays it.
-_MOST_STEALING_LOAD = 2
-
-
-class PassResult(NamedTuple):
-    """Of the pipeline stages, only the last has more than `leaves`."""
-
-    leaves: Span
-    loss: np.float32 | None = None  # summed
-    targets: int = 0
-    sums: Sequence[tuple[str, metrics.Total]] = ()
-    worst: worst_rows.Worst = ()
 
 
 class Replica:
@@ -66,15 +45,11 @@ class Replica:
         self.rows = RowReader(job)
         self._note_move = mesh.timeline.note_move
         self.clock, self.group = Stopwatch(mesh.timeline), _group_of(layout, memory, process)
-        self._steals = process.load <= _MOST_STEALING_LOAD and layout.ranks[memory.host] > 1
-        seen_by_all = memory.arenas[mesh.rank]
-        self._arena = seen_by_all if self._steals else private_arena(len(seen_by_all))
-        self._programs: dict[tuple[int, int, int, Extent | None], Program] = {}
-        self.share_computed: dict[Program, float] = {}  # of the products of whole rows
-        # A pipeline stage can't check the other stages' weights, so it computes all padding.
-        found = None if len(layout.stages) > 1 else skippable(job.spec.graph)
-        self._extents = Extents(job.spec.graph, found) if found else None
-        self._weight_limit = WeightLimit(job.spec.graph, self.group)
+        self._steals = should_steal(layout.ranks[memory.host], process.load)
+        copies, arena = [copy.weights for copy in memory.copies], memory.arenas[mesh.rank]
+        self.programs = Programs(
+            job.spec, memory.stage, self.group, copies, arena, self._steals, self.clock
+        )
         self._scorers: dict[tuple[int, int, Extent | None], Scorer] = {}
 
     def start_stealing(self) -> None:
@@ -83,34 +58,9 @@ class Replica:
             first = self._layout.ranks_on(self._memory.host).start
             self._memory.board.join(self._rank - first)
 
-    def program(
-        self, step: int, leaves: int, slot: int = 0, extent: Extent | None = None
-    ) -> Program:
-        """For passes of so many leaves, on the working copy that `step` reads."""
-        spec, turn, stage = self._job.spec, self._memory.turn_of(step), self._memory.stage
-        if extent and sum(bool(key[-1]) for key in self._programs) >= MOST_SHORTENED:
-            alike = (key[-1] for key in self._programs if key[:-1] == (turn, leaves, slot))
-            extent = shortest_covering(extent, alike)
-        if (key := (turn, leaves, slot, extent)) not in self._programs:
-            with self.clock.paused("lower"):
-                graph = self._graph_for(extent)
-                self._programs[key] = Program(
-                    graph,
-                    leaves * spec.graph.leaf_rows,
-                    self.group,
-                    self._memory.copies[turn].weights,
-                    spec.train.seed,
-                    stage.recompute,
-                    arena=self._arena,
-                    segment=None if extent else stage.segment,
-                    slot=Slot(slot, stage.slots),
-                )
-            share = (graph.flops + 1) / (spec.graph.flops + 1)  # A model may have no products.
-            self.share_computed[self._programs[key]] = share
-            if self._steals:
-                with self._span("first touch"):
-                    shared.will_use(self._arena[: self._programs[key].arena_bytes])
-        return self._programs[key]
+    def program(self, step: int, leaves: int, slot: int = 0) -> Program:
+        """For whole passes of so many leaves, on the working copy that `step` reads."""
+        return self.programs.get(self._memory.turn_of(step), leaves, slot)
 
     def forward(
         self, step: int, leaves: Span, crossing: Crossing = UNCUT, slot: int = 0
@@ -120,23 +70,11 @@ class Replica:
         float_mode.require_standard()
         self._checks.work_on(step)
         self._checks.enter("forward")
-        program = self.program(step, leaves.size, slot, self._training_extent(step, leaves, batch))
+        turn, wait = self._memory.turn_of(step), self._waiter(step)
+        program = self.programs.suiting(batch, step, turn, leaves.size, slot, wait)
         with self._span("forward", step=step):
-            program.forward(batch, step, first_row, self._waiter(step), crossing)
+            program.forward(batch, step, first_row, wait, crossing)
         return program
-
-    def _training_extent(
-        self, step: int, leaves: Span, batch: Mapping[str, Array]
-    ) -> Extent | None:
-        rows = leaves.size * self._job.spec.graph.leaf_rows
-        if not self._extents or not (extent := self._extents.of(batch, rows)):
-            return None
-        weights = self._memory.copies[self._memory.turn_of(step)].weights
-        limit, wait = self._extents.weight_limit, self._waiter(step)
-        return extent if self._weight_limit.holds(limit, step, weights, wait) else None
-
-    def _graph_for(self, extent: Extent | None) -> Graph:
-        return self._extents.graph(extent) if self._extents and extent else self._job.spec.graph
 
     def backward(
         self,
@@ -151,10 +89,7 @@ class Replica:
         with self._span("backward", step=step):
             program.backward(accumulator, crossing)
         float_mode.require_standard()  # With a delay, this thread is not the one that updates.
-        if not self._memory.stage.segment.is_last:
-            return PassResult(leaves)
-        worst = worst_rows.of_pass(leaves.lo * self._job.spec.graph.leaf_rows, *program.by_row())
-        return PassResult(leaves, *program.loss(), metrics.of_pass(program.metrics()), worst)
+        return self.programs.result_of(program, leaves)
 
     def finish(self, step: int, results: Sequence[PassResult]) -> Totals:
         """This rank's totals, once it has run its passes of `step` since `clock` restarted."""
@@ -199,7 +134,7 @@ class Replica:
         for rows, crossing in passes:
             batch, size = held_out.whole_leaves(dataset, rows, graph.leaf_rows)
             # With no gradients, nothing reads the padding even if it isn't finite.
-            extent = self._extents.of(batch, size) if self._extents else None
+            extent = self.programs.extent_of(batch, size)
             scored = self._scorer(turn, size, extent).run(batch, wait, crossing)
             if counts:
                 parts += zip(held_out.names(graph), held_out.totals(scored, rows), strict=True)
@@ -214,13 +149,13 @@ class Replica:
         return self._scorers[turn, rows, extent]
 
     def _new_scorer(self, turn: int, rows: int, extent: Extent | None) -> Scorer:
-        graph, weights = self._graph_for(extent), self._memory.copies[turn].weights
+        graph, weights = self.programs.graph_for(extent), self._memory.copies[turn].weights
         return Scorer(
             graph,
             rows,
             self.group,
             weights,
-            self._arena,
+            self.programs.arena,
             metrics=True,
             segment=None if extent else self._memory.stage.segment,
         )

@@ -17,7 +17,7 @@ from samebits.results import held_out
 from samebits.training.compute.fixed_paths import FixedPaths
 from samebits.training.compute.integer import IntegerCompute
 from samebits.training.compute.paths import Paths
-from samebits.training.compute.replica import PassResult
+from samebits.training.compute.programs import PassResult
 from samebits.training.totals import Totals
 
 

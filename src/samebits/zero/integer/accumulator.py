@@ -4,16 +4,16 @@ import math
 from collections.abc import Callable, Mapping
 from functools import partial
 
-from samebits.arithmetic import grouped, kernels
 from samebits.arithmetic.kernels import Array
 from samebits.arithmetic.oracle import Rounding
 from samebits.calls.gradients import Writer
-from samebits.calls.row_blocks import RowBlock, row_blocks, shorter_products
+from samebits.calls.row_blocks import row_blocks, shorter_products
 from samebits.graph.graph import Graph
 from samebits.layout.layout import Layout
 from samebits.optim import quanta
 from samebits.spec import Spec
 from samebits.system.stopwatch import Stopwatch
+from samebits.zero.integer import terms
 from samebits.zero.integer.memory import IntegerMemory, Sums
 from samebits.zero.memory import ZeroMemory
 
@@ -76,7 +76,7 @@ class IntegerAccumulator:
         first, sizes = self._touch(name), self._quanta[name]
         key = writer, first, sizes.ctypes.data  # steps take turns with their copies of the quanta
         if key not in self._calls:
-            self._calls[key] = self._bind(name, writer, self._rounding(name, slice(None), first))
+            self._calls[key] = self._bind(name, writer, self._rounding(name, first))
         self._offset[0] = self._offset_of(use)
         self._progress.begin(self._rank)
         for call in self._calls[key]:
@@ -90,12 +90,10 @@ class IntegerAccumulator:
         name = self._uses[use].parameter
         sums = self._sums.of[name]
         self._begin_from_zero(name)
-        shape = len(rows), math.prod(sums.shape[1:])
-        some, rounding = sums[rows], self._rounding(name, rows, first=False)
-        flags = rounding.flags
+        some = sums[rows]
         self._offset[0] = self._offset_of(use)
-        kernels.add_rounded(some.reshape(shape), flags, values.reshape(shape), *rounding[1:])
-        sums[rows], self._flags[name][rows] = some, flags
+        terms.round_touched(some, rows, values, self._rounding(name, first=False))
+        sums[rows] = some
         self._done(use)
 
     def end_step(self) -> dict[str, int]:
@@ -116,19 +114,13 @@ class IntegerAccumulator:
             self._sums.of[name].fill(0)
 
     def _bind(self, name: str, writer: Writer, rounding: Rounding) -> list[Callable[[], object]]:
-        """A product rounds its own result. Other gradients go through the scratch memory."""
-        sums, gradient = self._sums.of[name], writer.gradient
-        if sums.ndim == 2 and (blocks := row_blocks(gradient)):
-            return [call for block in blocks for call in _rounded(block, sums, rounding)]
-        if gradient.function is grouped.weight_gradient:
-            return [partial(grouped.add_weight_gradient, sums, rounding, *gradient.args)]
-        rows = sums.reshape(len(sums), math.prod(sums.shape[1:]))
-        x = self._sums.scratch[: sums.size].reshape(rows.shape)
-        return [writer(x, ()), kernels.add_rounded.bind(rows, rounding.flags, x, *rounding[1:])]
+        sums, scratch = self._sums.of[name], self._sums.scratch
+        parts = terms.rounded(writer, sums.shape, sums.__getitem__, rounding, scratch, len(sums))
+        return [call for part in parts for call in part.calls]
 
-    def _rounding(self, name: str, rows: Array | slice, first: bool) -> Rounding:
-        sizes = self._quanta[name][rows]
-        return Rounding(self._flags[name][rows], sizes, self._offset, self._caps[name], first)
+    def _rounding(self, name: str, first: bool) -> Rounding:
+        flags, sizes = self._flags[name], self._quanta[name]
+        return Rounding(flags, sizes, self._offset, self._caps[name], first)
 
     def _touch(self, name: str) -> bool:
         """Whether this is the step's first write to a parameter's sums."""
@@ -162,16 +154,6 @@ class IntegerAccumulator:
         """Waits until the last step's sums of this bucket have been coded."""
         with self._clock.paused("buffer wait"):
             self._read.wait(bucket, self._steps - 1)
-
-
-def _rounded(block: RowBlock, sums: Array, rounding: Rounding) -> list[Callable[[], object]]:
-    """The calls that add a block's product to its rows of the sums."""
-    rows, before, product = block
-    options = {key: value for key, value in product.options.items() if key != "sums"}
-    rounding = rounding._replace(flags=rounding.flags[rows], quanta=rounding.quanta[rows])
-    left, right = product.args
-    adding = kernels.matmul_rounded.bind(sums[rows], left, right, rounding, **options)
-    return [*(each.bind() for each in before), adding]
 
 
 class PeakFinder:

@@ -1,0 +1,60 @@
+"""Gathers the pieces that a TP group's ranks make of one frame."""
+
+import numpy as np
+
+from samebits.errors import Diverged
+from samebits.fleet import coding
+from samebits.fleet.compute.orders import Piece
+from samebits.fleet.messages import TryId
+from samebits.fleet.transfers import Frame, Term
+from samebits.optim import quanta
+from samebits.optim.state_shards import StateShard
+from samebits.system.ring import Ring
+
+_SPARE = 1.25  # times the bytes that a frame's pieces so far suggest
+
+
+class PartialFrame:
+    """No frame exists until every row of its shard is in."""
+
+    def __init__(self, shard: StateShard) -> None:
+        self._shard, self._rows = shard, 0
+        self._pieces: list[Piece] = []
+        self._codes, self._size = np.empty(0, np.uint8), 0
+
+    @property
+    def is_whole(self) -> bool:
+        return self._rows == self._shard.shape[0]
+
+    def add(self, piece: Piece, ring: Ring) -> None:
+        """Takes the piece's code from the `ring`."""
+        self._pieces.append(piece)
+        self._rows += piece.rows
+        if not piece.part:
+            return
+        start, self._size = self._size, self._size + piece.part.size
+        if self._size > len(self._codes):
+            likely = int(_SPARE * self._size * self._shard.shape[0] / self._rows)
+            earlier, self._codes = self._codes[:start], np.empty(likely, np.uint8)
+            self._codes[:start] = earlier
+        ring.read_into(self._codes[start : self._size])
+
+    def finish(self, id: TryId, term: Term) -> tuple[Frame, memoryview]:
+        """The frame's checksum is taken before its pieces' are checked, so they leave no gap."""
+        self._codes.resize(self._size, refcheck=False)
+        payload = rest = self._codes.data
+        checksum, parts = coding.checksum(payload), []
+        for piece in self._pieces:
+            if piece.part:
+                code, rest = rest[: piece.part.size], rest[piece.part.size :]
+                self._require_intact(piece, code)
+                parts.append(piece.part)
+        flags = quanta.merged([piece.flags for piece in self._pieces])
+        return Frame(id, self._shard.number, (term,), flags, tuple(parts), checksum), payload
+
+    def _require_intact(self, piece: Piece, code: memoryview) -> None:
+        if coding.checksum(code) != piece.checksum:
+            raise Diverged(
+                f"A leaf's gradient of {self._shard.info.name} changed in memory. No step holds "
+                "the change. Test this host's memory."
+            )

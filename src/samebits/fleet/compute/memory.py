@@ -1,0 +1,106 @@
+"""All that the host process and its compute ranks share."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from samebits.arithmetic.floats import Array
+from samebits.fleet.shape import Shape
+from samebits.graph.graph import Graph
+from samebits.graph.nodes import ParameterInfo
+from samebits.layout.layout import Layout
+from samebits.layout.stages import stages_of
+from samebits.runtime.program import activation_bytes
+from samebits.runtime.weights import copy_bytes, lay_out
+from samebits.spec import Spec
+from samebits.system import shared
+from samebits.system.ring import Ring
+from samebits.tensor_parallel.shared_memory import GroupMemory
+from samebits.zero.buckets import local_shape
+from samebits.zero.integer.memory import scratch_sizes
+
+# That a replica rounds before it codes them. A product that is cut packs its operands again, so
+# this is more than most hidden matrices have.
+MOST_ROUNDED = 1 << 26
+RING_BYTES = 8 << 20  # for a rank's codes
+_ORDER_BYTES = 1 << 16
+
+
+class Copy(NamedTuple):
+    """A working copy. Every copy has the same array for a frozen parameter, and no quanta."""
+
+    weights: dict[str, Array]
+    quanta: dict[str, Array]
+
+
+class Scratch:
+    """Where one rank rounds its terms. It is shared so that other ranks can help with that."""
+
+    def __init__(self, graph: Graph, tp: int) -> None:
+        used = {use.parameter for use in graph.uses}
+        infos = [info for info in graph.parameters if info.name in used]
+        shapes = [local_shape(info, tp) for info in infos]
+        self.most_values = min(max(map(math.prod, shapes)), MOST_ROUNDED // tp)
+        uncut = max(scratch_sizes(graph, infos, tp).values())
+        self.sums = shared.array(max(self.most_values, uncut), np.int32)
+        self.gradient = shared.array(uncut, np.float32)
+        rows = max(shape[0] for shape in shapes)
+        self.flags, self.quanta = shared.array(rows, np.int32), shared.array(rows, np.float32)
+        self.offset = shared.array(1, np.float32)
+
+
+class RankMemory(NamedTuple):
+    arena: Array
+    scratch: Scratch
+    orders: Ring
+    pieces: Ring
+
+
+class ReplicaMemory(NamedTuple):
+    """Of the `counters`, `NEWS` grows with each message, and `ABANDONED` is an order's number."""
+
+    ranks: list[RankMemory]
+    group: GroupMemory
+    counters: shared.Counters
+
+
+NEWS, ABANDONED = range(2)
+
+
+class ComputeMemory:
+    """Made before any of those processes is forked. Pages cost nothing until they are touched."""
+
+    def __init__(self, spec: Spec, shape: Shape) -> None:
+        self.spec, self.shape, graph = spec, shape, spec.graph
+        layout = Layout((shape.ranks,), shape.tp, (shape.threads,), 1, shape.recompute)
+        (self.stage,) = stages_of(graph, layout)
+        self.board = shared.WorkBoard(shape.ranks)
+        trainable = [info for info in graph.parameters if info.trainable]
+        frozen = [info for info in graph.parameters if not info.trainable]
+        with self.board.recording():
+            groups = [frozen, *[trainable] * shape.copies]
+            self.weight_spaces = [shared.array(copy_bytes(each), np.uint8) for each in groups]
+            once, *weights = map(lay_out, groups, self.weight_spaces)
+            self.copies = [Copy(once | each, _quanta(trainable)) for each in weights]
+            self.replicas = [self._for_a_replica() for _ in range(shape.replicas)]
+
+    def _for_a_replica(self) -> ReplicaMemory:
+        graph, tp = self.spec.graph, self.shape.tp
+        room = activation_bytes(graph, graph.leaf_rows, tp, self.shape.recompute)
+        ranks = [
+            RankMemory(
+                shared.array(room.own, np.uint8),
+                Scratch(graph, tp),
+                Ring(_ORDER_BYTES),
+                Ring(RING_BYTES),
+            )
+            for _ in range(tp)
+        ]
+        return ReplicaMemory(ranks, GroupMemory(tp, shared.Region(room.shared)), shared.Counters(2))
+
+
+def _quanta(trainable: list[ParameterInfo]) -> dict[str, Array]:
+    edges = np.cumsum([info.shape[0] for info in trainable])
+    parts = np.split(shared.array(int(edges[-1]), np.float32), edges[:-1])
+    return {info.name: part for info, part in zip(trainable, parts, strict=True)}

@@ -1,0 +1,59 @@
+"""What the host process and its compute ranks tell each other."""
+
+from typing import NamedTuple, Protocol
+
+from samebits.fleet.messages import LeafResult
+from samebits.fleet.transfers import Part
+from samebits.optim.quanta import Try
+from samebits.results.spot_checks import Phase
+
+
+class Order(NamedTuple):
+    """A leaf to compute on a working `copy`. `number` counts a replica's orders from 1."""
+
+    number: int
+    step: int
+    attempt: Try
+    leaf: int
+    copy: int
+    request: object  # for each rank's `Observer`
+
+
+class Piece(NamedTuple):
+    """So many `rows` of a frame. They are zero but for any `part`, whose code follows."""
+
+    use: int
+    shard: int
+    rows: int
+    flags: int
+    part: Part | None = None
+    checksum: bytes = b""
+
+
+class Ended(NamedTuple):
+    """A rank's last word on a leaf. It has no `result` if the leaf was abandoned."""
+
+    result: LeafResult | None
+    observed: object
+
+
+class Observer(Protocol):
+    """Follows a rank's leaves, in the thread that computes them, as spot checks do."""
+
+    def begin(self, step: int, request: object) -> None: ...
+
+    def enter(self, phase: Phase) -> None: ...
+
+    def end(self) -> object:
+        """What the host process is to get."""
+
+
+class Unobserved:
+    def begin(self, step: int, request: object) -> None:
+        pass
+
+    def enter(self, phase: Phase) -> None:
+        pass
+
+    def end(self) -> None:
+        pass

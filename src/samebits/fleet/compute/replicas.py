@@ -1,0 +1,176 @@
+"""The host process's side of its compute ranks. A thread for each replica gathers its frames."""
+
+import threading
+from collections.abc import Callable, Sequence
+from functools import partial
+from queue import SimpleQueue
+from typing import NamedTuple
+
+from samebits.fleet.compute.frames import PartialFrame
+from samebits.fleet.compute.memory import ABANDONED, NEWS, ComputeMemory, ReplicaMemory
+from samebits.fleet.compute.orders import Ended, Order, Piece
+from samebits.fleet.messages import LeafResult, TryId
+from samebits.fleet.transfers import Frame, Term
+from samebits.optim.quanta import Try
+from samebits.optim.state_shards import StateShard, shards_of
+from samebits.system import processes
+from samebits.system.loop import Loop
+
+MOST_WAITING_BYTES = 64 << 20  # of frames that the loop has yet to take, beside the last one
+
+
+class _Leaf(NamedTuple):
+    id: TryId
+    order: Order
+    on_frame: Callable[[Frame, memoryview], None]
+    on_result: Callable[[LeafResult | None], None]
+    on_observed: Callable[[list[object]], None]
+
+
+class Replicas:
+    """For the loop's thread, in which the callbacks run too. `fail` is for any thread."""
+
+    def __init__(
+        self, loop: Loop, memory: ComputeMemory, fail: Callable[[BaseException], None]
+    ) -> None:
+        shards, self._gate = shards_of(memory.spec), _Gate()
+        self._replicas = [_Replica(loop, each, shards, self._gate) for each in memory.replicas]
+        for replica in self._replicas:
+            processes.in_background(replica.serve, fail)
+
+    def free(self) -> int:
+        return sum(replica.leaf is None for replica in self._replicas)
+
+    def run(
+        self,
+        id: TryId,
+        attempt: Try,
+        leaf: int,
+        copy: int,
+        on_frame: Callable[[Frame, memoryview], None],
+        on_result: Callable[[LeafResult | None], None],
+        request: object = None,
+        on_observed: Callable[[list[object]], None] = lambda observed: None,
+    ) -> None:
+        """Gives a leaf to a free replica. The working `copy` must not change until `on_result`.
+
+        That comes after a frame for each use of each shard. `request` is for each rank's
+        `Observer`, and `on_observed` gets their answers just before a result.
+        """
+        replica = next(each for each in self._replicas if each.leaf is None)
+        order = Order(replica.orders + 1, id.step, attempt, leaf, copy, request)
+        replica.begin(_Leaf(id, order, on_frame, on_result, on_observed))
+
+    def abandon(self, id: TryId) -> None:
+        """That try's leaves give no more frames, and the result None once they have stopped."""
+        for replica in self._replicas:
+            if replica.leaf and replica.leaf.id == id:
+                replica.abandon()
+        self._gate.wake()
+
+    def hold(self, is_held: bool) -> None:
+        """While frames are held back, ranks wait once their rings are full."""
+        self._gate.hold(is_held)
+
+    def close(self) -> None:
+        """Each thread ends after any leaf that it has."""
+        for replica in self._replicas:
+            replica.leaves.put(None)
+
+
+class _Gate:
+    """Bounds the bytes that are on their way to the loop."""
+
+    def __init__(self) -> None:
+        self._changed = threading.Condition()
+        self._nbytes, self._is_held = 0, False
+
+    def enter(self, nbytes: int, is_abandoned: Callable[[], bool]) -> None:
+        def is_open() -> bool:
+            return not self._is_held and self._nbytes < MOST_WAITING_BYTES
+
+        with self._changed:
+            self._changed.wait_for(lambda: is_open() or is_abandoned())
+            self._nbytes += nbytes
+
+    def leave(self, nbytes: int) -> None:
+        with self._changed:
+            self._nbytes -= nbytes
+            self._changed.notify_all()
+
+    def hold(self, is_held: bool) -> None:
+        self._is_held = is_held
+        self.wake()
+
+    def wake(self) -> None:
+        self.leave(0)
+
+
+class _Replica:
+    """`serve` and what it calls are for this replica's thread, and the rest for the loop's."""
+
+    def __init__(
+        self, loop: Loop, memory: ReplicaMemory, shards: Sequence[StateShard], gate: _Gate
+    ) -> None:
+        self._loop, self._memory, self._shards, self._gate = loop, memory, shards, gate
+        self._terms = sum(len(shard.uses) for shard in shards)
+        self.leaves = SimpleQueue[_Leaf | None]()
+        self.leaf: _Leaf | None = None
+        self.orders = 0
+
+    def begin(self, leaf: _Leaf) -> None:
+        self.leaf, self.orders = leaf, leaf.order.number
+        self.leaves.put(leaf)
+
+    def abandon(self) -> None:
+        self._memory.counters.set(ABANDONED, self.orders)
+
+    def serve(self) -> None:
+        while leaf := self.leaves.get():
+            for rank in self._memory.ranks:
+                rank.orders.send(leaf.order)
+            self._loop.soon(partial(self._end, leaf, self._gather(leaf)))
+
+    def _is_abandoned(self) -> bool:
+        return self._memory.counters.get(ABANDONED) == self.orders
+
+    def _gather(self, leaf: _Leaf) -> list[Ended]:
+        rings, counters = [rank.pieces for rank in self._memory.ranks], self._memory.counters
+        partial_frames: dict[tuple[int, int], PartialFrame] = {}
+        ends: dict[int, Ended] = {}
+        frames = 0
+        while len(ends) < len(rings):
+            news = counters.get(NEWS)
+            if not (ready := [at for at, ring in enumerate(rings) if not ring.is_empty]):
+                counters.wait(NEWS, news + 1)
+            for at in ready:
+                piece: Piece | Ended = rings[at].receive()
+                if isinstance(piece, Ended):
+                    ends[at] = piece
+                    continue
+                if (key := (piece.use, piece.shard)) not in partial_frames:
+                    partial_frames[key] = PartialFrame(self._shards[piece.shard])
+                partial_frames[key].add(piece, rings[at])
+                if partial_frames[key].is_whole:
+                    self._pass_on(leaf, piece.use, partial_frames.pop(key))
+                    frames += 1
+        if (partial_frames or frames != self._terms) and not self._is_abandoned():
+            raise RuntimeError(f"a leaf gave {frames} whole frames, and not {self._terms}")
+        return [ends[at] for at in range(len(rings))]
+
+    def _pass_on(self, leaf: _Leaf, use: int, whole: PartialFrame) -> None:
+        frame, payload = whole.finish(leaf.id, Term(leaf.order.leaf, use))
+        self._gate.enter(len(payload), self._is_abandoned)
+        self._loop.soon(partial(self._deliver, leaf, frame, payload))
+
+    def _deliver(self, leaf: _Leaf, frame: Frame, payload: memoryview) -> None:
+        self._gate.leave(len(payload))
+        if not self._is_abandoned():
+            leaf.on_frame(frame, payload)
+
+    def _end(self, leaf: _Leaf, ends: list[Ended]) -> None:
+        result = None if self._is_abandoned() else ends[0].result
+        self.leaf = None
+        if result:
+            leaf.on_observed([end.observed for end in ends])
+        leaf.on_result(result)
