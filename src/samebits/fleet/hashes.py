@@ -19,10 +19,24 @@ def of_weights(weights: Array, quanta: Array | None) -> bytes:
 
     Hosts take it before and after each leaf, so it is one that runs at the speed of memory.
     """
-    hasher = xxh3_128(np.ascontiguousarray(weights).data)
-    if quanta is not None:
-        hasher.update(np.ascontiguousarray(quanta).data)
-    return hasher.digest()
+    hasher = WeightsHasher()
+    hasher.add(weights)
+    return hasher.finish(quanta)
+
+
+class WeightsHasher:
+    """`of_weights`, a few rows at a time."""
+
+    def __init__(self) -> None:
+        self._hasher = xxh3_128()
+
+    def add(self, rows: Array) -> None:
+        self._hasher.update(np.ascontiguousarray(rows).data)
+
+    def finish(self, quanta: Array | None) -> bytes:
+        if quanta is not None:
+            self.add(quanta)
+        return self._hasher.digest()
 
 
 def of_sums(sums: Array) -> int:

@@ -14,9 +14,7 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from samebits.arithmetic import kernels
-from samebits.arithmetic.floats import to_bf16, widened
 from samebits.arithmetic.kernels import Array
-from samebits.arithmetic.selftest import WrongAnswer
 from samebits.errors import Diverged
 from samebits.graph.blocks import Block
 from samebits.graph.nodes import ParameterInfo, Shape
@@ -28,8 +26,7 @@ from samebits.zero.memory import ZeroMemory
 from samebits.zero.partition import Piece
 from samebits.zero.summed_gradients import SummedGradients
 from samebits.zero.weight_shards import Checksum, WeightShard
-
-ROUNDINGS_CHECKED = 1024  # of a stretch's values, roughly
+from samebits.zero.working_copy import check_rounding
 
 
 class _Stretch(NamedTuple):
@@ -167,8 +164,9 @@ class ShardedOptimizer:
             if each.first_own:
                 each.copies[0].check()
             self._write_copy(each, turn, later)
-            if each.piece.info.downcast:
-                self._check_rounding(each, turn, later)
+            if (info := each.piece.info).downcast:
+                source = optimizer.weights_read(self._spec, info, each.arrays, later)
+                check_rounding(each.copies[turn].values, source, f"Rank {self.rank}", info.name)
 
     def set_masters_apart(self) -> None:
         """Give the master weights that lie in the working copy other memory.
@@ -206,19 +204,6 @@ class ShardedOptimizer:
             each.arrays[0] = masters[each.within]
             for block, of_block in each.blocks:
                 of_block[0] = masters[piece.within(block.start, block.stop)]
-
-    def _check_rounding(self, each: _Stretch, turn: int, later: int | None) -> None:
-        """No spot check draws a call that is in no step, so NumPy redoes a sample of it."""
-        info = each.piece.info
-        source = optimizer.weights_read(self._spec, info, each.arrays, later)
-        sample = slice(None, None, source.size // ROUNDINGS_CHECKED | 1)  # odd, to meet every lane
-        written = widened(each.copies[turn].values.flat[sample])
-        if not np.array_equal(written, widened(to_bf16(source.flat[sample])), equal_nan=True):
-            raise WrongAnswer(
-                f"Rank {self.rank} rounded its weights of {info.name} wrongly as it made their "
-                "working copy. No committed step used that copy. Test that host's processor, then "
-                "resume."
-            )
 
     def set_quanta(self, first: Mapping[str, float]) -> None:
         """Give all rows of each parameter one quantum, for every step up to the first update's."""

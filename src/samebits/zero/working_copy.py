@@ -7,7 +7,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from samebits.arithmetic.floats import to_bf16, widened
 from samebits.arithmetic.kernels import Array
+from samebits.arithmetic.selftest import WrongAnswer
 from samebits.errors import Diverged
 from samebits.graph.nodes import ParameterInfo
 from samebits.runtime.weights import copy_bytes, lay_out
@@ -15,6 +17,8 @@ from samebits.spec import Spec
 from samebits.system.shared import Barriers, Counters
 
 Parameters = Sequence[ParameterInfo]
+
+ROUNDINGS_CHECKED = 1024  # of a stretch's values, roughly
 
 
 class WorkingCopy:
@@ -68,6 +72,17 @@ class WorkingCopy:
         return Diverged(
             f"This host began a step with a kept copy of {what} that is not the checkpoint's. "
             "Nothing of that step was committed. If this happens again, test that host's memory."
+        )
+
+
+def check_rounding(rounded: Array, source: Array, who: str, name: str) -> None:
+    """No spot check draws a call that is in no step, so NumPy redoes a sample of it."""
+    sample = slice(None, None, source.size // ROUNDINGS_CHECKED | 1)  # odd, to meet every lane
+    written = widened(rounded.flat[sample])
+    if not np.array_equal(written, widened(to_bf16(source.flat[sample])), equal_nan=True):
+        raise WrongAnswer(
+            f"{who} rounded its weights of {name} wrongly as it made their working copy. No "
+            "committed step used that copy. Test that host's processor, then resume."
         )
 
 

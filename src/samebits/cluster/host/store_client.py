@@ -4,6 +4,7 @@ import os
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import cached_property
 from typing import Any, TypeVar
 
 from msgspec.structs import replace
@@ -13,8 +14,9 @@ from samebits.cluster.protocol.messages import Failure
 from samebits.cluster.protocol.requests import Reply, Request
 from samebits.errors import Damaged, Full, SamebitsError, Unavailable
 from samebits.results.times import Times
+from samebits.spec import Spec
 from samebits.store import Store
-from samebits.store.checkpoints.commit import Incomplete, write_manifest
+from samebits.store.checkpoints.commit import Incomplete, require_every_sum, write_manifest
 from samebits.store.checkpoints.deletion import collect_garbage
 from samebits.store.checkpoints.folders import last_generation
 from samebits.store.checkpoints.manifests import read_manifest
@@ -103,6 +105,8 @@ class StoreClient:
             case requests.LookAhead(slot):
                 return self._look_ahead() if self._log.state.entries == slot else None
             case requests.WriteManifest(manifest):
+                if manifest.chain and manifest.is_by_checksum:
+                    require_every_sum(self._decoded_spec, manifest)
                 description = self._log.self_description()
                 return write_manifest(
                     self._store, manifest, self._blocks, description, self._scrubber
@@ -118,6 +122,10 @@ class StoreClient:
                 self._notes.update(state)
                 collect_garbage(self._store, state, retired)
         return None
+
+    @cached_property
+    def _decoded_spec(self) -> Spec:
+        return Spec.decode(self._spec)
 
     def _append(self, entry: Entry) -> RunState | requests.Overtaken | None:
         """Appends an entry, and returns the log's state. None means that it is fenced.

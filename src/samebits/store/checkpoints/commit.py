@@ -92,8 +92,8 @@ def write_manifest(
         known = known_amendments_hash(description.state)
         manifest = replace(manifest, run=run, known_amendments=known)
         store.create(description_name(manifest), [described])
-    by_checksum = any(shard.by_checksum for shard in manifest.shards)
-    data, hash = encode_hashed(manifest, BY_CHECKSUM_FORMAT if by_checksum else CHECKPOINT_FORMAT)
+    format = BY_CHECKSUM_FORMAT if manifest.is_by_checksum else CHECKPOINT_FORMAT
+    data, hash = encode_hashed(manifest, format)
     if len(data) > MAX_DOCUMENT_BYTES:
         raise Incomplete(f"A manifest would have {len(data):,} bytes, and the limit is 64 MiB.")
     checkpoint = manifest.checkpoint(hash)
@@ -106,8 +106,6 @@ def write_manifest(
 
 def require_every_sum(spec: Spec, manifest: Manifest) -> None:
     """Raises `Incomplete` unless a fleet's increment has each shard's sums, and only once."""
-    if not (manifest.chain and any(shard.by_checksum for shard in manifest.shards)):
-        return
     found = Counter(block.id for shard in manifest.shards for block in shard.blocks)
     for id, what in sums.blocks_by_shard(spec).items():
         if (count := found.pop(id, 0)) != 1:

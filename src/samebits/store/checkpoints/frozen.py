@@ -113,7 +113,7 @@ class FrozenWeights:
 
     def completed(self, written: Sequence[Shard]) -> tuple[Shard, ...]:
         """The shards that a save has `written`, and the earlier ones that it relies on."""
-        self._store.each(self._require_sound, self._stored)
+        self._store.each(self.require_sound, self._stored)
         shards = (*written, *self._stored)
         self._stored, self._are_written = [shard for shard in shards if shard.frozen], True
         return shards
@@ -135,7 +135,7 @@ class FrozenWeights:
         for shard, damage in damaged_frozen_shards(self._store, [base]).items():
             self._rebuilder.rebuild(shard, damage)
 
-    def _require_sound(self, shard: Shard) -> None:
+    def require_sound(self, shard: Shard) -> None:
         try:
             check_shard(self._store, shard)
         except Damaged as damage:

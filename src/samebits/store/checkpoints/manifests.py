@@ -67,6 +67,11 @@ class Manifest(Struct, frozen=True, omit_defaults=True):
         return sum(shard.size for shard in self.shards)
 
     @property
+    def is_by_checksum(self) -> bool:
+        """Whether the fleet's step wrote it."""
+        return any(shard.by_checksum for shard in self.shards)
+
+    @property
     def block_count(self) -> int:
         return sum(each.count for shard in self.shards for each in shard.block_ranges)
 

@@ -1,0 +1,216 @@
+"""Where an heir gets a shard's state: from its donor, from the store, or from the initial weights.
+
+Whichever it is, the state counts only once it has the hash that the leader vouches for.
+"""
+
+import threading
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from functools import partial
+from typing import Any, TypeVar
+
+import numpy as np
+
+from samebits.errors import Damaged, Diverged
+from samebits.fleet import hashes
+from samebits.fleet.host.state import Memory, State
+from samebits.fleet.host.totals import Total
+from samebits.fleet.host.update import Updater, with_step
+from samebits.fleet.host.workers import REBUILD, Workers
+from samebits.fleet.messages import Commit, TryId
+from samebits.fleet.transfers import HandedShard
+from samebits.graph.blocks import blocks_of
+from samebits.job import Job
+from samebits.optim import optimizer
+from samebits.optim.state_shards import StateShard
+from samebits.store.backends.files import Buffer, Store, as_bytes
+from samebits.store.checkpoints.frozen import FrozenWeights
+from samebits.store.checkpoints.manifests import Manifest, read_blocks, read_manifest
+from samebits.store.checkpoints.sums import CodedRows, LoggedSteps
+from samebits.store.log.entries import Checkpoint
+from samebits.store.log.run_log import RunLog
+
+Result = TypeVar("Result")
+
+
+class ChainDamaged(Damaged):
+    """The chain's part after step `loaded` is damaged. That is 0 for its base."""
+
+    loaded = 0
+
+
+class MissedHash(Diverged):
+    """Two hosts took the same state through the same steps, and got different bits."""
+
+
+def require_vouched(state: State, commit: Commit) -> None:
+    """It can tell only for the committed step, and once the leader has vouched for that."""
+    if state.step != commit.step or not commit.states:
+        return
+    if hashes.of_state(state.hashes.digest) != commit.states[state.shard.number]:
+        raise MissedHash(
+            f"This host's state of {state.shard.info.name} after step {state.step} is not the "
+            "committed one, though its files were intact. It or that shard's last owner computed "
+            "an update wrongly."
+        )
+
+
+class Chain:
+    """The `parts` of a chain, each of which is opened once for all of a host's shards."""
+
+    def __init__(self, job: Job, store: Store, parts: Sequence[Checkpoint]) -> None:
+        self._spec, self._store, self.parts = job.spec, store, parts
+        self.is_retired = False
+        self._locks = {part: threading.Lock() for part in parts}
+        self._opened: dict[Checkpoint, Any] = {}
+
+    def base(self) -> Manifest:
+        manifest = self._once(self.parts[0], lambda manifest: manifest)
+        if manifest.spec != self._spec.hash:
+            raise Damaged(f"The checkpoint of step {manifest.step} is of another spec.")
+        return manifest
+
+    def increment(self, part: Checkpoint) -> LoggedSteps:
+        def open(manifest: Manifest) -> LoggedSteps:
+            return LoggedSteps(self._store, self._spec, blocks_of(self._spec.graph), manifest)
+
+        return self._once(part, open)
+
+    def unless_retired(self, read: Callable[[], Result]) -> Result | None:
+        """A later base may let the leader delete these files. Its table then brings a new chain."""
+        try:
+            return read()
+        except Damaged:
+            if set(self.parts) <= set(RunLog(self._store).state.with_files):
+                raise
+        self.is_retired = True
+        return None
+
+    def _once(self, part: Checkpoint, open: Callable[[Manifest], Result]) -> Result:
+        with self._locks[part]:
+            if part not in self._opened:
+                self._opened[part] = open(read_manifest(self._store, part))
+            opened: Result = self._opened[part]
+            return opened
+
+
+class Rebuilder:
+    def __init__(
+        self, job: Job, store: Store, workers: Workers, updater: Updater, memory: Memory
+    ) -> None:
+        self._job, self._store, self._memory = job, store, memory
+        self._workers, self._updater = workers, updater
+        self._read_shard = FrozenWeights(store, job.spec, job.weights, ()).read_shard
+
+    def rebuild(
+        self,
+        shard: StateShard,
+        chain: Chain,
+        start: State | None,
+        unsaved: Collection[int],
+        is_wanted: Callable[[], bool],
+    ) -> list[State]:
+        """The states of the `unsaved` steps, and last that of the chain's end.
+
+        It goes on from any `start` that is on the way to all of them.
+        """
+        if not chain.parts:
+            return [self._initial(shard)]
+        steps = [part.step for part in chain.parts]
+        kept = sorted({*steps}.intersection(unsaved) | {steps[-1]})
+        if not (start and start.step in steps and start.step <= kept[0]):
+            start = _noting_damage(0, partial(self._base, shard, chain))
+        if not shard.info.trainable:
+            return [with_step(start, step) for step in kept]
+
+        def read(at: int) -> tuple[LoggedSteps, CodedRows]:
+            logged = chain.increment(chain.parts[at])
+            self._workers.note_move()
+            return logged, logged.read([shard.blocks])[0]
+
+        later = range(steps.index(start.step) + 1, len(steps))
+        sums = self._store.each(lambda at: _noting_damage(steps[at - 1], partial(read, at)), later)
+        state, found = start, [start] * (start.step in kept)
+        del start
+        for logged, rows in sums:
+            if not is_wanted():
+                return []
+            forward = partial(self._go_forward, state, logged, rows, kept)
+            work = partial(_noting_damage, state.step, forward)
+            state = self._updater.submit(logged.spec, shard, work, REBUILD).result()
+            found += [state] * (state.step in kept)
+        return found
+
+    def _initial(self, shard: StateShard) -> State:
+        job, info = self._job, shard.info
+        state = State(job.spec, shard, 0, self._memory)
+        for stretch in state.stretches:
+            arrays = [each[state.rows_of(stretch)] for each in state.arrays]
+            arrays[0][...] = job.initial_rows(info, stretch.rows.start, stretch.rows.stop)
+            optimizer.begin(job.spec, info, arrays)
+            state.seal_next()
+            self._workers.note_move()
+        return state
+
+    def _base(self, shard: StateShard, chain: Chain) -> State:
+        def read(*arguments: Any) -> None:
+            self._read_shard(*arguments)
+            self._workers.note_move()
+
+        state = State(self._job.spec, shard, chain.parts[0].step, self._memory)
+        wanted = {block.id: arrays for block, arrays in shard.by_block(state.arrays).items()}
+        read_blocks(self._store, chain.base(), wanted, read)
+        return state.seal()
+
+    def _go_forward(
+        self, state: State, logged: LoggedSteps, sums: CodedRows, kept: Collection[int]
+    ) -> State:
+        gradient = np.empty(state.shard.shape, np.float32)
+        for decision in logged.decisions:
+            sums.write_next(gradient, state.arrays, decision)
+            is_kept = decision.step in kept
+            state = self._updater.updated(
+                logged.spec, state, decision, gradient.__getitem__, is_kept
+            )
+        return state
+
+
+def hand_over(states: Sequence[State], totals: Iterable[Total]) -> tuple[HandedShard, list[Buffer]]:
+    """The donor's side. The heir checks each hash again, so the states may leave uncopied."""
+    for state in states:
+        state.check()
+    frames = [total.as_frame() for total in totals]
+    named = tuple((state.step, hashes.of_state(state.hashes.digest)) for state in states)
+    buffers: list[Buffer] = [*(state.data for state in states), *(code for _, code in frames)]
+    return HandedShard(named, tuple(frame for frame, _ in frames)), buffers
+
+
+def take_over(
+    handed: HandedShard,
+    payload: Buffer,
+    donor: str,
+    new_state: Callable[[int], State],
+    totals: Mapping[TryId, Total],
+) -> list[State]:
+    """The heir's side. It adds to those `totals`, and returns the states that arrived intact."""
+    rest, states = as_bytes(payload), []
+    for step, hash in handed.states:
+        state = new_state(step)
+        data, rest = rest[: len(state.data)], rest[len(state.data) :]
+        state.data[: len(data)] = np.asarray(data)
+        if hashes.of_state(state.seal().hashes.digest) == hash:
+            states.append(state)
+    for frame in handed.totals:
+        size = sum(part.size for part in frame.parts)
+        code, rest = rest[:size], rest[size:]
+        if frame.id in totals:
+            totals[frame.id].add(frame, code, donor)
+    return states
+
+
+def _noting_damage(loaded: int, read: Callable[[], Result]) -> Result:
+    try:
+        return read()
+    except Damaged as error:
+        damage = ChainDamaged(str(error))
+        damage.loaded = loaded
+        raise damage from None

@@ -1,0 +1,82 @@
+"""An owner's files in the store: a shard's sums for an increment, and its state for a full save."""
+
+from collections.abc import Callable, Sequence
+
+from samebits.fleet.host.acquire import Chain
+from samebits.fleet.host.state import State
+from samebits.fleet.host.totals import Total
+from samebits.fleet.host.workers import Workers
+from samebits.job import Job
+from samebits.optim.optimizer import Decision
+from samebits.store.backends.files import Store
+from samebits.store.checkpoints import frozen
+from samebits.store.checkpoints.shards import Draft, Shard, cut
+from samebits.store.checkpoints.sums import SumsRecorder
+
+Files = tuple[Shard, ...]
+
+
+class FileWriter:
+    """Its calls block."""
+
+    def __init__(self, job: Job, store: Store, workers: Workers) -> None:
+        self._spec, self._store, self._workers = job.spec, store, workers
+        self._frozen = frozen.FrozenWeights(store, job.spec, job.weights, ())
+        self._stores_frozen_once = frozen.frozen_share(job.spec) >= frozen.LEAST_SHARE
+
+    def write_sums(
+        self,
+        number: int,
+        total: Total | None,
+        step: int,
+        generation: int,
+        decision: Decision | None,
+    ) -> Files:
+        """Any whole total of that shard, and any decision."""
+        recorder = SumsRecorder(self._spec, describes=decision is not None)
+        if total:
+            recorder.add_sums(total.shard.blocks, total.sums)
+        if decision:
+            recorder.add_decision(decision)
+        drafts = [Draft(blocks) for blocks in cut(recorder.take())]
+        if total:
+            total.check()
+        files = []
+        for part, draft in enumerate(drafts):
+            files.append(draft.write_by_checksum(self._store, step, generation, number, part, True))
+            self._workers.note_move()
+        return tuple(files)
+
+    def write_state(
+        self, state: State, generation: int, chain: Chain, is_wanted: Callable[[], bool]
+    ) -> Files | None:
+        """Each file waits until this host has no increment to upload."""
+        shard, store = state.shard, self._store
+        is_lasting = not shard.info.trainable and self._stores_frozen_once
+        if is_lasting and chain.parts:
+            if lasting := [file for file in chain.base().shards if file.frozen]:
+                return self._named_again(state, lasting)
+            is_lasting = False  # A fork has no starting weights from which to mend them.
+        blocks = [(block.id, arrays) for block, arrays in shard.by_block(state.arrays).items()]
+        files = []
+        for part, some in enumerate(cut(blocks)):
+            self._workers.increments.wait_until_idle()
+            if not is_wanted():
+                return None
+            draft, place = Draft(some), (state.step, generation, shard.number, part)
+            if is_lasting:
+                files.append(draft.write_frozen(store))
+            else:
+                files.append(draft.write_by_checksum(store, *place, False))
+            self._workers.note_move()
+        state.check()
+        return tuple(files)
+
+    def _named_again(self, state: State, lasting: Sequence[Shard]) -> Files:
+        """The frozen files that begin in this shard, however their writer cut them."""
+        ids = range(state.shard.blocks[0].id, state.shard.blocks[-1].id + 1)
+        files = tuple(file for file in lasting if file.block_ranges[0].first in ids)
+        for file in files:
+            self._frozen.require_sound(file)
+            self._workers.note_move()
+        return files

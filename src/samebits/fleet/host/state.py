@@ -1,0 +1,164 @@
+"""A shard's state after some step. It never changes: an update writes the next step's beside it.
+
+So to apply a step is to drop the old state, and a full save or an heir reads one for as long as it
+likes. journal/fleet-owner.md compares that with an update in place.
+"""
+
+import math
+import threading
+import weakref
+from collections.abc import Sequence
+from contextlib import suppress
+from itertools import accumulate
+
+import numpy as np
+from xxhash import xxh3_64
+
+from samebits.arithmetic import kernels
+from samebits.arithmetic.floats import Array
+from samebits.errors import Diverged, Refused
+from samebits.fleet import hashes
+from samebits.fleet.messages import Hashes
+from samebits.fleet.weight_coding import Rows
+from samebits.graph.blocks import BLOCK_ELEMENTS, BlockRun
+from samebits.optim import optimizer
+from samebits.optim.state_shards import StateShard
+from samebits.results import digest
+from samebits.spec import Spec
+from samebits.store.checkpoints.shards import batches
+from samebits.system import disk_arrays, pages
+from samebits.zero.working_copy import check_rounding
+
+STRETCH_VALUES = 8 * BLOCK_ELEMENTS  # that are checked, updated and hashed while they are in cache
+LEAST_FILE_BYTES = 1 << 20
+UNHASHED = Hashes(b"", (b"", b""))
+
+
+class Memory:
+    """Once an owner's arrays have filled its `budget`, further states are mappings of files."""
+
+    def __init__(self, budget: int) -> None:
+        self._budget = budget
+        self._sizes: dict[object, int] = {}  # One operation on a dict needs no lock.
+
+    @property
+    def used(self) -> int:
+        return sum(self._sizes.copy().values())
+
+    def zeros(self, nbytes: int, may_be_a_file: bool) -> Array:
+        if nbytes < LEAST_FILE_BYTES:
+            return np.zeros(nbytes, np.uint8)
+        if may_be_a_file and self.used + nbytes > self._budget:
+            with suppress(Refused):  # Without room on a disk, memory is the only hope.
+                return disk_arrays.on_disk({0: (nbytes,)}, np.uint8)[0]
+        array, key = pages.zeros(nbytes), object()
+        self._sizes[key] = nbytes
+        weakref.finalize(array.base, self._sizes.pop, key)
+        return array
+
+
+def stretches_of(shard: StateShard) -> list[BlockRun]:
+    row = math.prod(shard.shape[1:])
+    sizes = [(block.stop - block.start) * row for block in shard.blocks]
+    return [shard.blocks[each] for each in batches(sizes, STRETCH_VALUES)]
+
+
+class State:
+    """The `arrays` of `optimizer.state_shapes`, end to end in `data`.
+
+    Its maker fills and seals each of its `stretches` in turn. Unless that is only on the way to a
+    later step, it then has `hashes`.
+    """
+
+    def __init__(
+        self, spec: Spec, shard: StateShard, step: int, memory: Memory, is_hashed: bool = True
+    ) -> None:
+        self._spec, self.shard, self.step = spec, shard, step
+        shapes = optimizer.state_shapes(spec, shard.info, shard.shape[0])
+        *ends, values = accumulate(map(math.prod, shapes))
+        self.data = memory.zeros(4 * values, may_be_a_file=True)
+        flat = np.split(self.data.view(np.float32), ends)
+        self.arrays = [each.reshape(shape) for each, shape in zip(flat, shapes, strict=True)]
+        self.stretches = stretches_of(shard)
+        self.hashes = UNHASHED
+        self._checksums: list[int] = []
+        self._digest = digest.add([])
+        self._hashers = [hashes.WeightsHasher() for _ in range(2 * is_hashed)]
+        self._converted: weakref.WeakValueDictionary[int, Array] = weakref.WeakValueDictionary()
+        self._converting = threading.Lock()
+
+    def rows_of(self, stretch: BlockRun) -> slice:
+        return self.shard.within(stretch.rows.start, stretch.rows.stop)
+
+    def seal_next(self) -> None:
+        """Takes the checksum and the hashes of the next stretch, which has its final values."""
+        stretch = self.stretches[len(self._checksums)]
+        arrays = self._arrays_of(stretch)
+        self._checksums.append(_checksum(arrays))
+        if not self._hashers:
+            return
+        blocks = self.shard._replace(blocks=stretch).by_block(arrays)
+        self._digest += digest.add(digest.of_block(*block) for block in blocks.items())
+        for later, hasher in enumerate(self._hashers):
+            hasher.add(self._weights(arrays, later))
+        if len(self._checksums) == len(self.stretches):
+            first, second = (x.finish(self.quanta(later)) for later, x in enumerate(self._hashers))
+            self.hashes = Hashes(self._digest.tobytes(), (first, second))
+
+    def seal(self) -> "State":
+        for _ in self.stretches:
+            self.seal_next()
+        return self
+
+    def check_copy(self, index: int, arrays: Sequence[Array]) -> None:
+        """Raises unless these are the rows of that stretch as they were written."""
+        if _checksum(arrays) != self._checksums[index]:
+            rows = self.stretches[index].rows
+            raise self._changed(f", somewhere in rows {rows.start} to {rows.stop - 1}")
+
+    def check(self) -> None:
+        """Call it after a use, so that whatever had changed by then is found."""
+        for index, stretch in enumerate(self.stretches):
+            self.check_copy(index, self._arrays_of(stretch))
+
+    def quanta(self, later: int) -> Array | None:
+        """Those of the next step, or of the one after it."""
+        has_quanta = optimizer.has_quanta(self._spec, self.shard.info)
+        return np.ascontiguousarray(self.arrays[-1][:, later]) if has_quanta else None
+
+    def reads(self, later: int) -> Rows:
+        """What that step reads, checked. Hosts that fetch it at the same time share one array."""
+        with self._converting:
+            if (weights := self._converted.get(later)) is None:
+                weights = self._converted[later] = self._weights(self.arrays, later)
+        rows = Rows(weights, self.quanta(later))
+        if rows.hash() != self.hashes.weights[later]:
+            raise self._changed("")
+        return rows
+
+    def _weights(self, arrays: Sequence[Array], later: int) -> Array:
+        info = self.shard.info
+        source = optimizer.weights_read(self._spec, info, arrays, later)
+        if not info.downcast:
+            return source
+        kernels.convert(rounded := np.empty(source.shape, info.copy_dtype), source)
+        check_rounding(rounded, source, "This host", info.name)
+        return rounded
+
+    def _arrays_of(self, stretch: BlockRun) -> list[Array]:
+        rows = self.rows_of(stretch)
+        return [array[rows] for array in self.arrays]
+
+    def _changed(self, where: str) -> Diverged:
+        return Diverged(
+            f"This host's master weights or moments of {self.shard.info.name} changed in memory "
+            f"after they were written{where}. No committed step or checkpoint holds the change. "
+            "Test that host's memory, then resume."
+        )
+
+
+def _checksum(arrays: Sequence[Array]) -> int:
+    hasher = xxh3_64()
+    for array in arrays:
+        hasher.update(array.data)
+    return hasher.intdigest()

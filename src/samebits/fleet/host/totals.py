@@ -1,0 +1,155 @@
+"""A shard's total for one try of a step. It names its terms, so that none is counted twice."""
+
+import threading
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from itertools import groupby
+
+import numpy as np
+
+from samebits.arithmetic.floats import Array
+from samebits.errors import Diverged
+from samebits.fleet import coding, hashes
+from samebits.fleet.host.state import Memory, State
+from samebits.fleet.host.update import Gradient
+from samebits.fleet.messages import Serial, Summed, TryId
+from samebits.fleet.transfers import Frame, Term
+from samebits.optim import clipping, quanta
+from samebits.optim.state_shards import StateShard
+from samebits.results import metrics
+from samebits.spec import Spec
+from samebits.zero.integer import operations
+
+
+class Total:
+    """Any thread may use it. `leaves` has a bit for each leaf of which it has every term."""
+
+    def __init__(self, spec: Spec, shard: StateShard, id: TryId, memory: Memory) -> None:
+        self._spec, self.shard, self.id = spec, shard, id
+        self._count = spec.leaves(id.step)
+        self.sums = memory.zeros(4 * shard.size, False).view(np.int32).reshape(shard.shape)
+        self.leaves = 0
+        self._terms: set[Term] = set()
+        self._uses = Counter[int]()  # by leaf
+        self._flags = self._sum = 0
+        self._lock = threading.Lock()
+        self._error: Diverged | None = None
+
+    @property
+    def is_whole(self) -> bool:
+        return self.leaves.bit_count() == self._count
+
+    def lacking(self, terms: Iterable[Term]) -> tuple[Term, ...]:
+        return tuple(term for term in terms if term not in self._terms)
+
+    def add(self, frame: Frame, payload: coding.Payload, sender: str) -> None:
+        """Adds all of the frame, or none if the total has any of its terms.
+
+        After an error in between, the total is of no more use.
+        """
+        if problem := self._problem_with(frame, payload):
+            raise self._misfit(sender, problem)
+        with self._lock:
+            if self._error:
+                raise self._error
+            if not self._terms.isdisjoint(frame.terms):
+                return
+            try:
+                coding.add(self.sums, self.shard.rows.start, frame.parts, payload)
+            except ValueError as error:
+                self._error = self._misfit(sender, str(error))
+                raise self._error from None
+            self._flags = quanta.merged([self._flags, frame.flags])
+            self._sum = (self._sum + sum(part.sum for part in frame.parts)) % 2**32
+            self._terms.update(frame.terms)
+            for leaf, _ in frame.terms:
+                self._uses[leaf] += 1
+                if self._uses[leaf] == len(self.shard.uses):
+                    self.leaves |= 1 << leaf
+
+    def check(self) -> None:
+        """Call it after a use, so that whatever had changed by then is found."""
+        if self._error or hashes.of_sums(self.sums) != self._sum:
+            raise self._error or Diverged(
+                f"This host's sums of {self.shard.info.name} in step {self.id.step} are not those "
+                "of the frames that it was sent. Nothing of that step was committed. If this "
+                "happens again, test that host's memory and processor."
+            )
+
+    def as_frame(self) -> tuple[Frame, bytes]:
+        """For an heir."""
+        with self._lock:
+            part, code = coding.encode(self.sums, self.shard.rows.start)
+            checksum, terms = coding.checksum(code), tuple(self._terms)
+            self.check()
+            return Frame(self.id, self.shard.number, terms, self._flags, (part,), checksum), code
+
+    def gradient(self, sizes: Array) -> Gradient:
+        """What the sums stand for, with these quanta."""
+
+        def of_rows(rows: slice) -> Array:
+            values = np.empty(self.sums[rows].shape, np.float32)
+            operations.scale(values, self.sums[rows], sizes[rows])
+            return values
+
+        return of_rows
+
+    def summed(self, state: State, sizes: Array, with_norms: bool) -> Summed:
+        """What the whole total adds to the step's decision and metrics. It names no tenure."""
+        name, gradient = self.shard.info.name, self.gradient(sizes)
+        is_bias = name in self._spec.graph.router_biases  # which has counts in place of a gradient
+        squares: list[int | None] = []
+        peak, named = 0.0, list[tuple[str, metrics.Total]]()
+        for rows, blocks in _equal_blocks(state):
+            values = gradient(rows)
+            peak = max(peak, quanta.peak(values))
+            squares.append(0 if is_bias else clipping.squares_of_blocks(values, blocks))
+            if with_norms and not is_bias:
+                pairs = (np.split(each, blocks) for each in (values, state.arrays[0][rows]))
+                for pair in zip(*pairs, strict=True):
+                    named += metrics.of_block(name, *pair)
+        if is_bias:
+            named.append(metrics.of_loads(name, gradient(slice(None))))
+        elif self._flags & quanta.NOT_FINITE:  # Integer sums are finite even then.
+            squares, peak = [None], np.inf
+            named += [(f"grad_norm/{metrics.layer_of(name)}", metrics.Total(None))] * with_norms
+        sums = metrics.add_by_name(named)
+        return Summed(
+            self.shard.number,
+            Serial(),
+            self.id,
+            _decimal(clipping.add_squares(squares)),
+            peak,
+            float(sizes.max()),
+            self._flags,
+            {key: (_decimal(each.units), each.targets) for key, each in sums.items()},
+        )
+
+    def _problem_with(self, frame: Frame, payload: coding.Payload) -> str | None:
+        if coding.checksum(payload) != frame.checksum:
+            return "it has changed since it was made"
+        if len(set(frame.terms)) < len(frame.terms):
+            return "it names a term twice"
+        for leaf, use in frame.terms:
+            if not (0 <= leaf < self._count and use in self.shard.uses):
+                return f"the step has no term for leaf {leaf} and use {use}"
+        return None
+
+    def _misfit(self, sender: str, problem: str) -> Diverged:
+        return Diverged(
+            f"A frame of {self.shard.info.name} in step {self.id.step} from {sender} can't be "
+            f"added: {problem}. Nothing of that step was committed. If this happens again, test "
+            "the memory of that host and of this one."
+        )
+
+
+def _equal_blocks(state: State) -> Iterator[tuple[slice, int]]:
+    """The rows of each run of equal blocks within a stretch, and how many it has."""
+    for stretch in state.stretches:
+        for _, run in groupby(stretch, lambda block: block.stop - block.start):
+            blocks = list(run)
+            yield state.shard.within(blocks[0].start, blocks[-1].stop), len(blocks)
+
+
+def _decimal(exact: int | None) -> str | None:
+    return None if exact is None else str(exact)

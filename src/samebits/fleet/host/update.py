@@ -1,0 +1,98 @@
+"""From a shard's state to the next step's, for an owner and for an heir that goes forward."""
+
+import copy
+from collections.abc import Callable
+from concurrent.futures import Future
+from functools import partial
+
+from samebits.arithmetic import kernels
+from samebits.arithmetic.floats import Array
+from samebits.fleet.host.state import Memory, State
+from samebits.fleet.host.workers import TILE, Workers
+from samebits.optim import matrices, muon, newton_schulz, optimizer
+from samebits.optim.optimizer import Decision
+from samebits.optim.state_shards import StateShard
+from samebits.spec import Spec
+from samebits.system import pages
+from samebits.zero.whole_matrices import TILE_HEIGHT
+
+Gradient = Callable[[slice], Array]  # of some of a shard's rows
+
+LARGE_VALUES = 1 << 21  # from which all cores share a matrix
+TILED_SIDE = 256  # under which tiles cost more calls than they save products
+
+
+class Updater:
+    """Runs updates on the `workers`' cores."""
+
+    def __init__(self, workers: Workers, memory: Memory) -> None:
+        self._workers, self._memory = workers, memory
+
+    def submit(
+        self, spec: Spec, shard: StateShard, work: Callable[[], State], order: int
+    ) -> Future[State]:
+        """`work` may call `updated` for that shard."""
+        pool = self._workers.matrices if _is_large(spec, shard) else self._workers.cores
+        return pool.submit(work, order)
+
+    def updated(
+        self, spec: Spec, old: State, decision: Decision, gradient: Gradient, is_hashed: bool = True
+    ) -> State:
+        """The state after that step. Raises `Diverged` if the old one has changed in memory."""
+        info = old.shard.info
+        if not info.trainable:
+            old.check()
+            return with_step(old, decision.step)
+        is_matrix = decision.applies and optimizer.is_muon(spec, info)
+        directions = self._directions(spec, old, decision, gradient) if is_matrix else None
+        new = State(spec, old.shard, decision.step, self._memory, is_hashed)
+        for index, rows in enumerate(map(old.rows_of, old.stretches)):
+            arrays, values, direction = [each[rows] for each in new.arrays], gradient(rows), None
+            for array, source in zip(arrays, old.arrays, strict=True):
+                array[...] = source[rows]
+            old.check_copy(index, arrays)
+            if directions is not None:
+                direction = directions[rows]
+                optimizer.direction(spec, decision, None, arrays[1], values)
+            optimizer.update(spec, info, decision, arrays, values, direction)
+            new.seal_next()
+        self._workers.note_move()
+        return new
+
+    def _directions(self, spec: Spec, old: State, decision: Decision, gradient: Gradient) -> Array:
+        shard = old.shard
+        directions = _words(shard.size).reshape(shard.shape)
+        for rows in map(old.rows_of, old.stretches):
+            momentum = old.arrays[1][rows].copy()
+            optimizer.direction(spec, decision, directions[rows], momentum, gradient(rows))
+        for layer in matrices.layers_in(spec.graph, shard.info, directions):
+            if min(layer.shape) < TILED_SIDE:
+                muon.orthogonalize(layer)
+            else:
+                self._orthogonalize_in_tiles(layer, _is_large(spec, shard))
+        return directions
+
+    def _orthogonalize_in_tiles(self, matrix: Array, on_all_cores: bool) -> None:
+        scratch = _words(newton_schulz.scratch_elements(matrix.shape))
+        for phase in newton_schulz.phases(matrix, scratch, TILE_HEIGHT):
+            tiles = [partial(phase.compute, *tile) for tile in phase.tiles]
+            if on_all_cores:
+                tiles = [self._workers.cores.submit(tile, TILE).result for tile in tiles]  # type: ignore[misc]
+            for tile in tiles:
+                tile()
+            self._workers.note_move()
+
+
+def with_step(frozen: State, step: int) -> State:
+    """A frozen shard's state at any step."""
+    same = copy.copy(frozen)
+    same.step = step
+    return same
+
+
+def _is_large(spec: Spec, shard: StateShard) -> bool:
+    return optimizer.is_muon(spec, shard.info) and shard.size >= LARGE_VALUES
+
+
+def _words(count: int) -> Array:
+    return pages.zeros(2 * count).view(kernels.BF16)
