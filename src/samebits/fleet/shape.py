@@ -7,7 +7,8 @@ class Shape(Struct, frozen=True, omit_defaults=True):
     """A host has so many `replicas`, each of `tp` compute ranks with so many `threads`.
 
     They share one or two working `copies`. `recompute` is as in `runtime.recomputed_blocks`.
-    Frames wait in `spool_bytes` of memory, and beyond that on the disk.
+    Frames wait in `spool_bytes` of memory, and beyond that on the disk. With `state_in_a_file`,
+    an owner's state and totals take only memory that nothing else needs.
     """
 
     tp: int = 1

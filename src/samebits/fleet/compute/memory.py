@@ -34,18 +34,29 @@ class Copy(NamedTuple):
     quanta: dict[str, Array]
 
 
+class ScratchValues(NamedTuple):
+    sums: int
+    gradient: int  # for a term that is no product
+
+
+def scratch_values(graph: Graph, tp: int) -> ScratchValues:
+    """The most that one rank rounds at once."""
+    used = {use.parameter for use in graph.uses}
+    infos = [info for info in graph.parameters if info.name in used]
+    largest = max(math.prod(local_shape(info, tp)) for info in infos)
+    uncut = max(scratch_sizes(graph, infos, tp).values())
+    return ScratchValues(max(min(largest, MOST_ROUNDED // tp), uncut), uncut)
+
+
 class Scratch:
     """Where one rank rounds its terms. It is shared so that other ranks can help with that."""
 
     def __init__(self, graph: Graph, tp: int) -> None:
-        used = {use.parameter for use in graph.uses}
-        infos = [info for info in graph.parameters if info.name in used]
-        shapes = [local_shape(info, tp) for info in infos]
-        self.most_values = min(max(map(math.prod, shapes)), MOST_ROUNDED // tp)
-        uncut = max(scratch_sizes(graph, infos, tp).values())
-        self.sums = shared.array(max(self.most_values, uncut), np.int32)
-        self.gradient = shared.array(uncut, np.float32)
-        rows = max(shape[0] for shape in shapes)
+        values = scratch_values(graph, tp)
+        self.most_values = min(values.sums, MOST_ROUNDED // tp)
+        self.sums = shared.array(values.sums, np.int32)
+        self.gradient = shared.array(values.gradient, np.float32)
+        rows = max(local_shape(info, tp)[0] for info in graph.parameters)
         self.flags, self.quanta = shared.array(rows, np.int32), shared.array(rows, np.float32)
         self.offset = shared.array(1, np.float32)
 
