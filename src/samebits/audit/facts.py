@@ -177,7 +177,7 @@ def _describe(record: Record, after_fault: bool) -> tuple[EventKind, str] | None
             redo = f"; {text.count(redone, 'step')} to redo" if redone else ""
             layout = describe_layout(entry.layout, entry.hosts)
             return "generation", f"Generation {entry.number}{cause}: {layout}{redo}."
-        case Saved():
+        case Saved() if not entry.checkpoint.is_initial:
             return "checkpoint", f"Saved, with digest {entry.checkpoint.digest[:16]}."
         case Retired(damage=damage) if damage:
             return "fault", f"A damaged checkpoint was retired: {damage}"

@@ -267,7 +267,8 @@ def _contradictions(records: Sequence[Record]) -> list[str]:
             case Steps(records=steps):
                 claims = [(step.step, step.digest) for step in steps]
             case Saved(checkpoint=saved) | Start(origin=Checkpoint() as saved):
-                claims = [(saved.step, saved.digest)]
+                # An amendment before step 1 can change the initial state.
+                claims = [] if saved.is_initial else [(saved.step, saved.digest)]
         for step, digest in claims:
             if digests.setdefault(step, digest) != digest:
                 problems.append(

@@ -25,7 +25,7 @@ from samebits.reference.integer_sums import IntegerSums
 from samebits.reference.trainer import Reference
 from samebits.results import metrics
 from samebits.store import open_store
-from samebits.store.checkpoints.chains import shortest_chain
+from samebits.store.checkpoints.chains import committed_chain
 from samebits.store.checkpoints.commit import commit_checkpoint, require_every_sum
 from samebits.store.checkpoints.manifests import Manifest
 from samebits.store.log.entries import Generation, Host, Retention, Steps
@@ -185,8 +185,7 @@ class Fleet:
 
     @property
     def chain(self):
-        state = self.log.state
-        return shortest_chain(state, state.latest) if state.latest else ()
+        return committed_chain(self.log.state)
 
     def join(self):
         name = next(self._names)

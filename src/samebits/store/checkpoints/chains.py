@@ -36,6 +36,13 @@ def shortest_chain(
     return chain
 
 
+def committed_chain(state: RunState) -> tuple[Checkpoint, ...]:
+    """What the live generation's next increment is built on. It is empty until there is a base."""
+    if state.latest:
+        return shortest_chain(state, state.latest)
+    return tuple(c for c in state.needed if c.is_initial and c.generation == state.generation)
+
+
 def built_on(state: RunState, part: Checkpoint) -> list[Checkpoint]:
     """The kept checkpoints that can't be read without `part`."""
     index = _index(state.with_files)
@@ -61,6 +68,8 @@ def with_needed(state: RunState, known: Iterable[Checkpoint]) -> RunState:
                 break
             parts[part, checkpoint.base] = None
     needed = {part for part, _ in parts}.difference(state.stored)
+    if not state.checkpoints:  # The last initial state awaits its first increment.
+        needed.update([each for each in state.needed if each.is_initial][-1:])
     return replace(state, needed=tuple(sorted(needed, key=lambda each: each.folder)))
 
 

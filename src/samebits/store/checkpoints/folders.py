@@ -82,6 +82,8 @@ def committed_checkpoints(
     for folder in sorted(folders, key=_order_of_commits, reverse=True):
         with suppress(Damaged):
             stored = checkpoint_in(store, folder.name)
+            if stored[0].is_initial:
+                continue
             if (state and stored[0] in state.with_files) or not is_pending(store, folder.name):
                 found.append(stored)
     return found

@@ -60,6 +60,14 @@ class Checkpoint(Struct, frozen=True, omit_defaults=True):
         return self.base is not None
 
     @property
+    def is_initial(self) -> bool:
+        """Whether it is a fleet's save of the initial state, which is only ever a chain's base.
+
+        The log never keeps it as a checkpoint, so a run with no increment on it begins afresh.
+        """
+        return self.interim and not self.step
+
+    @property
     def folder(self) -> str:
         return checkpoint_folder(self.step, self.generation, self.is_increment)
 

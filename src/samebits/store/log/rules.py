@@ -208,6 +208,9 @@ def _advance(state: RunState, entry: Steps) -> RunState:
 def _save(state: RunState, checkpoint: Checkpoint) -> RunState:
     _require_live(state, checkpoint.generation)
     _require(checkpoint.step <= state.position, f"step {checkpoint.step} is not committed yet")
+    if checkpoint.is_initial:
+        _require(not state.checkpoints, "the initial state can't follow a checkpoint")
+        return replace(state, needed=(*state.needed, checkpoint))
     alike = state.checkpoints if checkpoint.is_increment else state.full_checkpoints
     _require(
         all(c.step < checkpoint.step for c in alike if c.generation == state.generation),
