@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from samebits.optim.optimizer import Decision
 from samebits.optim.quanta import Try
+from samebits.results.spot_checks import Difference, Turns
 from samebits.results.worst_rows import Worst
 from samebits.store.checkpoints.shards import Shard
 from samebits.store.log.entries import Checkpoint
@@ -46,6 +47,7 @@ class Member(Struct, frozen=True, array_like=True):
     name: str
     address: str
     key: bytes
+    hostname: str = ""
 
 
 class Ownership(Struct, frozen=True, array_like=True):
@@ -57,10 +59,11 @@ class Ownership(Struct, frozen=True, array_like=True):
 
 
 class Roster(Struct, frozen=True):
-    """The hosts, and the owner of each shard by its number."""
+    """The hosts, the owner of each shard by its number, and the `judges` of spot checks."""
 
     members: tuple[Member, ...]
     owners: tuple[Ownership, ...]
+    judges: tuple[str, ...] = ()
 
 
 class OpenStep(Struct, frozen=True):
@@ -107,6 +110,16 @@ class Claim(Struct, frozen=True, array_like=True):
     leaf: int
 
 
+class Conclusion(Struct, frozen=True, array_like=True):
+    """What the leader made of a try's totals, for its own host to have checked by another.
+
+    `hash` is that of `decisions.conclude`, given the encoded `grounds`.
+    """
+
+    hash: str
+    grounds: bytes
+
+
 class Table(Struct, frozen=True, tag=True, omit_defaults=True):
     """From the leader to one host. A part that is None is as in the last table that it had `seen`.
 
@@ -121,6 +134,7 @@ class Table(Struct, frozen=True, tag=True, omit_defaults=True):
     decided: Decided | None = None
     saves: tuple[Save, ...] | None = None
     claims: tuple[Claim, ...] = ()
+    conclusions: tuple[Conclusion, ...] = ()
 
     def after(self, last: "Table") -> "Table":
         """This table with all its parts, and only the claims that `last` can't have had."""
@@ -227,6 +241,24 @@ class Leaf(Struct, frozen=True, array_like=True):
     result: LeafResult | None = None
 
 
+class Checked(Struct, frozen=True, omit_defaults=True):
+    """A host's spot checks so far. A check's turn is the first step that was not committed yet.
+
+    `turns` has the last three of each kind on all of its processes. Before step `others` they made
+    no call of another kind. Some work up to step `lapsed` will never be checked. The host `owes`
+    checks for which it needs a leaf. It has had the leader's conclusions `confirmed`, by hash.
+    Once it has seen a piece that `differs`, nothing more may be committed.
+    """
+
+    turns: Turns = {}
+    others: int = 0
+    agreed: int = 0
+    lapsed: int = 0
+    owes: bool = False
+    confirmed: tuple[str, ...] = ()
+    differs: bool = False
+
+
 class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     """From a host to the leader. It answers the table that the host has `seen`.
 
@@ -246,3 +278,12 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     moves: int = 0
     roster: Roster | None = None
     commit: Commit | None = None
+    checked: Checked = Checked()
+
+
+class Differed(Struct, frozen=True, tag=True):
+    """From a host to its own agent: a piece had two results. They number their `hosts` as here."""
+
+    generation: int
+    hosts: tuple[Member, ...]
+    difference: Difference
