@@ -23,7 +23,8 @@ from samebits.spec import Spec
 
 SURVIVING = 0.5  # of the fleet, whose hosts must still have room for all shards
 OPEN_STEPS = 2
-# An owner's copies of the shard that it updates: its gradient, and its new state and weights.
+STATES = 2  # of each shard: the committed one, and the next. A full save's can wait on a disk.
+# For the shard that an owner updates or takes over: its gradient and directions, or its payload.
 PREPARING_BYTES = 16  # for each value
 LEAST_FRAMES = 4  # of the largest shard, that a spool holds in memory
 
@@ -46,7 +47,7 @@ class Memory(NamedTuple):
 
 
 def choose_shape(spec: Spec, host: HostShape, wishes: LayoutWishes, hosts: int) -> Shape:
-    """The fastest shape that fits one of so many `hosts`. Memory that is left is for its spool."""
+    """The fastest shape that fits one of so many `hosts`. Its spool gets spare memory first."""
     sizes, usable = _Sizes(spec, hosts), overhead.usable_bytes(host)
 
     def room(shape: Shape) -> int:
@@ -63,7 +64,9 @@ def choose_shape(spec: Spec, host: HostShape, wishes: LayoutWishes, hosts: int) 
                     shape = less
                 else:
                     too_little = less.recompute
-            return replace(shape, spool_bytes=min(shape.spool_bytes + room(shape), sizes.spool))
+            shape = replace(shape, spool_bytes=min(shape.spool_bytes + room(shape), sizes.spool))
+            memory = sizes.memory(shape)
+            return replace(shape, owner_bytes=memory.state + memory.totals + room(shape))
     raise NoMemory(
         f"The job doesn't fit in memory without stages. Each of {hosts} hosts needs "
         f"{(usable - room(shape)) / 2**30:.2f} GiB, and this one can use {usable / 2**30:.2f} GiB."
@@ -121,7 +124,7 @@ class _Sizes:
             return min(1.0, 1 / hosts + self._largest / 2 / values)
 
         survivors = math.ceil(SURVIVING * hosts)
-        self._state = int(owned(survivors) * checkpoint_bytes(spec))
+        self._state = int(owned(survivors) * STATES * checkpoint_bytes(spec))
         self._totals = int(owned(survivors) * OPEN_STEPS * 4 * values)
         self._busy_totals = int(owned(hosts) * 4 * values)  # which a file must have in its cache
         hidden = (info for info in trainable if optimizer.is_muon(spec, info))

@@ -28,12 +28,13 @@ from samebits.store import open_store
 from samebits.store.checkpoints.chains import committed_chain
 from samebits.store.checkpoints.commit import commit_checkpoint, require_every_sum
 from samebits.store.checkpoints.manifests import Manifest
-from samebits.store.log.entries import Generation, Host, Retention, Steps
+from samebits.store.log.entries import Ended, Generation, Host, Retention, Steps
 from samebits.store.log.run_log import RunLog
 from samebits.system.loop import Loop
 from samebits.transport.addresses import LOOPBACK, Address, address_of, listen
 from samebits.transport.key_pairs import KeyPair
 from samebits.transport.peers import Peers
+from tests.store.writer import spied
 
 EVALUATION = Evaluation(norms_every=2)
 TICK, TABLE_SECONDS, NEVER = 0.002, 0.05, 1e9  # The table's clock moves on by that at each tick.
@@ -46,6 +47,7 @@ class Recorded(Reference):
         super().__init__(job)
         self.shards = shards_of(job.spec)
         self.frames, self.results, self.reads = {}, {}, {}
+        self._key = None  # the step, the try and the leaf of the last term
         real = IntegerSums.add
 
         def add(sums, leaf, use, gradient):
@@ -104,7 +106,7 @@ class OwnerHost:
         sock = self.stack.enter_context(listen(Address(LOOPBACK, 0)))
         self.address = address_of(sock)
         self.peers = Peers(fleet.loop, sock, name, b"secret", self.pair, 1, 60.0, self._on_request)
-        where = fleet.loop, fleet.job, fleet.store, name, self.peers
+        where = fleet.loop, fleet.job, fleet.owners_store, name, self.peers
         self.owner = Owner(*where, memory_bytes, 2, EVALUATION, bool, fleet.loop.throw)
         self.stack.callback(self.peers.close)
         self.stack.callback(self.owner.close)
@@ -163,10 +165,12 @@ class Fleet:
 
     def __init__(self, reference, folder, hosts=3, seed=0, memory_bytes=2**40, save_every=3):
         self.reference, self.job, self.store = reference, reference.job, open_store(folder)
+        self.around = lambda method, name, call: call()  # each of an owner's requests to the store
+        self.owners_store = spied(self.store, lambda *request: self.around(*request))
         self.random, self.loop, self.now = Random(seed), Loop(), 0.0
         self.memory_bytes, self.save_every = memory_bytes, save_every
         self.hosts, self._names, self.on_tick = {}, (f"h{x}" for x in count(1)), bool
-        self.log, self.saved, self.may_save = RunLog(self.store), [], True
+        self.log, self.saved = RunLog(self.store), []
         self.log.start(self.job.spec.encode())
         self._fleet = self.log.state.generation + 1
         for _ in range(hosts):
@@ -207,6 +211,29 @@ class Fleet:
 
     def finish_saves(self):
         self.loop.run(lambda: not self.table.is_saving)
+
+    def end(self):
+        self._append(Ended(self.generation, "stopped"))
+
+    def stop_at(self, step):
+        """Returns once every owner has applied that step. No later leaf is given out."""
+        self.table.until = step
+        self.run_to(step)
+        self.loop.run(lambda: all(self._has_applied(x, step) for x in self.reference.shards))
+
+    def go_on(self):
+        self.table.until = len(self.reference.records)
+        self.run_to(self.table.until)
+
+    def held(self, shard):
+        return self.owner_of(shard).owner._held[shard]
+
+    def _has_applied(self, shard, step):
+        facts = (fact for host in self.hosts.values() for fact in host.owner.facts())
+        tables = (host.table.commit for host in self.hosts.values())
+        return all(x and x.step == step and x.states for x in tables) and any(
+            isinstance(x, m.Settled) and (x.shard, x.step) == (shard.number, step) for x in facts
+        )
 
     def owner_of(self, shard):
         return self.hosts[next(iter(self.hosts.values())).table.roster.owners[shard].host]
@@ -261,7 +288,7 @@ class Fleet:
             table.on_committed(self.chain)
             if record.step % self.save_every == 0:
                 table.begin_save()
-        elif (save := table.whole_save()) and (self.may_save or not save.step):
+        elif save := table.whole_save():
             place = spec.hash, save.step, self.generation, save.digest
             manifest = Manifest(*place, save.files, interim=not save.step)
             commit_checkpoint(self.log, manifest, self._append)

@@ -5,7 +5,7 @@ from functools import cache
 import numpy as np
 import pytest
 
-from samebits import Optimizer
+from samebits import Optimizer, nn
 from samebits.config import Train
 from samebits.fleet.host import state, update
 from samebits.fleet.weight_coding import Rows
@@ -17,17 +17,31 @@ from samebits.store.checkpoints.contents import CheckpointReader
 from tests.fleet.host.owners import Fleet, Recorded
 from tests.frozen import uncapped_sums
 from tests.training.harness import job_of, llama
+from tests.training.test_integer_sums import Line
 
 STEPS = 8
 MUON = Optimizer(kind="muon", lr=3e-3)
 DELAYED = {"gradients": "integer", "delay": 1, "batch": 4, "leaf_rows": 1}
 EXPERTS = ExpertsConfig(8, choices=2, ffn=128, bias_rate=0.01)
+SKIPPING = DELAYED | {"max_tp": 2, "non_finite": "skip"}
+ZERO_IN_SOME_ROWS = {"x": np.arange(12.0).repeat(8).reshape(12, 8), "y": np.ones((12, 1))}
+
+
+class Root(Line):
+    """Its loss is finite for a row of zeros, but its gradient is not."""
+
+    def forward(self, batch):
+        y = self.down(self.up(batch["x"]))
+        return nn.mse_loss((y * y).sqrt(), batch["y"])
+
+
 JOBS = {
     "tied": lambda: job_of(*llama(vocab=5000), MUON, precision="bf16", skip=(4,), **DELAYED),
     "experts": lambda: job_of(
         *llama(dim=128, heads=8, kv_heads=8, experts=EXPERTS), MUON, **DELAYED
     ),
     "lora": lambda: Job(*llama(vocab=5000), Train(steps=300, **DELAYED), MUON, lora=LoRA(rank=4)),
+    "not finite": lambda: Job(Root(), ZERO_IN_SOME_ROWS, Train(9, **SKIPPING), MUON),
     "second tries": lambda: uncapped_sums.job("delay"),
 }
 
@@ -58,6 +72,8 @@ def test_frames_in_any_order_give_the_references_steps_and_checkpoints(name, tmp
         fleet.run_to(len(fleet.reference.records))
         fleet.finish_saves()
         assert fleet.saved[:3] == [0, 3, 6]
+        skipped = {each.skipped for each in fleet.reference.records}
+        assert skipped == {False, name in ("tied", "not finite")}
         check_every_checkpoint(fleet)
 
 
@@ -97,12 +113,7 @@ def test_a_copy_follows_the_weights_by_their_differences(name, tmp_path):
             for x, weights in zip(reference.shards, reference.reads[1], strict=True)
         ]
         for step in range(1, 6):
-            fleet.table.until = step - 1
-            fleet.run_to(step - 1)
-            fleet.loop.run(
-                lambda step=step: fleet.hosts["h1"].owner._shared.commit.step == step - 1
-            )
-            fleet.loop.run(lambda: fleet.hosts["h1"].table.commit.open)
+            fleet.stop_at(step - 1)
             hashes = fleet.hosts["h1"].table.commit.open
             for shard, rows in enumerate(copies):
                 assert fleet.fetch(shard, step, step if step > 1 else None, rows) == (step > 1)

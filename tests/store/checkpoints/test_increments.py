@@ -1,6 +1,7 @@
 """Every command that takes a saved step takes an increment, and gets the reference's bits."""
 
 import shutil
+from collections import Counter
 from functools import cache
 from pathlib import Path
 
@@ -9,8 +10,11 @@ import pytest
 
 import samebits
 from samebits import job as jobs
+from samebits.graph.blocks import blocks_of
 from samebits.reference.trainer import Reference
+from samebits.results import digest
 from samebits.store import open_store
+from samebits.store.checkpoints import contents
 from samebits.store.checkpoints.chains import chain_of
 from samebits.store.checkpoints.contents import CheckpointReader
 from samebits.store.checkpoints.manifests import read_manifest
@@ -19,6 +23,7 @@ from samebits.store.log.run_log import RunLog
 from tests.cluster.real import CONFIG, Run, kill, session
 from tests.cluster.test_increments import DELAYED, INTEGER, SUMS, verified, with_increments
 from tests.reference.short_memory import needs_a_disk, shorten_memory
+from tests.store.writer import spied
 
 EXPERTS = "model.experts={count=4, choices=2, ffn=16, bias_rate=0.01}"
 RECIPES = {
@@ -71,6 +76,23 @@ def test_one_process_goes_forward_to_the_references_state(trained, recipe):
     masters = open_masters(log, job.spec, checkpoint)
     for name, (master, *_) in reference.arrays.items():
         assert np.array_equal(masters.read(name, 0, len(master)), master)
+
+
+@pytest.mark.parametrize("window", [1, 50_000, 4 << 20])
+def test_reading_an_increment_takes_a_few_requests_for_each_file(log, window, monkeypatch):
+    def read_each_tensor(checkpoint):
+        requests = []
+        store = spied(log.store, lambda method, name, call: requests.append(name) or call())
+        reader = CheckpointReader(store, spec, checkpoint)
+        arrays = [x for run in blocks_of(spec.graph).values() for x in reader.read(run)]
+        parts = map(digest.of_block, reader.blocks, arrays)
+        assert digest.finish(digest.add(parts)) == checkpoint.digest
+        return Counter(name for name in requests if "-sums/" in name)
+
+    monkeypatch.setattr(contents, "_WINDOW_BYTES", window, raising=False)
+    spec = log.spec_after(())
+    most = max(read_each_tensor(log.state.checkpoints[2]).values())
+    assert most <= (6 if window > 1 << 20 else 6 + len(spec.graph.parameters))
 
 
 def test_a_fork_of_an_increment_starts_from_a_full_copy(log, tmp_path):

@@ -35,7 +35,7 @@ UNHASHED = Hashes(b"", (b"", b""))
 
 
 class Memory:
-    """Once an owner's arrays have filled its `budget`, further states are mappings of files."""
+    """Once an owner's arrays have filled its `budget`, further ones are mappings of files."""
 
     def __init__(self, budget: int) -> None:
         self._budget = budget
@@ -45,10 +45,10 @@ class Memory:
     def used(self) -> int:
         return sum(self._sizes.copy().values())
 
-    def zeros(self, nbytes: int, may_be_a_file: bool) -> Array:
+    def zeros(self, nbytes: int) -> Array:
         if nbytes < LEAST_FILE_BYTES:
             return np.zeros(nbytes, np.uint8)
-        if may_be_a_file and self.used + nbytes > self._budget:
+        if self.used + nbytes > self._budget:
             with suppress(Refused):  # Without room on a disk, memory is the only hope.
                 return disk_arrays.on_disk({0: (nbytes,)}, np.uint8)[0]
         array, key = pages.zeros(nbytes), object()
@@ -76,7 +76,7 @@ class State:
         self._spec, self.shard, self.step = spec, shard, step
         shapes = optimizer.state_shapes(spec, shard.info, shard.shape[0])
         *ends, values = accumulate(map(math.prod, shapes))
-        self.data = memory.zeros(4 * values, may_be_a_file=True)
+        self.data = memory.zeros(4 * values)
         flat = np.split(self.data.view(np.float32), ends)
         self.arrays = [each.reshape(shape) for each, shape in zip(flat, shapes, strict=True)]
         self.stretches = stretches_of(shard)

@@ -3,6 +3,7 @@
 import threading
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from functools import cached_property
 from itertools import groupby
 
 import numpy as np
@@ -27,13 +28,18 @@ class Total:
     def __init__(self, spec: Spec, shard: StateShard, id: TryId, memory: Memory) -> None:
         self._spec, self.shard, self.id = spec, shard, id
         self._count = spec.leaves(id.step)
-        self.sums = memory.zeros(4 * shard.size, False).view(np.int32).reshape(shard.shape)
+        self._memory = memory
         self.leaves = 0
         self._terms: set[Term] = set()
         self._uses = Counter[int]()  # by leaf
         self._flags = self._sum = 0
         self._lock = threading.Lock()
         self._error: Diverged | None = None
+
+    @cached_property
+    def sums(self) -> Array:
+        """Made under the lock at the first use, since that may wait for a disk."""
+        return self._memory.zeros(4 * self.shard.size).view(np.int32).reshape(self.shard.shape)
 
     @property
     def is_whole(self) -> bool:

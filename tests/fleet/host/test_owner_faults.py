@@ -1,0 +1,242 @@
+"""What owners do about flipped bits, wrong hosts, slow saves, and files that are gone."""
+
+import mmap
+import threading
+from functools import cache
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+import samebits
+from samebits.errors import Diverged
+from samebits.fleet import transfers as t
+from samebits.fleet.host import acquire, state, update
+from samebits.fleet.host.acquire import ChainDamaged, MissedHash
+from samebits.fleet.weight_coding import Rows
+from samebits.store import open_store
+from samebits.store.checkpoints.manifests import read_manifest
+from samebits.store.checkpoints.shards import Draft, check_shard
+from tests.fleet.host.owners import Fleet, Recorded
+from tests.fleet.host.test_owner import JOBS, STEPS, check_every_checkpoint
+from tests.reference.short_memory import needs_a_disk
+from tests.store.writer import flip
+
+pytestmark = pytest.mark.slow
+MATRIX = "blocks.0.mlp.up.weight"
+
+
+@cache
+def recorded(name="tied"):
+    return Recorded(JOBS[name](), STEPS)
+
+
+def matrix():
+    return next(shard for shard in recorded().shards if shard.info.name == MATRIX)
+
+
+def is_of_a_full_save(name):
+    return name.endswith(".shard") and "-sums/" not in name and "step-000000000" not in name
+
+
+class HeldSaves:
+    """No file of a full save reaches the store until they are `let_go`. It notes reads of sums."""
+
+    def __init__(self, fleet):
+        self._gate, self.read = threading.Event(), []
+        self.let_go, fleet.around = self._gate.set, self._around
+
+    def _around(self, method, name, call):
+        if method == "create" and is_of_a_full_save(name):
+            self._gate.wait()
+        if method == "read_into" and "-sums/" in name:
+            self.read.append(name)
+        return call()
+
+
+@pytest.mark.parametrize("slot", range(5))
+def test_a_bit_that_flips_in_any_array_of_the_state_is_never_committed(slot, tmp_path):
+    with Fleet(recorded(), tmp_path) as fleet:
+        fleet.stop_at(2)
+        fleet.held(matrix().number)._state.arrays[slot].view(np.uint32)[-1, -1] ^= 1
+        with pytest.raises(Diverged, match=f"{MATRIX} changed in memory"):
+            fleet.go_on()
+        assert fleet.log.state.step == 2
+
+
+def test_a_flip_in_a_frozen_shard_is_found_in_the_next_step(tmp_path):
+    with Fleet(reference := recorded("lora"), tmp_path) as fleet:
+        fleet.stop_at(1)
+        frozen = next(shard for shard in reference.shards if not shard.info.trainable)
+        fleet.held(frozen.number)._state.data[0] ^= 1
+        with pytest.raises(Diverged, match="changed in memory"):
+            fleet.go_on()
+        assert fleet.log.state.step == 1
+
+
+@pytest.mark.parametrize("use", ["save", "hand over", "serve"])
+def test_a_flipped_state_is_not_saved_handed_over_or_served(use, tmp_path):
+    with Fleet(recorded(), tmp_path) as fleet:
+        fleet.stop_at(2)
+        shard = matrix()
+        fleet.held(shard.number)._state.arrays[2].view(np.uint32)[0, 0] ^= 1 << 30
+        with pytest.raises(Diverged, match="changed in memory"):
+            if use == "save":
+                fleet.table.begin_save()
+                fleet.finish_saves()
+            elif use == "hand over":
+                fleet.owner_of(shard.number).leaves_at = fleet.now
+                fleet.loop.run(lambda: len(fleet.hosts) < 3)
+            else:
+                rows = Rows(np.empty(shard.shape, np.uint16), np.empty(shard.shape[0], np.float32))
+                fleet.fetch(shard.number, 3, None, rows)
+        assert fleet.saved == [0]
+
+
+def test_a_state_that_changed_on_its_way_to_an_heir_is_rebuilt(tmp_path, monkeypatch):
+    def spoiled(*arguments, real=acquire.hand_over):
+        handed, (first, *rest) = real(*arguments)
+        return handed, [first ^ 1, *rest]
+
+    monkeypatch.setattr(acquire, "hand_over", spoiled)
+    with Fleet(recorded(), tmp_path, save_every=100) as fleet:
+        fleet.stop_at(2)
+        store = HeldSaves(fleet)
+        fleet.hosts["h1"].leaves_at = fleet.now
+        fleet.go_on()
+        assert store.read
+
+
+def test_an_heir_that_misses_the_committed_hash_says_so(tmp_path, monkeypatch):
+    def wrong(spec, info, decision, arrays, *rest, real=update.optimizer.update):
+        real(spec, info, decision, arrays, *rest)
+        if info.name == MATRIX:
+            arrays[0].view(np.uint32)[0, 0] ^= 1
+
+    with Fleet(recorded(), tmp_path) as fleet:
+        fleet.stop_at(2)
+        monkeypatch.setattr(update.optimizer, "update", wrong)
+        fleet.kill(fleet.owner_of(matrix().number).name)
+        with pytest.raises(MissedHash, match=f"{MATRIX} after step 2 is not the committed one"):
+            fleet.go_on()
+        assert fleet.log.state.step == 2
+
+
+@pytest.mark.parametrize("change", ["none", "loss", "notice"])
+def test_steps_go_on_during_a_full_save_and_an_heir_writes_the_rest(change, tmp_path):
+    with Fleet(recorded(), tmp_path) as fleet:
+        store = HeldSaves(fleet)
+        fleet.stop_at(5)
+        if change == "loss":
+            fleet.kill("h1")
+        elif change == "notice":
+            fleet.hosts["h1"].leaves_at = fleet.now
+        fleet.go_on()
+        assert fleet.saved == [0] and len(fleet.hosts) == 3 - (change != "none")
+        store.let_go()
+        fleet.finish_saves()
+        assert fleet.saved == [0, 3, 6]
+        assert bool(store.read) == (change == "loss")
+        check_every_checkpoint(fleet)
+
+
+def test_a_hand_over_brings_the_totals_of_a_step_under_way(tmp_path):
+    with Fleet(recorded(), tmp_path) as fleet:
+        fleet.stop_at(2)
+        number, (first, _) = matrix().number, fleet.hosts["h1"].table.commit.open
+        made = (make(first.id) for make in fleet.reference.frames[3, 1, 0])
+        frame, payload = next(each for each in made if each[0].shard == number)
+        answers, donor = [], fleet.owner_of(number)
+
+        def ask(request_of, payload):
+            del answers[:]
+            while not answers or isinstance(answers[-1], t.Later):
+                asked, host = len(answers), fleet.owner_of(number)
+                request = request_of(host.table.roster.owners[number].tenure)
+                host.ask(host.name, request, payload, lambda answer, _: answers.append(answer))
+                fleet.loop.run(lambda asked=asked: len(answers) > asked)
+            return answers[-1]
+
+        assert ask(lambda tenure: t.Deliver(tenure, frame), payload) == t.Done()
+        donor.leaves_at = fleet.now
+        fleet.loop.run(lambda: donor.name not in fleet.hosts)
+        fleet.stop_at(2)
+        terms = (*frame.terms, frame.terms[0]._replace(leaf=1))
+        assert ask(lambda at: t.Offer(at, first.id, number, terms), b"") == t.Lacking(terms[1:])
+        fleet.go_on()
+
+
+@pytest.mark.parametrize(("part", "loaded"), [(0, 0), (1, 0), (2, 1)])
+def test_an_heir_names_the_damaged_part_of_its_chain(part, loaded, tmp_path):
+    with Fleet(recorded(), tmp_path) as fleet:
+        fleet.stop_at(2)
+        (file,) = Path(tmp_path, fleet.chain[part].folder).glob(f"{matrix().number:05d}-*")
+        flip(file, 100)
+        fleet.kill(fleet.owner_of(matrix().number).name)
+        with pytest.raises(ChainDamaged, match=file.name) as raised:
+            fleet.go_on()
+        assert raised.value.loaded == loaded
+
+
+def test_a_chain_that_is_deleted_during_a_rebuild_is_no_damage(tmp_path):
+    def around(method, name, call):
+        if "step-000000000" in name:
+            is_reading.set()
+            is_deleted.wait()
+        return call()
+
+    is_reading, is_deleted = threading.Event(), threading.Event()
+    with Fleet(recorded(), tmp_path, save_every=100) as fleet:
+        fleet.stop_at(2)
+        fleet.table.begin_save()
+        whole_save, fleet.table.whole_save = fleet.table.whole_save, lambda: None
+        fleet.loop.run(whole_save)
+        fleet.around = around
+        fleet.kill("h1")
+        fleet.loop.run(is_reading.is_set)
+        fleet.table.whole_save = whole_save
+        fleet.finish_saves()
+        assert not list(tmp_path.glob("checkpoints/step-000000000*"))
+        is_deleted.set()
+        fleet.go_on()
+
+
+def test_two_owners_may_store_other_bytes_for_one_shard(tmp_path):
+    store, drafts = open_store(tmp_path), [Draft([(0, [code])]) for code in (b"a", b"b", b"a")]
+    files = [draft.write_by_checksum(store, 1, 1, 0, 0, has_sums=True) for draft in drafts]
+    assert files[0] == files[2] != files[1]
+    for file in files:
+        check_shard(store, file)
+
+
+@pytest.mark.parametrize("uncapped", [True, False])
+@pytest.mark.parametrize("name", ["lora", "tied"])
+def test_owners_go_on_from_what_the_reference_saved(name, uncapped, tmp_path):
+    job = JOBS[name]()
+    job = job.with_spec(replace(job.spec, uncapped_sums=uncapped))
+    samebits.train_reference(job, tmp_path, until=2)
+    frozen = set(tmp_path.glob("checkpoints/frozen/*"))
+    with Fleet(Recorded(job, 7), tmp_path) as fleet:
+        fleet.run_to(4)
+        fleet.kill("h2")
+        fleet.go_on()
+        fleet.finish_saves()
+        check_every_checkpoint(fleet)
+        files = read_manifest(fleet.store, fleet.chain[0]).shards
+    assert {tmp_path / file.name for file in files if file.frozen} == frozen
+    assert bool(frozen) == (name == "lora")
+
+
+@needs_a_disk
+def test_states_past_the_budget_are_files_and_memory_is_used_again():
+    def is_a_file(array):
+        return isinstance(array.base, mmap.mmap)
+
+    memory = state.Memory(budget=5 * state.LEAST_FILE_BYTES)
+    arrays = [memory.zeros(2 * state.LEAST_FILE_BYTES) for _ in range(3)]
+    assert [*map(is_a_file, arrays)] == [False, False, True]
+    view = arrays.pop(0)[:10]
+    assert is_a_file(memory.zeros(2 * state.LEAST_FILE_BYTES))
+    del view
+    assert not is_a_file(memory.zeros(2 * state.LEAST_FILE_BYTES))
