@@ -38,6 +38,7 @@ from samebits.zero import held_directions
 from samebits.zero.integer.progress import Progress
 from samebits.zero.integer.reduce_scatter import IntegerReduceScatter
 from samebits.zero.sharded_optimizer import ShardedOptimizer
+from tests.fleet import switch
 from tests.training.speeds import even_claims
 
 PAUSE = 0.01  # in each batch: steps then take time, but hardly any CPU
@@ -217,6 +218,8 @@ def install(traps):
 
     if (traps / "save every step").exists():  # as jobs with longer steps do
         increments.SHARED_INCREMENT_BYTES = 0
+    if (traps / "fleet").exists():
+        switch.turn_on()
     if (traps / "hold every direction").exists():
         hold_every_direction()
     # An interim save comes after so many seconds, in effect. So it comes only if a test asks.

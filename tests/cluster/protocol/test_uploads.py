@@ -12,7 +12,7 @@ MOST = 3
 
 @pytest.fixture(autouse=True)
 def few_uploads(monkeypatch):
-    for module in "store.snapshot", "cluster.protocol.commit_tracker":
+    for module in "store.checkpoints.snapshot", "cluster.protocol.commit_tracker":
         monkeypatch.setattr(f"samebits.{module}.SHARDS_A_JOB", MOST)
 
 

@@ -24,6 +24,7 @@ from samebits.arithmetic.machine import ORACLE, instruction_sets
 from samebits.cluster.host import forkserver, writers
 from samebits.cluster.host.control_channel import ControlChannel
 from samebits.cluster.host.facts import terms_of
+from samebits.cluster.host.fleet_planner import JobPlanner
 from samebits.cluster.host.gate import Gate
 from samebits.cluster.host.notices import POLL_SECONDS, Notices, Preemption
 from samebits.cluster.host.rank import Stopping
@@ -45,6 +46,7 @@ from samebits.cluster.protocol.context import STORE_PATIENCE, Resize
 from samebits.cluster.protocol.plans import GenerationPlan, Orders, Peer
 from samebits.config import Settings
 from samebits.errors import Damaged, NoMemory, Refused, SamebitsError, Unavailable
+from samebits.fleet.messages import Table
 from samebits.graph.blocks import blocks_of
 from samebits.job import Job
 from samebits.job.amended import Change, change_for, held_out_record, needs_change
@@ -129,6 +131,7 @@ class Host:
         self._rescued_until = 0.0  # Moves up to then may be those of a hung step's save.
         self._starting: StartRanks | None = None  # while the amended job is being opened
         self._changes: dict[bytes, Change] = {}  # the last one, by its amendments
+        self._planned: tuple[tuple[Amended, ...], Spec] = (), launch.job.spec
 
         ip, first = launch.address
         slots = range(1, launch.ranks_per_host[index] + 1)
@@ -238,6 +241,7 @@ class Host:
             has_held_out=job.held_out is not None or bool(job.held_out_sets),
             remote=launch.store.backend.remote,
             place=self._place,
+            fleet_planner=JobPlanner(self._amended_job, self._amended_spec, self._settings),
             differences=lambda a, b: differences(Spec.decode(a), Spec.decode(b)),
             versions={
                 "samebits": samebits.__version__,
@@ -287,12 +291,29 @@ class Host:
             self._tell,
         )
 
+    def _settings(self) -> Settings:
+        return (self._agent or self._launch).settings
+
+    def _amended_spec(self) -> Spec:
+        """The one that this host, as the leader, is to plan for."""
+        amendments = self._agent.amendments if self._agent else ()
+        if not amendments:
+            return self._launch.job.spec
+        if amendments != self._planned[0]:
+            self._planned = amendments, RunLog(self._launch.store).spec_after(amendments)
+        return self._planned[1]
+
+    def _amended_job(self) -> Job | None:
+        job, amendments = self._launch.job, self._agent.amendments if self._agent else ()
+        if not needs_change(job, amendments):
+            return job
+        change = self._open_amended(amendments)
+        return None if isinstance(change, m.Failure) else change.applied(job)
+
     def _place(
         self, hosts: Sequence[Peer], resize: Resize | None
     ) -> tuple[dict[str, Any], tuple[int, ...]]:
-        spec, wishes = self._launch.job.spec, (self._agent or self._launch).settings.layout
-        if self._agent and (amendments := self._agent.amendments):
-            spec = RunLog(self._launch.store).spec_after(amendments)
+        spec, wishes = self._amended_spec(), self._settings().layout
         if resize and resize.on_every_host:
             wishes = msgspec.structs.replace(wishes, tp=1)
         earlier = None
@@ -329,7 +350,8 @@ class Host:
             case Send():
                 self._channel.send(action.address, action.envelope)
             case StartRanks():
-                self._plan, self._stepped, self._stepping = action.plan, action.plan.step, True
+                self._plan, self._stepped = action.plan, action.plan.step
+                self._stepping = not action.plan.fleet  # A fleet's stop waits for no step.
                 self._starting = action
                 self._starts.append(time.monotonic())
                 self._leave_if_denied()
@@ -347,6 +369,10 @@ class Host:
                 ended = min(self._rescued_until, time.monotonic() + MOVE_DELAY)
                 self._rescued_until = math.inf if action.rescue else ended
                 self._pipe.send(action)
+            case Table() if not self._starting:  # It comes again with each heartbeat.
+                self._pipe.send(action)
+            case Table():
+                pass
             case Show(news):
                 if isinstance(news, GenerationPlan):
                     self._note_keys(news)
@@ -401,7 +427,7 @@ class Host:
         if isinstance(change, m.Failure):
             self._events.append(m.Trouble(plan.generation, "error", change, plan.step))
             return
-        cluster = (self._agent or self._launch).settings.cluster
+        cluster = self._settings().cluster
         start = msgspec.structs.replace(start, plan=self._with_usable_isa(plan))
         self._pipe.send(forkserver.Start(start, change, cluster, self._secret, self._pair))
 
@@ -410,7 +436,8 @@ class Host:
         own = self._launch.settings.layout.isa
         if plan.layout.get("isa") in (own, None, ORACLE, *instruction_sets()):
             return plan
-        return msgspec.structs.replace(plan, layout=plan.layout | {"isa": own})
+        shape = plan.shape and msgspec.structs.replace(plan.shape, isa=own)
+        return msgspec.structs.replace(plan, layout=plan.layout | {"isa": own}, shape=shape)
 
     def _in_background(self, work: Callable[[], Any], then: processes.Tell) -> None:
         processes.in_background(lambda: self._loop.soon(partial(then, work())), self._loop.throw)

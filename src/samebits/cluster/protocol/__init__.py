@@ -11,5 +11,6 @@ A generation goes like this, and a recovery is just the next one:
     Leader._review     once all have answered, asks `failure_policy` whom to leave out, and gathers
     ending             dismisses the hosts that are done, and logs the end of the job
 
+Hosts that take the fleet's step have the monitor and the committer in `fleet` instead.
 The `referee` logs wrong results, and has the steps that they cast doubt on rechecked by `search`.
 """

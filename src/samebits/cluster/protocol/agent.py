@@ -23,9 +23,14 @@ class Agent:
         self._context = Context(setup)
         self._follower = Follower(self._context)
         self._election = Election(self._context, self._follower)
-        self.tick = self._context.beat / 2
         self._is_cut_off = False  # from a store that another host reached while this one led
         self._has_told = False  # of the present outage
+
+    @property
+    def tick(self) -> float:
+        """A fleet's hosts wait for what its leader decides on a timer."""
+        leader = self._election.leader
+        return self._context.beat / (10 if leader and leader.has_fleet else 2)
 
     @property
     def settings(self) -> Settings:

@@ -1,10 +1,13 @@
 """Follows a generation whose ranks save each step's sums, and says when a full save is due."""
 
+from collections.abc import Sequence
+
 from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
-from samebits.cluster.protocol.commit_tracker import RUN_AHEAD, CommitTracker, History
+from samebits.cluster.protocol.commit_tracker import RUN_AHEAD, CommitTracker
 from samebits.cluster.protocol.plans import GenerationPlan, Orders
+from samebits.cluster.protocol.tracker import History, SaveCost
 from samebits.results.record import StepRecord
 from samebits.results.spot_checks import Round
 from samebits.store.checkpoints.chains import (
@@ -14,6 +17,24 @@ from samebits.store.checkpoints.chains import (
     WRITES_APART,
 )
 from samebits.store.log.entries import Checkpoint, Place, RunState
+
+
+def is_affordable(chain: Sequence[Checkpoint], full_bytes: int) -> bool:
+    """Whether the chain and another full save are within their steps' share of bytes."""
+    steps = chain[-1].step - chain[0].step
+    written = sum(part.size for part in chain) + full_bytes
+    return written * STEPS_A_FULL_SAVE <= steps * full_bytes or steps >= MOST_STEPS_FOR_BYTES
+
+
+def is_long(chain: Sequence[Checkpoint], seconds: float, costs: Sequence[SaveCost]) -> bool:
+    """Whether a recovery should get a later base, so many `seconds` after the last full save."""
+    write = min((write for write, _ in costs), default=0.0)
+    return len(chain) > LONG_CHAIN and seconds >= WRITES_APART * write
+
+
+def is_overlong(chain: Sequence[Checkpoint]) -> bool:
+    """Whether stops have kept cutting its full saves short."""
+    return len(chain) > 2 * LONG_CHAIN
 
 
 class ChainTracker(CommitTracker):
@@ -62,7 +83,7 @@ class ChainTracker(CommitTracker):
         """A stop needs no full save, unless stops have kept cutting those short."""
         if self._is_amended or self._is_broken:
             return True
-        return len(self.chain) > 2 * LONG_CHAIN and not self.is_hurried
+        return is_overlong(self.chain) and not self.is_hurried
 
     @property
     def is_writing_in_full(self) -> bool:
@@ -104,12 +125,10 @@ class ChainTracker(CommitTracker):
         if self._is_broken:
             self._order_save(now)
             return True
-        is_affordable = self._is_affordable()
-        if (is_affordable or self.plan.saving.seconds) and super().ask_for_save(now):
+        has_room = is_affordable(self.chain, self._full_bytes)
+        if (has_room or self.plan.saving.seconds) and super().ask_for_save(now):
             return True
-        write = min((seconds for seconds, _ in self._costs), default=0.0)
-        is_long = len(self.chain) > LONG_CHAIN and now >= self._full_at + WRITES_APART * write
-        if is_affordable and is_long:
+        if has_room and is_long(self.chain, now - self._full_at, self._costs):
             self._order_save(now)
             self._asked_for_interim = True
         return self._asked_for_interim
@@ -171,10 +190,3 @@ class ChainTracker(CommitTracker):
     def _drop_saves(self) -> None:
         super()._drop_saves()
         self._summed = {}
-
-    def _is_affordable(self) -> bool:
-        """Whether the chain and another full save are within their steps' share of bytes."""
-        steps = self.reached - self.chain[0].step
-        written = sum(part.size for part in self.chain) + self._full_bytes
-        is_within = written * STEPS_A_FULL_SAVE <= steps * self._full_bytes
-        return is_within or steps >= MOST_STEPS_FOR_BYTES

@@ -1,8 +1,7 @@
 """Which of one generation's steps and checkpoints are whole, and so can be committed."""
 
-from collections import Counter, deque
+from collections import Counter
 from statistics import median_low
-from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -10,109 +9,42 @@ from msgspec.structs import replace
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.plans import GenerationPlan, Orders
 from samebits.cluster.protocol.stragglers import NOISE, OUTLIER, Stragglers
-from samebits.cluster.protocol.time_kept import STEPS_TIMED, RecentTimes, TimeKept
-from samebits.errors import Diverged
+from samebits.cluster.protocol.tracker import History, Tracker
 from samebits.results.digest import finish
-from samebits.results.held_out import is_due
-from samebits.results.record import StepRecord, redo_difference
-from samebits.results.spot_checks import Round
-from samebits.results.times import Times
-from samebits.store.checkpoints.retention import SHORTEST_INTERVAL, save_interval
 from samebits.store.checkpoints.snapshot import SHARDS_A_JOB
-from samebits.store.log.entries import Steps
-from samebits.store.log.loading import Loading
-from samebits.trust.faults import Passed
 
 RUN_AHEAD = 256  # steps that ranks may be ahead of the log
-COSTS_KEPT = 3  # The cheapest recent save counts, since a pause makes any one look slow.
-WRITES_ASSUMED = 500  # A young run is taken to have lasted this long: ten writes between saves.
-
-SaveCost = tuple[float, float]  # seconds of writing, and of stalled training
 
 
-class History(NamedTuple):
-    """What a generation knows of the run before it.
-
-    `logged` has the records of the committed steps that it computes again. `costs` has the last few
-    saves', and outlasts the generation. `streaks` are its log entry's. `times` are the run's so
-    far, and `steps` is the run's length.
-    """
-
-    logged: dict[int, StepRecord]
-    costs: list[SaveCost]
-    streaks: tuple[int, ...] = ()
-    times: Times = Times()
-    steps: int = 0
-    has_held_out: bool = False
-    recent_times: RecentTimes | None = None
-
-
-class CommitTracker:
-    """A step or a checkpoint is whole once every host with ranks has reported its part.
-
-    A redone step that differs from the log ends the generation, and sets `difference`.
-    """
+class CommitTracker(Tracker):
+    """A step or a checkpoint is whole once every host with ranks has reported its part."""
 
     def __init__(self, plan: GenerationPlan, history: History, now: float) -> None:
-        self.plan = plan
-        self.workers = plan.workers
+        super().__init__(plan, history, now)
         self.last_step = plan.until
-        self.whole_step = self.committed = self.saved = plan.step
-        self.steps: list[StepRecord] = []  # whole, but not in the log yet
-        self.digests = {plan.step: plan.checkpoint.digest} if plan.checkpoint else {}
-        self.failure: m.Failure | None = None
-        self.difference: str | None = None  # of the step after `whole_step`
-        self.stopping = False
         self.stopped = False
         self.drops_steps = False  # since nobody will wait for them to be saved
         self.abandoning = False  # whether an amendment rules out the step after `whole_step`
         self.halting = False  # whether the stop is to come in mid-step
         self.rescued = 0  # the step that ranks were told to save while the next one hung
         self.awaiting_weights: set[str] = set()  # hosts
-        self.stalls = self._stalls_timed = 0  # how often a step was overdue
-        self.moved_at = self.saved_at = now
-        self.stepped_at = now  # when the step under way began
         self.saving_since: float | None = None
-        self.interval = plan.saving.seconds or SHORTEST_INTERVAL
-        self._logged = history.logged
-        self._has_held_out = history.has_held_out
-        self._length, self._began = history.steps, now
-        recent_times = history.recent_times or RecentTimes()
-        self.time_kept = TimeKept(history.times, len(self.workers), recent_times, now)
-        self._passed = Passed(0)  # with `steps`
-        self._cleared, self._turns = 0, plan.turns
-        self._costs = history.costs
-        self._streaks = history.streaks or (0,)
-        self._step_seconds: deque[float] = deque(maxlen=STEPS_TIMED)
         self._save = 0
         self._gave_up = False
         self._is_timed = False  # whether the clock has asked for the save under way
         self._uploads = SHARDS_A_JOB  # Each host that has written lets the next one begin.
         self._reports: Counter[str] = Counter()
-        self.loaded: set[str] = set()
-        self._loadings: list[Loading] = []
         self._stepped: dict[int, dict[str, m.Stepped]] = {}
         self._reported_at: dict[int, dict[str, float]] = {}  # when those parts came
         self.stragglers = Stragglers(plan)
         self._usual_part: m.Written | None = None  # of the oldest save: the median host's
         self._save_began = 0.0
         self._write_seconds: dict[str, float] = {}  # of each host's last part of a save
-        self.activities: dict[str, m.Activity] = {}  # by host
         self._written: dict[int, dict[str, m.Written]] = {}
 
     @property
     def ready(self) -> bool:
         return len(self.loaded) == len(self.workers)
-
-    @property
-    def loading(self) -> Loading | None:
-        """How several hosts got their checkpoint: once all have, until a log entry has said so."""
-        whole = len(self._loadings) == len(self.workers) > 1
-        return Loading.of_all(self._loadings) if whole else None
-
-    @property
-    def longest_step(self) -> float:
-        return max(self._step_seconds, default=0.0)
 
     @property
     def unsaved_seconds(self) -> float:
@@ -128,15 +60,6 @@ class CommitTracker:
     def has_saved_every_step(self) -> bool:
         """Whether the ranks are known to have finished no step after the last checkpoint."""
         return self.ready and 0 < self.reached == self.whole_step and not self._stepped
-
-    @property
-    def usual_wait(self) -> float | None:
-        """The longest recent step, unless the ranks are at something that may take longer."""
-        plan = self.plan
-        evaluating = is_due(plan.evaluation, self.whole_step + 1, self._length)
-        if evaluating or self.stopping or self.whole_step == plan.until:
-            return None
-        return self.longest_step if self._step_seconds else None
 
     @property
     def urgent(self) -> bool:
@@ -195,27 +118,6 @@ class CommitTracker:
                     self.stepped_at = now
                     self._complete(self._stepped.pop(report.record.step))
 
-    def on_activity(self, host: str, activity: m.Activity, now: float) -> None:
-        if activity.generation == self.plan.generation:
-            if activity.moves != self.activities.get(host, m.Activity()).moves:
-                self.moved_at = now
-            self.activities[host] = activity
-
-    def result_to_repeat(self, step: int) -> StepRecord | None:
-        """The earlier result of a step that is not whole yet, if it has one."""
-        return self._logged.get(step)
-
-    def is_scored(self, step: int) -> bool:
-        """Whether a held-out pass comes before the step is reported."""
-        return self._has_held_out and is_due(self.plan.evaluation, step, self._length)
-
-    def take_steps(self) -> Steps:
-        """The entry for the steps that are whole."""
-        passed = self._passed if self._passed != Passed(0) else None
-        entry = Steps(self.plan.generation, tuple(self.steps), passed, self.loading)
-        self.steps, self._passed, self._loadings = [], Passed(0), []
-        return entry
-
     def in_touch(self, pong: m.Pong) -> bool:
         """Whether a host is running this generation, and all that it has reported has arrived."""
         heard = self._reports[pong.host.name]
@@ -223,15 +125,7 @@ class CommitTracker:
 
     def ask_for_save(self, now: float) -> bool:
         """Order a save if one is due by the clock and none is under way."""
-        policy = self.plan.saving
-        by_time = policy.seconds is not None or policy.every is None
-        if (
-            not by_time
-            or not self.ready
-            or self.saving_since
-            or not self.is_saving
-            or now < self.saved_at + self.interval
-        ):
+        if self.saving_since or not (self.ready and self.is_saving and self._is_time_to_save(now)):
             return False
         self._order_save(now)
         self._is_timed = True
@@ -311,13 +205,7 @@ class CommitTracker:
         self._written = {s: written for s, written in self._written.items() if s > self.saved}
         self.saving_since = now if self._written else None
         self.digests = {s: digest for s, digest in self.digests.items() if s > self.saved}
-        write, stall = max(part.seconds for part in parts), max(part.stall for part in parts)
-        self.time_kept.on_save(stall)
-        self._costs.append((write, stall))
-        del self._costs[:-COSTS_KEPT]
-        if len(self._costs) > 1:  # One alone may have been paused, so the second follows at once.
-            intervals = (save_interval(*cost, self._uptime(write=cost[0])) for cost in self._costs)
-            self.interval = self.plan.saving.seconds or min(intervals)
+        self._note_save(max(part.seconds for part in parts), max(part.stall for part in parts))
 
     def _order_save(self, now: float) -> None:
         self._save, self.saving_since = max(self.saved, self.rescued) + 1, now
@@ -332,21 +220,6 @@ class CommitTracker:
     def _is_whole(self, parts: dict[str, m.Written]) -> bool:
         return len(parts) == len(self.workers)
 
-    def _uptime(self, write: float) -> float:
-        """The mean seconds of training between failures, as if the next one came now."""
-        steps = sum(self._streaks) + self.whole_step - self.plan.step
-        trained = steps * median_low(self._step_seconds or [0.0])
-        return max(trained, WRITES_ASSUMED * write) / len(self._streaks)
-
-    def _times_after(self, record: StepRecord) -> Times:
-        usual = median_low(self._step_seconds)
-        stalled = max(record.seconds - usual, 0.0) if self.stalls > self._stalls_timed else 0.0
-        self._stalls_timed = self.stalls
-        self.time_kept.on_step(record, stalled, self.is_scored(record.step), self.stepped_at)
-        times = self.time_kept.times
-        left = max(self._length - record.step, 0) * usual
-        return replace(times, left=round(left / (times.shares().get("kept") or 1), 3))
-
     def _complete(self, parts: dict[str, m.Stepped]) -> None:
         words = np.frombuffer(b"".join(part.partial_digest for part in parts.values()), np.uint16)
         digest = finish(words.reshape(len(parts), -1).sum(axis=0, dtype=np.uint16))
@@ -354,22 +227,3 @@ class CommitTracker:
         self._step_seconds.append(record.seconds)
         self.stragglers.on_step(record, parts, self._reported_at.pop(record.step))
         self._on_whole(record, parts[self.workers[0]].spot_checks)
-
-    def _on_whole(self, record: StepRecord, checks: Round | None) -> None:
-        logged = self._logged.pop(record.step, None)
-        if logged and (difference := redo_difference(record, logged)):
-            self.difference, self.failure = difference, m.Failure(difference, Diverged.exit_code)
-            self._drop_saves()
-            return
-        self.whole_step = record.step
-        self.digests[record.step] = record.digest
-        self.steps.append(replace(record, times=self._times_after(record)))
-        if checks:
-            # A fault may have begun within the step of a sweep's first check, just after the piece.
-            cleared = checks.cleared - 1 if checks.cleared > self._cleared else self._passed.cleared
-            moved = {k: steps for k, steps in checks.turns.items() if steps != self._turns.get(k)}
-            turns, self._turns = self._passed.turns | moved, self._turns | moved
-            self._passed = Passed(
-                self._passed.pieces + checks.agreed, cleared, turns, checks.lapsed
-            )
-            self._cleared = checks.cleared

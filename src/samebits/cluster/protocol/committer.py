@@ -15,13 +15,65 @@ from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.monitor import GenerationMonitor
 from samebits.cluster.protocol.recheck_tracker import RecheckTracker
 from samebits.cluster.protocol.requests import CheckChain
+from samebits.cluster.protocol.tracker import Tracker
 from samebits.errors import Unavailable
 from samebits.store.checkpoints.chains import shortest_chain
 from samebits.store.checkpoints.manifests import Manifest
 from samebits.store.log.entries import Retired, Steps
 
 
-class Committer:
+class BaseCommitter:
+    """The entries that a generation logs whichever step its hosts take."""
+
+    def __init__(
+        self,
+        context: Context,
+        membership: Membership,
+        log: LogWriter,
+        policy: FailurePolicy,
+        tracker: Tracker,
+    ) -> None:
+        self._context, self._membership, self._log = context, membership, log
+        self._policy, self._tracker = policy, tracker
+        self._has_loaded = False
+        self._look_at = context.now + 2 * context.beat
+
+    def _on_loaded(self) -> None:
+        """A spare may be needed until the checkpoint that training goes on from has loaded."""
+        if not self._has_loaded:
+            self._has_loaded = True
+            self._log.collect_later(all_retired=True)
+
+    def _retire_damaged(self) -> bool:
+        """Call it once a checkpoint has loaded, and so is known to be any better."""
+        state = self._log.state
+        damaged = {c: text for c, text in self._policy.damaged.items() if c in state.checkpoints}
+        if damaged and self._policy.checkpoint(state):
+            retired = Retired(tuple(damaged), " ".join(damaged.values()))
+            collect = partial(self._log.collect_later, all_retired=True)
+            self._log.propose(retired, collect, afresh=lambda: None)
+        return self._log.busy
+
+    def _look_ahead_if_due(self) -> None:
+        """By the next commit, ranks would have begun the step after it."""
+        if self._context.now >= self._look_at:
+            self._look_at = self._context.now + 2 * self._context.beat
+            self._log.look_ahead()
+
+    def _on_steps(self, entry: Steps) -> None:
+        self._tracker.committed = entry.records[-1].step
+        orders, entries = self._tracker.orders, self._log.state.entries
+        self._membership.tell_all(
+            m.Committed(entry.generation, orders, entry.records, None, entries)
+        )
+        self._lift_doubts(entry)
+
+    def _lift_doubts(self, steps: Steps) -> None:
+        if lifted := wrong_hosts.lifted_doubts(steps, self._log.state):
+            self._log.propose(lifted, lambda: None, afresh=partial(self._lift_doubts, steps))
+
+
+class Committer(BaseCommitter):
     """Commits a running generation's steps and saves.
 
     It calls `lost_save` if a shard that a host had written is not in the store.
@@ -36,34 +88,26 @@ class Committer:
         monitor: GenerationMonitor,
         lost_save: Callable[[], None],
     ) -> None:
-        self._context, self._membership, self._log = context, membership, log
-        self._policy, self._lost_save = policy, lost_save
+        super().__init__(context, membership, log, policy, monitor.tracker)
         self.monitor, self.tracker = monitor, monitor.tracker
-        self._has_loaded = False
-        self._log_at, self._look_at = 0.0, context.now + 2 * context.beat
+        self._lost_save = lost_save
+        self._log_at = 0.0
 
     def advance(self) -> None:
         if isinstance(self.tracker, ChainTracker):
             self.tracker.note_amendments(self._log.state)
         if self.monitor.running:
             self.monitor.advance(self._log.state)
-        # A spare may be needed until the checkpoint that training goes on from has loaded.
-        is_training = not isinstance(self.tracker, RecheckTracker)
-        if self.tracker.ready and is_training and not self._has_loaded:
-            self._has_loaded = True
-            self._log.collect_later(all_retired=True)
+        if self.tracker.ready and not isinstance(self.tracker, RecheckTracker):
+            self._on_loaded()
 
     def write_next(self) -> bool:
         """Starts the next write that is due, if there is one. What is whole outlives a halt."""
-        tracker, state, running = self.tracker, self._log.state, self.monitor.running
+        tracker, running = self.tracker, self.monitor.running
         now, beat = self._context.now, self._context.beat
-        damaged = {c: text for c, text in self._policy.damaged.items() if c in state.checkpoints}
-        # Only once it has loaded is the one before known to be any better, and it may be pruned.
-        if damaged and tracker.ready and self._policy.checkpoint(state):
-            retired = Retired(tuple(damaged), " ".join(damaged.values()))
-            collect = partial(self._log.collect_later, all_retired=True)
-            self._log.propose(retired, collect, afresh=self.write_next)
-        elif parts := tracker.whole_checkpoint():
+        if tracker.ready and self._retire_damaged():
+            return True
+        if parts := tracker.whole_checkpoint():
             self._save(parts)
         elif tracker.steps and (now >= self._log_at or tracker.urgent or not running):
             entry = tracker.take_steps()
@@ -71,23 +115,9 @@ class Committer:
             self._log.append(entry, partial(self._on_steps, entry))
         elif running and isinstance(tracker, ChainTracker) and tracker.to_check:
             self._log.ask(CheckChain(tracker.to_check), partial(self._on_checked, tracker))
-        elif running and now >= self._look_at:
-            # By the next commit, ranks would have begun the step after it.
-            self._look_at = now + 2 * beat
-            self._log.look_ahead()
+        elif running:
+            self._look_ahead_if_due()
         return self._log.busy
-
-    def _on_steps(self, entry: Steps) -> None:
-        self.tracker.committed = entry.records[-1].step
-        orders, entries = self.tracker.orders, self._log.state.entries
-        self._membership.tell_all(
-            m.Committed(entry.generation, orders, entry.records, None, entries)
-        )
-        self._lift_doubts(entry)
-
-    def _lift_doubts(self, steps: Steps) -> None:
-        if lifted := wrong_hosts.lifted_doubts(steps, self._log.state):
-            self._log.propose(lifted, lambda: None, afresh=partial(self._lift_doubts, steps))
 
     def _save(self, parts: list[m.Written]) -> None:
         tracker, step = self.tracker, parts[0].step

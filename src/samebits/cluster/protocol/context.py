@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, Protocol
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -30,7 +30,10 @@ from samebits.cluster.protocol.requests import (
 from samebits.cluster.protocol.terms import PROTOCOL, flatten, with_given
 from samebits.config import Settings
 from samebits.errors import Damaged, Refused, Unavailable
+from samebits.fleet.messages import Report, Table
+from samebits.fleet.shape import Shape
 from samebits.results.scripts import Script
+from samebits.spec import Spec
 from samebits.store.log.entries import Amended, Checkpoint, RunState
 from samebits.trust.faults import Gap
 from samebits.trust.unproven import unproven_steps
@@ -46,8 +49,9 @@ Event = (
     | m.Trouble
     | m.Stacks
     | m.Activity
+    | Report
 )
-Action = Send | Request | StartRanks | Orders | KillRanks | Show | Exit
+Action = Send | Request | StartRanks | Orders | Table | KillRanks | Show | Exit
 Then = Callable[[Any], None]
 
 NO_LAST_STEP = 2**31
@@ -69,6 +73,19 @@ class Resize(Struct, frozen=True):
     places: tuple[int | None, ...]
     may_move: bool
     on_every_host: bool = False
+
+
+class FleetPlanner(Protocol):
+    """What a leader asks about the fleet's step. Any answer may take seconds."""
+
+    def serves(self, hosts: Sequence[Peer], has_checkpoint: bool) -> bool:
+        """Whether the job is to take that step on these hosts."""
+
+    def spec(self) -> Spec:
+        """The job's, with the amendments that the generation has."""
+
+    def shapes(self, hosts: Sequence[Peer]) -> list[Shape | None]:
+        """Each host's as one of these, or None if it has too little memory."""
 
 
 class Setup(Struct, frozen=True):
@@ -103,6 +120,7 @@ class Setup(Struct, frozen=True):
     has_delay: bool = False
     has_held_out: bool = False
     put_off: tuple[Gap, ...] = ()  # unproven steps that its leader found no way to recheck
+    fleet_planner: FleetPlanner | None = None
 
     @property
     def last_step(self) -> int:

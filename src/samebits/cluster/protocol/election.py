@@ -91,6 +91,7 @@ class Election:
 
     def stand_aside(self) -> None:
         """Neither follow nor lead until the log has been read again."""
+        self._follower.halt()
         self._follower.unfollow()
         self._log_read_for, self._look_at = None, self._context.now + self._context.beat
 

@@ -203,6 +203,18 @@ class FailurePolicy:
         if self.quarantine.strike(name, "could not join", allowed=1):
             self.leave_out([name], reason)
 
+    def refuse_joiner(
+        self, troubles: dict[str, m.Trouble], unloaded: Collection[str]
+    ) -> Verdict | None:
+        """Dismisses a joiner that had a lasting error while it was still `unloaded`."""
+        for name, trouble in troubles.items():
+            lasting = trouble.kind == "error" and trouble.failure.exit_code != Unavailable.exit_code
+            if lasting and name in unloaded:
+                cause = f"host {name} could not join: {trouble.failure.text}"
+                self.on_failed_join(name, trouble.failure.text)
+                return Verdict(cause, dismissed={name: trouble.failure})
+        return None
+
     def patience(self, troubles: dict[str, m.Trouble]) -> float:
         """How long to wait for a second opinion, when only hosts that said so before say so."""
         heard = {name for case in self._cases.values() for name in case.witnesses}

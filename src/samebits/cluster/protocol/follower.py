@@ -5,15 +5,18 @@ from msgspec.structs import replace
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.actions import KillRanks, Show, StartRanks
 from samebits.cluster.protocol.context import Context
+from samebits.cluster.protocol.fleet.layouts import plan_for_one_host
 from samebits.cluster.protocol.plans import GenerationPlan, Orders
 from samebits.cluster.protocol.requests import ReadLease, TouchStore, WriteProof
 from samebits.cluster.protocol.wrong_hosts import finding_of
+from samebits.fleet.messages import Report, Table
 
 
 class Follower:
     """Carries out the leader's orders on one host.
 
     It decides nothing. The leader's own host has one too, and is treated like any other.
+    A fleet's processes outlast their leader. Only a leader's word, or the agent's end, ends them.
     """
 
     def __init__(self, context: Context) -> None:
@@ -34,6 +37,8 @@ class Follower:
         self._orders = Orders(0)
         self._trouble: m.Trouble | None = None
         self._plan: GenerationPlan | None = None
+        self._fleet_plan: GenerationPlan | None = None  # that a fleet's processes here began with
+        self._led_at = 0.0  # when any leader was last heard
         self._finding: m.Finding | None = None
         self.unlogged: m.Finding | None = None  # the same, until this host has heard of a void
         self._greeted = False
@@ -44,6 +49,7 @@ class Follower:
         self._activity = m.Activity()
         self.leaving = self._interrupted = False
         self._deadline: float | None = None  # in its cloud's notice
+        self._left_at = 0.0  # when it got its notice
         self._gives_up_at = float("inf")  # for a leaver, while the store is down
         self.step = 0
         self.saved = 0
@@ -65,6 +71,10 @@ class Follower:
         is_heard = self.silence <= self._context.timeout
         return bool(is_heard and self._ping and not self._ping.lacks_store)
 
+    @property
+    def _fleet(self) -> int:
+        return self._fleet_plan.fleet if self._fleet_plan else 0
+
     def follow(self, leader: str, address: str) -> None:
         if leader != self.leader:
             self.unfollow()
@@ -74,16 +84,21 @@ class Follower:
         self.tell(m.Hello(self._context.terms))
 
     def unfollow(self) -> None:
-        self.halt()
+        context = self._context
+        if not self._fleet:
+            self.halt()
+        elif self.leaving:  # A host that stays should lead.
+            context.left_out_until = max(context.left_out_until, context.now + context.late)
         self.leader, self._heard, self._ping = "", None, None
 
-    def halt(self) -> None:
+    def halt(self, was_dropped: bool = False) -> None:
         """End the ranks, so that nothing half-applied can be seen or built on."""
         if self._has_ranks:
             self._context.actions.append(KillRanks())
         if self._running:
-            self._ran = m.Ran(self._running, self._context.now - self._began)
+            self._ran = m.Ran(self._running, self._context.now - self._began, was_dropped)
         self._running, self._has_ranks = 0, False
+        self._fleet_plan = None
 
     def tell(self, message: m.Message) -> None:
         if self.leader:
@@ -97,9 +112,11 @@ class Follower:
                     self._waited += self.silence
                 self._greet(message)
                 self._heard, self._ping = context.now, message
+                self._led_at = context.now
                 context.silence_limit = message.silence_limit or context.timeout
                 self._warn_at = context.now + 2 * context.timeout
-                if message.generation != self._running:
+                goes_on = self._fleet and self._fleet == message.orders.fleet
+                if message.generation != self._running and not goes_on:
                     self.halt()
                 if message.lacks_store:
                     self._outages += 1
@@ -112,6 +129,10 @@ class Follower:
                 context.adopt(given, amended)
                 context.terms = replace(context.terms, given=given)
                 self._begin(plan)
+            case Table() if self._fleet and message.serial.generation == self._running:
+                context.actions.append(message)
+            case m.Dropped():
+                self.halt(was_dropped=True)
             case m.Committed():
                 self.step = max([self.step, *(record.step for record in message.records)])
                 self.saved = message.saved or self.saved
@@ -131,7 +152,13 @@ class Follower:
             case m.Dismiss(result, failure) if (verdict := result or failure) is not None:
                 context.finish(verdict)
 
-    def on_ranks(self, event: m.Progress | m.Trouble | m.Stacks | m.Activity) -> None:
+    def on_ranks(self, event: m.Progress | m.Trouble | m.Stacks | m.Activity | Report) -> None:
+        if isinstance(event, Report):
+            if self._fleet and event.seen.generation == self._running:
+                self.tell(event)
+            return
+        if self._fleet_plan and event.generation == self._fleet_plan.generation:
+            event = replace(event, generation=self._running)
         if isinstance(event, m.Activity):
             self._activity = event
             return
@@ -155,6 +182,8 @@ class Follower:
             self._answer()
 
     def leave(self, interrupted: bool, deadline: float | None) -> None:
+        if not self.leaving:
+            self._left_at = self._context.now
         self.leaving = True
         if deadline is not None:
             self._deadline = deadline
@@ -163,8 +192,9 @@ class Follower:
 
     def advance(self) -> None:
         context = self._context
-        is_alone = self.silence > context.timeout + 2 * context.beat
-        if is_alone:
+        silence = context.now - self._led_at if self._fleet else self.silence
+        is_alone = silence > context.timeout + 2 * context.beat
+        if is_alone and not self._fleet:
             self.halt()
         if self.leaving and (is_alone or self._has_waited_out_its_notice()):
             context.finish(m.Outcome(self.step, self.saved, "stopped"))
@@ -235,16 +265,27 @@ class Follower:
         self._context.ask(WriteProof(proof), written)
 
     def _begin(self, plan: GenerationPlan) -> None:
-        self.halt()
+        """A plan for a fleet that has no shape is a new leader's, for the processes that run."""
+        goes_on = bool(plan.fleet) and plan.shape is None
+        if goes_on and plan.fleet != self._fleet:
+            return
+        if not goes_on:
+            self.halt()
         self._running = self._context.generation = plan.generation
         self._began = self._context.now
         self._first_generation = self._first_generation or plan.generation
-        self._plan, self._reports, self._trouble = plan, 0, None
-        self._orders = Orders(plan.step, outages=self._outages)
+        self._plan, self._reports = plan, 0
         self._probe_later()
         self.step, self.saved = max(self.step, plan.step), plan.step
         self._context.actions.append(Show(plan))
+        if goes_on:
+            self._trouble = self._trouble and replace(self._trouble, generation=plan.generation)
+            return
+        self._trouble, self._orders = None, Orders(plan.step, outages=self._outages)
         host = [host.name for host in plan.hosts].index(self._context.name)
+        if plan.shape:
+            plan = self._fleet_plan = plan_for_one_host(plan, host, plan.shape)
+            host = 0
         if plan.ranks[host]:
             self._has_ranks = True
             self._context.actions.append(StartRanks(plan, host, self._orders))
@@ -277,8 +318,16 @@ class Follower:
                 reaches_store=self._context.now < self._reached_until,
                 activity=self._activity,
                 interrupted=self._interrupted,
-                seconds_left=None if self._deadline is None else self._deadline - self._context.now,
+                seconds_left=self._seconds_left(),
                 script=self._context.script,
                 ran=self._ran,
+                fleet=self._fleet,
             )
         )
+
+    def _seconds_left(self) -> float | None:
+        """A fleet's next leader must not count a stated notice from its start again."""
+        context, ends = self._context, [self._deadline]
+        if self._fleet and self.leaving and (notice := context.setup.settings.cluster.notice):
+            ends.append(self._left_at + notice)
+        return min((end - context.now for end in ends if end is not None), default=None)

@@ -12,10 +12,19 @@ from samebits.cluster.protocol.admission import Admission
 from samebits.cluster.protocol.context import Context, Setup
 from samebits.cluster.protocol.ending import Ending
 from samebits.cluster.protocol.failure_policy import FailurePolicy
+from samebits.cluster.protocol.fleet.takeover import survivors
 from samebits.cluster.protocol.handover import with_donors
 from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
-from samebits.cluster.protocol.placement import Placement, choose, choose_jury, next_generation
+from samebits.cluster.protocol.placement import (
+    Fleet,
+    Placement,
+    choose,
+    choose_jury,
+    has_judges,
+    next_generation,
+    take_over,
+)
 from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.cluster.protocol.referee import Referee
 from samebits.cluster.protocol.search import Recheck
@@ -49,7 +58,7 @@ class Gatherer:
         ending: Ending,
         referee: Referee,
         resign: Callable[[str, float], None],
-        begin: Callable[[m.Begin, Recheck | None, dict[int, StepRecord], Times], None],
+        begin: Callable[[m.Begin, Recheck | Fleet | None, dict[int, StepRecord], Times], None],
     ) -> None:
         self._context, self._membership, self._log = context, membership, log
         self._policy, self._admission = policy, admission
@@ -59,6 +68,7 @@ class Gatherer:
         self.start_at = 0.0
         self.yielded = False
         self.donors: set[str] = set()  # leavers that are to hand over their state
+        self.fleet = 0  # whose processes go on meanwhile, in case the next generation can use them
         self.waiting_for = ""  # why the hosts that are here can't train
         self.last_generation = 0  # that any folder had when this leader began
         self._miscomputed: set[str] = set()  # hostnames, until a generation has logged that
@@ -75,7 +85,7 @@ class Gatherer:
 
     def on_begun(self) -> None:
         self.yielded, self.waiting_for = False, ""
-        self.donors = set()
+        self.donors, self.fleet = set(), 0
 
     def gather(self) -> None:
         """Start a generation, unless there is a reason to leave, to wait or to give way."""
@@ -85,8 +95,12 @@ class Gatherer:
             return
         if not self._can_hand_over():
             self.donors = set()
+        leavers = {pong.host.name for pong in self._survivors() if pong.leaving}
+        if context.name in leavers:  # It hands over its shards under another leader.
+            self._resign(self.cause, 0.0)
+            return
         if (
-            self._ending.release_hosts(self.donors)
+            self._ending.release_hosts(self.donors | leavers)
             or context.name not in membership.members
             or self._admission.in_doubt
             or self._lacks_checkpoint()
@@ -135,6 +149,16 @@ class Gatherer:
             membership.losses.clear()
             self._place(pongs, resizing)
 
+    def _survivors(self) -> list[m.Pong]:
+        """The hosts whose processes are to go on. Leavers need enough others to hand over to."""
+        state, pongs = self._log.state, [each.pong for each in self._membership.members.values()]
+        found = survivors(self.fleet, pongs, state)
+        staying = sum(not pong.leaving for pong in pongs)
+        if staying < self._setup.settings.cluster.min_hosts:
+            return []
+        is_sound = found and self._policy.checkpoint(state) == state.latest
+        return found if is_sound and has_judges([pong.host for pong in found], state) else []
+
     def _can_hand_over(self) -> bool:
         members = self._membership.members
         staying = sum(not member.pong.leaving for member in members.values())
@@ -159,13 +183,16 @@ class Gatherer:
             return
         checkpoint = recheck.checkpoint if recheck else self._policy.checkpoint(state)
         context.amendments = state.amendments_through(checkpoint.step if checkpoint else 0)
+        if self.fleet:
+            self._take_over([] if recheck else self._survivors())
+            return
         # An amended layout holds for hosts that keep their line, as far as it fits them.
         lenient = resizing or any(key.startswith("layout.") for key in state.settings)
         lineups = self._policy.lineups([p.host for p in pongs if p.host.name not in self.donors])
         if not self.donors and (trusted := self._without_doubted(pongs)):
             lineups += self._policy.lineups(trusted)
         given = self._setup, state, lineups, lenient
-        choice = partial(choose, *given)
+        choice = partial(choose, *given, checkpoint)
         if recheck:
             choice = partial(choose_jury, *given, recheck, self._referee.turns)
         setup, offered, donors = self._setup, [pong.host for pong in pongs], self.donors
@@ -176,6 +203,15 @@ class Gatherer:
             return None if recheck else with_donors(setup, state, choice(), offered, donors)
 
         self._log.ask(requests.ChooseLayout(place), partial(self._start, pongs, resizing, recheck))
+
+    def _take_over(self, pongs: list[m.Pong]) -> None:
+        """Other hosts then join as they would at any time. With no survivors, all begin afresh."""
+        planner, last = self._setup.fleet_planner, self._log.state.current
+        if pongs and planner and last:
+            place = partial(take_over, planner, last, [pong.host for pong in pongs])
+            self._log.ask(requests.ChooseLayout(place), partial(self._start, pongs, True, None))
+        else:
+            self.fleet = 0
 
     def _without_doubted(self, pongs: list[m.Pong]) -> list[Peer]:
         """The other hosts, if some that have joined are in doubt and the job can spare them."""
@@ -286,7 +322,7 @@ class Gatherer:
         if recheck:  # It commits nothing, so its entry still names the run's own checkpoint.
             plan = self._referee.plan_for(recheck, plan)
             entry = replace(entry, cause=plan.cause)
-        else:
+        elif not placed.fleet:
             plan = replace(plan, kept_leaves=kept_leaves.permit_for(plan, state, pongs))
         plan = replace(plan, donors=tuple(sorted(self.donors)), caller=_caller(plan, pongs))
         if self._policy.has_failed_at(state.step):
@@ -296,7 +332,7 @@ class Gatherer:
         def begin_with(past: tuple[dict[int, StepRecord], Times]) -> None:
             self._miscomputed.clear()
             self._policy.on_moved()
-            self._begin(begin, recheck, *past)
+            self._begin(begin, recheck or placed.fleet, *past)
 
         self._log.ask(
             requests.ReadDigests(plan.step),

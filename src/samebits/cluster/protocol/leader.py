@@ -12,19 +12,26 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol import requests, wrong_hosts
 from samebits.cluster.protocol.admission import Admission
 from samebits.cluster.protocol.chain_tracker import ChainTracker
-from samebits.cluster.protocol.commit_tracker import CommitTracker, History, SaveCost
+from samebits.cluster.protocol.commit_tracker import CommitTracker
 from samebits.cluster.protocol.committer import Committer
 from samebits.cluster.protocol.context import Context, Setup
 from samebits.cluster.protocol.ending import Ending
 from samebits.cluster.protocol.failure_policy import FailurePolicy
+from samebits.cluster.protocol.fleet.committer import FleetCommitter
+from samebits.cluster.protocol.fleet.members import FleetMembers
+from samebits.cluster.protocol.fleet.monitor import FleetMonitor
+from samebits.cluster.protocol.fleet.tracker import FleetTracker
 from samebits.cluster.protocol.gatherer import Gatherer
 from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.monitor import GenerationMonitor
-from samebits.cluster.protocol.plans import HALT, Peer
+from samebits.cluster.protocol.placement import Fleet
+from samebits.cluster.protocol.plans import HALT, Orders, Peer
 from samebits.cluster.protocol.referee import Referee
 from samebits.cluster.protocol.search import Recheck
 from samebits.cluster.protocol.time_kept import RecentTimes
+from samebits.cluster.protocol.tracker import History, SaveCost
+from samebits.fleet.messages import Report
 from samebits.results.record import StepRecord
 from samebits.results.times import Times
 from samebits.store.checkpoints.spares import has_lost_all
@@ -68,7 +75,8 @@ class Leader:
             begin=self._begin,
         )
         self._gatherer.cause, self._gatherer.yielded = cause, yielded
-        self._committer: Committer | None = None  # of the generation, until it has been reviewed
+        self._committer: Committer | FleetCommitter | None = None  # until it has been reviewed
+        self._has_lost_a_file = False  # of the last generation, whose fleet still has all state
         self._save_costs: list[SaveCost] = []
         self._recent_times = RecentTimes()
         self._steps_down = False
@@ -85,8 +93,17 @@ class Leader:
         return self._context.setup
 
     @property
-    def _monitor(self) -> GenerationMonitor | None:
+    def _monitor(self) -> GenerationMonitor | FleetMonitor | None:
         return self._committer.monitor if self._committer else None
+
+    @property
+    def has_fleet(self) -> bool:
+        return isinstance(self._monitor, FleetMonitor)
+
+    @property
+    def _heartbeat(self) -> tuple[int, Orders]:
+        monitor = self._monitor
+        return monitor.heartbeat if monitor else (0, Orders(0, fleet=self._gatherer.fleet))
 
     @property
     def result(self) -> m.Result | None:
@@ -118,8 +135,11 @@ class Leader:
                 self._on_pong(name, pong)
             case m.Bye():
                 self.membership.remove(name, "left")
-            case report if isinstance(report, m.Progress) and self._monitor:
+            case Report() as report if isinstance(self._monitor, FleetMonitor):
                 self._monitor.on_report(name, report)
+            case part if isinstance(part, m.Progress):
+                if isinstance(self._monitor, GenerationMonitor):
+                    self._monitor.on_report(name, part)
             case m.Stacks() as stacks if self._monitor:
                 self._monitor.overdue.on_stacks(name, stacks)
 
@@ -131,7 +151,7 @@ class Leader:
             counts = {"serial": last.serial, "reports": last.reports, "activity": last.activity}
             same = replace(message, **counts) == last
             return same and (is_in_touch or not message.generation)
-        return isinstance(message, m.Stepped)
+        return isinstance(message, m.Stepped | Report)
 
     def _can_rest(self) -> bool:
         """While ranks train, all hosts are looked over after news, and else 20 times a second.
@@ -186,7 +206,7 @@ class Leader:
         may_write = not (self._log.busy or self.result)
         if may_write and self._referee.log_news(monitor.tracker if monitor else None):
             return
-        membership.beat(*(monitor.heartbeat if monitor else HALT))
+        membership.beat(*self._heartbeat)
         if committer:
             committer.advance()
         self._log.collect_if_due(self._on_collected)
@@ -205,9 +225,9 @@ class Leader:
     def _excused(self, name: str) -> bool:
         """A roll call doesn't wait for a host in quarantine that has nothing to report."""
         monitor = self._monitor
-        return name in self._policy.quarantine and (
-            monitor is None or name not in monitor.tracker.workers or name in monitor.holding_up
-        )
+        is_idle = monitor is None or name not in monitor.tracker.workers
+        holds_up = isinstance(monitor, GenerationMonitor) and name in monitor.holding_up
+        return name in self._policy.quarantine and (is_idle or holds_up)
 
     def _open_if_due(self) -> None:
         if self._open_at is not None and self._context.now >= self._open_at:
@@ -234,6 +254,9 @@ class Leader:
             self.membership.expect(
                 (host.name, host.address) for host in hosts if host.name != self._deposed
             )
+            if state.live and hosts:
+                self._gatherer.fleet = state.current.fleet or 0
+                self.membership.ping(*self._heartbeat)
             self._policy.quarantine.restore(state.current.quarantined)
             cause = state.fault.cause if state.fault else self._gatherer.cause
             self._gatherer.cause = cause if cause and state.under_way else "resumed"
@@ -251,7 +274,7 @@ class Leader:
         self._gatherer.last_generation, savers = past
         self._policy.restore(savers)
 
-    def _review(self, monitor: GenerationMonitor) -> None:
+    def _review(self, monitor: GenerationMonitor | FleetMonitor) -> None:
         """Every host has ended its ranks. End the job, or dismiss the hosts at fault and go on."""
         self._committer = None
         progressed = monitor.tracker.committed > monitor.tracker.plan.step
@@ -262,6 +285,9 @@ class Leader:
         if not monitor.tracker.plan.only_hands_over:  # Its load leads to no step.
             self._policy.restarts.on_end(monitor.tracker.ready)
         verdict = monitor.verdict(self._log.state)
+        if isinstance(monitor, FleetMonitor):
+            self._gatherer.fleet = monitor.tracker.plan.fleet * monitor.keeps_the_fleet
+            self._has_lost_a_file = monitor.keeps_the_fleet and monitor.tracker.is_broken
         if self._referee.review(monitor.tracker, verdict):
             self._gatherer.cause = "resumed after a recheck"
             return
@@ -269,8 +295,10 @@ class Leader:
             self._ending.fail(verdict.end)
             return
         self._gatherer.cause = verdict.cause
-        self._gatherer.donors = monitor.donors(self._log.state)
-        self._steps_down = self._context.name in monitor.holding_up
+        self._steps_down = False
+        if isinstance(monitor, GenerationMonitor):
+            self._gatherer.donors = monitor.donors(self._log.state)
+            self._steps_down = self._context.name in monitor.holding_up
         if self._context.name in verdict.dismissed:
             self._ending.leave(verdict.dismissed)
             return
@@ -282,11 +310,15 @@ class Leader:
         self._gatherer.gather()
 
     def _begin(
-        self, begin: m.Begin, recheck: Recheck | None, logged: dict[int, StepRecord], times: Times
+        self,
+        begin: m.Begin,
+        kind: Recheck | Fleet | None,
+        logged: dict[int, StepRecord],
+        times: Times,
     ) -> None:
         plan = begin.plan
         for out in self._policy.quarantine.entries(self.membership.members):
-            if all(host.name != out.name for host in plan.hosts):
+            if all(host.name != out.name for host in plan.hosts if host.address):
                 self.membership.tell(out.name, m.LeftOut(out.reason, out.seconds))
         is_left_out = all(host.name != self._context.name for host in plan.hosts)
         if self._steps_down and is_left_out:  # The log tells the next why.
@@ -305,29 +337,47 @@ class Leader:
             setup.has_held_out,
             self._recent_times,
         )
-        tracker = CommitTracker(plan, history, self._context.now)
+        if isinstance(kind, Fleet):
+            self._committer = self._begin_fleet(begin, kind, history)
+        else:
+            self._committer = self._begin_lockstep(begin, kind, history)
+        self._log.collect_later()
+        self._has_begun, self._has_lost_a_file = True, False
+        self._gatherer.on_begun()
+        self.membership.absent.clear()
+        self.membership.ping(*self._heartbeat)
+
+    def _begin_lockstep(
+        self, begin: m.Begin, recheck: Recheck | None, history: History
+    ) -> Committer:
+        context, plan = self._context, begin.plan
+        tracker = CommitTracker(plan, history, context.now)
         if recheck:
             tracker = self._referee.tracker_for(recheck, plan, history)
         elif plan.saves_sums:
-            tracker = ChainTracker(plan, history, self._context.now, self._setup.full_bytes)
-        monitor = GenerationMonitor(self._context, self.membership, self._policy, tracker)
-        self._committer = Committer(
-            self._context, self.membership, self._log, self._policy, monitor, self._admission.doubt
-        )
-        self._log.collect_later()
-        self._has_begun = True
-        self._gatherer.on_begun()
-        self.membership.absent.clear()
+            tracker = ChainTracker(plan, history, context.now, self._setup.full_bytes)
+        monitor = GenerationMonitor(context, self.membership, self._policy, tracker)
         for host in plan.hosts:
-            self._context.send(host.name, host.address, begin)
-        self.membership.ping(*monitor.heartbeat)
+            context.send(host.name, host.address, begin)
+        parts = context, self.membership, self._log, self._policy
+        return Committer(*parts, monitor, self._admission.doubt)
+
+    def _begin_fleet(self, begin: m.Begin, fleet: Fleet, history: History) -> FleetCommitter:
+        context, membership, plan = self._context, self.membership, begin.plan
+        is_broken = self._has_lost_a_file and not fleet.shapes
+        tracker = FleetTracker(context, plan, history, fleet.spec, is_broken)
+        members = FleetMembers(context, membership, begin, fleet.shapes)
+        monitor = FleetMonitor(context, membership, self._policy, members, tracker)
+        members.start(members.working, plan)
+        parts = context, membership, self._log, self._policy
+        return FleetCommitter(*parts, monitor, self._admission.doubt, self.resign)
 
     def _is_barred(self, host: Peer | log.Host) -> bool:
         return self._referee.is_barred(host.name, host.hostname)
 
     def _halt(self) -> None:
         """Drop the generation, so that it commits no more."""
-        self._committer = None
+        self._committer, self._gatherer.fleet = None, 0
         self.membership.ping(*HALT)
 
     def _voided(self) -> None:
@@ -341,6 +391,7 @@ class Leader:
             self.membership.tell_all(m.Notice(f"Old checkpoints could not be deleted: {problem}"))
 
     def _on_store_failure(self, failure: m.Failure) -> None:
+        self._gatherer.fleet = self._heartbeat[1].fleet
         self._committer = None
         if self.resignation:
             self._context.finish(failure)

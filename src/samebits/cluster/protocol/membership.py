@@ -81,7 +81,8 @@ class Membership:
             self._departed.pop(name, None)
             self.last_arrival = now
         if pong.leaving and (member := self.members.get(name)):
-            member.deadline = min(member.deadline, now + self._context.setup.usable_notice)
+            if pong.seconds_left is None or not pong.fleet:  # A kill costs a fleet little.
+                member.deadline = min(member.deadline, now + self._context.setup.usable_notice)
             if pong.seconds_left is not None:
                 member.deadline = min(member.deadline, now + USABLE_NOTICE * pong.seconds_left)
 

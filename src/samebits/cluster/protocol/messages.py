@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from samebits import errors
 from samebits.cluster.protocol.plans import GenerationPlan, Orders, Peer
+from samebits.fleet.messages import Report, Table
 from samebits.results.record import StepRecord
 from samebits.results.scripts import Script
 from samebits.results.spot_checks import Round
@@ -149,6 +150,12 @@ class Trouble(Struct, frozen=True, tag=True):
     miscomputed: bool = False
 
     @property
+    def is_wrong_result(self) -> bool:
+        """Whether the host computed or held wrong bits, which it may have passed on."""
+        wrong = errors.Diverged.exit_code, errors.NonFinite.exit_code
+        return self.miscomputed or self.failure.exit_code in wrong
+
+    @property
     def order(self) -> int:
         """Low for a kind that is a cause, and high for one that may only be an effect."""
         kinds = "damaged", "kept leaf", "error", "crashed", "killed", "paused", "link", "stuck"
@@ -211,10 +218,14 @@ class Ping(Struct, frozen=True, tag=True):
 
 
 class Ran(Struct, frozen=True):
-    """For how long a host was in the last generation that has ended there."""
+    """For how long a host was in the last generation that has ended there.
+
+    If the host `was_dropped`, its fleet went on without it.
+    """
 
     generation: int = 0
     seconds: float = 0.0
+    was_dropped: bool = False
 
 
 class Pong(Struct, frozen=True, tag=True):
@@ -224,7 +235,8 @@ class Pong(Struct, frozen=True, tag=True):
     has been in a generation. `spec` is sent only if the leader's differs. It has `waited` so
     many seconds in all for heartbeats that were late. `finding` is the last that its ranks made.
     With `store_hangs`, its ranks are quiet, and the store doesn't answer this host. With
-    `reaches_store`, it has just written there, though the leader can't.
+    `reaches_store`, it has just written there, though the leader can't. It has the processes of
+    that `fleet`.
     """
 
     serial: int
@@ -246,6 +258,7 @@ class Pong(Struct, frozen=True, tag=True):
     script: Script = Script.ABSENT
     ran: Ran = Ran()
     seconds_left: float | None = None  # if it is `leaving`, and its cloud has named a deadline
+    fleet: int = 0
 
 
 class Begin(Struct, frozen=True, tag=True):
@@ -289,6 +302,10 @@ class LeftOut(Struct, frozen=True, tag=True):
     seconds: float
 
 
+class Dropped(Struct, frozen=True, tag=True):
+    """From the leader: the fleet goes on without you, so end your processes."""
+
+
 class Barred(Struct, frozen=True, tag=True):
     """From the leader: the log says that you compute wrongly, so stay away."""
 
@@ -323,7 +340,7 @@ Progress = Ready | Stepped | WeightsArrived | Written
 Message = (
     Hello | Ping | Pong | Begin | Committed | Notice | Dismiss | Resign | Probe | Bye
     | Challenge | OtherStore | LeftOut | Barred | Voided | Ready | Stepped | Written | Stacks
-    | Summed | WeightsArrived
+    | Summed | WeightsArrived | Dropped | Table | Report
 )  # fmt: skip
 
 

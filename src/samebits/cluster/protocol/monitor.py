@@ -138,12 +138,8 @@ class GenerationMonitor:
         troubles |= {name: t for name, t in self._troubles().items() if t.kind != "link"}
         if self._own_trouble:
             troubles = dict.fromkeys(self._stuck or [""], self._own_trouble) | troubles
-        for name, trouble in troubles.items():
-            lasting = trouble.kind == "error" and trouble.failure.exit_code != Unavailable.exit_code
-            if lasting and name in self._joiners - tracker.loaded:
-                cause = f"host {name} could not join: {trouble.failure.text}"
-                self._policy.on_failed_join(name, trouble.failure.text)
-                return Verdict(cause, dismissed={name: trouble.failure})
+        if refusal := self._policy.refuse_joiner(troubles, self._joiners - tracker.loaded):
+            return refusal
         if troubles:
             return self._policy.judge(tracker.plan, troubles, state)
         more = f", and {len(losses) - 3} more hosts were lost" if len(losses) > 3 else ""

@@ -4,9 +4,9 @@ from collections import defaultdict
 from collections.abc import Mapping
 
 from samebits.cluster.protocol import messages as m
-from samebits.cluster.protocol.commit_tracker import CommitTracker
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.membership import Membership
+from samebits.cluster.protocol.tracker import Tracker
 from samebits.results.scripts import Script
 from samebits.text import first_few
 
@@ -19,7 +19,7 @@ _MOST_STACKS = 3
 class Overdue:
     """`report` is set from when the hosts have answered until any of them gets on."""
 
-    def __init__(self, context: Context, membership: Membership, tracker: CommitTracker) -> None:
+    def __init__(self, context: Context, membership: Membership, tracker: Tracker) -> None:
         self._context, self._membership, self._tracker = context, membership, tracker
         self.report = ""
         self._since: float | None = None  # the ranks' last move, while they are overdue

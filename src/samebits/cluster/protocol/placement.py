@@ -5,8 +5,12 @@ from contextlib import suppress
 from itertools import compress, count
 from typing import Any, NamedTuple
 
+from msgspec.structs import replace
+
 from samebits.cluster.protocol import messages as m
-from samebits.cluster.protocol.context import Resize, Setup
+from samebits.cluster.protocol.context import FleetPlanner, Resize, Setup
+from samebits.cluster.protocol.fleet.layouts import layout_of
+from samebits.cluster.protocol.fleet.takeover import named_hosts
 from samebits.cluster.protocol.juries import Jury, Turns, machines_in
 from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.cluster.protocol.search import Recheck, require_a_judge
@@ -14,8 +18,10 @@ from samebits.cluster.protocol.terms import not_default
 from samebits.cluster.protocol.thinning import with_thinning
 from samebits.cluster.protocol.wrong_hosts import JUDGES, doubt_among, in_doubt
 from samebits.errors import Diverged, NoMemory, Refused
+from samebits.fleet.shape import Shape
 from samebits.layout.layout import NO_SEAT
-from samebits.store.checkpoints.chains import shortest_chain
+from samebits.spec import Spec
+from samebits.store.checkpoints.chains import chain_of, shortest_chain
 from samebits.store.checkpoints.retention import (
     in_force,
     is_owed_a_full_save,
@@ -34,6 +40,14 @@ class Placement(NamedTuple):
     layout: dict[str, Any]
     ranks: tuple[int, ...]
     sitting_out: tuple[str, ...] = ()
+    fleet: "Fleet | None" = None
+
+
+class Fleet(NamedTuple):
+    """For hosts that take the fleet's step. Their processes begin in these `shapes`, or go on."""
+
+    spec: Spec
+    shapes: tuple[Shape, ...] = ()
 
 
 def choose(
@@ -41,6 +55,7 @@ def choose(
     state: RunState,
     lineups: Sequence[tuple[Peer, ...]],
     resizing: bool,
+    checkpoint: Checkpoint | None,
 ) -> Placement | m.Failure:
     """The first of `lineups` that can hold the job, or why the largest can't.
 
@@ -53,6 +68,8 @@ def choose(
         if any(set(hosts) < whole for whole in undivided):
             continue
         try:
+            if fleet := _as_a_fleet(setup, state, hosts, checkpoint):
+                return fleet
             resize = resize_of(state.current, hosts) if resizing else None
             placed = Placement(hosts, *setup.place(hosts, resize))
             if resize and _lacks_a_third_judge(placed, state):
@@ -71,6 +88,31 @@ def choose(
                 doubted = in_doubt(hosts, state) if isinstance(error, Diverged) else ()
                 undivided.append(set(hosts).difference(doubted))
     return failures[max(failures)]
+
+
+def _as_a_fleet(
+    setup: Setup, state: RunState, hosts: Sequence[Peer], checkpoint: Checkpoint | None
+) -> Placement | None:
+    """On those hosts that have the memory, if the job is to take the fleet's step."""
+    planner, has_chain = setup.fleet_planner, not checkpoint or chain_of(state, checkpoint)
+    if not (planner and has_chain and planner.serves(hosts, checkpoint is not None)):
+        return None
+    shaped = {
+        host: shape for host, shape in zip(hosts, planner.shapes(hosts), strict=True) if shape
+    }
+    if len(shaped) < setup.settings.cluster.min_hosts:
+        return None
+    shapes = tuple(shaped.values())
+    ranks = tuple(shape.ranks for shape in shapes)
+    placed = Placement(tuple(shaped), layout_of(shapes), ranks, fleet=Fleet(planner.spec(), shapes))
+    _require_judges(placed, state)
+    return placed
+
+
+def take_over(planner: FleetPlanner, last: Generation, present: Sequence[Peer]) -> Placement:
+    """For a generation that goes on with the processes of the hosts that are `present`."""
+    ranks = tuple(last.layout["ranks"])
+    return Placement(named_hosts(last, present), last.layout, ranks, fleet=Fleet(planner.spec()))
 
 
 def choose_jury(
@@ -200,6 +242,15 @@ def _on_every_host(setup: Setup, placed: Placement) -> Placement:
     return placed
 
 
+def has_judges(hosts: Sequence[Peer], state: RunState) -> bool:
+    """Whether no doubt keeps these hosts from training, if all of them do."""
+    try:
+        _require_judges(Placement(tuple(hosts), {}, (1,) * len(hosts)), state)
+    except Diverged:
+        return False
+    return True
+
+
 def _require_judges(placed: Placement, state: RunState) -> None:
     """A host with no ranks checks nothing."""
     workers = list(compress(placed.hosts, placed.ranks))
@@ -227,7 +278,7 @@ def next_generation(
 
     The `miscomputed` hostnames got a known answer wrong as the last generation started.
     """
-    hosts, layout, ranks, sitting_out = placed
+    hosts, layout, ranks, sitting_out, fleet = placed
     settings = setup.settings
     number = state.generation + skipped + 1
     step = checkpoint.step if checkpoint else 0
@@ -258,10 +309,7 @@ def next_generation(
         spot_checks=not sitting_out or len(machines_in(workers)) >= JUDGES,
     )
     checked = plan.workers if settings.cluster.spot_checks else []
-    named = tuple(
-        Host(h.name, len(h.ports), h.address, h.machine, h.hostname if h.name in checked else "")
-        for h in hosts
-    )
+    named = tuple(logged_host(host, host.name in checked) for host in hosts)
     entry = Generation(
         number,
         setup.me.name,
@@ -278,4 +326,14 @@ def next_generation(
         revived=checkpoint is not None and checkpoint not in state.checkpoints,
         workers=tuple(dict.fromkeys(workers)),
     )
+    if fleet and fleet.shapes:
+        entry = replace(entry, fleet=number)
+    elif fleet and state.current:
+        entry = replace(entry, fleet=state.current.fleet, workers=state.current.workers)
+    plan = replace(plan, fleet=entry.fleet or 0)
     return plan, with_authors(with_thinning(entry, hosts, state, miscomputed), state)
+
+
+def logged_host(peer: Peer, is_checked: bool) -> Host:
+    hostname = peer.hostname if is_checked else ""
+    return Host(peer.name, len(peer.ports), peer.address, peer.machine, hostname)

@@ -9,7 +9,6 @@ from samebits.arithmetic.machine import ORACLE
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol import requests, search, self_tests, wrong_hosts
 from samebits.cluster.protocol.actions import Show
-from samebits.cluster.protocol.commit_tracker import CommitTracker, History
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.ending import Ending
 from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
@@ -18,6 +17,7 @@ from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.cluster.protocol.recheck_tracker import RecheckTracker
+from samebits.cluster.protocol.tracker import History, Tracker
 from samebits.errors import Diverged, NonFinite, Refused
 from samebits.store.checkpoints.spares import Spares
 from samebits.store.log.earlier_tries import NO_DIGEST
@@ -63,7 +63,7 @@ class Referee:
     def is_barred(self, name: str, hostname: str) -> bool:
         return bool(self._log.state.checks.against(name, hostname, confirmed=True))
 
-    def log_news(self, tracker: CommitTracker | None) -> bool:
+    def log_news(self, tracker: Tracker | None) -> bool:
         """Starts to log a wrong result that the log lacks. Returns whether there was one."""
         state, needed = self._log.state, self._context.setup.settings.cluster.min_hosts
         pongs = [member.pong for member in self._membership.members.values()]
@@ -201,7 +201,7 @@ class Referee:
     def _put_off(self, steps: tuple[Gap, ...]) -> None:
         self._context.setup = replace(self._context.setup, put_off=steps)
 
-    def review(self, tracker: CommitTracker, verdict: Verdict) -> bool:
+    def review(self, tracker: Tracker, verdict: Verdict) -> bool:
         """Acts on what an ended generation showed of committed steps. Returns whether it did."""
         state, plan, end = self._log.state, tracker.plan, verdict.end
         code = end.exit_code if end else 0
@@ -221,48 +221,50 @@ class Referee:
         elif step := self._not_finite_redo(tracker, verdict):
             self._policy.quarantine.acquit(plan.workers)  # Juries find which of them it was.
             self._act_on(self._judge(plan, None, step, search.not_finite(step)))
-        elif dispute := self._leaf_with_two_results(plan):
+        elif dispute := self._leaf_with_two_results(tracker):
             self._act_on(search.Ruling(Redone(disputed=dispute)))
         else:
             return False
         return True
 
-    def _troubles_in(self, plan: GenerationPlan) -> list[m.Trouble]:
-        troubles = (member.pong.trouble for member in self._membership.members.values())
-        return [each for each in troubles if each and each.generation == plan.generation]
+    def _troubles_in(self, tracker: Tracker) -> list[m.Trouble]:
+        reported = (member.pong.trouble for member in self._membership.members.values())
+        troubles = filter(None, (*reported, tracker.trouble))
+        return [each for each in troubles if each.generation == tracker.plan.generation]
 
-    def _leaf_with_two_results(self, plan: GenerationPlan) -> Dispute | None:
+    def _leaf_with_two_results(self, tracker: Tracker) -> Dispute | None:
         """Neither result is committed, but the wrong one's host may have spoiled earlier steps."""
-        for trouble in self._troubles_in(plan):
+        plan = tracker.plan
+        for trouble in self._troubles_in(tracker):
             if trouble.kind == "kept leaf" and plan.kept_leaves:
                 redo = _redo_by(plan, self._log.state.step + 1, trouble.failure.text)
                 doubted = tuple(sorted({*redo.hostnames, *plan.kept_leaves.hostnames}))
                 return replace(redo, doubted=doubted, authors=plan.kept_leaves.hostnames)
         return None
 
-    def _not_finite_try(self, tracker: CommitTracker | None) -> Unproven | None:
+    def _not_finite_try(self, tracker: Tracker | None) -> Unproven | None:
         """The entry for a new step that was not finite. Its next try must not be either."""
         state = self._log.state
         if not (tracker and state.current) or self._context.setup.fed:
             return None
-        for trouble in self._troubles_in(tracker.plan):
+        for trouble in self._troubles_in(tracker):
             step, failure = trouble.step + 1, trouble.failure
             if failure.exit_code == NonFinite.exit_code and not self._was_finite(tracker, step):
                 return search.not_finite_try(state, step, failure.text, state.current.workers)
         return None
 
-    def _changed_rows(self, tracker: CommitTracker | None) -> Unproven | None:
-        troubles = self._troubles_in(tracker.plan) if tracker else ()
+    def _changed_rows(self, tracker: Tracker | None) -> Unproven | None:
+        troubles = self._troubles_in(tracker) if tracker else ()
         return search.changed_rows(self._log.state, [each.failure.text for each in troubles])
 
-    def _was_finite(self, tracker: CommitTracker, step: int) -> bool:
+    def _was_finite(self, tracker: Tracker, step: int) -> bool:
         """Whether the step is committed, or has a rewound result to repeat."""
         earlier = tracker.result_to_repeat(step)
         return step <= self._log.state.step or bool(earlier and earlier.digest != NO_DIGEST)
 
-    def _not_finite_redo(self, tracker: CommitTracker, verdict: Verdict) -> int:
+    def _not_finite_redo(self, tracker: Tracker, verdict: Verdict) -> int:
         """The step that was finite before, and that a host has now found not to be, or 0."""
-        failures = [(each.step + 1, each.failure) for each in self._troubles_in(tracker.plan)]
+        failures = [(each.step + 1, each.failure) for each in self._troubles_in(tracker)]
         failures += [(verdict.step, verdict.end)] if verdict.end else []
         steps = (step for step, failure in failures if failure.exit_code == NonFinite.exit_code)
         begun = (step for step in steps if 0 < step <= self._log.state.step + 1)

@@ -1,10 +1,10 @@
 """Finds ranks that are alive but get nothing done, and saves that the store doesn't take."""
 
 from samebits.cluster.protocol import messages as m
-from samebits.cluster.protocol.commit_tracker import CommitTracker
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.membership import Membership, some
 from samebits.cluster.protocol.overdue import Overdue
+from samebits.cluster.protocol.tracker import Tracker
 from samebits.errors import Unavailable
 from samebits.results.scripts import Script
 
@@ -18,7 +18,7 @@ class Watchdog:
     """Ranks are stuck if no host's count of moves has changed, however long their work takes."""
 
     def __init__(
-        self, context: Context, membership: Membership, tracker: CommitTracker, overdue: Overdue
+        self, context: Context, membership: Membership, tracker: Tracker, overdue: Overdue
     ) -> None:
         self._context, self._membership = context, membership
         self._tracker, self._overdue = tracker, overdue

@@ -230,13 +230,15 @@ class Members(Struct, frozen=True, tag="members", omit_defaults=True):
     """Changes the hosts of a live fleet, which may all have a part in its next steps.
 
     A host is named before it gets any work, and until the steps that were open when it went are
-    committed. The fields from `hosts` on replace those of the generation.
+    committed. One that has gone has no address. The fields from `hosts` on replace those of the
+    generation.
     """
 
     generation: Number
     cause: str
     hosts: tuple[Host, ...]
     workers: tuple[str, ...]
+    layout: dict[str, Any] = {}
     quarantined: tuple[Quarantined, ...] = ()
     thinned: tuple[str, ...] = ()
     marks: dict[str, Number] = {}

@@ -1,0 +1,230 @@
+"""A fleet's joins, notices, losses and troubles. Each only edits the table and the log."""
+
+import math
+from collections.abc import Collection
+from functools import partial
+from itertools import islice
+
+from msgspec.structs import replace
+
+from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol import wrong_hosts
+from samebits.cluster.protocol.context import Context
+from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
+from samebits.cluster.protocol.fleet.members import Change, FleetMembers, Stay
+from samebits.cluster.protocol.fleet.tracker import FleetTracker
+from samebits.cluster.protocol.membership import Membership
+from samebits.cluster.protocol.placement import has_judges
+from samebits.cluster.protocol.plans import Peer
+from samebits.cluster.protocol.requests import ChooseLayout
+from samebits.fleet.messages import Member
+from samebits.fleet.shape import Shape
+from samebits.fleet.table.hosts import FleetHost
+from samebits.store.log.entries import RunState
+
+
+class Changes:
+    """A host with a trouble is dropped at once, and stays out until `troubles` are judged."""
+
+    def __init__(
+        self,
+        context: Context,
+        membership: Membership,
+        policy: FailurePolicy,
+        members: FleetMembers,
+        tracker: FleetTracker,
+    ) -> None:
+        self._context, self._membership, self._policy = context, membership, policy
+        self._members, self._tracker = members, tracker
+        self.troubles: dict[str, m.Trouble] = {}
+        self.last_loss = ""
+        self.lacks_joiners = False  # whether the job needs a host that it can't take in
+        self._troubled_at = 0.0
+        self._joiners: set[str] = set()  # that are new to the job, until they have begun
+        if len(new := self._newcomers(members.working)) < len(members.working):
+            self._joiners = new
+        self._store_back_at = -math.inf
+
+    @property
+    def staying(self) -> list[str]:
+        """The hosts with no notice, at work or not."""
+        return [name for name, each in self._membership.members.items() if not each.pong.leaving]
+
+    @property
+    def _min_hosts(self) -> int:
+        return self._context.setup.settings.cluster.min_hosts
+
+    @property
+    def _spare(self) -> int:
+        return len(self._members.working.keys() & self.staying) - self._min_hosts
+
+    def tell_the_table(self) -> None:
+        """If too few hosts stay, the job stops, and until then the leavers hand nothing over."""
+        hands_over = len(self.staying) >= self._min_hosts
+        hosts = []
+        for name, stay in self._members.working.items():
+            peer, leaves_at = stay.peer, math.inf
+            member = self._membership.members.get(name)
+            if member and member.pong.leaving and hands_over:
+                leaves_at = member.deadline if works_through_notice(member.pong) else 0.0
+            address = f"{peer.address.rpartition(':')[0]}:{peer.ports[0]}"
+            cores = stay.ranks * stay.threads
+            hosts.append(FleetHost(Member(name, address, peer.key), cores, leaves_at))
+        self._tracker.table.set_members(hosts, self._context.now)
+        self._tracker.workers = list(self._members.working)
+
+    def drop_the_lost(self) -> None:
+        membership, members = self._membership, self._members
+        away = {}
+        for name in list(members.working):
+            if name in membership.losses or name not in membership.members:
+                away[name] = membership.losses.get(name, f"host {name} was lost")
+            elif not (pong := members.fresh_pong(name)):
+                continue
+            elif pong.trouble and pong.trouble.generation == self._tracker.plan.generation:
+                self._on_trouble(name, pong.trouble)
+            elif not self._tracker.in_touch(pong):
+                away[name] = f"host {name} lost touch with the leader"
+        membership.losses.clear()
+        if away:
+            more = f", and {len(away) - 3} more hosts were lost" if len(away) > 3 else ""
+            cause = ", ".join(islice(away.values(), 3)) + more
+            if 2 * len(away) <= len(members.working):  # or the trouble is likely the leader's
+                reason = "it lost touch with the leader again and again"
+                cause += self._policy.on_absence(list(away), reason)
+            self._drop(away, cause)
+
+    def has_heard_enough(self) -> bool:
+        """Troubles that come close together are judged together, as if all had halted."""
+        patience = max(self._context.beat, self._policy.patience(self.troubles))
+        return bool(self.troubles) and self._context.now >= self._troubled_at + patience
+
+    def judge(self, state: RunState, others: dict[str, m.Trouble]) -> Verdict:
+        """Of the `troubles` so far, and of those `others` that have ended the generation."""
+        troubles, self.troubles = self.troubles | others, {}
+        hosts = self._members.working.keys() | troubles
+        plan = self._members.plan_with(self._tracker.plan_from_here, hosts)
+        refusal = self._policy.refuse_joiner(troubles, self._joiners)
+        self._joiners -= troubles.keys()
+        return refusal or self._policy.judge(plan, troubles, state)
+
+    def release(self, state: RunState) -> None:
+        """Dismisses the leavers that have handed over, and the idle hosts that are done."""
+        context, membership, working = self._context, self._membership, self._members.working
+        released = self._tracker.table.released()
+        for name, member in list(membership.members.items()):
+            is_needed = name in working and name not in released and context.now < member.deadline
+            if is_needed or name == context.name:
+                continue
+            if outcome := context.setup.release(state, member.pong.until, member.pong.leaving):
+                if name in working:
+                    self._drop([name], f"host {name} left")
+                membership.dismiss(name, outcome)
+
+    def leave_out_laggards(self) -> list[str]:
+        """Quarantines those that the table names, as far as the job can spare them."""
+        context, tracker = self._context, self._tracker
+        if context.lacks_store:
+            self._store_back_at = context.now
+        if context.now < self._store_back_at + context.timeout + tracker.longest_step:
+            return []  # Every owner stands still in an outage, and must then catch up.
+        named = {x: why for x, why in tracker.table.to_drop().items() if x in self._members.working}
+        names = list(named)[: max(self._spare, 0)]
+        for name in names:
+            reason = named[name]
+            term = self._policy.leave_out([name], f"it {reason}", round(tracker.longest_step))
+            self._drop([name], f"host {name} {reason}{term}")
+        self.tell_the_left_out(names)
+        return names
+
+    def tell_the_left_out(self, names: Collection[str]) -> None:
+        for out in self._policy.quarantine.entries(self._membership.members.keys() & names):
+            self._membership.tell(out.name, m.LeftOut(out.reason, out.seconds))
+
+    def take_in_joiners(self, state: RunState) -> list[str]:
+        """Returns those that only another generation can take in."""
+        context, members = self._context, self._members
+        self._joiners -= self._tracker.loaded
+        members.joining = {
+            name: stay for name, stay in members.joining.items() if name in self._membership.members
+        }
+        if members.joining or context.asking("layout") or not (pongs := self._candidates()):
+            return []
+        if others := [x.host.name for x in pongs if self._needs_a_generation(x, state)]:
+            return others
+        joiners = [pong.host for pong in pongs]
+        if not has_judges([*members.peers, *joiners], state):
+            doubted = wrong_hosts.in_doubt(joiners, state)
+            self._pass_over(doubted or joiners, doubted or joiners)
+        elif planner := context.setup.fleet_planner:
+            choice = partial(planner.shapes, [*members.peers, *joiners])
+            context.ask(ChooseLayout(choice), partial(self._on_shapes, joiners))
+        return []
+
+    def on_logged(self, change: Change) -> None:
+        members, tracker = self._members, self._tracker
+        members.on_logged(change)
+        tracker.plan = members.plan_with(tracker.plan, members.named)
+        for name in change.joiners:
+            self._membership.losses.pop(name, None)
+            tracker.time_kept.on_change()
+        self._joiners |= self._newcomers(change.joiners)
+        self.tell_the_table()
+
+    def _newcomers(self, names: Collection[str]) -> set[str]:
+        members = self._membership.members
+        return {name for name in names if name in members and not members[name].pong.veteran}
+
+    def _on_trouble(self, name: str, trouble: m.Trouble) -> None:
+        if trouble.kind == "link":  # Only a host's own processes have such links.
+            trouble = replace(trouble, kind="crashed")
+        if not self.troubles:
+            self._troubled_at = self._context.now
+        self.troubles[name] = trouble
+        if name in self._tracker.loaded:
+            self._joiners.discard(name)
+        self._drop([name], cause="")
+
+    def _drop(self, names: Collection[str], cause: str) -> None:
+        for name in names:
+            self._members.drop(name, self._tracker.reached)
+            self._tracker.forget(name)
+        if cause:
+            self._members.note(cause)
+            self.last_loss = cause
+        self._tracker.time_kept.on_change()
+        self.tell_the_table()
+
+    def _candidates(self) -> list[m.Pong]:
+        """Hosts in quarantine work only if the job needs them, the soonest to return first."""
+        members, quarantine = self._membership.members, self._policy.quarantine
+        idle = [name for name in self.staying if name not in self._members.working]
+        names = [name for name in idle if name not in quarantine]
+        needed = max(-self._spare - len(names), 0)
+        names += [out.name for out in quarantine.entries(idle)[:needed]]
+        pongs = (members[name].pong for name in names if name not in self.troubles)
+        return [pong for pong in pongs if not (pong.generation or pong.spec)]
+
+    def _needs_a_generation(self, pong: m.Pong, state: RunState) -> bool:
+        """It ends earlier, or its machine has a doubt to lift or may sit on a recheck's jury."""
+        plan, hostname = self._tracker.plan, pong.host.hostname
+        is_new = all(host.hostname != hostname for host in plan.hosts)
+        bears_on_proof = self._context.setup.put_off or state.rechecks.owed_by([hostname])
+        return pong.until < plan.until or bool(is_new and bears_on_proof)
+
+    def _on_shapes(self, joiners: list[Peer], shapes: list[Shape | None]) -> None:
+        pairs = list(zip(joiners, shapes[-len(joiners) :], strict=True))
+        self._pass_over([peer for peer, shape in pairs if not shape], doubted=[])
+        for peer, shape in pairs:
+            if shape:
+                self._members.joining[peer.name] = Stay(peer, shape.ranks, shape.threads, shape)
+
+    def _pass_over(self, peers: list[Peer], doubted: list[Peer]) -> None:
+        self.lacks_joiners |= any(peer.name in self._policy.quarantine for peer in peers)
+        self._policy.on_placed(peers, (), doubted)
+        self.tell_the_left_out([peer.name for peer in peers])
+
+
+def works_through_notice(pong: m.Pong) -> bool:
+    """Whether a leaver is sure of its time, as its cloud or its user has stated that."""
+    return pong.seconds_left is not None and not pong.interrupted

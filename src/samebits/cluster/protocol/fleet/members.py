@@ -1,0 +1,150 @@
+"""The hosts that the log names in a fleet, and the entries that change them.
+
+A host is named before it gets any work. It stays named, with no address, until both steps that were
+open when it went are committed, since any total of those may have its frames.
+"""
+
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.context import Context
+from samebits.cluster.protocol.membership import Membership, some
+from samebits.cluster.protocol.placement import logged_host
+from samebits.cluster.protocol.plans import GenerationPlan, Peer
+from samebits.cluster.protocol.thinning import with_thinning
+from samebits.fleet.shape import Shape
+from samebits.store.log.entries import Generation, Members, Quarantined, RunState
+from samebits.trust.authors import with_authors
+
+OPEN_STEPS = 2
+
+
+@dataclass
+class Stay:
+    """One host's time in the fleet. It has no `shape` if its processes ran before this leader."""
+
+    peer: Peer
+    ranks: int
+    threads: int
+    shape: Shape | None = None
+    begun_at_ping: int = 0  # Answers to later pings are of this stay.
+    last_step: int = 0  # that it may have a part in, once it has gone
+
+
+class FleetMembers:
+    """The `working` hosts get tables. The `joining` ones wait for their entry in the log."""
+
+    def __init__(
+        self, context: Context, membership: Membership, begin: m.Begin, shapes: Sequence[Shape]
+    ) -> None:
+        self._context, self._membership, self._begin = context, membership, begin
+        plan = begin.plan
+        self._named: dict[str, Stay] = {}
+        for at, peer in enumerate(plan.hosts):
+            shape, threads = shapes[at] if shapes else None, plan.layout["threads"][at]
+            stay = Stay(peer, plan.ranks[at], threads, shape, last_step=plan.step + OPEN_STEPS)
+            self._named[peer.name] = stay
+        self.working = {name: stay for name, stay in self._named.items() if stay.peer.address}
+        self.joining: dict[str, Stay] = {}
+        self._causes: list[str] = []  # of the changes that the log lacks
+
+    @property
+    def named(self) -> list[str]:
+        return list(self._named)
+
+    @property
+    def peers(self) -> list[Peer]:
+        return [stay.peer for stay in self.working.values()]
+
+    @property
+    def has_departed(self) -> bool:
+        return len(self.working) < len(self._named)
+
+    def plan_with(self, plan: GenerationPlan, names: Collection[str]) -> GenerationPlan:
+        """The plan, as if those of the named hosts were its hosts."""
+        stays = [stay for name, stay in self._named.items() if name in names]
+        hosts, ranks = tuple(x.peer for x in stays), tuple(x.ranks for x in stays)
+        return replace(plan, hosts=hosts, ranks=ranks, layout=plan.layout | _sizes(stays))
+
+    def start(self, names: Collection[str], plan: GenerationPlan) -> None:
+        plan = self.plan_with(plan, self.working)
+        for name in names:
+            stay = self.working[name]
+            stay.begun_at_ping = self._context.pings
+            begin = replace(self._begin, plan=replace(plan, shape=stay.shape))
+            self._context.send(name, stay.peer.address, begin)
+
+    def fresh_pong(self, name: str) -> m.Pong | None:
+        """What a working host has said since it was told to begin."""
+        pong = self._membership.members[name].pong
+        return pong if pong.serial > self.working[name].begun_at_ping else None
+
+    def drop(self, name: str, step: int) -> None:
+        """`step` is the last that is committed."""
+        self.working.pop(name).last_step = step + OPEN_STEPS
+        if name in self._membership.members:
+            self._membership.tell(name, m.Dropped())
+
+    def note(self, cause: str) -> None:
+        """Has the log and the user told of a change."""
+        self._causes.append(cause)
+
+    def is_due(self, step: int) -> bool:
+        """While more hosts are falling silent, it may be this leader that is cut off."""
+        is_news = self._causes or self._expired(step)
+        return bool(self.joining or (is_news and not self._membership.has_quiet_member))
+
+    def change(
+        self, state: RunState, current: Generation, step: int, out: tuple[Quarantined, ...]
+    ) -> "Change":
+        expired, joiners = self._expired(step), dict(self.joining)
+        stays = {name: x for name, x in self._named.items() if name not in expired} | joiners
+        news = [*self._causes, *([f"{some(list(joiners))} joined"] if joiners else [])]
+        cause = ", ".join(news) or f"the last steps of {some(expired)} are committed"
+        peers = [
+            stay.peer if name in self.working or name in joiners else replace(stay.peer, address="")
+            for name, stay in stays.items()
+        ]
+        is_checked = bool(self._context.setup.settings.cluster.spot_checks)
+        hostnames = [peer.hostname for peer in peers]
+        if not all(hostnames):  # Without spot checks, the log doesn't say which is whose.
+            hostnames = [*current.workers, *filter(None, hostnames)]
+        changed = replace(
+            current,
+            hosts=tuple(logged_host(peer, is_checked) for peer in peers),
+            workers=tuple(dict.fromkeys(hostnames)),
+            layout=current.layout | _sizes(list(stays.values())),
+            quarantined=out,
+        )
+        entry = Members.of(with_authors(with_thinning(changed, peers, state, ()), state), cause)
+        return Change(entry, stays, list(joiners), len(self._causes), bool(news))
+
+    def on_logged(self, change: "Change") -> None:
+        """The joiners are then `working`, and are yet to be started."""
+        self._named = change.stays
+        del self._causes[: change.causes]
+        for name in change.joiners:
+            self.joining.pop(name, None)
+            self.working[name] = change.stays[name]
+
+    def _expired(self, step: int) -> list[str]:
+        gone = (name for name in self._named if name not in self.working)
+        return [name for name in gone if self._named[name].last_step <= step]
+
+
+@dataclass
+class Change:
+    """An `entry` on its way to the log, with so many of the `causes` that were noted."""
+
+    entry: Members
+    stays: dict[str, Stay]
+    joiners: list[str]
+    causes: int
+    is_news: bool  # for a user
+
+
+def _sizes(stays: Sequence[Stay]) -> dict[str, tuple[int, ...]]:
+    return {"ranks": tuple(x.ranks for x in stays), "threads": tuple(x.threads for x in stays)}

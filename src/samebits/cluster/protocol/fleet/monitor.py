@@ -1,0 +1,251 @@
+"""Follows a fleet's generation for the leader: it sends the tables, and says when it ends."""
+
+from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.chain_tracker import is_overlong
+from samebits.cluster.protocol.context import Context
+from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
+from samebits.cluster.protocol.fleet.changes import Changes, works_through_notice
+from samebits.cluster.protocol.fleet.members import Change, FleetMembers
+from samebits.cluster.protocol.fleet.takeover import wrong_results
+from samebits.cluster.protocol.fleet.tracker import FleetTracker
+from samebits.cluster.protocol.membership import Member, Membership, some
+from samebits.cluster.protocol.monitor import AMENDED
+from samebits.cluster.protocol.overdue import Overdue
+from samebits.cluster.protocol.placement import has_judges
+from samebits.cluster.protocol.plans import Orders
+from samebits.cluster.protocol.watchdog import Watchdog
+from samebits.errors import Unavailable
+from samebits.fleet.messages import Report
+from samebits.store.log.entries import RunState
+
+
+class FleetMonitor:
+    """A generation that ends may leave its processes to the next, which then `keeps_the_fleet`.
+
+    The leader `steps_down` for that reason, once the log has all that it knows.
+    """
+
+    def __init__(
+        self,
+        context: Context,
+        membership: Membership,
+        policy: FailurePolicy,
+        members: FleetMembers,
+        tracker: FleetTracker,
+    ) -> None:
+        self._context, self._membership, self._policy = context, membership, policy
+        self.members, self.tracker = members, tracker
+        self._changes = Changes(context, membership, policy, members, tracker)
+        self.running = True
+        self.keeps_the_fleet = False
+        self.steps_down = ""
+        self.overdue = Overdue(context, membership, tracker)
+        self._watchdog = Watchdog(context, membership, tracker, self.overdue)
+        self._cause = f"some hosts were to train only until step {tracker.plan.until}"
+        self._verdict: Verdict | None = None
+        self._own_troubles: dict[str, m.Trouble] = {}
+        self._stop_after: int | None = None  # the step that was committed when a stop was wanted
+        self._left_at: float | None = None  # when this leader's own notice was first seen
+        self._tables_at = 0.0
+        policy.restarts.on_begin(context.now)
+        self._changes.tell_the_table()
+
+    @property
+    def heartbeat(self) -> tuple[int, Orders]:
+        if self.running:
+            return self.tracker.plan.generation, self.tracker.orders
+        return 0, Orders(0, fleet=self.tracker.plan.fleet * self.keeps_the_fleet)
+
+    @property
+    def may_step(self) -> bool:
+        is_enough = len(self.members.working) >= self._context.setup.settings.cluster.min_hosts
+        return self.running and is_enough
+
+    def on_report(self, host: str, report: Report) -> None:
+        if self.running and host in self.members.working:
+            self.tracker.add(host, report)
+
+    def on_members(self, change: Change) -> None:
+        """The log has that change, so its joiners may begin."""
+        self._changes.on_logged(change)
+        if change.is_news:
+            self._membership.tell_all(m.Notice(f"The job goes on: {change.entry.cause}."))
+        if change.joiners and self.running:
+            self.members.start(change.joiners, self.tracker.plan_from_here)
+            self._membership.ping(*self.heartbeat)
+
+    def on_lost_file(self, failure: m.Failure) -> bool:
+        """The next generation has every file written again, after a full save.
+
+        Returns False if that has just been tried, or can't help.
+        """
+        tracker = self.tracker
+        tracker.taken = None
+        is_lost = failure.exit_code == Unavailable.exit_code
+        if is_lost and not tracker.is_broken and self.running:
+            tracker.is_broken = True
+            self._membership.tell_all(m.Notice(f"{failure.text} A full save follows."))
+            self._end("the store had lost a file", keeps_the_fleet=True)
+            return True
+        tracker.failure = None if is_lost else failure
+        self._own_troubles[""] = m.Trouble(tracker.plan.generation, "error", failure)
+        self._end(failure.text)
+        return False
+
+    def advance(self, state: RunState) -> None:
+        changes, tracker = self._changes, self.tracker
+        changes.drop_the_lost()
+        self._count_time()
+        self.overdue.advance()
+        self._context.silence_limit = self._silence_limit()
+        if changes.has_heard_enough() and not self._has_wrong_result():
+            self._judge(state)
+        if self.running:
+            self._end_if_due(state)
+        if not self.running:
+            return
+        if len(changes.staying) >= self._context.setup.settings.cluster.min_hosts:
+            self._go_on_with_others(state)
+        else:
+            self._stop_for_leavers()
+        self._stop_if_due(state)
+        changes.tell_the_table()
+        tracker.advance()
+        if self.running:
+            self._send_tables()
+
+    def verdict(self, state: RunState) -> Verdict:
+        """Once all have answered: what is to happen next."""
+        tracker = self.tracker
+        if tracker.failure:
+            return Verdict(self._cause, tracker.failure)
+        if self._verdict:
+            return self._verdict
+        troubles = self._own_troubles | wrong_results(tracker.plan.fleet, self._pongs())
+        if tracker.trouble:
+            troubles[""] = tracker.trouble
+        if troubles or self._changes.troubles:
+            return self._changes.judge(state, troubles)
+        return Verdict(self._cause)
+
+    def _pongs(self) -> list[m.Pong]:
+        return [member.pong for member in self._membership.members.values()]
+
+    def _has_wrong_result(self) -> bool:
+        tracker = self.tracker
+        wrong = wrong_results(tracker.plan.fleet, self._pongs())
+        return bool(wrong or tracker.trouble or tracker.failure)
+
+    def _end(self, cause: str, keeps_the_fleet: bool = False) -> None:
+        self.running, self._cause, self.keeps_the_fleet = False, cause, keeps_the_fleet
+        self._membership.ping(*self.heartbeat)
+
+    def _judge(self, state: RunState) -> None:
+        """Only a failure that is the job's, or damage to its chain, ends the generation."""
+        names, damaged = list(self._changes.troubles), len(self._policy.damaged)
+        verdict = self._changes.judge(state, {})
+        ends_all = verdict.end or len(self._policy.damaged) > damaged
+        if ends_all or self._context.name in verdict.dismissed:
+            self._verdict = verdict
+            self._end(verdict.cause, keeps_the_fleet=not ends_all)
+            return
+        self.members.note(verdict.cause)
+        self._changes.last_loss = verdict.cause
+        self._changes.tell_the_left_out(names)
+        for name in sorted(verdict.dismissed.keys() & self._membership.members.keys()):
+            self._membership.dismiss(name, verdict.dismissed[name])
+
+    def _end_if_due(self, state: RunState) -> None:
+        membership, changes, peers = self._membership, self._changes, self.members.peers
+        here, needed = len(membership.members), self._context.setup.settings.cluster.min_hosts
+        if self.tracker.stopped:
+            self._end(self._cause)
+        elif self._has_wrong_result() or changes.lacks_joiners:
+            self._end(changes.last_loss or self._cause)
+        elif not (peers and has_judges(peers, state)):
+            self._end(changes.last_loss)
+        elif here < needed or here < len(membership.absent):  # It may have to give way.
+            self._end(changes.last_loss, keeps_the_fleet=True)
+        elif stall := self._watchdog.find_stall():
+            trouble, stuck = stall
+            self._own_troubles = dict.fromkeys(stuck or [""], trouble)
+            self._end(trouble.failure.text)
+
+    def _go_on_with_others(self, state: RunState) -> None:
+        context, changes, tracker = self._context, self._changes, self.tracker
+        changes.release(state)
+        if context.name in changes.leave_out_laggards():
+            self.steps_down = changes.last_loss
+        if not tracker.stopping and (others := changes.take_in_joiners(state)):
+            self._stop_soon(f"{some(others)} joined")
+        if (me := self._membership.members.get(context.name)) and me.pong.leaving:
+            # The others' signals may be on their way, and a last save would have to begin again.
+            self._left_at = self._left_at or context.now
+            if context.now >= (me.deadline if tracker.stopping else self._left_at + context.beat):
+                self.steps_down = f"the leader {context.name} is leaving"
+
+    def _stop_for_leavers(self) -> None:
+        """Every step is saved as it is committed, so a stop only asks whether another fits."""
+        tracker, now = self.tracker, self._context.now
+        leavers: dict[str, Member] = {
+            name: member for name, member in self._membership.members.items() if member.pong.leaving
+        }
+        cause = f"{some(list(leavers))} left"
+        deadline = min(member.deadline for member in leavers.values())
+        is_awaited = any(member.pong.interrupted for member in leavers.values())
+        if not tracker.ready or (now >= deadline and not is_awaited):
+            self._end(cause)
+        elif is_awaited or tracker.step_ends_at > deadline:
+            self._stop_soon(cause, at_once=True)
+        elif not all(works_through_notice(member.pong) for member in leavers.values()):
+            self._stop_soon(cause)
+
+    def _stop_soon(self, cause: str, at_once: bool = False) -> None:
+        """After the step under way, or else `at_once`."""
+        if not self.tracker.stopping:
+            self._cause, step = cause, self.tracker.reached - at_once
+            self._stop_after = step if self._stop_after is None else min(self._stop_after, step)
+
+    def _stop_if_due(self, state: RunState) -> None:
+        """A checkpoint at which an amendment begins is kept for good, so it is a full one."""
+        tracker = self.tracker
+        limits = (state.step if each.after is None else each.after for each in state.unfollowed)
+        amended_after = min(limits, default=tracker.plan.until + 1)
+        last = tracker.table.until = min(tracker.plan.until, amended_after)
+        if self._policy.has_failed_at(state.step):  # It may be a pass of the later step that fails.
+            tracker.table.until = min(last, state.step + 1)
+        if tracker.stopping or tracker.taken:
+            return
+        if tracker.reached >= amended_after:
+            self._cause = AMENDED
+        if tracker.reached >= last and not tracker.ready:
+            self._end(self._cause)
+        elif tracker.reached >= last:
+            tracker.stop(in_full=True)
+        elif self._stop_after is not None and tracker.reached > self._stop_after:
+            tracker.stop(in_full=is_overlong(tracker.chain) and not self._changes.staying)
+
+    def _silence_limit(self) -> float:
+        """Less than the time-out only if the job can go on without a host."""
+        if self.tracker.chain and self._policy.spare_hosts(len(self.members.working)):
+            return self._membership.silence_limit.seconds(restart_cost=0.0)
+        return self._context.timeout
+
+    def _count_time(self) -> None:
+        tracker, members, now = self.tracker, self._membership.members, self._context.now
+        notices = {n: x.pong.seconds_left or 0.0 for n, x in members.items() if x.pong.leaving}
+        tracker.time_kept.on_hosts(members, self.members.working, notices, now)
+        working = len(tracker.computing)
+        tracker.time_kept.on_workers(working, len(self.members.working) - working, now)
+
+    def _send_tables(self) -> None:
+        """News goes at once. All else is said again with each heartbeat, in case it was lost."""
+        context, table, working = self._context, self.tracker.table, self.members.working
+        names = table.hosts_with_news()
+        if context.now >= self._tables_at:
+            self._tables_at, names = context.now + context.beat, list(working)
+            for name, member in self._membership.members.items():
+                if member.pong.fleet and name not in working:
+                    self._membership.tell(name, m.Dropped())
+        for name in names:
+            self._membership.tell(name, table.table_for(name))

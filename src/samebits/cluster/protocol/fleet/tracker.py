@@ -1,0 +1,205 @@
+"""Takes a fleet's whole steps and saves from its table, and says when a full save is due."""
+
+from collections.abc import Sequence
+from statistics import median_low
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from samebits.cluster.protocol import messages as m
+from samebits.cluster.protocol.chain_tracker import is_affordable, is_long
+from samebits.cluster.protocol.context import Context
+from samebits.cluster.protocol.fleet.time_kept import FleetTimeKept
+from samebits.cluster.protocol.plans import GenerationPlan, Orders
+from samebits.cluster.protocol.time_kept import RecentTimes
+from samebits.cluster.protocol.tracker import History, Tracker
+from samebits.errors import Damaged, SamebitsError
+from samebits.fleet.messages import Report, Serial
+from samebits.fleet.table.steps import UnvouchedState
+from samebits.fleet.table.table import FleetTable, WholeStep
+from samebits.spec import Spec
+from samebits.store.checkpoints.retention import save_due
+from samebits.store.log.entries import Checkpoint, Place
+
+MOST_SAVES = 2  # under way, beyond which a step that is due for another waits
+
+
+class _Save(NamedTuple):
+    """An `interim` one is only to be a base. A stop waits for one that `is_owed`."""
+
+    began: float
+    interim: bool = False
+    is_owed: bool = False
+
+
+class FleetTracker(Tracker):
+    """`chain` is the committed step's. The step after it is `taken` until it is committed too.
+
+    If the store has lost a file, the chain `is_broken`, and steps wait for a full save.
+    """
+
+    time_kept: FleetTimeKept
+
+    def __init__(
+        self, context: Context, plan: GenerationPlan, history: History, spec: Spec, is_broken: bool
+    ) -> None:
+        now, cluster = context.now, context.setup.settings.cluster
+        super().__init__(plan, history, now)
+        self._context = context
+        self.time_kept = FleetTimeKept(history.times, history.recent_times or RecentTimes(), now)
+        self.table = FleetTable(
+            spec,
+            context.name,
+            plan.generation,
+            plan.fleet,
+            plan.chain,
+            plan.until,
+            context.timeout,
+            cluster.watchdog,
+            now,
+        )
+        self.chain = plan.chain
+        self.taken: WholeStep | None = None
+        self.is_broken = is_broken
+        self.to_check: Checkpoint | None = None  # an increment that a stop is about to rely on
+        self.computing: set[str] = set()  # the hosts that have had the weights of an open step
+        self._saves = {} if plan.chain else {0: _Save(now, interim=True)}  # The table begins it.
+        self._full_at = now
+        self._was_ready = False
+        self._reports: dict[str, Report] = {}
+
+    @property
+    def ready(self) -> bool:
+        return self._was_ready
+
+    @property
+    def reached(self) -> int:
+        """The step of the last committed checkpoint."""
+        return self.table.step
+
+    @property
+    def orders(self) -> Orders:
+        return Orders(0, stalls=self.stalls, fleet=self.plan.fleet)
+
+    @property
+    def plan_from_here(self) -> GenerationPlan:
+        """As it would be for a generation that began now."""
+        return replace(
+            self.plan, checkpoint=self.chain[-1] if self.chain else None, chain=self.chain
+        )
+
+    @property
+    def broken_base(self) -> Place | None:
+        return self.chain[0].place if self.is_broken and self.chain else None
+
+    @property
+    def step_ends_at(self) -> float:
+        """When the step under way should be whole, as far as earlier ones tell."""
+        return self.stepped_at + median_low(self._step_seconds or [0.0])
+
+    @property
+    def stopped(self) -> bool:
+        is_saving = any(save.is_owed for save in self._saves.values())
+        return self.stopping and not (self.to_check or is_saving)
+
+    def in_touch(self, pong: m.Pong) -> bool:
+        return pong.generation == self.plan.generation
+
+    def forget(self, host: str) -> None:
+        self.loaded.discard(host)
+        self.computing.discard(host)
+        self._reports.pop(host, None)
+
+    def add(self, host: str, report: Report) -> None:
+        now, last = self._context.now, self._reports.get(host, Report(0, Serial()))
+        self.table.on_report(host, report, now)
+        self._reports[host] = report
+        self.loaded.add(host)
+        if report.ready:
+            self.computing.add(host)
+        if report.facts or (report.moves, report.leaves) != (last.moves, last.leaves):
+            self.moved_at = now
+
+    def advance(self) -> None:
+        now = self._context.now
+        self.table.advance(now)
+        if self.table.failure:
+            self.trouble = self._trouble_for(self.table.failure)
+        if self.table.is_ready and not self._was_ready:
+            self._was_ready = True
+            self.saved_at = self.stepped_at = now
+            self.time_kept.on_ready(now)
+            if self.plan.saves_at_once or self.is_broken:
+                self._begin_save(is_owed=self.is_broken)
+
+    def take_step(self, names: Sequence[str], may_clear: bool) -> None:
+        """No sweep `may_clear` steps for a host that has gone, and so had no part in it."""
+        is_held = len(self._saves) >= MOST_SAVES and save_due(self.reached + 1, self.plan.saving)
+        if self.taken or self.stopping or self.is_broken or self.trouble or is_held:
+            return
+        if whole := self.table.take_whole_step(names, self._context.now):
+            self._step_seconds.append(whole.record.seconds)
+            self.stepped_at = self._context.now
+            self._on_whole(whole.record, None)
+            self.digests.clear()
+            self.taken = None if self.difference else whole
+
+    def on_increment(self, chain: tuple[Checkpoint, ...]) -> None:
+        """The step that was taken is committed."""
+        now, saving = self._context.now, self.plan.saving
+        self.chain, self.taken, self.moved_at = chain, None, now
+        self.table.on_committed(chain)
+        has_room = is_affordable(chain, self._context.setup.full_bytes)
+        if self.reached == self.plan.until or save_due(self.reached, saving):
+            self._begin_save(is_owed=True)
+        elif self._saves:
+            return
+        elif (has_room or saving.seconds) and self._is_time_to_save(now):
+            self._begin_save()
+        elif has_room and is_long(chain, now - self._full_at, self._costs):
+            self._begin_save(interim=True)
+
+    def is_interim(self, step: int) -> bool:
+        return self._saves[step].interim
+
+    def on_full_save(self, step: int, chain: tuple[Checkpoint, ...]) -> None:
+        now, save = self._context.now, self._saves.pop(step)
+        self.chain, self.saved = chain, step
+        self.table.on_saved(step, chain)
+        self.is_broken &= step < self.reached
+        self.moved_at = self._full_at = now
+        if not save.interim:
+            self.saved_at = now
+        self._note_save(now - save.began, stall=0.0)
+
+    def stop(self, in_full: bool) -> None:
+        """Commits no more steps. No commit then checks the chain's files, so this asks for that."""
+        self.stopping = True
+        if not (self.chain and self.chain[-1].is_increment):
+            return
+        if in_full:
+            self._begin_save(is_owed=True)
+        else:
+            self.to_check = self.chain[-1]
+
+    def on_checked(self, is_whole: bool) -> None:
+        self.to_check = None
+        if not is_whole and self.chain[-1].is_increment:
+            self.is_broken = True
+            self._begin_save(is_owed=True)
+
+    def _begin_save(self, interim: bool = False, is_owed: bool = False) -> None:
+        """Of the committed step. One that is under way already only changes its kind."""
+        earlier = self._saves.get(self.reached)
+        if not earlier:
+            self.table.begin_save()
+        began = earlier.began if earlier else self._context.now
+        self._saves[self.reached] = _Save(began, interim, is_owed)
+
+    def _trouble_for(self, error: SamebitsError) -> m.Trouble:
+        """Any host may be the cause, as when every rank has such an error."""
+        generation = self.plan.generation
+        if isinstance(error, UnvouchedState):
+            failure = m.Failure(str(error), Damaged.exit_code)
+            return m.Trouble(generation, "damaged", failure, self.reached - 1, shared=True)
+        return m.Trouble(generation, "error", m.Failure.of(error), self.reached, shared=True)
