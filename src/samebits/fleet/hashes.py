@@ -2,11 +2,16 @@
 
 import numpy as np
 from blake3 import blake3
+from msgspec import msgpack
 from xxhash import xxh3_128
 
 from samebits.arithmetic.floats import Array
 
 BYTES = 16
+
+
+def of_value(value: object) -> bytes:
+    return blake3(msgpack.encode(value, order="sorted")).digest(BYTES)
 
 
 def of_state(partial_digest: bytes) -> bytes:

@@ -113,7 +113,7 @@ class Claim(Struct, frozen=True, array_like=True):
 class Conclusion(Struct, frozen=True, array_like=True):
     """What the leader made of a try's totals, for its own host to have checked by another.
 
-    `hash` is that of `decisions.conclude`, given the encoded `grounds`.
+    `decisions.redo` must give that `hash` for the `grounds`.
     """
 
     hash: str

@@ -12,6 +12,8 @@ Phase = Literal["forward", "backward", "reduction", "update"]
 # The steps of each kind's last checks, oldest first. A piece may miss the wrong part of its call,
 # so a step is cleared only by three of each kind.
 Turns = dict[str, tuple[int, int, int]]
+# In the fleet's step, these stand for a rank where the host process or the leader had the result.
+HOST_PROCESS, LEADER = -1, -2
 
 
 class Kind(msgspec.Struct, frozen=True, array_like=True, order=True):
@@ -35,6 +37,13 @@ class Result(msgspec.Struct, frozen=True):
     hash: str
     machine: int = 0
     erred: bool = False
+
+    @property
+    def place(self) -> str:
+        if self.rank == LEADER:
+            return "leader"
+        process = "host process" if self.rank == HOST_PROCESS else f"rank {self.rank}"
+        return f"{process}, on CPU {self.cpu}"
 
 
 class Difference(msgspec.Struct, frozen=True):

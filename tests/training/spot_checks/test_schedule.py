@@ -5,8 +5,9 @@ from collections import Counter
 import pytest
 
 from samebits.results.spot_checks import Kind
-from samebits.training.spot_checks.schedule import MOST_KINDS, Coverage, Schedule, cleared_by
+from samebits.training.spot_checks.schedule import MOST_KINDS, Schedule
 from samebits.training.spot_checks.tally import Tally, merge
+from samebits.trust.sweeps import Coverage, cleared_by
 
 KINDS = [Kind("forward", f"kernel {number}") for number in range(20)]
 BUDGET = 0.015

@@ -44,7 +44,7 @@ class Observer(Protocol):
 
     def enter(self, phase: Phase) -> None: ...
 
-    def end(self) -> object:
+    def end(self, is_whole: bool) -> object:
         """What the host process is to get."""
 
 
@@ -55,5 +55,5 @@ class Unobserved:
     def enter(self, phase: Phase) -> None:
         pass
 
-    def end(self) -> None:
+    def end(self, is_whole: bool) -> None:
         pass

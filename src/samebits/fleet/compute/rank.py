@@ -93,7 +93,7 @@ class ComputeRank:
             order: Order = self._own.orders.receive()
             self._observer.begin(order.step, order.request)
             result = self._run(order)
-            observed = self._observer.end()
+            observed = self._observer.end(result is not None)
             if result and not self._is_finite(result):
                 selftest.check()  # If a bad core is the cause, the step must not just be skipped.
             self._send(Ended(result, observed))

@@ -55,9 +55,11 @@ class Replicas:
         """Gives a leaf to a free replica. The working `copy` must not change until `on_result`.
 
         That comes after a frame for each use of each shard. `request` is for each rank's
-        `Observer`, and `on_observed` gets their answers just before a result.
+        `Observer`, and `on_observed` gets their answers just before `on_result`.
         """
         replica = next(each for each in self._replicas if each.leaf is None)
+        self._replicas.remove(replica)  # They take turns, so that spot checks reach every rank.
+        self._replicas.append(replica)
         order = Order(replica.orders + 1, id.step, attempt, leaf, copy, request)
         replica.begin(_Leaf(id, order, on_frame, on_result, on_observed))
 
@@ -171,6 +173,5 @@ class _Replica:
     def _end(self, leaf: _Leaf, ends: list[Ended]) -> None:
         result = None if self._is_abandoned() else ends[0].result
         self.leaf = None
-        if result:
-            leaf.on_observed([end.observed for end in ends])
+        leaf.on_observed([end.observed for end in ends])
         leaf.on_result(result)

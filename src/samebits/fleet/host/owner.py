@@ -18,6 +18,7 @@ from samebits.fleet.host.workers import Workers
 from samebits.job import Job
 from samebits.optim import optimizer
 from samebits.optim.state_shards import shards_of
+from samebits.results.spot_checks import Phase
 from samebits.store.backends.files import Store
 from samebits.store.checkpoints.snapshot import FEWER_BESIDE_COMMITS, shards_at_once
 from samebits.system.loop import Loop
@@ -45,11 +46,12 @@ class Owner:
         evaluation: Evaluation,
         changed: Callable[[], None],
         fail: Callable[[BaseException], None],
+        enter: Callable[[Phase], None] = lambda phase: None,
     ) -> None:
         self._loop, self._me, self._peers, self._threads = loop, me, peers, threads
         self._shards = shards_of(job.spec)
         self._new_chain = partial(Chain, job, store)
-        self._workers = workers = Workers(loop, threads, fail)
+        self._workers = workers = Workers(loop, threads, fail, enter)
         memory = Memory(memory_bytes)
         updater = Updater(workers, memory)
         self._shared = Shared(

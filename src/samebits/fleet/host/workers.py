@@ -9,6 +9,7 @@ from functools import partial
 from typing import Any, TypeVar
 
 from samebits.arithmetic import float_mode
+from samebits.results.spot_checks import Phase
 from samebits.system.loop import Loop
 
 Result = TypeVar("Result")
@@ -19,10 +20,10 @@ LEAST_STORE_THREADS = 4
 
 
 class Pool:
-    """Runs up to `limit` pieces of work at once. Its threads hold up no exit."""
+    """Runs up to `limit` pieces of work at once. Its threads call `begin`, and hold up no exit."""
 
-    def __init__(self, name: str, limit: int) -> None:
-        self.limit, self._name = limit, name
+    def __init__(self, name: str, limit: int, begin: Callable[[], None] = lambda: None) -> None:
+        self.limit, self._name, self._begin = limit, name, begin
         self._waiting: list[tuple[int, int, Callable[[], Any], Future[Any]]] = []
         self._numbers = itertools.count()
         self._threads = self._unfinished = 0
@@ -53,6 +54,7 @@ class Pool:
 
     def _serve(self) -> None:
         float_mode.reset()
+        self._begin()
         while self._run_next():
             with self._lock:
                 self._unfinished -= 1
@@ -78,16 +80,25 @@ class Pool:
 
 
 class Workers:
-    """`moves` grows whenever any of them gets on with a shard."""
+    """`moves` grows whenever any of them gets on with a shard.
 
-    def __init__(self, loop: Loop, threads: int, fail: Callable[[BaseException], None]) -> None:
+    Threads that sum or update `enter` that phase, for the spot checks. Hashes check all others.
+    """
+
+    def __init__(
+        self,
+        loop: Loop,
+        threads: int,
+        fail: Callable[[BaseException], None],
+        enter: Callable[[Phase], None] = lambda phase: None,
+    ) -> None:
         self._loop, self._fail = loop, fail
         self.moves = 0
-        self.sums = Pool("sums", threads)
+        self.sums = Pool("sums", threads, partial(enter, "reduction"))
         self.answers = Pool("answers", threads)
-        self.cores = Pool("updates", threads)
+        self.cores = Pool("updates", threads, partial(enter, "update"))
         # One large matrix at a time gives its tiles to all cores, so only one needs scratch memory.
-        self.matrices = Pool("matrices", 1)
+        self.matrices = Pool("matrices", 1, partial(enter, "update"))
         self.rebuilds = Pool("rebuilds", max(threads, LEAST_STORE_THREADS))
         self.increments = Pool("increments", max(threads, LEAST_STORE_THREADS))
         self.saves = Pool("saves", 1)

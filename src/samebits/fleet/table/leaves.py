@@ -78,6 +78,17 @@ class Leaves:
                 if not (free := [host for host in free if host.room > 0]):
                     return
 
+    def give_spares(self, hosts: Iterable[HostView], last_step: int, now: float) -> None:
+        """An idle host that owes spot checks computes a leaf that another has. Nobody awaits it."""
+        tries = [each for each in self.tries.values() if each.id.step <= last_step]
+        for host in hosts:
+            if not host.report.checked.owes or host.room <= 0 or host.unseen_claims:
+                continue
+            begun = {each.id for each in host.report.leaves}
+            able = (x for x in reversed(tries) if self._can_take(host, x, 0, now))
+            if (leaves := next(able, None)) and leaves.id not in begun:
+                host.unseen_claims.append(Claim(self._next_serial(), leaves.id, 0))
+
     def is_awaited(self, host: str) -> bool:
         """Whether some total lacks a leaf that this host is bringing."""
         tries = self.tries.values()

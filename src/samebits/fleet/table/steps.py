@@ -1,30 +1,25 @@
 """The committed step and the two open ones: their tries, their decisions and their hashes."""
 
 from collections.abc import Sequence
-from operator import add
 
-import msgspec
-import numpy as np
 from blake3 import blake3
 from msgspec.structs import replace
 
-from samebits.arithmetic import tree
-from samebits.arithmetic.tree import Span
 from samebits.errors import Diverged
-from samebits.fleet import hashes
+from samebits.fleet import decisions, hashes
 from samebits.fleet.messages import (
     Commit,
+    Conclusion,
     Decided,
     Hashes,
     LeafResult,
-    NamedSums,
     OpenStep,
     Summed,
     TryId,
 )
-from samebits.optim import clipping, optimizer, quanta, schedules
+from samebits.optim import quanta
 from samebits.optim.state_shards import StateShard
-from samebits.results import digest, metrics, worst_rows
+from samebits.results import digest
 from samebits.results.record import StepRecord
 from samebits.spec import Spec
 from samebits.store.log.entries import Checkpoint
@@ -85,39 +80,19 @@ class Steps:
         self.decided = self.record = None
         self._open_after(chain[-1].step, chain, shards)
 
-    def settle(self, summed: Sequence[Summed], results: Sequence[LeafResult]) -> None:
+    def settle(self, summed: Sequence[Summed], results: Sequence[LeafResult]) -> Conclusion:
         """Decides the next step from its whole totals, or opens its second try."""
-        spec, (current, *later) = self._spec, self.commit.open
-        step, summary = current.id.step, self._summary(current.attempt, summed)
-        if attempt := quanta.next_try(spec, step, summary):
-            again = self._try(step, attempt, current.weights)
+        current, *later = self.commit.open
+        grounds = decisions.Grounds(current.id.step, current.attempt, summed, results)
+        outcome = decisions.conclude(self._spec, self._shards, grounds)
+        if isinstance(outcome, quanta.Try):
+            again = self._try(current.id.step, outcome, current.weights)
             self.commit = replace(self.commit, open=(again, *later))
-            return
-        sums = _added([each.named for each in summed] + [each.named for each in results])
-        targets = sum(each.targets for each in results)
-        squares = clipping.add_squares(_exact(each.squares) for each in summed)
-        divisor = metrics.divisor(spec.graph, sums, targets)
-        has_weight = metrics.has_weight(spec.graph, sums, targets)
-        loss = _summed_loss(results)
-        decision = optimizer.decide(spec, step, loss, divisor, squares, summary, has_weight)
-        self.decided = Decided(current.id, decision, _hash(decision))
-        self._decided_from = [_content(each) for each in summed]
-        found = metrics.of_step(spec.graph, sums, targets)
-        found |= metrics.of_saturation(summary.saturated, decision.grad_norm)
-        found |= metrics.of_retry(quanta.retried(spec, step, decision.attempt))
-        self.record = StepRecord(
-            step,
-            decision.loss,
-            decision.grad_norm,
-            targets,
-            seconds=0.0,
-            digest="",
-            skipped=not decision.applies,
-            lr=schedules.learning_rate(spec, step),
-            tokens_seen=spec.tokens_seen(step),
-            metrics=found,
-            worst=worst_rows.merge(each.worst for each in results),
-        )
+        else:
+            self.decided = Decided(current.id, outcome.decision, hashes.of_value(outcome.decision))
+            self.record = outcome.record
+            self._decided_from = [_content(each) for each in summed]
+        return decisions.conclusion(grounds, outcome)
 
     def require_same_sums(self, summed: Sequence[Summed]) -> None:
         """An heir adds a shard's total again, and must get what the decision was taken from."""
@@ -144,42 +119,9 @@ class Steps:
 
     def _try(self, step: int, attempt: quanta.Try, weights: tuple[bytes, ...]) -> OpenStep:
         return OpenStep(
-            TryId(step, _hash((self._origin, step, attempt, weights))), attempt, weights
+            TryId(step, hashes.of_value((self._origin, step, attempt, weights))), attempt, weights
         )
-
-    def _summary(self, attempt: quanta.Try, summed: Sequence[Summed]) -> quanta.Summary:
-        flags: dict[str, int] = {}
-        peaks: dict[str, float] = {}
-        coarsest: dict[str, float] = {}
-        for each in summed:
-            name = self._shards[each.shard].info.name
-            flags[name] = quanta.merged([flags.get(name, 0), each.flags])
-            peaks[name] = max(peaks.get(name, 0.0), each.peak)
-            coarsest[name] = max(coarsest.get(name, 0.0), each.coarsest)
-        saturated = quanta.flagged(flags, quanta.SATURATED)
-        return quanta.Summary(attempt, saturated, quanta.term_peaks(flags), coarsest, peaks)
-
-
-def _hash(value: object) -> bytes:
-    return blake3(msgspec.msgpack.encode(value, order="sorted")).digest(hashes.BYTES)
 
 
 def _content(summed: Summed) -> tuple[object, ...]:
     return summed.squares, summed.peak, summed.coarsest, summed.flags, summed.named
-
-
-def _exact(decimal: str | None) -> int | None:
-    return None if decimal is None else int(decimal)
-
-
-def _added(parts: Sequence[NamedSums]) -> metrics.Sums:
-    items = (item for part in parts for item in part.items())
-    return metrics.add_by_name(
-        (name, metrics.Total(_exact(x), count)) for name, (x, count) in items
-    )
-
-
-@np.errstate(all="ignore")
-def _summed_loss(results: Sequence[LeafResult]) -> np.float32:
-    losses = {Span(leaf, leaf + 1): np.float32(each.loss) for leaf, each in enumerate(results)}
-    return tree.fold(Span(0, len(results)), losses, add)

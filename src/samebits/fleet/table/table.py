@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from samebits.errors import SamebitsError
 from samebits.fleet import messages as m
+from samebits.fleet.table.checks import Checks
 from samebits.fleet.table.deadlines import Deadlines
 from samebits.fleet.table.hosts import FleetHost, HostView
 from samebits.fleet.table.leaves import Leaves
@@ -50,7 +51,10 @@ class FleetTable:
         patience: float,
         watchdog: float,
         now: float,
+        has_checks: bool = False,
     ) -> None:
+        self._leader = leader
+        self.checks = Checks(leader, has_checks)
         self._spec, self._shards = spec, shards_of(spec)
         self._summed = [shard.number for shard in self._shards if shard.uses]
         self.until = until
@@ -67,6 +71,7 @@ class FleetTable:
         self._parts: dict[str, tuple[m.Serial, object]] = {}  # of tables, and when each changed
         self._whole: tuple[list[m.Hashes], tuple[Shard, ...]] | None = None
         self._committing: list[m.Hashes] = []
+        self._concluded = m.Serial()
         self._may_even_out = False
         self._to_drop: dict[str, str] = {}
         self._step_began = now
@@ -98,6 +103,7 @@ class FleetTable:
         if not (name in self._hosts and self._hosts[name].take(report, now)):
             return
         self._status.add(report.facts)
+        self.checks.note(name, report.checked)
         for fact in report.facts:
             if isinstance(fact, m.Written):
                 self._saves.add(fact)
@@ -123,6 +129,7 @@ class FleetTable:
             self.failure = error
         self._note_leaves(now)  # of any try that has just opened
         self._leaves.give_out(self._hosts.values(), self.until, now)
+        self._leaves.give_spares(self._hosts.values(), self.until, now)
         work = self._status.work_by_host(self._saves.wanted())
         self._to_drop = self._deadlines.to_drop(self._hosts, self._owners.loads(), work, now)
         self._publish()
@@ -134,6 +141,7 @@ class FleetTable:
             name
             for name, host in self._hosts.items()
             if host.told < max([changed, host.joined, *(x.serial for x in host.unseen_claims)])
+            or (name == self._leader and host.told < self._concluded)
         ]
 
     def table_for(self, name: str) -> m.Table:
@@ -141,12 +149,15 @@ class FleetTable:
         host.told = self._serial
         table = m.Table(self._serial, host.report.number, claims=tuple(host.unseen_claims))
         news = {key: part for key, (at, part) in self._parts.items() if at > host.report.seen}
-        return replace(table, **news)
+        conclusions = self.checks.conclusions if name == self._leader else ()
+        return replace(table, conclusions=conclusions, **news)
 
     def take_whole_step(self, names: Sequence[str], now: float) -> WholeStep | None:
         """The next step, once. Its record has the rows and seconds of these hosts, in order."""
         record, decided = self._steps.record, self._steps.decided
         if self._committing or not (self._whole and record and decided):
+            return None
+        if not self.checks.allow_a_commit(self._hosts):
             return None
         self._committing, files = self._whole
         rows, seconds = dict.fromkeys(names, 0), dict.fromkeys(names, 0.0)
@@ -243,7 +254,9 @@ class FleetTable:
         if not summed or len(leaves.results) < leaves.count:
             return
         if not steps.decided:
-            steps.settle(summed, [leaves.results[leaf][1] for leaf in range(leaves.count)])
+            results = [leaves.results[leaf][1] for leaf in range(leaves.count)]
+            self.checks.add(steps.settle(summed, results))
+            self._concluded = self._next_serial()
             return
         steps.require_same_sums(summed)
         ready = _all(self._status.ready(shard, steps.decided) for shard in range(len(self._shards)))
@@ -253,8 +266,9 @@ class FleetTable:
 
     def _publish(self) -> None:
         members = tuple(view.host.member for view in self._hosts.values())
+        judges = tuple(name for name, view in self._hosts.items() if view.has_reported)
         parts = {
-            "roster": m.Roster(members, tuple(self._owners.of)),
+            "roster": m.Roster(members, tuple(self._owners.of), judges),
             "commit": self._steps.commit,
             "decided": self._steps.decided,
             "saves": self._saves.wanted(),

@@ -18,9 +18,10 @@ from samebits.training.spot_checks.debts import Debts
 from samebits.training.spot_checks.judges import Judges
 from samebits.training.spot_checks.pieces import Piece, Redo
 from samebits.training.spot_checks.sampler import Sample, Sampler
-from samebits.training.spot_checks.schedule import MOST_KINDS, Clearing, Coverage, Schedule
+from samebits.training.spot_checks.schedule import MOST_KINDS, Schedule
 from samebits.training.spot_checks.tally import Tally
 from samebits.transport.mesh import Mesh, sent_by
+from samebits.trust.sweeps import Clearing, Coverage
 
 BYTE_SECONDS = 2e-9  # to send and receive a byte, which other threads do, on a link that keeps up
 FRAME_SECONDS = 1e-4  # and for a round's frame and its ack, whatever their size
@@ -146,10 +147,8 @@ class SpotChecks:
         # If every step so far was skipped, the sweeps lack the kinds of earlier steps' updates.
         if turns and any(kind.phase == "update" for kind in self._schedule.taken):
             clearing.add(turns)
-        cleared, loaded = clearing.cleared, self._loaded_step
-        lapsed = max(total.lapsed, loaded if clearing.lapsed else 0)
-        # Nothing before this generation awaits their turns any longer.
-        turns = dict.fromkeys(clearing.lapsed, (loaded, loaded, loaded)) | turns
+        cleared = clearing.cleared
+        turns, lapsed = clearing.for_the_log(turns, total.lapsed, self._loaded_step)
         return Round(step - 1, tuple(kinds), total.agreed, cleared, difference, turns, lapsed)
 
     def end(self, step: int, updated: bool, with_rows: Container[int]) -> None:

@@ -1,6 +1,6 @@
 """Who redoes whose pieces, and who settles a difference. Hosts of one machine may err alike."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from random import Random
 
@@ -30,7 +30,7 @@ class Judges:
         layout = self._layout
         if hosts := layout.hosts_after(layout.host_of(rank)):
             return relay_for(layout, rank, hosts[self._skipped(step)])
-        return (rank + 1 + _turn(step) % max(1, layout.size - 1)) % layout.size
+        return (rank + 1 + turn_of(step) % max(1, layout.size - 1)) % layout.size
 
     def givers(self, checker: int, step: int) -> list[int]:
         layout, host = self._layout, self._layout.host_of(checker)
@@ -39,21 +39,27 @@ class Judges:
         return [rank for rank in ranks if self.checker(rank, step) == checker]
 
     def thirds(self, difference: Difference) -> list[int]:
-        """The ranks to ask in turn: one on a third machine, or else one on each of the two."""
-        original, checker = difference.original, difference.checker
-        firsts: dict[int, int] = {}
-        for host in self._layout.hosts_after(checker.host):
-            if host != original.host:
-                firsts.setdefault(self.machines[host], host)
-        parties = original.machine, checker.machine
-        apart = [host for machine, host in firsts.items() if machine not in parties]
-        hosts = apart[:1] or firsts.values()
-        return [relay_for(self._layout, original.rank, host) for host in hosts]
+        """The ranks to ask in turn."""
+        ring = self._layout.hosts_after(difference.checker.host)
+        hosts = third_hosts(ring, self.machines, difference)
+        return [relay_for(self._layout, difference.original.rank, host) for host in hosts]
 
     def _skipped(self, step: int) -> int:
-        return self._skips[_turn(step) % len(self._skips)]
+        return self._skips[turn_of(step) % len(self._skips)]
+
+
+def third_hosts(hosts: Iterable[int], machines: Sequence[int], difference: Difference) -> list[int]:
+    """Which of the `hosts` to ask: one on a third machine, or else one on each of the two."""
+    original, checker = difference.original, difference.checker
+    firsts: dict[int, int] = {}
+    for host in hosts:
+        if host not in (original.host, checker.host):
+            firsts.setdefault(machines[host], host)
+    parties = original.machine, checker.machine
+    apart = [host for machine, host in firsts.items() if machine not in parties]
+    return apart[:1] or list(firsts.values())
 
 
 @lru_cache(maxsize=1)  # asked for each rank of a host, and seeding is slow
-def _turn(step: int) -> int:
+def turn_of(step: int) -> int:
     return Random(step).getrandbits(30)

@@ -162,14 +162,14 @@ class Redo:
         return tame and not any(np.isnan(x).any() for x in _floats(self._outputs))
 
 
-def encode(pieces: Sequence[Piece]) -> list[object]:
+def encode(pieces: Sequence[Piece]) -> list[bytes | Array]:
     """A frame: the head's size, the head, and each piece's inputs."""
     head = msgspec.msgpack.encode([(each.recipe, each.result) for each in pieces])
     framed = len(head).to_bytes(4, "little") + head
     return [framed.ljust(padded_size(len(framed), _LINE)), *(each.inputs for each in pieces)]
 
 
-def decode(frame: bytearray) -> list[Piece]:
+def decode(frame: bytearray | memoryview) -> list[Piece]:
     """Raises ValueError if the frame is damaged, as `Redo` does for a call that no kernel takes."""
     end = 4 + int.from_bytes(frame[:4], "little")
     pieces, rest = [], np.frombuffer(frame, np.uint8)[padded_size(end, _LINE) :]

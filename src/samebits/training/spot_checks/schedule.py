@@ -6,14 +6,13 @@ dearer pieces are, the rarer they get.
 """
 
 import math
-from collections.abc import Iterable
 from random import Random
 
 from samebits.results.spot_checks import Kind, Turns
 from samebits.training.spot_checks.tally import Tally
+from samebits.trust.sweeps import NEVER
 
 MOST_KINDS = 8  # in a round, which bounds the memory that pieces take
-_NEVER = 0, 0, 0
 _MEMORY = 32  # pieces: the price is a mean over about so many, and so many can be saved for
 
 
@@ -55,7 +54,7 @@ class Schedule:
     def account(self, step: int, tally: Tally) -> list[Kind]:
         """Take in the tally of `step`, and return the kinds that were chosen in it."""
         for kind in tally.new_kinds:
-            self.taken.setdefault(kind, self._earlier.get(str(kind), _NEVER)[-1])
+            self.taken.setdefault(kind, self._earlier.get(str(kind), NEVER)[-1])
         kinds, advance = self._advances.pop(step, ([], 0.0))
         self.income = self._budget * tally.seconds
         self._credit += self.income + advance - tally.cost
@@ -64,40 +63,3 @@ class Schedule:
         if self._pieces:
             self._credit = min(self._credit, _MEMORY * self._cost / self._pieces)
         return kinds
-
-
-class Coverage:
-    """When one rank's kinds were last checked."""
-
-    def __init__(self, earlier: Turns | None = None) -> None:
-        self._turns = dict(earlier or {})
-
-    def add(self, step: int, kinds: Iterable[Kind]) -> None:
-        for name, (_, before, last) in self.turns(kinds).items():
-            self._turns[name] = before, last, step
-
-    def turns(self, kinds: Iterable[Kind]) -> Turns:
-        return {name: self._turns.get(name, _NEVER) for name in map(str, kinds)}
-
-
-def cleared_by(turns: Turns) -> int:
-    return min((steps[0] for steps in turns.values()), default=0)
-
-
-class Clearing:
-    """How far the turns of all ranks have `cleared` the run.
-
-    A kind of the `earlier` turns that this layout doesn't compute can't be checked any more. It
-    holds the sweeps back until they have passed its last turn, and then it has lapsed.
-    """
-
-    def __init__(self, earlier: Turns | None = None) -> None:
-        self._earlier = earlier or {}
-        self.cleared = 0
-        self.lapsed: list[str] = []
-
-    def add(self, turns: Turns) -> None:
-        absent = {kind: steps for kind, steps in self._earlier.items() if kind not in turns}
-        if absent and cleared_by(turns) > max(steps[-1] for steps in absent.values()):
-            self.lapsed, absent = list(absent), {}
-        self.cleared = max(self.cleared, cleared_by(absent | turns))

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import msgspec
 
 from samebits.results.spot_checks import Difference, Kind, Turns
+from samebits.trust.sweeps import oldest_of
 
 
 class Tally(msgspec.Struct, frozen=True, array_like=True):
@@ -26,20 +27,9 @@ def merge(parts: Sequence[Tally]) -> Tally:
         max(part.seconds for part in parts),
         max(part.cost for part in parts),
         sum(part.agreed for part in parts),
-        _oldest([part.turns for part in parts]),
+        oldest_of([part.turns for part in parts]),
         frozenset[Kind]().union(*(part.new_kinds for part in parts)),
         next((part.difference for part in parts if part.difference), None),
         max(part.lapsed for part in parts),
         frozenset[Kind]().union(*(part.first_kinds for part in parts)),
     )
-
-
-def _oldest(parts: Sequence[Turns]) -> Turns:
-    """A kind has had a turn once it has had one on every rank."""
-    oldest: Turns = {}
-    for part in parts:
-        if part != oldest:  # Most ranks have the same.
-            for kind, (a, b, c) in part.items():
-                x, y, z = oldest.get(kind, (a, b, c))
-                oldest[kind] = min(a, x), min(b, y), min(c, z)
-    return oldest

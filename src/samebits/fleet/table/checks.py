@@ -1,0 +1,81 @@
+"""The leader's side of the spot checks: which steps are cleared, and what holds a commit back."""
+
+from collections.abc import Iterable
+
+from samebits.fleet.messages import Checked, Conclusion
+from samebits.results.spot_checks import Turns
+from samebits.store.log.entries import RunState
+from samebits.trust.faults import Passed
+from samebits.trust.sweeps import NEVER, Clearing, oldest_of
+
+
+class Checks:
+    """A step's `conclusions` must be confirmed through the `leader`'s own host, if they are on."""
+
+    def __init__(self, leader: str, are_on: bool) -> None:
+        self._leader, self._are_on = leader, are_on
+        self.conclusions: tuple[Conclusion, ...] = ()
+        self._reported: dict[str, Checked] = {}  # by those that have gone too, while they are named
+        self._agreed = 0  # since the last entry
+        self._clearing: Clearing | None = None
+        self._loaded = 0  # the step after which this leader began
+
+    def note(self, name: str, checked: Checked) -> None:
+        """An earlier leader may have counted the pieces of a host's first report."""
+        self._agreed += checked.agreed - self._reported.get(name, checked).agreed
+        self._reported[name] = checked
+        if name == self._leader:
+            self.conclusions = tuple(x for x in self.conclusions if x.hash not in checked.confirmed)
+
+    def add(self, conclusion: Conclusion) -> None:
+        if self._are_on:
+            self.conclusions += (conclusion,)
+
+    def allow_a_commit(self, present: Iterable[str]) -> bool:
+        reports = (self._reported.get(name) for name in present)
+        return not (self.conclusions or any(each.differs for each in reports if each))
+
+    def take_passed(self, state: RunState) -> Passed | None:
+        """For the entry that commits the step after the `state`'s.
+
+        Every host that the log names counts, whether it has gone, or has not been heard yet.
+        """
+        hosts = [each for each in state.current.hosts if each.hostname] if state.current else []
+        self._reported = {x.name: self._reported[x.name] for x in hosts if x.name in self._reported}
+        if not self._clearing:
+            self._loaded = state.position
+            self._clearing = Clearing(state.checks.turns_in_use(state.position))
+        reports = [self._reported.get(host.name, Checked()) for host in hosts]
+        kinds = dict.fromkeys(kind for each in reports for kind in each.turns)
+        parts = [
+            _turns_of(report, kinds, state.checks.since[host.hostname], state)
+            for host, report in zip(hosts, reports, strict=True)
+        ]
+        turns, before = oldest_of(parts), self._clearing.cleared
+        if turns:
+            self._clearing.add(turns)
+        lapsed = max((each.lapsed for each in reports), default=0)
+        turns, lapsed = self._clearing.for_the_log(turns, lapsed, self._loaded)
+        # A piece of some turn was taken after all work on the steps before that one.
+        cleared = self._clearing.cleared - 1 if self._clearing.cleared > before else None
+        moved = {kind: x for kind, x in turns.items() if x != state.checks.turns.get(kind)}
+        passed = Passed(self._agreed, cleared, moved, min(lapsed, state.position + 1))
+        self._agreed = 0
+        return passed if passed != Passed(0) else None
+
+
+def _turns_of(report: Checked, kinds: Iterable[str], since: int, state: RunState) -> Turns:
+    """A host has had the log's turns, and needs none for the steps up to its machine's `since`.
+
+    None is past the log's position, so that a host which is logged meanwhile is given none.
+    """
+    turns = {}
+    for kind in kinds:
+        pairs = zip(
+            report.turns.get(kind, (report.others,) * 3),
+            state.checks.turns.get(kind, NEVER),
+            strict=True,
+        )
+        a, b, c = (min(max(own, logged, since), state.position) for own, logged in pairs)
+        turns[kind] = a, b, c
+    return turns
