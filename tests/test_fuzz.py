@@ -40,6 +40,7 @@ from tests import fuzzed_frames
 from tests.audit.runs import contents, make_run
 from tests.data import writers
 from tests.mutations import NUMBERS, mutate_bytes, mutate_json
+from tests.transport.test_mesh import encrypted
 
 MEMORY = 2 << 30
 SECONDS_A_ROUND = 10
@@ -152,10 +153,8 @@ def token_files(folder, choose):
 
 def wire_frames(_, choose):
     payloads = [b"first", b"", bytes(range(200))]
-    sound, signer = [], frames.Signer(frames.Keys().sending)
-    for step, payload in enumerate(payloads):
-        signer.sign(header := frames.unsigned_header(frames.Tag(1, step, 0), [memoryview(payload)]))
-        sound.append(bytes(header) + payload)
+    cipher = frames.Cipher(frames.Keys().sending)
+    sound = [encrypted(cipher, frames.Tag(1, step, 0), each) for step, each in enumerate(payloads)]
 
     class Receiver:
         limit = 1 << 20
@@ -172,10 +171,10 @@ def wire_frames(_, choose):
 
     def attempt():
         stream, receiver = mutate_bytes(choose, b"".join(sound)), Receiver()
-        if choose.random() < 0.3:  # A size that passes the header's own checksum
-            fields = np.array([1, 0, 0, choose.choice(NUMBERS) % 2**64, 0, 0, 0, 0], "<u8")
-            frames.Signer(frames.Keys().sending).sign(fields.view(np.uint8).data)
-            stream = fields.tobytes() + stream
+        if choose.random() < 0.3:  # A size that passes the header's own checksum. 0 would be sound.
+            fields = np.array([1, 0, 0, choose.choice(NUMBERS) % 2**64 or 1], "<u8")
+            cipher = frames.Cipher(frames.Keys().sending)
+            stream = bytes(cipher.encrypt_record([fields.tobytes()])) + stream
         ours, theirs = socket.socketpair()
         with ours, theirs, closing(Loop()) as loop:
             theirs.sendall(stream[:60_000])

@@ -179,9 +179,7 @@ def test_train_listens_on_loopback_and_strangers_there_get_and_disturb_nothing(r
     run.goes_on()
     addresses = listening(session(launcher.pid))
     assert [address.ip for address in addresses] == ["127.0.0.1"] * 6
-    huge = bytes(frames.unsigned_header(frames.Tag(), [memoryview(bytes(1))])).replace(
-        b"\1\0\0\0", b"\xff" * 4
-    )
+    huge = bytes(frames.Cipher(frames.Keys().sending).encrypt_record([bytes(24) + b"\xff" * 8]))
     with ExitStack() as stack:
         noisy = []
         for address in addresses:

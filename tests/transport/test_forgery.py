@@ -1,4 +1,4 @@
-"""Whoever can change the packets between two hosts, but lacks their secret, can alter no frame."""
+"""Whoever can change the packets between two hosts, but lacks their secret, can't use them."""
 
 import socket
 import threading
@@ -11,7 +11,7 @@ from samebits.transport.addresses import address_of
 from samebits.transport.mesh import PeerLost
 from tests.transport.test_mesh import Network
 
-SIZE = frames.HEADER_BYTES + len(b"first")
+SIZE = frames.HEADER_BYTES + len(b"first") + 16
 
 
 def tapped(stack, change):
@@ -52,3 +52,33 @@ def test_a_frame_of_another_connection_is_refused():
         tapped(stack, lambda sent: recorded.extend(sent) or sent)
     with ExitStack() as stack, pytest.raises(PeerLost, match="checksum"):
         tapped(stack, lambda _: recorded)
+
+
+def test_the_relay_sees_no_payload_and_no_size():
+    recorded = []
+    with ExitStack() as stack:
+        tapped(stack, lambda sent: recorded.extend(sent) or sent)
+    assert not any(clear in b"".join(recorded) for clear in (b"first", b"other", b"\5\0\0\0\0\0"))
+
+
+def test_no_record_is_encrypted_as_another_though_the_key_changes(monkeypatch):
+    monkeypatch.setattr(frames, "RECORDS_A_KEY", 3)
+    monkeypatch.setattr(frames, "RECORD_BYTES", 32)
+    zeros = [memoryview(bytes(32 * 20))]
+    records = [each[-1] for each in frames.Cipher(bytes(32)).encrypt(frames.Tag(), zeros)]
+    assert len({bytes(record[:32]) for record in records}) == 20
+    with ExitStack() as stack:
+        assert tapped(stack, lambda sent: sent) == [b"first", b"other"]
+
+
+@pytest.mark.parametrize("order", [(1, 0, 2), (0, 0, 2), (0, 2)])
+def test_no_record_of_a_frame_can_be_moved_repeated_or_dropped(order):
+    with ExitStack() as stack:
+        network = Network(stack, 2)
+        receiver, sock = network.start(1), network.prove(1, 0)
+        sent = network.frame(bytes(3 * frames.RECORD_BYTES), receiver._tag(1, "x"))
+        size, start = frames.RECORD_BYTES + 16, frames.HEADER_BYTES
+        with suppress(ConnectionError):
+            sock.sendall(sent[:start] + b"".join(sent[start + at * size :][:size] for at in order))
+        with pytest.raises(PeerLost, match="checksum"):
+            receiver.receive(0, 1, "x").wait()

@@ -48,8 +48,12 @@ def test_a_rank_that_reads_nothing_for_many_time_outs_keeps_its_link(pair, mute)
     assert not network.failures
     if mute:
         sock.setsockopt(socket.SOL_SOCKET, _DETACH_FILTER, 0)
+    cipher, got = frames.Cipher(network.keys.receiving), bytearray(b"?" * SIZE)
     with sock.makefile("rb") as stream:
-        assert stream.read(frames.HEADER_BYTES + SIZE)[frames.HEADER_BYTES :] == bytes(SIZE)
+        header = cipher.decrypt_header(stream.read(frames.HEADER_BYTES), SIZE)
+        for record in cipher.decrypt_payload(header, [memoryview(got)]):
+            stream.readinto(record)
+    assert got == bytes(SIZE)
     sending.wait()
 
 

@@ -25,6 +25,10 @@ def credentials(rank):
     return frames.Credentials(key, RankKeys.of_secret(SECRET, 0).pair)
 
 
+def encrypted(cipher, tag, payload):
+    return b"".join(map(b"".join, cipher.encrypt(tag, link.views([payload]))))
+
+
 class Network:
     def __init__(self, stack, size):
         self._stack = stack
@@ -60,18 +64,17 @@ class Network:
             if said is not None:
                 said.append(data)
 
-        for (view,) in self.greet(credentials(rank), number, rank, say):
+        for view in self.greet(credentials(rank), number, rank, say):
             sock.recv_into(view, 0, socket.MSG_WAITALL)
         return sock
 
     def greet(self, *arguments):
-        self._signer = frames.Signer((yield from frames.greet(*arguments)).keys.sending)
+        self.keys = (yield from frames.greet(*arguments)).keys
+        self._cipher = frames.Cipher(self.keys.sending)
 
     def frame(self, payload, tag=None):
         """The next one for the socket that last passed the handshake."""
-        header = frames.unsigned_header(tag or frames.Tag(), link.views([payload]))
-        self._signer.sign(header)
-        return bytes(header) + payload
+        return encrypted(self._cipher, tag or frames.Tag(), payload)
 
 
 @pytest.fixture
@@ -269,7 +272,7 @@ def test_idle_strangers_are_bounded_in_number_and_time(network, monkeypatch):
 def test_a_flood_of_strangers_doesnt_push_out_a_peer_in_mid_proof(network, monkeypatch):
     monkeypatch.setattr(link, "MAX_STRANGERS", 4)
     b, sock = network.start(1), network.connect(1)
-    for (view,) in network.greet(credentials(1), 0, 1, sock.sendall):
+    for view in network.greet(credentials(1), 0, 1, sock.sendall):
         sock.recv_into(view, 0, socket.MSG_WAITALL)
         strangers = [network.connect(1) for _ in range(10)]
         assert heard(strangers[0]) == b""
@@ -279,7 +282,7 @@ def test_a_flood_of_strangers_doesnt_push_out_a_peer_in_mid_proof(network, monke
 
 def test_a_peer_that_is_starved_in_mid_proof_keeps_its_link(network):
     b, sock = network.start(1, timeout=1), network.connect(1)
-    for (view,) in network.greet(credentials(1), 0, 1, sock.sendall):
+    for view in network.greet(credentials(1), 0, 1, sock.sendall):
         assert sock.recv_into(view, 0, socket.MSG_WAITALL)
         assert heard(network.connect(1)) == b""  # so a time-out has passed
     sock.sendall(network.frame(b"late", b._tag(0, "x")))
@@ -310,7 +313,7 @@ def test_a_dialer_that_is_starved_between_two_hang_ups_dials_again(network):
     assert b.receive(0, 1, "x").wait() == b"late"
 
 
-@pytest.mark.parametrize("bit", range(0, 8 * (frames.HEADER_BYTES + 8), 29))
+@pytest.mark.parametrize("bit", range(0, 8 * (frames.HEADER_BYTES + 8 + 16), 29))
 def test_a_flipped_bit_anywhere_in_a_frame_is_caught(network, bit):
     b = network.start(1)
     transfer, sock = b.receive(0, 0, "x", [bytearray(8)]), network.prove(1, 0)
@@ -358,7 +361,8 @@ def test_frames_that_come_together_are_told_apart_wherever_a_read_ends(network, 
 
 def test_nothing_is_delivered_from_behind_a_damaged_frame(network):
     b, sock = network.start(1), network.prove(1, 0)
-    behind, damaged = b.receive(0, 0, "y"), network.frame(b"bytes", b._tag(0, "x"))[:-1] + b"!"
+    behind, damaged = b.receive(0, 0, "y"), bytearray(network.frame(b"bytes", b._tag(0, "x")))
+    damaged[-1] ^= 1
     sock.sendall(damaged + network.frame(b"sound", b._tag(0, "y")))
     with pytest.raises(PeerLost, match="checksum"):
         behind.wait()

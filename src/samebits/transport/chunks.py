@@ -12,10 +12,10 @@ from typing import NamedTuple
 import numpy as np
 
 from samebits.system.loop import Callback, Loop
-from samebits.transport.frames import BadFrame, Header, Tag
-from samebits.transport.link import MEMORY_BYTES, Link, cut, views
+from samebits.transport.frames import RECORD_BYTES, BadFrame, Header, Tag, cut
+from samebits.transport.link import MEMORY_BYTES, Link, views
 
-CHUNK_BYTES = 512 << 10
+CHUNK_BYTES = RECORD_BYTES
 MAX_HEADER_BYTES = 16 << 20
 MAX_PAYLOAD_BYTES = MEMORY_BYTES
 _CHUNKS_IN_A_ROW = 4  # then the loop's other sockets and timers get a turn
@@ -51,6 +51,7 @@ class Channel:
     ) -> None:
         self.link, self.moves = link, 0
         link.receiver = self
+        link.unsent_limit = CHUNK_BYTES
         self._loop, self._on_message, self._on_close = loop, on_message, on_close
         self._urgent: deque[Iterator[tuple[Tag, list[memoryview]]]] = deque()
         self._bulk: deque[Iterator[tuple[Tag, list[memoryview]]]] = deque()

@@ -16,7 +16,7 @@ from typing import Protocol
 from samebits.system.loop import Callback, Loop
 from samebits.transport import frames
 from samebits.transport.addresses import Address
-from samebits.transport.frames import BadFrame, Credentials, Header, Keys, Reader, Signer, Tag
+from samebits.transport.frames import BadFrame, Cipher, Credentials, Header, Keys, Reader, Tag
 from samebits.transport.liveness import Liveness, tune
 
 MEMORY_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
@@ -26,7 +26,6 @@ PROOF_TIME_OUTS = 40  # for a dialer that has its answer; the slowest that we ha
 FEWEST_DIALS = 8  # a starved dialer can use up the whole time-out on one
 PATIENCE_GROWTH = 4  # from one unanswered dial to the next
 _MIN_RTT = struct.Struct("148xI")  # in linux/tcp.h's tcp_info, in microseconds
-_MAX_BUFFERS = 512  # in one system call; the kernel's limit is 1,024
 _READ_AHEAD = 16 << 10  # past a header: copying this much costs less than a second system call
 _READS_IN_A_ROW = 64  # then the loop's other sockets and timers get a turn
 
@@ -42,37 +41,6 @@ class Receiver(Protocol):
     def closed(self, link: "Link", reason: str) -> None: ...
 
 
-class _Buffers:
-    """What is left to send, or to fill, and its `size` in bytes."""
-
-    __slots__ = ("parts", "size")
-
-    def __init__(self, parts: list[memoryview]) -> None:
-        self.parts, self.size = parts, sum(map(len, parts))
-
-    def advance(self, count: int) -> None:
-        self.size -= count
-        if not self.size:
-            return
-        parts, whole = self.parts, 0
-        while count >= len(parts[whole]):
-            count -= len(parts[whole])
-            whole += 1
-        self.parts = [parts[whole][count:], *parts[whole + 1 :]]
-
-    def fill(self, data: memoryview) -> memoryview:
-        """Returns what is left over of `data`."""
-        count = min(len(data), self.size)
-        for part in self.parts:
-            if len(part) > len(data):
-                part[: len(data)] = data
-                self.advance(count)
-                return data[:0]
-            part[:], data = data[: len(part)], data[len(part) :]
-        self.size = 0
-        return data
-
-
 class Link:
     """Frames sent before the link is open wait their turn. `send` is for any thread."""
 
@@ -84,14 +52,18 @@ class Link:
         self.refused = False  # nothing listens at the address, or nothing that has the secret
         self.receiving_seconds = 0.0  # between frames' headers and their ends
         self.received_bytes = 0
+        self.unsent_limit = 0  # of the bytes that wait in the kernel, where nothing can pass them
+        # Given the keys and the bytes so far, it reads on if the first header can't be decrypted.
+        self.read_otherwise: Callable[[Keys, bytes], Reader[None]] | None = None
         self._loop = loop
         self._sock: socket.socket | None = None
         self._closed = self._blocked = self._at_header = False
         self._lock = threading.Lock()
-        self._outgoing: deque[tuple[_Buffers, Callback | None]] = deque()
-        self._incoming = _Buffers([])
+        self._outgoing: deque[tuple[Iterator[list[memoryview]], Callback | None]] = deque()
+        self._unsent: list[memoryview] = []  # of the record that is being sent
+        self._incoming = memoryview(b"")  # what is left to fill
         self._reader = self._frames(Keys())
-        self._signer: Signer | None = None
+        self._cipher: Cipher
         self._redial: Callable[[str], None] | None = None
         self._peer_listens: tuple[Address, float] | None = None
 
@@ -174,12 +146,13 @@ class Link:
 
     def send(self, tag: Tag, parts: list[memoryview], sent: Callback | None = None) -> None:
         """Queue a frame. `sent` runs once the kernel has it all, and `parts` are free again."""
-        frame = _Buffers([frames.unsigned_header(tag, parts), *parts])
+
+        def records() -> Iterator[list[memoryview]]:
+            yield from self._cipher.encrypt(tag, parts)
+
         with self._lock:
             if not self._closed:
-                if self._signer:
-                    self._signer.sign(frame.parts[0])
-                self._outgoing.append((frame, sent))
+                self._outgoing.append((records(), sent))
                 if self.opened and not self._blocked:
                     self._write()
 
@@ -200,6 +173,7 @@ class Link:
         with self._lock:
             self._closed = True
             self._outgoing.clear()
+            self._unsent = []
             self._hang_up()
 
     def _hang_up(self) -> None:
@@ -207,7 +181,7 @@ class Link:
             self._loop.unwatch(self._sock)
             self._sock.close()
         self._sock = None
-        self._incoming = _Buffers([])
+        self._incoming = memoryview(b"")
 
     def _fail(self, reason: str) -> None:
         redial, self._redial = self._redial, None
@@ -221,7 +195,7 @@ class Link:
     def _attach(self, sock: socket.socket, reader: Reader[None]) -> None:
         self._sock, self._reader = sock, reader
         self._loop.watch(sock, self._ready)
-        self._incoming = _Buffers(next(reader))
+        self._incoming = next(reader)
 
     def _say(self, proof: bytes) -> None:
         """A part of the proof always fits an empty socket. The reader meets any failure."""
@@ -233,27 +207,30 @@ class Link:
     def _frames(self, keys: Keys) -> Reader[None]:
         if self._sock and self._peer_listens:
             Liveness(self._loop, self._sock, *self._peer_listens, self._fail)
+        if self._sock and self.unsent_limit:
+            self._sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, self.unsent_limit)
         with self._lock:
-            self._signer = Signer(keys.sending)
-            for waiting, _ in self._outgoing:
-                self._signer.sign(waiting.parts[0])
+            self._cipher = Cipher(keys.sending)
             self.opened = True
             self._write()
-        incoming = Signer(keys.receiving)
-        raw = bytearray(frames.HEADER_BYTES)
-        for_header = [memoryview(raw)]
+        incoming = Cipher(keys.receiving)
+        record = memoryview(bytearray(frames.HEADER_BYTES))
         while True:
             self._at_header = True
-            yield for_header
+            yield record
             self._at_header = False
-            header = incoming.check(raw, self.receiver.limit)
+            try:
+                header = incoming.decrypt_header(record, self.receiver.limit)
+            except BadFrame:
+                if self.read_otherwise:
+                    yield from self.read_otherwise(keys, bytes(record))
+                raise
+            self.read_otherwise = None
             parts, arrived = self.receiver.frame(self, header)
             if header.size:
                 began = time.perf_counter()
-                yield parts
+                yield from incoming.decrypt_payload(header, parts)
                 self.receiving_seconds += time.perf_counter() - began
-            if frames.checksum(parts) != header.checksum:
-                raise BadFrame(f"a frame of step {header.tag.step} failed its checksum")
             arrived()
 
     def _ready(self, events: int) -> None:
@@ -267,12 +244,12 @@ class Link:
         for _ in range(_READS_IN_A_ROW):
             if (sock := self._sock) is None:
                 return
-            incoming, data = self._incoming, b""
+            data = b""
             try:
                 if self._at_header:
                     count = len(data := sock.recv(_READ_AHEAD))
                 else:
-                    count = sock.recvmsg_into(incoming.parts[:_MAX_BUFFERS])[0]
+                    count = sock.recv_into(self._incoming)
             except BlockingIOError:
                 return
             except OSError as error:
@@ -285,9 +262,7 @@ class Link:
             if data:
                 self._hand_out(sock, memoryview(data))
             else:
-                incoming.advance(count)
-                if not incoming.size:
-                    self._resume()
+                self._advance(count)
             # Most likely nothing is left, and the loop calls again if there is.
             if len(data) < _READ_AHEAD:
                 return
@@ -295,14 +270,18 @@ class Link:
     def _hand_out(self, sock: socket.socket, data: memoryview) -> None:
         """Give the reader all that was read ahead, unless it ends the connection first."""
         while data and self._sock is sock:
-            data = self._incoming.fill(data)
-            if not self._incoming.size:
-                self._resume()
+            count = min(len(data), len(self._incoming))
+            self._incoming[:count] = data[:count]
+            data = data[count:]
+            self._advance(count)
 
-    def _resume(self) -> None:
-        """The reader's buffers are full."""
+    def _advance(self, count: int) -> None:
+        """So many more bytes are in the reader's buffer."""
+        self._incoming = self._incoming[count:]
+        if self._incoming:
+            return
         try:
-            self._incoming = _Buffers(next(self._reader))
+            self._incoming = next(self._reader)
         except BadFrame as error:
             self._fail(str(error))
 
@@ -311,16 +290,21 @@ class Link:
         if self._sock is None:
             return
         while self._outgoing:
-            frame, sent = self._outgoing[0]
-            try:
-                count = self._sock.sendmsg(frame.parts[:_MAX_BUFFERS], (), socket.MSG_NOSIGNAL)
-            except OSError:  # It is full, or the reader drains it and then meets the same failure.
-                break
-            frame.advance(count)
-            if not frame.size:
+            records, sent = self._outgoing[0]
+            unsent = self._unsent = self._unsent or next(records, [])
+            if not unsent:
                 self._outgoing.popleft()
                 if sent:
                     sent()
+                continue
+            try:
+                count = self._sock.sendmsg(unsent, (), socket.MSG_NOSIGNAL)
+            except OSError:  # It is full, or the reader drains it and then meets the same failure.
+                break
+            while unsent and count >= len(unsent[0]):
+                count -= len(unsent.pop(0))
+            if unsent:
+                unsent[0] = unsent[0][count:]
         if self._blocked != bool(self._outgoing):
             self._blocked = not self._blocked
             self._loop.want_writes(self._sock, self._blocked)
@@ -405,21 +389,3 @@ def views(buffers: Sequence[object]) -> list[memoryview]:
     """The bytes of contiguous buffers, without a copy."""
     whole: Iterable[memoryview] = map(memoryview, buffers)  # type: ignore[arg-type]
     return [view.cast("B") for view in whole if view.nbytes]
-
-
-def cut(parts: Iterable[memoryview], size: int) -> Iterator[list[memoryview]]:
-    """The same bytes in pieces of `size`, but for the last."""
-    piece: list[memoryview] = []
-    room = size
-    for part in parts:
-        start = 0
-        while len(part) - start >= room:
-            yield [*piece, part[start : start + room]]
-            start += room
-            piece = []
-            room = size
-        if start < len(part):
-            piece.append(part[start:])
-            room -= len(part) - start
-    if piece:
-        yield piece

@@ -1,6 +1,5 @@
 """Tagged, asynchronous sends and receives between the ranks of one generation."""
 
-import os
 import socket
 import threading
 import time
@@ -18,7 +17,7 @@ from samebits.system.timeline import Timeline
 from samebits.transport.addresses import Address
 from samebits.transport.frames import BadFrame, Credentials, Header, Tag, derive_key
 from samebits.transport.key_pairs import KeyPair
-from samebits.transport.link import Link, Listener, views
+from samebits.transport.link import MEMORY_BYTES, Link, Listener, views
 from samebits.transport.window import Window
 
 Item = TypeVar("Item")
@@ -102,7 +101,7 @@ class Mesh:
     `keys`, whoever has the secret can pass for any rank.
     """
 
-    limit = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    limit = MEMORY_BYTES
 
     def __init__(
         self,

@@ -9,6 +9,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from samebits.cluster.host.store_client import StoreClient
+from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.actions import (
     Exit,
     Gone,
@@ -21,6 +22,7 @@ from samebits.cluster.protocol.actions import (
 from samebits.cluster.protocol.agent import Agent, Setup
 from samebits.cluster.protocol.plans import Orders, Peer
 from samebits.cluster.protocol.requests import Request
+from samebits.cluster.protocol.terms import is_older
 from samebits.config import Checkpoints, Cluster, Settings
 from samebits.errors import Unavailable
 from tests.cluster.simulation.disk import Disk, Mount
@@ -148,6 +150,7 @@ class Host:
             full_bytes=world.full_bytes,
         )
         self.last_step = setup.last_step
+        self.protocol = setup_fields.get("terms", setup.terms).protocol
         self.agent = Agent(replace(setup, **setup_fields))
         self.store = Mount(world.disk, self._store_fault, world.rng).store
         self.store_client = StoreClient(self.store, spec, {}, BLOCKS)
@@ -266,5 +269,16 @@ class Host:
                 self.deliver(Gone(address))
         elif (self.address, address, "lose") not in world.cuts:
             for _, envelope in link:
-                world.listening[address].deliver(envelope)
+                if self._can_say(envelope, world.listening[address]):
+                    world.listening[address].deliver(envelope)
         link.clear()
+
+    def _can_say(self, envelope, other):
+        """Releases up to protocol 12 have no cipher. Later ones read only their greeting."""
+        if self.encrypts == other.encrypts:
+            return True
+        return other.encrypts and isinstance(envelope.body, m.Hello)
+
+    @property
+    def encrypts(self):
+        return not is_older(self.protocol, "13")

@@ -8,7 +8,6 @@ from samebits.layout.assignment import evenly
 from samebits.planning.costs import CostModel
 from samebits.training.totals import Totals
 from samebits.transport import window
-from samebits.transport.frames import checksum
 from samebits.transport.mesh import PeerLost
 from tests.training.harness import (
     gather,
@@ -33,12 +32,12 @@ def test_frames_keep_their_bytes_while_they_wait_in_line(monkeypatch):
         add, release, send = line.add, line.release, worker.mesh.send
 
         def adding(peer, size, frame):
-            added[id(frame)] = checksum(frame[2])
+            added[id(frame)] = b"".join(frame[2])
             add(peer, size, frame)
 
         def releasing(now):
             for frame, asks in release(now):
-                assert checksum(frame[2]) == added.pop(id(frame))
+                assert b"".join(frame[2]) == added.pop(id(frame))
                 yield frame, asks
 
         def sending(peer, step, op, buffers, bulk=False, **more):

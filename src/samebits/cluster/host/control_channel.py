@@ -3,12 +3,15 @@
 import socket
 import time
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 
 from samebits.cluster.host.gate import Gate, send
 from samebits.cluster.protocol.actions import Gone
-from samebits.cluster.protocol.messages import Envelope, Notice, Probe, Resign
+from samebits.cluster.protocol.messages import Envelope, Hello, Notice, Probe, Resign
+from samebits.cluster.protocol.terms import PROTOCOL
+from samebits.compat import clear_frames
 from samebits.system.loop import Callback, Loop
 from samebits.transport.addresses import Address
 from samebits.transport.frames import BadFrame, Credentials, Header, derive_key
@@ -58,15 +61,7 @@ class ControlChannel:
     def frame(self, link: Link, header: Header) -> tuple[list[memoryview], Callback]:
         self._gate.require_room(link, header.size)
         data = bytearray(header.size)
-
-        def arrived() -> None:
-            try:
-                envelope = self._decoder.decode(data)
-            except Exception as error:  # A stranger's bytes can make msgspec raise many kinds.
-                raise BadFrame(str(error)) from None
-            self._gate.on_envelope(link, envelope)
-
-        return views([data]), arrived
+        return views([data]), lambda: self._gate.on_envelope(link, self._decode(data))
 
     def closed(self, link: Link, reason: str) -> None:
         self._gate.on_closed(link)
@@ -90,7 +85,20 @@ class ControlChannel:
 
     def _welcome(self, link: Link) -> "ControlChannel":
         self._gate.on_accepted(link)
+        link.read_otherwise = partial(clear_frames.read, partial(self._on_clear_frame, link))
         return self
+
+    def _on_clear_frame(self, link: Link, data: bytes) -> None:
+        """A rolling upgrade counts the older hosts that call. Nothing else of theirs is heard."""
+        envelope = self._decode(data)
+        if isinstance(envelope.body, Hello) and envelope.body.terms.protocol != PROTOCOL:
+            self._gate.on_envelope(link, envelope)
+
+    def _decode(self, data: bytes | bytearray) -> Envelope:
+        try:
+            return self._decoder.decode(data)
+        except Exception as error:  # A stranger's bytes can make msgspec raise many kinds.
+            raise BadFrame(str(error)) from None
 
     def _dial(self, address: str) -> Link:
         link = self._links[address] = Link(self._loop, self)

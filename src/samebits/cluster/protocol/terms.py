@@ -13,7 +13,7 @@ from samebits.store.log.entries import Checkpoint, RunState
 
 # Raise this in each release, so that its hosts know an older one's job. A change to the fields of a
 # message between agents makes a new `PROTOCOL` by itself, but not a newer one.
-VERSION = 12
+VERSION = 13
 # A host uses this before it has met any other, so it can't take the job's value.
 TIMEOUT = "cluster.timeout"
 
