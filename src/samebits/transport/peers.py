@@ -30,7 +30,12 @@ IN_FLIGHT_BYTES = 64 << 20
 PEER_BYTES = 16 << 20
 LEAST_REQUEST_BYTES = 16 << 10  # which limits their number too
 TICK_SECONDS = 0.25
-SILENT_TICKS = 4  # without a move, after which a peer's part of the common limit is refunded
+# After so many without a move, a peer's part of the common limit is refunded. After as many
+# without a byte, its requests wait until it is heard again.
+SILENT_TICKS = 4
+# A link that replaces a failed one shows that it works by an answer, or by bytes in so many ticks.
+# One pong is too little, since a broken path may pass only small packets.
+TICKS_TO_RECOVER = 6
 
 
 @dataclass(slots=True)
@@ -59,6 +64,8 @@ class _Peer:
     moves: int = 0
     still: int = 0  # since a message last moved
     unheard: int = 0  # since a byte last came, while one was awaited
+    in_vain: int = 0  # the same, since its link last worked
+    to_recover: int = 0
     failed: bool = False  # in this tick, so that it is not dialed again before the next
 
 
@@ -84,6 +91,7 @@ class Peers:
         self._loop, self._me, self._timeout, self._on_request = loop, me, timeout, on_request
         self._secret, self._pair, self._fleet = secret, pair, fleet
         self._tick_seconds = min(TICK_SECONDS, timeout / 8)
+        self._patience = int(timeout / self._tick_seconds) + 2  # the first tick may come at once
         self._members: dict[str, tuple[Address, bytes]] = {}
         self._names: dict[int, str] = {}
         self._peers: dict[str, _Peer] = {}
@@ -141,7 +149,7 @@ class Peers:
 
     def stalled(self) -> tuple[str, ...]:
         """The members that this host has waited for in vain for the time-out, until they answer."""
-        return tuple(sorted(name for name, peer in self._peers.items() if self._is_stalled(peer)))
+        return tuple(sorted(x.name for x in self._peers.values() if x.in_vain >= self._patience))
 
     def close(self) -> None:
         """Hang up on everybody. The caller closes the listening socket."""
@@ -164,14 +172,14 @@ class Peers:
         if not peer.queue or peer.failed or self._closed:
             return False
         full = peer.in_flight >= PEER_BYTES or self._in_flight >= IN_FLIGHT_BYTES
-        if not peer.queue[0].urgent and (full or peer.still >= SILENT_TICKS):
+        if not peer.queue[0].urgent and (full or peer.unheard >= SILENT_TICKS):
             return False
         request, number = peer.queue.popleft(), next(self._numbers)
         del self._turns[peer]
         if peer.queue:
             self._turns[peer] = None
         peer.started[number] = request
-        self._account(peer, request.cost, peer.still)
+        self._account(peer, request.cost, 0 if request.cost else peer.still)
         self._dial(peer)
         if request.nbytes:
             made = self._makers.submit(request.payload)
@@ -233,12 +241,10 @@ class Peers:
     def _answered(self, peer: _Peer, _: Channel, answer: Message) -> None:
         if answer.number not in peer.started:
             raise BadFrame("it answered a request that nobody had made")
-        peer.unheard = 0
+        peer.unheard = peer.in_vain = peer.to_recover = 0
         self._end(peer, answer.number).on_answer(bytes(answer.header), answer.payload)
 
     def _link_failed(self, peer: _Peer, _: Channel) -> None:
-        if peer.started:
-            peer.unheard = max(peer.unheard, 1)
         self._fail(peer)
         self._release()
 
@@ -247,6 +253,8 @@ class Peers:
             peer.channel.close()
         peer.channel = None
         peer.failed = True
+        if peer.started or peer.queue or peer.in_vain:
+            peer.to_recover = TICKS_TO_RECOVER
         for request in (*peer.started.values(), *peer.queue):
             self._loop.soon(request.on_failure)
         peer.started.clear()
@@ -290,21 +298,20 @@ class Peers:
         peer.moves = moves
         if heard:
             peer.unheard = 0
-        elif peer.started or peer.unheard:
+            peer.to_recover = max(peer.to_recover - 1, 0)
+            if not peer.to_recover:
+                peer.in_vain = 0
+        if not (peer.started or peer.queue or peer.in_vain or peer.to_recover):
+            return
+        if not heard:
             peer.unheard += 1
-            if peer.unheard % self._ticks_in_timeout == 0:
+            peer.in_vain += 1
+            if peer.unheard % self._patience == 0:
                 self._fail(peer)
                 return
-            self._dial(peer)
-            if peer.channel:
-                peer.channel.ping()
-
-    @property
-    def _ticks_in_timeout(self) -> int:
-        return int(self._timeout / self._tick_seconds) + 1
-
-    def _is_stalled(self, peer: _Peer) -> bool:
-        return peer.unheard >= self._ticks_in_timeout
+        self._dial(peer)
+        if peer.channel:
+            peer.channel.ping()
 
     def _credentials(self, listener: str) -> Credentials:
         key = derive_key(self._secret, f"fleet {self._fleet} host {listener}")
