@@ -53,6 +53,7 @@ def small_parts(monkeypatch):
     monkeypatch.setattr(state, "STRETCH_VALUES", 5000)
     monkeypatch.setattr(state, "LEAST_FILE_BYTES", 1000)
     monkeypatch.setattr(update, "TILED_SIDE", 128)
+    monkeypatch.setattr(update, "LARGE_VALUES", 1000)
 
 
 @cache

@@ -21,6 +21,7 @@ from samebits.fleet.transfers import HandedShard
 from samebits.graph.blocks import blocks_of
 from samebits.job import Job
 from samebits.optim import optimizer
+from samebits.optim.optimizer import Floats
 from samebits.optim.state_shards import StateShard
 from samebits.store.backends.files import Buffer, Store, as_bytes
 from samebits.store.checkpoints.frozen import FrozenWeights
@@ -141,15 +142,14 @@ class Rebuilder:
         return found
 
     def _initial(self, shard: StateShard) -> State:
-        job, info = self._job, shard.info
-        state = State(job.spec, shard, 0, self._memory)
-        for stretch in state.stretches:
-            arrays = [each[state.rows_of(stretch)] for each in state.arrays]
-            arrays[0][...] = job.initial_rows(info, stretch.rows.start, stretch.rows.stop)
-            optimizer.begin(job.spec, info, arrays)
-            state.seal_next()
+        def write(index: int, arrays: list[Floats]) -> None:
+            rows = state.stretches[index].rows
+            arrays[0][...] = self._job.initial_rows(shard.info, rows.start, rows.stop)
+            optimizer.begin(self._job.spec, shard.info, arrays)
             self._workers.note_move()
-        return state
+
+        state = State(self._job.spec, shard, 0, self._memory)
+        return state.fill(write)
 
     def _base(self, shard: StateShard, chain: Chain) -> State:
         def read(*arguments: Any) -> None:

@@ -7,9 +7,10 @@ likes. journal/fleet-owner.md compares that with an update in place.
 import math
 import threading
 import weakref
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
-from itertools import accumulate
+from itertools import accumulate, starmap
+from typing import Any
 
 import numpy as np
 from xxhash import xxh3_64
@@ -32,6 +33,8 @@ from samebits.zero.working_copy import check_rounding
 STRETCH_VALUES = 8 * BLOCK_ELEMENTS  # that are checked, updated and hashed while they are in cache
 LEAST_FILE_BYTES = 1 << 20
 UNHASHED = Hashes(b"", (b"", b""))
+
+Map = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]  # as `map` is
 
 
 class Memory:
@@ -66,8 +69,8 @@ def stretches_of(shard: StateShard) -> list[BlockRun]:
 class State:
     """The `arrays` of `optimizer.state_shapes`, end to end in `data`.
 
-    Its maker fills and seals each of its `stretches` in turn. Unless that is only on the way to a
-    later step, it then has `hashes`.
+    Its maker must `fill` or `seal` it. It then has `hashes`, unless it is only on the way to a
+    later step's.
     """
 
     def __init__(
@@ -82,33 +85,40 @@ class State:
         self.stretches = stretches_of(shard)
         self.hashes = UNHASHED
         self._checksums: list[int] = []
-        self._digest = digest.add([])
-        self._hashers = [hashes.WeightsHasher() for _ in range(2 * is_hashed)]
+        self._is_hashed = is_hashed
         self._converted: weakref.WeakValueDictionary[int, Array] = weakref.WeakValueDictionary()
         self._converting = threading.Lock()
 
     def rows_of(self, stretch: BlockRun) -> slice:
         return self.shard.within(stretch.rows.start, stretch.rows.stop)
 
-    def seal_next(self) -> None:
-        """Takes the checksum and the hashes of the next stretch, which has its final values."""
-        stretch = self.stretches[len(self._checksums)]
-        arrays = self._arrays_of(stretch)
-        self._checksums.append(_checksum(arrays))
-        if not self._hashers:
-            return
-        blocks = self.shard._replace(blocks=stretch).by_block(arrays)
-        self._digest += digest.add(digest.of_block(*block) for block in blocks.items())
-        for later, hasher in enumerate(self._hashers):
-            hasher.add(self._weights(arrays, later))
-        if len(self._checksums) == len(self.stretches):
-            first, second = (x.finish(self.quanta(later)) for later, x in enumerate(self._hashers))
-            self.hashes = Hashes(self._digest.tobytes(), (first, second))
+    def fill(self, write: Callable[[int, list[Array]], None], each: Map = map) -> "State":
+        """Has `write` give each stretch its values, and takes its hashes while it is in cache."""
+
+        def fill_stretch(index: int) -> tuple[int, digest.Partial, list[Array]]:
+            stretch = self.stretches[index]
+            write(index, arrays := self._arrays_of(stretch))
+            blocks = self.shard._replace(blocks=stretch).by_block(arrays) if hashers else {}
+            weights = [self._weights(arrays, later) for later in range(len(hashers))]
+            return _checksum(arrays), digest.add(starmap(digest.of_block, blocks.items())), weights
+
+        total, hashers = (
+            digest.add([]),
+            [hashes.WeightsHasher() for _ in range(2 * self._is_hashed)],
+        )
+        for checksum, part, weights in each(fill_stretch, range(len(self.stretches))):
+            self._checksums.append(checksum)
+            total += part
+            for hasher, rows in zip(hashers, weights, strict=True):
+                hasher.add(rows)
+        if hashers:
+            first, second = (x.finish(self.quanta(later)) for later, x in enumerate(hashers))
+            self.hashes = Hashes(total.tobytes(), (first, second))
+        return self
 
     def seal(self) -> "State":
-        for _ in self.stretches:
-            self.seal_next()
-        return self
+        """`fill`, for arrays that have their values already."""
+        return self.fill(lambda index, arrays: None)
 
     def check_copy(self, index: int, arrays: Sequence[Array]) -> None:
         """Raises unless these are the rows of that stretch as they were written."""

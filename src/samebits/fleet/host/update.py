@@ -1,13 +1,16 @@
 """From a shard's state to the next step's, for an owner and for an heir that goes forward."""
 
 import copy
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from functools import partial
+from operator import call
+from typing import Any
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
-from samebits.fleet.host.state import Memory, State
+from samebits.fleet.host.state import Map, Memory, State
 from samebits.fleet.host.workers import TILE, Workers
 from samebits.optim import matrices, muon, newton_schulz, optimizer
 from samebits.optim.optimizer import Decision
@@ -43,44 +46,47 @@ class Updater:
         if not info.trainable:
             old.check()
             return with_step(old, decision.step)
+        each: Map = self._on_all_cores if _is_large(spec, old.shard) else map
         is_matrix = decision.applies and optimizer.is_muon(spec, info)
-        directions = self._directions(spec, old, decision, gradient) if is_matrix else None
-        new = State(spec, old.shard, decision.step, self._memory, is_hashed)
-        for index, rows in enumerate(map(old.rows_of, old.stretches)):
-            arrays, values, direction = [each[rows] for each in new.arrays], gradient(rows), None
+        directions = self._directions(spec, old, decision, gradient, each) if is_matrix else None
+
+        def write(index: int, arrays: list[Array]) -> None:
+            rows = old.rows_of(old.stretches[index])
             for array, source in zip(arrays, old.arrays, strict=True):
                 array[...] = source[rows]
             old.check_copy(index, arrays)
+            values, direction = gradient(rows), None
             if directions is not None:
                 direction = directions[rows]
                 optimizer.direction(spec, decision, None, arrays[1], values)
             optimizer.update(spec, info, decision, arrays, values, direction)
-            new.seal_next()
-        self._workers.note_move()
-        return new
+            self._workers.note_move()
 
-    def _directions(self, spec: Spec, old: State, decision: Decision, gradient: Gradient) -> Array:
-        shard = old.shard
-        directions = _words(shard.size).reshape(shard.shape)
-        for rows in map(old.rows_of, old.stretches):
+        return State(spec, old.shard, decision.step, self._memory, is_hashed).fill(write, each)
+
+    def _directions(
+        self, spec: Spec, old: State, decision: Decision, gradient: Gradient, each: Map
+    ) -> Array:
+        def write(rows: slice) -> None:
             momentum = old.arrays[1][rows].copy()
             optimizer.direction(spec, decision, directions[rows], momentum, gradient(rows))
-        for layer in matrices.layers_in(spec.graph, shard.info, directions):
+
+        directions = _words(old.shard.size).reshape(old.shard.shape)
+        list(each(write, map(old.rows_of, old.stretches)))
+        for layer in matrices.layers_in(spec.graph, old.shard.info, directions):
             if min(layer.shape) < TILED_SIDE:
                 muon.orthogonalize(layer)
-            else:
-                self._orthogonalize_in_tiles(layer, _is_large(spec, shard))
+                continue
+            scratch = _words(newton_schulz.scratch_elements(layer.shape))
+            for phase in newton_schulz.phases(layer, scratch, TILE_HEIGHT):
+                list(each(call, [partial(phase.compute, *tile) for tile in phase.tiles]))
+                self._workers.note_move()
         return directions
 
-    def _orthogonalize_in_tiles(self, matrix: Array, on_all_cores: bool) -> None:
-        scratch = _words(newton_schulz.scratch_elements(matrix.shape))
-        for phase in newton_schulz.phases(matrix, scratch, TILE_HEIGHT):
-            tiles = [partial(phase.compute, *tile) for tile in phase.tiles]
-            if on_all_cores:
-                tiles = [self._workers.cores.submit(tile, TILE).result for tile in tiles]  # type: ignore[misc]
-            for tile in tiles:
-                tile()
-            self._workers.note_move()
+    def _on_all_cores(self, work: Callable[[Any], Any], items: Iterable[Any]) -> Iterator[Any]:
+        futures = deque(self._workers.cores.submit(partial(work, item), TILE) for item in items)
+        while futures:
+            yield futures.popleft().result()
 
 
 def with_step(frozen: State, step: int) -> State:
