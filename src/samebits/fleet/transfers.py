@@ -63,11 +63,16 @@ class Offer(Struct, frozen=True, tag=True):
 
 
 class FetchWeights(Struct, frozen=True, tag=True):
-    """What `step` reads of a shard. The asker has what step `since` read, unless that is None."""
+    """What `step` reads of a shard. The asker has what step `since` read, unless that is None.
+
+    Step 2's quanta change with a commit that only one of the two may have heard of. So a host that
+    hasn't rows with that `hash` answers `Later`.
+    """
 
     shard: int
     step: int
     since: int | None = None
+    hash: bytes = b""
 
 
 class FetchShard(Struct, frozen=True, tag=True):

@@ -78,12 +78,13 @@ def fork_worker(
     set_up: Callable[[Loop, Tell, Callable[[BaseException], None]], Callback],
     report_of: Callable[[BaseException], object],
     inherited: Inherited | None,
+    obey: Tell = lambda _: None,
 ) -> Child:
     """A process that runs what `set_up(loop, tell, fail)` returns, and reports any error.
 
     No thread starts before `set_up`, so that it can pin them all. The process lives until it is
     killed: its peers may still be reading what it sent, and after an error they would take its
-    exit for a second failure.
+    exit for a second failure. Its parent sends None for its stacks, and `obey` gets anything else.
     """
 
     def main(sock: socket.socket) -> None:
@@ -91,8 +92,7 @@ def fork_worker(
         faulthandler.enable(2)
         sys.setswitchinterval(0.001)  # or a frame could wait 5 ms for the interpreter's lock
         loop = Loop()
-        # The one thing that a parent asks.
-        tell: Tell = Pipe(loop, sock, lambda _: tell(Stack(busy_stacks()))).send
+        tell: Tell = Pipe(loop, sock, lambda x: obey(x) if x else tell(Stack(busy_stacks()))).send
 
         def fail(error: BaseException) -> None:
             tell(report_of(error))

@@ -16,6 +16,7 @@ import msgspec
 from msgspec import Struct
 
 from samebits.cluster.host.activity import TICK, ActivityCounters
+from samebits.cluster.host.fleet_processes import FleetContext, fork_fleet
 from samebits.cluster.host.holding import Holding, new_slots
 from samebits.cluster.host.leaf_keeper import LeafKeeper
 from samebits.cluster.host.rank import Rank, RankContext, SharedOrders, Stopping
@@ -33,6 +34,7 @@ from samebits.cluster.protocol.messages import (
 from samebits.cluster.protocol.plans import Orders
 from samebits.config import Cluster
 from samebits.errors import Unavailable
+from samebits.fleet.messages import Table
 from samebits.job import Job
 from samebits.job.amended import Change
 from samebits.job.feeding import with_fed_rows
@@ -123,6 +125,7 @@ class ForkServer:
         self._copies: Sequence[WorkingCopy] = ()
         self._awaited: dict[WorkingCopy, int] = {}  # the all-gathers that the last step left open
         self._is_stopping = False
+        self._host_process: Pipe | None = None
         self._rotation = CpuRotation(loop, [])
         self._leaf_flops = 1.0
         self._activity = ActivityCounters(0)
@@ -132,7 +135,7 @@ class ForkServer:
         for child_monitor in self._child_monitors:
             child_monitor.check()
 
-    def _obey(self, message: Start | Orders | KillRanks | Wake) -> None:
+    def _obey(self, message: Start | Orders | Table | KillRanks | Wake) -> None:
         match message:
             case Start():
                 try:
@@ -147,6 +150,9 @@ class ForkServer:
                 if message.stop and not self._is_stopping:
                     self._is_stopping = True
                     self._watch_weights()
+            case Table() if self._host_process:
+                self._step = message.commit.step if message.commit else self._step
+                self._host_process.send(message)
             case KillRanks():
                 self._kill()
             case Wake():
@@ -163,6 +169,9 @@ class ForkServer:
             self._kill()
         self._orders = SharedOrders()
         self._orders.post(start.orders)
+        if plan.fleet:
+            self._start_fleet(message, job)
+            return
         layout = msgspec.convert(plan.layout, Layout)
         self._kept.take_over_state(plan.step if plan.chain else 0)  # A recheck has no chain.
         memory = HostMemory(
@@ -199,15 +208,54 @@ class ForkServer:
         self._stacks = dict.fromkeys(ranks, "")
         for rank, listener in zip(ranks, self._listeners, strict=False):
             child = Rank(context, rank, listener).fork(self._inherited)
-            lost = partial(self._lost, plan.generation, rank, child)
-            self._children.append(child)
-            self._pipes.append(Pipe(loop, child.sock, partial(self._collect, rank, len(ranks))))
-            self._child_monitors.append(ChildMonitor(loop, child, self._cluster.timeout, lost))
+            self._watch(f"rank {rank}", child, partial(self._collect, rank, len(ranks)))
         replicas = groupby(
             zip(ranks, self._children, strict=True), lambda pair: pair[0] // layout.tp
         )
         groups = [[child for _, child in replica] for _, replica in replicas]
         self._rotation = CpuRotation(loop, groups, layout.threads[start.host])
+
+    def _start_fleet(self, message: Start, job: Job) -> None:
+        """What lockstep's generations left is of no use to it, and it needs the memory."""
+        plan = message.action.plan
+        self._leaves.abandon()
+        self._kept, self._leaves = KeptMemory(), LeafKeeper()
+        gc.collect()
+        self._activity = ActivityCounters(plan.generation)
+        self._store.outages = self._orders.outages
+        context = FleetContext(
+            job,
+            self._store,
+            self._cluster,
+            message.secret,
+            message.pair,
+            plan,
+            plan.hosts[message.action.host],
+            self._listeners[0],
+            self._activity,
+        )
+        *ranks, host_process = fork_fleet(context, self._inherited)
+        self._stacks = dict.fromkeys(range(len(ranks) + 1), "")
+        for rank, child in enumerate(ranks):
+            self._watch(f"rank {rank}", child, partial(self._relay, rank))
+        self._watch("the host process", host_process, partial(self._relay, len(ranks)))
+        self._host_process = self._pipes[-1]
+
+    def _watch(self, who: str, child: Child, on_message: processes.Tell) -> None:
+        lost = partial(self._lost, self._generation, who, child)
+        self._children.append(child)
+        self._pipes.append(Pipe(self._loop, child.sock, on_message))
+        self._child_monitors.append(ChildMonitor(self._loop, child, self._cluster.timeout, lost))
+
+    def _relay(self, rank: int, message: object) -> None:
+        if isinstance(message, Stack):
+            self._stacks[rank] = message.text
+        elif not isinstance(message, Trouble):
+            self._agent.send(message)
+        elif message.kind == "damaged":
+            self._report(message)
+        else:
+            self._report(msgspec.structs.replace(message, step=self._step))
 
     def _report_activity(self, last: Activity) -> None:
         activity = self._activity.sample() if self._children else last
@@ -233,7 +281,7 @@ class ForkServer:
 
     def _kill(self) -> None:
         self._rotation.stop()
-        self._is_stopping = False
+        self._is_stopping, self._host_process = False, None
         self._copies, self._awaited = (), {}
         self._leaves.pause(self._cluster.timeout / 5)
         for child in self._children:
@@ -254,8 +302,8 @@ class ForkServer:
         self._kill()
         self.closed = True
 
-    def _lost(self, generation: int, rank: int, child: Child, how: str) -> None:
-        self._report(loss_of(generation, self._step, f"rank {rank}", child, how))
+    def _lost(self, generation: int, who: str, child: Child, how: str) -> None:
+        self._report(loss_of(generation, self._step, who, child, how))
 
     def _report(self, report: Report | Trouble) -> None:
         if isinstance(report, Stepped):
@@ -265,6 +313,8 @@ class ForkServer:
             )
         self._agent.send(report)
         self._leaves.hear(report)
+        if self._host_process:  # Other hosts then learn at once that this one is gone.
+            self._kill()
 
     def _collect(self, rank: int, ranks: int, report: Report | Trouble | Stack) -> None:
         if isinstance(report, Stack):

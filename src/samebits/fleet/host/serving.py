@@ -32,7 +32,10 @@ class WeightServer:
     def serve(self, request: FetchWeights, states: Sequence[State], reply: Reply) -> None:
         """Only a host that has heard of a commit asks for what the prepared state alone has."""
         step, since = request.step, request.since
-        if not (state := next((x for x in states if step - x.step in (1, 2)), None)):
+        reads = (
+            (x, x.hashes.weights[step - x.step - 1]) for x in states if step - x.step in (1, 2)
+        )
+        if not (state := next((x for x, hash in reads if request.hash in (hash, b"")), None)):
             reply(Later(), ())
             return
         if since is None or not (payload := self._difference(state, step, since)):

@@ -1,0 +1,81 @@
+"""Asks for shards' weights, a window at a time: of their owner, or else of any other host."""
+
+import random
+from collections import Counter, deque
+from collections.abc import Callable
+from typing import NamedTuple
+
+from samebits.fleet.host.requests import Requests
+from samebits.fleet.messages import Roster
+from samebits.fleet.transfers import Answer, FetchWeights, Weights
+from samebits.system.loop import Callback, Loop
+from samebits.system.spool import Bytes
+
+WINDOW_BYTES = 256 << 20  # that are on their way, or wait for a thread
+REFUND_SECONDS = 3.0  # after which a fetch without an answer holds up no other
+RETRY_SECONDS = 0.05
+DIFFERENCE = 0.25  # of the whole rows' bytes, about
+
+# The host, its answer and the payload, or None. Call the second once the payload has been used.
+Then = Callable[[tuple[str, Weights, Bytes] | None, Callback], None]
+
+
+class _Fetch(NamedTuple):
+    request: FetchWeights
+    nbytes: float
+    then: Then
+
+
+class Fetches:
+    def __init__(self, loop: Loop, me: str, requests: Requests) -> None:
+        self._loop, self._me, self._requests = loop, me, requests
+        self._roster = Roster((), ())
+        self._differences, self._wholes = deque[_Fetch](), deque[_Fetch]()
+        self._bytes = 0.0
+        self._refusals = Counter[int]()  # for each shard, in a row
+
+    def follow(self, roster: Roster) -> None:
+        self._roster = roster
+
+    def fetch(self, request: FetchWeights, whole_bytes: int, then: Then) -> None:
+        """Differences go first, or a joiner's first shards would be stale before its last came."""
+        if request.since is None:
+            self._wholes.append(_Fetch(request, whole_bytes, then))
+        else:
+            self._differences.append(_Fetch(request, DIFFERENCE * whole_bytes, then))
+        self._send_more()
+
+    def _send_more(self) -> None:
+        while self._bytes < WINDOW_BYTES and (waiting := self._differences or self._wholes):
+            self._send(waiting.popleft())
+
+    def _send(self, fetch: _Fetch) -> None:
+        shard, host = fetch.request.shard, self._source(fetch.request.shard)
+        counted, is_answered = fetch.nbytes, False
+        self._bytes += counted
+
+        def refund() -> None:
+            nonlocal counted
+            self._bytes -= counted
+            counted = 0
+            self._send_more()
+
+        def on_answer(answer: Answer | None, payload: Bytes) -> None:
+            nonlocal is_answered
+            is_answered = True
+            if isinstance(answer, Weights):
+                self._refusals.pop(shard, None)
+                fetch.then((host, answer, payload), refund)
+            else:
+                self._refusals[shard] += 1
+                self._loop.later(RETRY_SECONDS, lambda: fetch.then(None, refund))
+
+        self._loop.later(REFUND_SECONDS, lambda: None if is_answered else refund())
+        self._requests.ask(host, fetch.request, on_answer, urgent=fetch.request.since is not None)
+
+    def _source(self, shard: int) -> str:
+        owner = self._roster.owners[shard].host
+        if owner and self._refusals[shard] % 2 == 0:
+            return owner
+        others = [x.name for x in self._roster.members if x.name not in (owner, self._me)]
+        return random.choice(others or [owner or self._me])

@@ -1,0 +1,240 @@
+"""The frames of this host's leaves, which it brings to every owner that their shards get.
+
+A frame is sent from memory. Once it is delivered, it is only kept in case its owner is lost. So
+when memory is short it goes to the disk, and if that is slow or full, it is given up.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+
+from samebits.fleet import coding
+from samebits.fleet.host.requests import Requests
+from samebits.fleet.host.threads import Threads
+from samebits.fleet.messages import Ownership, Serial, TryId
+from samebits.fleet.transfers import Answer, Deliver, Done, Frame, Lacking, Offer
+from samebits.system.loop import Callback, Loop
+from samebits.system.spool import Bytes, Lost, Spool, Spooled
+
+RETRY_SECONDS = 0.1
+# Shares of its memory, past which frames go to the disk, and delivered ones are given up.
+SPILLING, DROPPING = 0.5, 0.75
+_WRITE_BYTES = 16 << 20  # at a time
+
+
+@dataclass(eq=False)
+class Parcel:
+    """One leaf's frames. It `is_lost` once an owner lacks one that is no longer here."""
+
+    id: TryId
+    frames: list["Kept"] = field(default_factory=list)
+    released: int = 0  # The frames after so many may not leave yet.
+    is_lost: bool = False
+    is_discarded: bool = False
+
+
+@dataclass(eq=False)
+class Kept:
+    parcel: Parcel
+    frame: Frame
+    payload: Bytes | None
+    spooled: Spooled | None = None
+    is_new: bool = True
+    asking: Serial | None = None  # the tenure whose owner has yet to answer about it
+    delivered: Serial | None = None  # to this tenure
+
+
+class Outbox:
+    """`changed` is called when a parcel is lost, and when `is_full` may have changed."""
+
+    def __init__(
+        self,
+        loop: Loop,
+        requests: Requests,
+        memory_bytes: int,
+        spool: Spool,
+        disk: Threads,
+        changed: Callback,
+    ) -> None:
+        self._loop, self._requests, self._changed = loop, requests, changed
+        self._memory_bytes, self._spool, self._disk = memory_bytes, spool, disk
+        self._owners: Sequence[Ownership] = ()
+        self._by_shard: dict[int, dict[Kept, None]] = defaultdict(dict)  # released, in order
+        self._retries: set[int] = set()
+        # Those in memory, by whether they are delivered and then by step, the oldest first.
+        self._in_memory: dict[tuple[bool, int], dict[Kept, None]] = defaultdict(dict)
+        self._bytes = 0
+        self._is_writing = False
+
+    @property
+    def is_short(self) -> bool:
+        return self._bytes > DROPPING * self._memory_bytes
+
+    @property
+    def is_full(self) -> bool:
+        return self._bytes > self._memory_bytes
+
+    def follow(self, owners: Sequence[Ownership]) -> None:
+        before, self._owners = self._owners, owners
+        for shard in self._by_shard if owners != before else ():
+            if not before or owners[shard] != before[shard]:
+                self._serve(shard, self._by_shard[shard])
+
+    def add(self, parcel: Parcel, frame: Frame, payload: Bytes) -> None:
+        kept = Kept(parcel, frame, payload)
+        parcel.frames.append(kept)
+        self._in_memory[False, frame.id.step][kept] = None
+        self._bytes += len(payload)
+        self._make_room()
+
+    def release(self, parcel: Parcel, count: int) -> None:
+        """Lets the first `count` frames leave."""
+        for kept in parcel.frames[parcel.released : count]:
+            self._by_shard[kept.frame.shard][kept] = None
+            self._serve(kept.frame.shard, [kept])
+        parcel.released = max(parcel.released, count)
+
+    def discard(self, parcel: Parcel) -> None:
+        parcel.is_discarded = True
+        files = [kept.spooled for kept in parcel.frames]
+        for kept in parcel.frames:
+            self._by_shard[kept.frame.shard].pop(kept, None)
+            self._free(kept)
+            kept.spooled = None
+        parcel.frames = []
+        if any(files):
+            self._disk.run(files.clear)  # Closing one may wait for the disk.
+
+    def _serve(self, shard: int, frames: Iterable[Kept]) -> None:
+        """Only a frame that no total can have yet is sent without asking first."""
+        owner, offers = self._owners[shard], defaultdict[TryId, list[Kept]](list)
+        for kept in frames if owner.host else ():
+            if owner.tenure in (kept.asking, kept.delivered):
+                continue
+            kept.asking = owner.tenure
+            if kept.is_new and not owner.donor:
+                self._deliver(owner, kept)
+            else:
+                offers[kept.frame.id].append(kept)
+        for id, offered in offers.items():
+            terms = tuple(term for kept in offered for term in kept.frame.terms)
+            offer = Offer(owner.tenure, id, shard, terms)
+            self._requests.ask(owner.host, offer, partial(self._on_answer, owner, offered))
+
+    def _deliver(self, owner: Ownership, kept: Kept) -> None:
+        if kept.payload is None and not kept.spooled:
+            self._lose(kept)
+            return
+        read = partial(self._read, kept, not kept.is_new)
+        kept.is_new = False
+        nbytes = sum(part.size for part in kept.frame.parts)
+        then = partial(self._on_answer, owner, [kept])
+        self._requests.send(owner.host, Deliver(owner.tenure, kept.frame), read, nbytes, then)
+
+    def _read(self, kept: Kept, is_suspect: bool) -> list[Bytes] | None:
+        """On any thread. An owner checks each frame, and may have refused this one for a flip."""
+        payload, spooled = kept.payload, kept.spooled
+        try:
+            if payload is None and spooled:
+                return [spooled.read()]
+            if payload is None or (is_suspect and coding.checksum(payload) != kept.frame.checksum):
+                raise Lost
+        except Lost:
+            self._loop.soon(partial(self._forget, kept))
+            return None
+        return [payload]
+
+    def _on_answer(
+        self, owner: Ownership, frames: list[Kept], answer: Answer | None, _: Bytes
+    ) -> None:
+        lacking = set(answer.terms) if isinstance(answer, Lacking) else set()
+        for kept in frames:
+            if kept.asking != owner.tenure or kept.parcel.is_discarded:
+                continue
+            if lacking.intersection(kept.frame.terms):
+                self._deliver(owner, kept)
+                continue
+            kept.asking, kept.is_new = None, False
+            if isinstance(answer, Done | Lacking):
+                self._on_delivered(kept, owner.tenure)
+            else:
+                self._retry(kept.frame.shard)
+        self._make_room()
+
+    def _on_delivered(self, kept: Kept, tenure: Serial) -> None:
+        if kept.payload is not None and not kept.delivered:
+            del self._in_memory[False, kept.frame.id.step][kept]
+            self._in_memory[True, kept.frame.id.step][kept] = None
+        kept.delivered = tenure
+
+    def _retry(self, shard: int) -> None:
+        def again() -> None:
+            self._retries.remove(shard)
+            self._serve(shard, self._by_shard[shard])
+
+        if shard not in self._retries:
+            self._retries.add(shard)
+            self._loop.later(RETRY_SECONDS, again)
+
+    def _lose(self, kept: Kept) -> None:
+        """It stays `asking`, so only a later tenure hears of it again."""
+        kept.parcel.is_lost = True
+        self._changed()
+
+    def _forget(self, kept: Kept) -> None:
+        self._free(kept)
+        kept.spooled = None
+
+    def _free(self, kept: Kept) -> None:
+        if kept.payload is not None:
+            was_full, key = self.is_full, (bool(kept.delivered), kept.frame.id.step)
+            self._in_memory[key].pop(kept)
+            self._bytes -= len(kept.payload)
+            kept.payload = None
+            if was_full and not self.is_full:
+                self._changed()
+
+    def _make_room(self) -> None:
+        """The later step's frames go first, since the older step holds up everything."""
+        while self.is_short and (spare := self._next_to_leave(delivered=True)):
+            self._free(next(iter(spare)))
+        if self._is_writing or self._bytes <= SPILLING * self._memory_bytes:
+            return
+        frames = self._next_to_leave(delivered=True)
+        if not frames and self.is_short:
+            frames = self._next_to_leave(delivered=False)
+        batch, nbytes = [], 0
+        for kept in frames:
+            batch.append(kept)
+            if (nbytes := nbytes + len(kept.payload or b"")) > _WRITE_BYTES:
+                break
+        if batch:
+            self._is_writing = True
+            self._disk.run(partial(self._write, batch), partial(self._on_written, batch))
+
+    def _next_to_leave(self, delivered: bool) -> dict[Kept, None]:
+        for key in [key for key, frames in self._in_memory.items() if not frames]:
+            del self._in_memory[key]
+        keys = [key for key in self._in_memory if key[0] == delivered]
+        return self._in_memory[max(keys)] if keys else {}
+
+    def _write(self, batch: list[Kept]) -> list[Spooled | None]:
+        """On the disk's thread. What has changed in memory must not get a new hash."""
+
+        def put(frame: Frame, payload: Bytes | None) -> Spooled | None:
+            spooled = None if payload is None else self._spool.put(payload)
+            return spooled if spooled and spooled.hash == frame.checksum else None
+
+        return [put(kept.frame, kept.payload) for kept in batch]
+
+    def _on_written(self, batch: list[Kept], written: list[Spooled | None]) -> None:
+        for kept, spooled in zip(batch, written, strict=True):
+            if spooled and not kept.parcel.is_discarded:
+                kept.spooled = spooled
+                self._free(kept)
+        self._loop.later(0 if all(written) else RETRY_SECONDS, self._write_on)
+
+    def _write_on(self) -> None:
+        self._is_writing = False
+        self._make_room()

@@ -1,0 +1,188 @@
+"""The host process: it passes the leader's table and other hosts' requests to its parts."""
+
+import socket
+import time
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import NamedTuple
+
+from samebits.config import Evaluation
+from samebits.fleet.compute.memory import ComputeMemory
+from samebits.fleet.compute.replicas import Replicas
+from samebits.fleet.host.fetches import Fetches
+from samebits.fleet.host.outbox import Outbox
+from samebits.fleet.host.owner import Owner
+from samebits.fleet.host.passes import Passes
+from samebits.fleet.host.reports import Reports
+from samebits.fleet.host.requests import Requests, decode_request, encode
+from samebits.fleet.host.threads import Threads
+from samebits.fleet.host.weights import Reply, WorkingCopies
+from samebits.fleet.messages import Report, Serial, Table
+from samebits.fleet.transfers import Answer, FetchWeights, Later
+from samebits.job import Job
+from samebits.optim.state_shards import shards_of
+from samebits.store.backends.files import Buffer, Store
+from samebits.system.loop import Callback, Loop
+from samebits.system.spool import Spool
+from samebits.transport import peers
+from samebits.transport.addresses import Address
+from samebits.transport.key_pairs import KeyPair
+
+FRAMES_ON_DISK, DIFFERENCES_ON_DISK = 10 * 10**9, 4 * 10**9  # which leaves 6 GB for states
+DIFFERENCES_IN_MEMORY = 0.25  # of the shape's `spool_bytes`, with one working copy
+HOLD_SECONDS = 0.5  # for which an owner holds a request for weights that it will soon have
+ASK_AGAIN_SECONDS = 0.01
+
+
+class Identity(NamedTuple):
+    """How a host proves its `name` to the other hosts of its `fleet`."""
+
+    name: str
+    fleet: int
+    secret: bytes
+    pair: KeyPair
+    listener: socket.socket
+
+
+class HostProcess:
+    """For the `loop`'s thread. `note_move` is called whenever passes or weights get on."""
+
+    def __init__(
+        self,
+        loop: Loop,
+        job: Job,
+        store: Store,
+        me: Identity,
+        memory: ComputeMemory,
+        evaluation: Evaluation,
+        timeout: float,
+        send: Callable[[Report], None],
+        note_move: Callback,
+    ) -> None:
+        shape, shards = memory.shape, shards_of(job.spec)
+        cores = shape.ranks * shape.threads
+        self._loop, self._me, self._note_move = loop, me.name, note_move
+        self._table = Table(Serial(), 0)
+        self._moves, self._is_advancing = 0, False
+        self._held: list[Callback] = []
+        self._reports = Reports(loop, self._state, send)
+        self._peers = peers.Peers(
+            loop, me.listener, me.name, me.secret, me.pair, me.fleet, timeout, self._on_request
+        )
+        requests = Requests(self._peers)
+        state_bytes = 0 if shape.state_in_a_file else 2**63
+        self._owner = Owner(
+            loop,
+            job,
+            store,
+            me.name,
+            self._peers,
+            state_bytes,
+            cores,
+            evaluation,
+            self._reports.soon,
+            loop.throw,
+        )
+        for_differences = int(DIFFERENCES_IN_MEMORY * shape.spool_bytes)
+        for_frames = shape.spool_bytes - (for_differences if shape.copies == 1 else 0)
+        self._fetches = Fetches(loop, me.name, requests)
+        self._copies = WorkingCopies(
+            shards,
+            memory.copies,
+            self._fetches,
+            Spool(for_differences, DIFFERENCES_ON_DISK),
+            Threads(loop, "weights", cores),
+            self._changed,
+        )
+        disk = Threads(loop, "spool", 1)
+        spool = Spool(0, FRAMES_ON_DISK)
+        self._outbox = Outbox(loop, requests, for_frames, spool, disk, self._changed)
+        replicas = Replicas(loop, memory, loop.throw)
+        self._passes = Passes(shards, replicas, self._copies, self._outbox, self._reports.soon)
+
+    def follow(self, table: Table) -> None:
+        if table.serial < self._table.serial:
+            return
+        before, self._table = self._table, table.after(self._table)
+        roster, commit = self._table.roster, self._table.commit
+        if roster and roster != before.roster:
+            self._peers.set_members(
+                {x.name: (Address.parse(x.address), x.key) for x in roster.members}
+            )
+            self._fetches.follow(roster)
+            self._outbox.follow(roster.owners)
+        if roster and commit:
+            self._owner.follow(self._table)
+            self._copies.follow(commit.open)
+            self._passes.follow(commit.open, self._table.claims)
+        self._reports.follow(self._table)
+
+    def _state(self) -> Report:
+        moves = self._passes.moves + self._copies.moves + self._owner.moves
+        if moves != self._moves:
+            self._moves = moves
+            self._note_move()
+        return Report(
+            0,
+            self._table.serial,
+            tuple(self._owner.facts()),
+            self._passes.leaves(),
+            self._passes.room(),
+            self._copies.ready(),
+            self._peers.stalled(),
+            self._owner.moves,
+        )
+
+    def _changed(self) -> None:
+        """The parts call it in the midst of their work, so the passes hear of it afterwards."""
+
+        def advance() -> None:
+            self._is_advancing = False
+            self._passes.advance()
+            self._reports.soon()
+
+        if not self._is_advancing:
+            self._is_advancing = True
+            self._loop.soon(advance)
+
+    def _on_request(
+        self, host: str, header: bytes, payload: memoryview, answer: peers.Answer
+    ) -> None:
+        def reply(message: Answer, buffers: Sequence[Buffer]) -> None:
+            answer(encode(message), buffers)
+
+        request = decode_request(header)
+        if isinstance(request, FetchWeights):
+            self._give_weights(host, request, reply, time.monotonic() + HOLD_SECONDS)
+        else:
+            self._owner.on_request(host, request, payload, reply)
+
+    def _give_weights(self, host: str, request: FetchWeights, reply: Reply, until: float) -> None:
+        """Every host asks just after a commit, which the owner may not have heard of or applied."""
+
+        def on_answer(message: Answer, buffers: Sequence[Buffer]) -> None:
+            roster = self._table.roster
+            if not isinstance(message, Later):
+                reply(message, buffers)
+            elif self._copies.serve(request, reply):
+                pass
+            elif (
+                roster
+                and roster.owners[request.shard].host == self._me
+                and time.monotonic() < until
+            ):
+                self._hold(partial(self._give_weights, host, request, reply, until))
+            else:
+                reply(message, buffers)
+
+        self._owner.on_request(host, request, memoryview(b""), on_answer)
+
+    def _hold(self, ask_again: Callback) -> None:
+        def release() -> None:
+            held, self._held = self._held, []
+            for each in held:
+                each()
+
+        if not self._held:
+            self._loop.later(ASK_AGAIN_SECONDS, release)
+        self._held.append(ask_again)

@@ -1,0 +1,43 @@
+"""`transfers`' requests and answers over `Peers`, which knows only bytes."""
+
+from collections.abc import Callable, Sequence
+
+import msgspec
+
+from samebits.fleet.transfers import Answer, Request
+from samebits.system.spool import Bytes
+from samebits.transport.peers import Peers
+
+Then = Callable[[Answer | None, Bytes], None]  # None if the transfer failed
+
+encode = msgspec.msgpack.encode
+decode_request = msgspec.msgpack.Decoder(Request).decode
+_decode_answer = msgspec.msgpack.Decoder(Answer).decode
+
+
+class Requests:
+    def __init__(self, peers: Peers) -> None:
+        self._peers = peers
+
+    def ask(self, host: str, request: Request, then: Then, urgent: bool = True) -> None:
+        """One without a payload."""
+        self.send(host, request, list, 0, then, urgent)
+
+    def send(
+        self,
+        host: str,
+        request: Request,
+        payload: Callable[[], Sequence[Bytes] | None],
+        nbytes: int,
+        then: Then,
+        urgent: bool = False,
+    ) -> None:
+        self._peers.request(
+            host,
+            encode(request),
+            payload,
+            nbytes,
+            lambda header, data: then(_decode_answer(header), data),
+            lambda: then(None, b""),
+            urgent,
+        )

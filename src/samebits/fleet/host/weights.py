@@ -1,0 +1,332 @@
+"""Keeps this host's working copies at the open steps, shard by shard.
+
+With two copies, the steps use them in turn. With one, the difference between the two open steps
+waits in the spool, and is applied or undone between leaves. Every version's hash is checked.
+"""
+
+import random
+from collections import deque
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+
+import numpy as np
+
+from samebits.errors import Diverged
+from samebits.fleet import weight_coding
+from samebits.fleet.compute.memory import Copy
+from samebits.fleet.host.fetches import Fetches
+from samebits.fleet.host.routes import Fetched, Route, routes
+from samebits.fleet.host.threads import Threads
+from samebits.fleet.messages import OpenStep
+from samebits.fleet.transfers import Answer, FetchWeights, Later, Weights
+from samebits.fleet.weight_coding import Rows
+from samebits.optim.state_shards import StateShard
+from samebits.store.backends.files import Buffer, as_bytes
+from samebits.system.loop import Callback
+from samebits.system.spool import Bytes, Lost, Spool, Spooled
+
+MOST_MISSES = 6  # in a row, for one shard
+_KNOWN_STEPS = 4
+_CHECK_BYTES = 64 << 20  # that one thread hashes at a time
+
+Reply = Callable[[Answer, Sequence[Buffer]], None]
+
+
+@dataclass(eq=False)
+class _Shard:
+    """Only one thread at a time works on its rows, and then it `is_busy`."""
+
+    of: StateShard
+    rows: list[Rows]  # in each copy
+    held: list[bytes | None]
+    fetched: list[Fetched] = field(default_factory=list)
+    is_busy: bool = False
+    is_fetching: bool = False
+    after_fetch: Callback | None = None  # for when its payload is used or spooled
+    misses: int = 0
+
+
+@dataclass
+class _CopyUse:
+    """The copy is to have what its `goal` reads, and is `behind` in those shards."""
+
+    goal: OpenStep | None = None
+    behind: set[int] = field(default_factory=set)
+    readers: int = 0
+
+
+class WorkingCopies:
+    """`changed` is called when a step becomes ready, and when a copy reaches its goal."""
+
+    def __init__(
+        self,
+        shards: Sequence[StateShard],
+        copies: Sequence[Copy],
+        fetches: Fetches,
+        spool: Spool,
+        threads: Threads,
+        changed: Callback,
+    ) -> None:
+        self._fetches, self._spool, self._threads, self._changed = fetches, spool, threads, changed
+        self._shards = [
+            _Shard(shard, [_rows(shard, copy) for copy in copies], [None] * len(copies))
+            for shard in shards
+        ]
+        self._shuffled = random.sample(self._shards, len(shards))  # or all would ask one owner
+        self._uses = [_CopyUse() for _ in copies]
+        self._open: tuple[OpenStep, ...] = ()
+        self._known = deque[OpenStep](maxlen=_KNOWN_STEPS)  # the latest first
+        self._unreachable: dict[int, set[int]] = {}  # each open step's shards
+        self._has_room = True  # to fetch ahead
+        self.moves = 0
+
+    def follow(self, steps: tuple[OpenStep, ...]) -> None:
+        if [(x.id.step, x.weights) for x in steps] == [(x.id.step, x.weights) for x in self._open]:
+            return
+        goals = {use.goal.id.step for use in self._uses if use.goal}
+        self._open, self._has_room = steps, True
+        self._known = deque(reversed([*reversed(self._known), *steps][-_KNOWN_STEPS:]))
+        self._unreachable = {each.id.step: set(range(len(self._shards))) for each in steps}
+        for use in self._uses:
+            use.goal = None
+        # One copy stays with its step while that is open, and otherwise goes to the older.
+        for each in sorted(steps, key=lambda each: (each.id.step in goals, -each.id.step)):
+            self._uses[self._copy_for(each.id.step)].goal = each
+        self._advance_all()
+
+    def ready(self) -> tuple[int, ...]:
+        """The open steps for which nothing is left to fetch."""
+        return tuple(step for step, shards in self._unreachable.items() if not shards)
+
+    def aim_at(self, step: int) -> None:
+        """Has a copy go to that open step, as soon as nothing reads it."""
+        use = self._uses[self._copy_for(step)]
+        if use.goal and use.goal.id.step != step:
+            use.goal = next(each for each in self._open if each.id.step == step)
+            self._advance_all()
+
+    def begin_reading(self, step: int) -> int | None:
+        """The copy that has what `step` reads, if any. It stays so until `end_reading`."""
+        use = self._uses[copy := self._copy_for(step)]
+        if not use.goal or use.goal.id.step != step or use.behind:
+            return None
+        use.readers += 1
+        return copy
+
+    def end_reading(self, copy: int) -> None:
+        use = self._uses[copy]
+        use.readers -= 1
+        if not use.readers and use.behind:
+            self._advance_all()
+
+    def check(self, copy: int, then: Callback) -> None:
+        """Hashes a copy that is being read. A flip raises `Diverged` in the loop."""
+        self._uses[copy].readers += 1
+        batches: list[list[_Shard]] = [[]]
+        nbytes = 0
+        for shard in self._shards:
+            if nbytes > _CHECK_BYTES:
+                batches.append([])
+                nbytes = 0
+            batches[-1].append(shard)
+            nbytes += shard.rows[copy].weights.nbytes
+        left = len(batches)
+
+        def on_checked(_: None) -> None:
+            nonlocal left
+            left -= 1
+            if not left:
+                then()
+                self.end_reading(copy)
+
+        for batch in batches:
+            self._threads.run(partial(_check, batch, copy), on_checked)
+
+    def serve(self, request: FetchWeights, reply: Reply) -> bool:
+        """In an owner's place, if it can. The rows may move meanwhile, which their hash shows."""
+        shard, new = self._shards[request.shard], request.hash
+        known = (each for each in self._known if each.id.step == request.since)
+        old = next((each.weights[request.shard] for each in known), None)
+        fetched = next((x for x in shard.fetched if old and (x.old, x.new) == (old, new)), None)
+        rows = {version: x for version, x in zip(shard.held, shard.rows, strict=True) if version}
+
+        def answer() -> tuple[Answer, Sequence[Buffer]]:
+            try:
+                if fetched:
+                    return Weights(request.since), [fetched.read()]
+            except Lost:
+                return Later(), []
+            if old and old in rows:
+                since, buffers = request.since, weight_coding.difference(rows[old], rows[new])
+            else:
+                since, buffers = None, weight_coding.whole(rows[new])
+            return Weights(since), [b"".join(map(as_bytes, buffers))]
+
+        if fetched or new in rows:
+            self._threads.run(answer, lambda answered: reply(*answered))
+        return bool(fetched or new in rows)
+
+    def _copy_for(self, step: int) -> int:
+        return step % len(self._uses)
+
+    def _advance_all(self) -> None:
+        for shard in self._shuffled:
+            self._advance(shard)
+        self._changed()
+
+    def _advance(self, shard: _Shard) -> None:
+        """Notes what the shard lacks, and begins the next thing that it needs."""
+        number = shard.of.number
+        for copy, use in enumerate(self._uses):
+            is_there = use.goal and shard.held[copy] == use.goal.weights[number]
+            self._note(use.behind, number, is_lacking=bool(use.goal and not is_there))
+        if shard.is_busy:
+            return
+        found = [routes(copy, shard.held, shard.fetched) for copy in range(len(self._uses))]
+        nearest: dict[int, OpenStep] = {}  # for each open step, the one that it can be got from
+        for each in self._open:
+            step, reachable = each.id.step, found[self._copy_for(each.id.step)]
+            self._note(self._unreachable[step], number, each.weights[number] not in reachable)
+            bases = (x for x in (each, *self._known) if x.weights[number] in reachable)
+            if base := min(bases, key=lambda x: _distance(x, each, number), default=None):
+                nearest[step] = base
+        ways = {step: found[self._copy_for(step)][x.weights[number]] for step, x in nearest.items()}
+        shard.fetched = list({fetched for way in ways.values() for fetched, _ in way.moves})
+        for copy, use in enumerate(self._uses):
+            if use.goal and not use.readers and (way := ways.get(step := use.goal.id.step)):
+                is_goal = number not in self._unreachable[step]
+                if way.moves or (is_goal and way.start != copy):
+                    self._move(shard, copy, way, nearest[step].weights[number])
+                    return
+        if loose := [x for x in shard.fetched if not isinstance(x.payload, Spooled)]:
+            self._put_by(shard, loose[0])
+            return
+        if after_fetch := shard.after_fetch:
+            shard.after_fetch = None
+            after_fetch()
+        if not shard.is_fetching:
+            self._fetch(shard, nearest)
+
+    def _note(self, lacking: set[int], shard: int, is_lacking: bool) -> None:
+        if is_lacking:
+            lacking.add(shard)
+        elif shard in lacking:
+            lacking.remove(shard)
+            if not lacking:
+                self._changed()
+
+    def _fetch(self, shard: _Shard, nearest: dict[int, OpenStep]) -> None:
+        number = shard.of.number
+        goals = [use.goal for use in self._uses if not use.readers]
+        for wanted in self._open:
+            step = wanted.id.step
+            if number in self._unreachable[step] and (self._has_room or wanted in goals):
+                base = nearest.get(step)
+                old, new = base.weights[number] if base else None, wanted.weights[number]
+                request = FetchWeights(number, step, base.id.step if base else None, new)
+                shard.is_fetching = True
+                then = partial(self._on_fetched, shard, old, new)
+                self._fetches.fetch(request, shard.rows[0].weights.nbytes, then)
+                return
+
+    def _on_fetched(
+        self,
+        shard: _Shard,
+        old: bytes | None,
+        new: bytes,
+        got: tuple[str, Weights, Bytes] | None,
+        done: Callback,
+    ) -> None:
+        shard.is_fetching, shard.after_fetch = False, done
+        if got:
+            source, answer, payload = got
+            shard.fetched.append(
+                Fetched(None if answer.since is None else old, new, payload, source)
+            )
+            self.moves += 1
+        self._advance(shard)
+
+    def _put_by(self, shard: _Shard, fetched: Fetched) -> None:
+        def on_put(spooled: Spooled | None) -> None:
+            shard.is_busy = False
+            if spooled:
+                fetched.payload = spooled
+            else:
+                shard.fetched.remove(fetched)
+                self._has_room = False
+            self._advance(shard)
+
+        shard.is_busy = True
+        self._threads.run(partial(self._spool.put, fetched.read()), on_put)
+
+    def _move(self, shard: _Shard, copy: int, route: Route, version: bytes) -> None:
+        """A frozen shard has the same rows in every copy."""
+        written = [copy] if shard.of.info.trainable else range(len(self._uses))
+
+        def on_moved(is_right: bool) -> None:
+            shard.is_busy, shard.misses = False, 0 if is_right else shard.misses + 1
+            for each in written:
+                shard.held[each] = version if is_right else None
+            if not is_right:
+                self._start_afresh(shard, route)
+            self.moves += 1
+            self._advance(shard)
+
+        shard.is_busy = True
+        for each in written:
+            shard.held[each] = None
+            self._uses[each].behind.add(shard.of.number)
+        self._threads.run(partial(_follow, route, shard.rows, copy, version), on_moved)
+
+    def _start_afresh(self, shard: _Shard, route: Route) -> None:
+        """Any part of the route may be what was wrong, so the shard is fetched whole."""
+        if shard.misses >= MOST_MISSES:
+            sources = " and ".join(sorted({each.source for each, _ in route.moves}) or ["memory"])
+            raise Diverged(
+                f"This host got weights of {shard.of.info.name} from {sources}, but "
+                f"{shard.misses} times they hadn't the committed hash. Nothing was trained on them."
+            )
+        shard.fetched = []
+        if not self._uses[route.start].readers:
+            shard.held[route.start] = None
+
+
+def _rows(shard: StateShard, copy: Copy) -> Rows:
+    quanta = copy.quanta.get(shard.info.name)
+    weights = copy.weights[shard.info.name][shard.rows]
+    return Rows(weights, None if quanta is None else quanta[shard.rows])
+
+
+def _distance(base: OpenStep, wanted: OpenStep, shard: int) -> tuple[bool, int]:
+    return base.weights[shard] != wanted.weights[shard], abs(base.id.step - wanted.id.step)
+
+
+def _follow(route: Route, copies: Sequence[Rows], copy: int, version: bytes) -> bool:
+    """Whether the rows have come out as that version."""
+    rows = copies[copy]
+    for ours, theirs in zip(rows, copies[route.start], strict=True) if route.start != copy else ():
+        if ours is not None and theirs is not None:
+            np.copyto(ours, theirs)
+    try:
+        for fetched, is_forward in route.moves:
+            if fetched.old is None:
+                weight_coding.read_whole(rows, fetched.read())
+            elif is_forward:
+                weight_coding.apply(rows, fetched.read())
+            else:
+                weight_coding.undo(rows, fetched.read())
+    except (Lost, ValueError):
+        return False
+    return rows.hash() == version
+
+
+def _check(shards: Sequence[_Shard], copy: int) -> None:
+    for shard in shards:
+        if shard.rows[copy].hash() != shard.held[copy]:
+            rows = shard.of.rows
+            raise Diverged(
+                f"This host's copy of {shard.of.info.name} changed in memory after it was written, "
+                f"somewhere in rows {rows.start} to {rows.stop - 1}. No committed step or "
+                "checkpoint holds its effects. Test that host's memory, then resume."
+            )
