@@ -10,6 +10,7 @@ from samebits.cluster.host.activity import ActivityCounters
 from samebits.cluster.protocol.messages import Failure, Trouble
 from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.config import Cluster
+from samebits.fleet.checks.givers import RankGiver
 from samebits.fleet.compute.memory import ComputeMemory
 from samebits.fleet.compute.rank import fork_ranks
 from samebits.fleet.host.acquire import ChainDamaged
@@ -38,12 +39,19 @@ class FleetContext(msgspec.Struct, frozen=True):
     listener: int
     activity: ActivityCounters
 
+    @property
+    def spot_checks(self) -> float:
+        return self.cluster.spot_checks if self.plan.spot_checks else 0.0
+
 
 def fork_fleet(context: FleetContext, inherited: Inherited) -> list[Child]:
     """The host process is the last. Each runs until it is killed, and tells of any `Trouble`."""
     assert context.plan.shape
     memory = ComputeMemory(context.job.spec, context.plan.shape)
-    ranks = fork_ranks(context.job, memory, inherited, partial(_trouble, context, "A rank"))
+    giver = partial(RankGiver, context.spot_checks)
+    ranks = fork_ranks(
+        context.job, memory, inherited, partial(_trouble, context, "A rank"), observer=giver
+    )
     main, report_of = _HostMain(context, memory), partial(_trouble, context, "The host process")
     try:
         return [*ranks, fork_worker("sb-host", main.set_up, report_of, inherited, main.obey)]
@@ -80,6 +88,7 @@ class _HostMain:
             self._memory,
             plan.evaluation,
             context.cluster.timeout,
+            (context.spot_checks, plan.turns),
             tell,
             context.activity.note_move,
         )

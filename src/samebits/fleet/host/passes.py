@@ -9,6 +9,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
+from samebits.fleet.checks.host import HostChecks
 from samebits.fleet.compute.replicas import Replicas
 from samebits.fleet.host.outbox import Outbox, Parcel
 from samebits.fleet.host.weights import WorkingCopies
@@ -46,11 +47,12 @@ class Passes:
         replicas: Replicas,
         copies: WorkingCopies,
         outbox: Outbox,
+        checks: HostChecks,
         changed: Callback,
         clock: Callable[[], float] = time.monotonic,
     ) -> None:
         self._shards, self._replicas, self._copies, self._outbox = shards, replicas, copies, outbox
-        self._changed, self._clock = changed, clock
+        self._checks, self._changed, self._clock = checks, changed, clock
         self._values = sum(shard.size * len(shard.uses) for shard in shards)
         self._open: dict[TryId, OpenStep] = {}  # the older first
         self._passes: dict[tuple[TryId, int], _Pass] = {}
@@ -109,7 +111,10 @@ class Passes:
         self._running.add(each)
         each.copy, each.began, id = copy, self._clock(), each.parcel.id
         on_frame, on_result = partial(self._on_frame, each), partial(self._on_result, each)
-        self._replicas.run(id, self._open[id].attempt, each.leaf, copy, on_frame, on_result)
+        attempt, checks = self._open[id].attempt, self._checks
+        self._replicas.run(
+            id, attempt, each.leaf, copy, on_frame, on_result, checks.request(), checks.on_observed
+        )
 
     def _on_frame(self, each: _Pass, frame: Frame, payload: Bytes) -> None:
         self.moves += 1

@@ -7,6 +7,8 @@ from functools import partial
 from typing import NamedTuple
 
 from samebits.config import Evaluation
+from samebits.fleet.checks.host import HostChecks
+from samebits.fleet.checks.judging import Judge
 from samebits.fleet.compute.memory import ComputeMemory
 from samebits.fleet.compute.replicas import Replicas
 from samebits.fleet.host.fetches import Fetches
@@ -17,10 +19,11 @@ from samebits.fleet.host.reports import Reports
 from samebits.fleet.host.requests import Requests, decode_request, encode
 from samebits.fleet.host.threads import Threads
 from samebits.fleet.host.weights import Reply, WorkingCopies
-from samebits.fleet.messages import Report, Serial, Table
+from samebits.fleet.messages import Differed, Report, Serial, Table
 from samebits.fleet.transfers import Answer, FetchWeights, Later
 from samebits.job import Job
 from samebits.optim.state_shards import shards_of
+from samebits.results.spot_checks import Turns
 from samebits.store.backends.files import Buffer, Store
 from samebits.system.loop import Callback, Loop
 from samebits.system.spool import Spool
@@ -28,7 +31,7 @@ from samebits.transport import peers
 from samebits.transport.addresses import Address
 from samebits.transport.key_pairs import KeyPair
 
-FRAMES_ON_DISK, DIFFERENCES_ON_DISK = 10 * 10**9, 4 * 10**9  # which leaves 6 GB for states
+FRAMES_ON_DISK, DIFFERENCES_ON_DISK = 8 * 10**9, 4 * 10**9  # 8 GB is left for states and passes
 DIFFERENCES_IN_MEMORY = 0.25  # of the shape's `spool_bytes`, with one working copy
 HOLD_SECONDS = 0.5  # for which an owner holds a request for weights that it will soon have
 ASK_AGAIN_SECONDS = 0.01
@@ -45,7 +48,10 @@ class Identity(NamedTuple):
 
 
 class HostProcess:
-    """For the `loop`'s thread. `note_move` is called whenever passes or weights get on."""
+    """For the `loop`'s thread. `note_move` is called whenever passes or weights get on.
+
+    `spot_checks` has their budget, and the log's turns so far.
+    """
 
     def __init__(
         self,
@@ -56,7 +62,8 @@ class HostProcess:
         memory: ComputeMemory,
         evaluation: Evaluation,
         timeout: float,
-        send: Callable[[Report], None],
+        spot_checks: tuple[float, Turns],
+        send: Callable[[Report | Differed], None],
         note_move: Callback,
     ) -> None:
         shape, shards = memory.shape, shards_of(job.spec)
@@ -70,18 +77,29 @@ class HostProcess:
             loop, me.listener, me.name, me.secret, me.pair, me.fleet, timeout, self._on_request
         )
         requests = Requests(self._peers)
-        state_bytes = 0 if shape.state_in_a_file else 2**63
+        self._checks = checks = HostChecks(
+            loop,
+            job.spec,
+            shape,
+            me.name,
+            self._peers,
+            *spot_checks,
+            self._reports.soon,
+            send,
+            loop.throw,
+        )
         self._owner = Owner(
             loop,
             job,
             store,
             me.name,
             self._peers,
-            state_bytes,
+            shape.owner_bytes,
             cores,
             evaluation,
             self._reports.soon,
             loop.throw,
+            checks.enter,
         )
         for_differences = int(DIFFERENCES_IN_MEMORY * shape.spool_bytes)
         for_frames = shape.spool_bytes - (for_differences if shape.copies == 1 else 0)
@@ -98,7 +116,9 @@ class HostProcess:
         spool = Spool(0, FRAMES_ON_DISK)
         self._outbox = Outbox(loop, requests, for_frames, spool, disk, self._changed)
         replicas = Replicas(loop, memory, loop.throw)
-        self._passes = Passes(shards, replicas, self._copies, self._outbox, self._reports.soon)
+        self._passes = Passes(
+            shards, replicas, self._copies, self._outbox, checks, self._reports.soon
+        )
 
     def follow(self, table: Table) -> None:
         if table.serial < self._table.serial:
@@ -112,6 +132,7 @@ class HostProcess:
             self._fetches.follow(roster)
             self._outbox.follow(roster.owners)
         if roster and commit:
+            self._checks.follow(self._table)
             self._owner.follow(self._table)
             self._copies.follow(commit.open)
             self._passes.follow(commit.open, self._table.claims)
@@ -131,6 +152,7 @@ class HostProcess:
             self._copies.ready(),
             self._peers.stalled(),
             self._owner.moves,
+            checked=self._checks.checked(),
         )
 
     def _changed(self) -> None:
@@ -152,7 +174,9 @@ class HostProcess:
             answer(encode(message), buffers)
 
         request = decode_request(header)
-        if isinstance(request, FetchWeights):
+        if isinstance(request, Judge):
+            self._checks.on_request(request, payload, answer)
+        elif isinstance(request, FetchWeights):
             self._give_weights(host, request, reply, time.monotonic() + HOLD_SECONDS)
         else:
             self._owner.on_request(host, request, payload, reply)

@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
+from samebits.fleet.checks.judging import Judge
 from samebits.fleet.transfers import Answer, Request
 from samebits.system.spool import Bytes
 from samebits.transport.peers import Peers
@@ -11,7 +12,7 @@ from samebits.transport.peers import Peers
 Then = Callable[[Answer | None, Bytes], None]  # None if the transfer failed
 
 encode = msgspec.msgpack.encode
-decode_request = msgspec.msgpack.Decoder(Request).decode
+decode_request = msgspec.msgpack.Decoder(Request | Judge).decode
 _decode_answer = msgspec.msgpack.Decoder(Answer).decode
 
 
