@@ -70,7 +70,9 @@ class ProcessChecks:
     def take(self, given: Given) -> Batch:
         """Call `note_pass` for each of its pieces that has passed."""
         self.note_calls([*given.called, *given.absent], given.turn)
-        self.others = self._worked = given.turn
+        # Its machine may answer for earlier leaves, whose kinds only a whole one shows.
+        if given.is_whole or self.others:
+            self.others = self._worked = given.turn
         pieces = [*given.pieces, *given.to_repeat]
         kinds = [*(piece.recipe.kind for piece in pieces), *given.absent]
         self._due = {kind: None for kind in self._due if kind not in kinds}

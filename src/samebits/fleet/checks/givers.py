@@ -39,6 +39,7 @@ class Given(NamedTuple):
     seconds: float
     absent: Sequence[Kind] = ()
     to_repeat: Sequence[Piece] = ()
+    is_whole: bool = True  # unless its leaf was abandoned
 
 
 def repeated(piece: Piece) -> Piece:
@@ -78,7 +79,8 @@ class RankGiver:
             return None
         absent = _absent(sample) if is_whole else []
         called = self._sampler.kinds
-        return Given(self._rank, wanted.turn, called, sample.pieces, sample.seconds, absent)
+        given = Given(self._rank, wanted.turn, called, sample.pieces, sample.seconds, absent)
+        return given._replace(is_whole=is_whole)
 
 
 class _Entered(threading.local):

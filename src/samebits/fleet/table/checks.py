@@ -16,6 +16,7 @@ class Checks:
         self._leader, self._are_on = leader, are_on
         self.conclusions: tuple[Conclusion, ...] = ()
         self._reported: dict[str, Checked] = {}  # by those that have gone too, while they are named
+        self._kinds: set[str] = set()  # that any host has had, for which its machine may answer
         self._agreed = 0  # since the last entry
         self._clearing: Clearing | None = None
         self._loaded = 0  # the step after which this leader began
@@ -45,16 +46,17 @@ class Checks:
         if not self._clearing:
             self._loaded = state.position
             self._clearing = Clearing(state.checks.turns_in_use(state.position))
-        reports = [self._reported.get(host.name, Checked()) for host in hosts]
-        kinds = dict.fromkeys(kind for each in reports for kind in each.turns)
-        parts = [
-            _turns_of(report, kinds, state.checks.since[host.hostname], state)
-            for host, report in zip(hosts, reports, strict=True)
+        stays = [
+            (self._reported.get(host.name, Checked()), state.checks.since[host.hostname])
+            for host in hosts
         ]
-        turns, before = oldest_of(parts), self._clearing.cleared
-        if turns:
+        self._kinds.update(kind for report, _ in stays for kind in report.turns)
+        turns = oldest_of([_turns_of(*stay, sorted(self._kinds), state) for stay in stays])
+        before = self._clearing.cleared
+        # Only the hosts that were there before can say which of the earlier kinds are no more.
+        if turns and all(report.others for report, since in stays if since < self._loaded):
             self._clearing.add(turns)
-        lapsed = max((each.lapsed for each in reports), default=0)
+        lapsed = max((report.lapsed for report, _ in stays), default=0)
         turns, lapsed = self._clearing.for_the_log(turns, lapsed, self._loaded)
         # A piece of some turn was taken after all work on the steps before that one.
         cleared = self._clearing.cleared - 1 if self._clearing.cleared > before else None
@@ -64,18 +66,16 @@ class Checks:
         return passed if passed != Passed(0) else None
 
 
-def _turns_of(report: Checked, kinds: Iterable[str], since: int, state: RunState) -> Turns:
+def _turns_of(report: Checked, since: int, kinds: Iterable[str], state: RunState) -> Turns:
     """A host has had the log's turns, and needs none for the steps up to its machine's `since`.
 
     None is past the log's position, so that a host which is logged meanwhile is given none.
     """
     turns = {}
     for kind in kinds:
-        pairs = zip(
-            report.turns.get(kind, (report.others,) * 3),
-            state.checks.turns.get(kind, NEVER),
-            strict=True,
-        )
-        a, b, c = (min(max(own, logged, since), state.position) for own, logged in pairs)
+        # No turn counts after which the host may have called a kind that nobody knows yet.
+        own = (min(each, report.others) for each in report.turns.get(kind, (report.others,) * 3))
+        pairs = zip(own, state.checks.turns.get(kind, NEVER), strict=True)
+        a, b, c = (min(max(*pair, since), state.position) for pair in pairs)
         turns[kind] = a, b, c
     return turns
