@@ -1,4 +1,4 @@
-"""What spot checks ask of the leader's table: confirmed decisions, halts, judges and spare leaves."""
+"""What spot checks ask of the table: confirmed decisions, halts, judges and spare leaves."""
 
 import pytest
 from msgspec.structs import replace
