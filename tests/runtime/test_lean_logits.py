@@ -90,3 +90,10 @@ def test_a_long_row_needs_far_less_than_its_logits_gradient(head, recompute):
     graph = harness.trace(llama(250_000, head), batch, precision="bf16")
     own, shared = activation_bytes(graph, 1, 4, recompute)
     assert 4 * own + shared < 8192 * 250_000 * 2 / 8
+
+
+def test_where_memory_is_shortest_the_layer_keeps_no_panels_of_its_weights():
+    model = Llama(LlamaConfig(1024, 1, 4, 32, 250_000))
+    graph = harness.trace(model, harness.token_batch(1, 2048, 250_000), precision="bf16")
+    own, shared = activation_bytes(graph, 1, 4, 1)
+    assert 4 * own + shared < 1024 * 250_000 * 2

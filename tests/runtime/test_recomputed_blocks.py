@@ -19,7 +19,7 @@ from tests.runtime.test_segments import LEAVES, in_segments
 from tests.tensor_parallel.test_barriers import model_of, races
 
 BATCH = packed_batch(LEAVES, 64)
-RUNGS = [rung / 8 for rung in range(1, 8)]  # for two blocks
+RUNGS = [*(rung / 8 for rung in range(1, 8)), 2]  # for two blocks
 MODELS = {
     "llama": lambda: Llama(LlamaConfig(64, 2, 4, 128, VOCAB, kv_heads=2)),
     "gpt2": lambda: GPT2(GPT2Config(16, 2, 4, VOCAB, 64)),
@@ -59,6 +59,13 @@ def test_every_rung_keeps_the_bits_in_slots(name):
 @pytest.mark.parametrize("recompute", RUNGS)
 def test_no_rung_has_a_race(recompute):
     assert races(model_of(1), 4, recompute) == 0
+
+
+def test_blocks_that_run_forward_twice_keep_no_inputs():
+    model = Llama(LlamaConfig(64, 16, 4, 128, VOCAB))
+    graph = harness.trace(model, harness.token_batch(1, 512, VOCAB), precision="bf16")
+    once, twice = (program.activation_bytes(graph, 1, 1, x).own for x in (1, 1.5))
+    assert once - twice >= 6 * 512 * 64 * 4
 
 
 def slot_bytes(name, level):

@@ -68,6 +68,7 @@ class Call:
     fusable: bool = False  # an addition, which the call that makes one of its terms may take over
     rounding: bool = False  # from `Builder.rounded`, so needless if its source is in bfloat16
     last_reader: bool = False  # it saves a copy only if its source's other readers come before it
+    attention_of: int | None = None  # the node whose forward pass it is
 
     def bind(self, *first: Any, **more: Any) -> Callable[[], object]:
         """Once its views are real arrays: the call, with these arguments too, ready to repeat."""
@@ -148,6 +149,7 @@ class Builder:
         self.run = Run()
         self.calls: list[Call] = []
         self.weights: dict[str, View] = {}
+        self.never_packed: set[Buffer] = set()  # whose panels would take too much memory
 
     def leaf_shape(self, kind: Type) -> Shape:
         """The shape of one leaf's part of a tensor, with its split axis whole."""

@@ -1,7 +1,7 @@
 """A host's shape for the fleet's step, as a pure function of the spec, the host and the fleet."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -16,8 +16,9 @@ from samebits.optim import matrices, newton_schulz, optimizer
 from samebits.optim.state_shards import shards_of
 from samebits.planning import overhead
 from samebits.planning.choose import FLOPS_A_THREAD, RECOMPUTE_TRIES, TIE
-from samebits.planning.costs import CODED_BYTES, SPARSE_COPIES, THREAD_SCALING, checkpoint_bytes
+from samebits.planning.costs import CODED_BYTES, THREAD_SCALING, checkpoint_bytes
 from samebits.runtime.program import activation_bytes
+from samebits.runtime.recomputed_blocks import Level
 from samebits.runtime.weights import copy_bytes
 from samebits.spec import Spec
 
@@ -26,6 +27,9 @@ OPEN_STEPS = 2
 STATES = 2  # of each shard: the committed one, and the next. A full save's can wait on a disk.
 # For the shard that an owner updates or takes over: its gradient and directions, or its payload.
 PREPARING_BYTES = 16  # for each value
+LEAST_RESULTS = 2  # of attention, that a replica has in memory on their way to a disk or back
+FEWEST_SHORTENED = 2
+HOST_PROCESS_BYTES = 128 << 20  # beside its tensors
 LEAST_FRAMES = 4  # of the largest shard, that a spool holds in memory
 
 
@@ -35,8 +39,8 @@ class Memory(NamedTuple):
     weights: int
     activations: int
     streaming: int  # the ranks' rounded terms, and their codes on the way to the spool
-    state: int
-    totals: int
+    attention: int  # its spooled results
+    owner: int  # states and totals
     update: int  # scratch for the largest shard's
     spool: int
     processes: int
@@ -47,26 +51,17 @@ class Memory(NamedTuple):
 
 
 def choose_shape(spec: Spec, host: HostShape, wishes: LayoutWishes, hosts: int) -> Shape:
-    """The fastest shape that fits one of so many `hosts`. Its spool gets spare memory first."""
+    """The fastest shape that fits one of so many `hosts`, even if half of them are lost."""
     sizes, usable = _Sizes(spec, hosts), overhead.usable_bytes(host)
 
     def room(shape: Shape) -> int:
         return usable - sizes.memory(shape).total
 
     for ranks in _by_speed(spec, host, wishes, hosts):
-        for shape in _leaner(replace(ranks, spool_bytes=sizes.least_spool), host, wishes):
-            if room(shape) < 0:
-                continue
-            too_little = 0.0
-            for _ in range(RECOMPUTE_TRIES if shape.recompute and not wishes.recompute else 0):
-                less = replace(shape, recompute=(too_little + shape.recompute) / 2)
-                if room(less) >= 0:
-                    shape = less
-                else:
-                    too_little = less.recompute
-            shape = replace(shape, spool_bytes=min(shape.spool_bytes + room(shape), sizes.spool))
-            memory = sizes.memory(shape)
-            return replace(shape, owner_bytes=memory.state + memory.totals + room(shape))
+        for shape in _leaner(ranks, sizes, host, wishes):
+            if room(shape) >= 0:
+                shape = shape if wishes.recompute else _recomputing_less(shape, room)
+                return _with_spare(shape, sizes, room(shape))
     raise NoMemory(
         f"The job doesn't fit in memory without stages. Each of {hosts} hosts needs "
         f"{(usable - room(shape)) / 2**30:.2f} GiB, and this one can use {usable / 2**30:.2f} GiB."
@@ -74,7 +69,6 @@ def choose_shape(spec: Spec, host: HostShape, wishes: LayoutWishes, hosts: int) 
 
 
 def memory_of(spec: Spec, shape: Shape, hosts: int) -> Memory:
-    """With room for the shards of half of the `hosts`, should those be lost."""
     return _Sizes(spec, hosts).memory(shape)
 
 
@@ -102,12 +96,54 @@ def _by_speed(spec: Spec, host: HostShape, wishes: LayoutWishes, hosts: int) -> 
     yield from (shape_of(best.tp, replicas) for replicas in range(best.replicas, 0, -1))
 
 
-def _leaner(shape: Shape, host: HostShape, wishes: LayoutWishes) -> Iterator[Shape]:
+def _leaner(
+    shape: Shape, sizes: "_Sizes", host: HostShape, wishes: LayoutWishes
+) -> Iterator[Shape]:
     """Each gives up one more thing for memory, the cheapest first."""
+    owner_bytes = sizes.owner_of_survivors if host.diskless else sizes.owner
+    shape = replace(shape, spool_bytes=sizes.least_spool, owner_bytes=owner_bytes)
     yield (shape := replace(shape, recompute=float(bool(wishes.recompute))))
     yield (shape := replace(shape, copies=1))
-    yield (shape := replace(shape, state_in_a_file=not host.diskless))
-    yield replace(shape, recompute=1.0)
+    if not host.diskless:
+        yield (shape := replace(shape, owner_bytes=sizes.busy_totals))
+    passing = LEAST_RESULTS * max(sizes.attention, default=0) * shape.replicas
+    yield (shape := replace(shape, recompute=1.0, attention_bytes=passing))
+    yield (shape := replace(shape, shortened=FEWEST_SHORTENED))
+    for eighths in range(1, 5):  # of the blocks. With more, the peak would be among the first.
+        yield (shape := replace(shape, recompute=1 + eighths / 8))
+    yield replace(shape, attention_bytes=0)
+
+
+def _recomputing_less(shape: Shape, room: Callable[[Shape], int]) -> Shape:
+    """Past the level that keeps attention's results, to spool them takes less memory."""
+    less = replace(shape, recompute=Level.ATTENTION_OPERANDS / Level.ATTENTION, attention_bytes=0)
+    if shape.recompute != 1 or room(less) < 0:
+        return shape
+    shape, too_little = less, 0.0
+    for _ in range(RECOMPUTE_TRIES):
+        less = replace(shape, recompute=(too_little + shape.recompute) / 2)
+        if room(less) >= 0:
+            shape = less
+        else:
+            too_little = less.recompute
+    return shape
+
+
+def _with_spare(shape: Shape, sizes: "_Sizes", room: int) -> Shape:
+    """Memory that is left keeps things off the disk, first those that would go there most often."""
+    spare = room - room // overhead.PAGE_TABLES - 1
+    all_results = sum(sizes.attention) * shape.replicas if shape.recompute >= 1 else 0
+    for field, wanted, share in (
+        ("attention_bytes", all_results, 1.0),
+        ("owner_bytes", sizes.owner, 1.0),
+        ("owner_bytes", sizes.owner_of_survivors, 0.5),
+        ("spool_bytes", sizes.spool, 1.0),
+        ("owner_bytes", sizes.owner_of_all, 1.0),
+    ):
+        has = getattr(shape, field)
+        more = max(0, min(wanted - has, int(share * spare)))
+        shape, spare = replace(shape, **{field: has + more}), spare - more
+    return shape
 
 
 class _Sizes:
@@ -123,10 +159,14 @@ class _Sizes:
             """The least loaded host takes the next shard, so hosts differ by about half of one."""
             return min(1.0, 1 / hosts + self._largest / 2 / values)
 
-        survivors = math.ceil(SURVIVING * hosts)
-        self._state = int(owned(survivors) * STATES * checkpoint_bytes(spec))
-        self._totals = int(owned(survivors) * OPEN_STEPS * 4 * values)
-        self._busy_totals = int(owned(hosts) * 4 * values)  # which a file must have in its cache
+        self.owner_of_all = STATES * checkpoint_bytes(spec) + OPEN_STEPS * 4 * values
+        self.owner = int(owned(hosts) * self.owner_of_all)
+        self.owner_of_survivors = int(owned(math.ceil(SURVIVING * hosts)) * self.owner_of_all)
+        self.busy_totals = int(owned(hosts) * 4 * values)  # to which every leaf of a step adds
+        results = (
+            kind for x, kind in zip(graph.nodes, graph.types, strict=True) if x.op == "attention"
+        )
+        self.attention = [4 * kind.size // graph.leaves for kind in results]  # at most
         hidden = (info for info in trainable if optimizer.is_muon(spec, info))
         shapes = {matrix.shape for info in hidden for matrix in matrices.matrices_of(graph, info)}
         self._muon = 2 * max(map(newton_schulz.scratch_elements, shapes), default=0)
@@ -139,19 +179,20 @@ class _Sizes:
         own, shared = activation_bytes(graph, graph.leaf_rows, shape.tp, shape.recompute)
         rounding = 4 * sum(scratch_values(graph, shape.tp))
         waiting = min(MOST_WAITING_BYTES, self._trained_weights)
-        waiting += shape.replicas * (self._largest + SPARSE_COPIES * self._looked_up())
+        waiting += shape.replicas * (self._largest + self._looked_up())
         tensors = Memory(
             weights=self._all_weights + (shape.copies - 1) * self._trained_weights,
             activations=shape.ranks * own + shape.replicas * shared,
             streaming=shape.ranks * (rounding + RING_BYTES) + waiting,
-            state=0 if shape.state_in_a_file else self._state,
-            totals=self._busy_totals if shape.state_in_a_file else self._totals,
+            attention=shape.attention_bytes,
+            owner=shape.owner_bytes,
             update=PREPARING_BYTES * self._largest + self._muon,
             spool=shape.spool_bytes,
             processes=0,
         )
-        layout = Layout((shape.ranks + 1,), shape.tp, (shape.threads,), 1)  # with the host process
-        processes = overhead.Overhead(graph, layout).on(0) + overhead.CONNECTION_BYTES * self._hosts
+        layout = Layout((shape.ranks,), shape.tp, (shape.threads,), 1)
+        processes = overhead.Overhead(graph, layout, shape.shortened).on(0)
+        processes += HOST_PROCESS_BYTES + overhead.CONNECTION_BYTES * self._hosts
         return tensors._replace(processes=processes + tensors.total // overhead.PAGE_TABLES)
 
     def _looked_up(self) -> int:

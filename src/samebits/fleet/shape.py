@@ -2,13 +2,17 @@
 
 from msgspec import Struct
 
+from samebits.runtime.padding import MOST_SHORTENED
+
 
 class Shape(Struct, frozen=True, omit_defaults=True):
     """A host has so many `replicas`, each of `tp` compute ranks with so many `threads`.
 
     They share one or two working `copies`. `recompute` is as in `runtime.recomputed_blocks`.
-    Frames wait in `spool_bytes` of memory, and beyond that on the disk. An owner's states and
-    totals have `owner_bytes`, and beyond that are files. With `state_in_a_file`, most of them are.
+    A rank makes up to so many `shortened` programs, for rows with padding.
+
+    Three things have so many bytes of memory, and beyond that use the disk: frames that wait in
+    the spool, an owner's states and totals, and the results of attention that would be recomputed.
     """
 
     tp: int = 1
@@ -17,8 +21,9 @@ class Shape(Struct, frozen=True, omit_defaults=True):
     copies: int = 2
     recompute: float = 0.0
     spool_bytes: int = 1 << 30
-    state_in_a_file: bool = False
     owner_bytes: int = 1 << 40
+    attention_bytes: int = 0
+    shortened: int = MOST_SHORTENED
     isa: str | None = None
 
     @property

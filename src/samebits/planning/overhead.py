@@ -50,12 +50,12 @@ def block_count(graph: Graph, info: ParameterInfo) -> int:
 class Overhead:
     """What a host's processes take, whichever part of the model it has."""
 
-    def __init__(self, graph: Graph, layout: Layout) -> None:
+    def __init__(self, graph: Graph, layout: Layout, most_shortened: int = MOST_SHORTENED) -> None:
         self._layout = layout
         blocks = sum(block_count(graph, info) for info in graph.parameters)
         largest_slice = 4 * max(info.real_size for info in graph.parameters) // layout.tp
         self._once = INTERPRETER_BYTES + AGENT_BYTES + BYTES_A_BLOCK * blocks
-        shortened = MOST_SHORTENED if len(layout.stages) < 2 and skippable(graph) else 0
+        shortened = most_shortened if len(layout.stages) < 2 and skippable(graph) else 0
         self._rank = (
             RANK_BYTES
             + CLIENT_BYTES

@@ -33,7 +33,7 @@ from samebits.runtime import crossing
 from samebits.runtime.ops import LOWERINGS
 from samebits.runtime.passes import ALL, Passes, chunk_loss, penalties
 from samebits.runtime.passes.dead_calls import needed_calls
-from samebits.runtime.recomputed_blocks import Block, recomputed_blocks
+from samebits.runtime.recomputed_blocks import Block, recomputed_blocks, second_forward
 from samebits.tensor_parallel.collectives import all_gather
 from samebits.tensor_parallel.linear import joint_product, tree_of_products
 
@@ -139,7 +139,7 @@ class Lowering:
         site = Site(index, node, kind, types, inputs, format, exact_peaks, self.graph.softmax_floor)
         with b.in_common(self._is_unsplit(index, *node.inputs)):
             chunked = b.passes.chunk_loss and chunk_loss.lower(
-                b, self.graph, site, self._values, self._backwards, self._recompute
+                b, self.graph, site, self._values, self._backwards, min(self._recompute, 1)
             )
             value, self._backwards[index] = chunked or LOWERINGS[node.op](b, site)
         return value
@@ -170,9 +170,13 @@ class Lowering:
             pending[index].append(gradient)
         blocks = recomputed_blocks(graph, segment, self._recompute)
         use, waiting = segment.uses.start, [block for block in blocks if block.repeated]
+        early = second_forward(graph, segment, self._recompute)
         for index in segment.learning:
             if index == graph.loss:
                 pending[index].append(b.filled(b.shape(graph.types[index]), 1.0))
+            if early and index < early[-1].stop:
+                self.forward(x for x in segment.nodes if early[0].start <= x < early[-1].start)
+                early = []
             while waiting and index <= waiting[-1].repeated[-1]:
                 self._repeat(waiting.pop())
             penalty = self._penalties.get(index)

@@ -18,8 +18,9 @@ from samebits.errors import Refused
 from samebits.graph.cuts import Segment, whole
 from samebits.graph.graph import Graph, needed_nodes
 from samebits.runtime.lowering import Lowering
-from samebits.runtime.passes import ALL, Passes
+from samebits.runtime.passes import ALL, Passes, spool_attention
 from samebits.runtime.passes.scheduling import ONLY_SLOT, Slot, backward_begins, schedule
+from samebits.runtime.passes.spool_attention import ResultSpool
 from samebits.system import pages
 from samebits.tensor_parallel.barriers import unless_abandoned
 from samebits.tensor_parallel.collectives import bytes_to_a_peer
@@ -46,8 +47,11 @@ class Bound:
         outside: Callable[[str, View], Array],
         arena: Array | None,
         slot: Slot = ONLY_SLOT,
+        spool: ResultSpool | None = None,
     ) -> None:
         calls, own, shared = schedule(b, slot)
+        if spool:
+            calls = spool_attention.through(spool, calls)
         self._offsets = own.offsets | shared.offsets
         self.arena_bytes, shared_bytes = own.nbytes(slot.of), shared.nbytes(slot.of)
         # A smaller pass can outgrow the arena: each rank keeps whole what is too small to share.
@@ -115,7 +119,8 @@ class Program:
     """One rank's forward and backward pass for micro-batches of `rows` rows.
 
     `weights` are the whole working copies, which must stay where they are. `recompute` says how
-    much backward computes again, from 0 to 1: see `recomputed_blocks`.
+    much backward computes again: see `recomputed_blocks`. Attention isn't
+    repeated where a `spool` has kept its result.
 
     A pipeline stage runs only its `segment`. It has a program for each `slot`, all in one arena, so
     that several passes can be open at once.
@@ -133,10 +138,11 @@ class Program:
         passes: Passes = ALL,
         segment: Segment | None = None,
         slot: Slot = ONLY_SLOT,
+        spool: ResultSpool | None = None,
     ) -> None:
         lowering = _for_training(graph, rows, GroupRank.of(group), recompute, passes, segment)
         lowering.b.run.seed = seed
-        self._bound = Bound(lowering.b, group, partial(working_copy, weights), arena, slot)
+        self._bound = Bound(lowering.b, group, partial(working_copy, weights), arena, slot, spool)
         self.arena_bytes, calls = self._bound.arena_bytes, self._bound.calls
         middle = indexOf((getattr(call, "func", None) for call in calls), backward_begins)
         self._forward, self._backward = calls[:middle], calls[middle:]

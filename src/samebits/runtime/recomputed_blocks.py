@@ -3,6 +3,7 @@
 A block is one item of a module list, such as a transformer's layer. One number from 0 to 1,
 `recompute`, gives every block a `Level`. As it rises, the blocks go up a level in turn, so what
 costs least for each byte goes first. At 1, a large output layer's logits are recomputed too.
+Beyond 1, the excess is the share of the blocks that don't even keep their inputs.
 See journal/selective-recomputation.md.
 """
 
@@ -58,11 +59,18 @@ def blocks_of(graph: Graph, segment: Segment) -> list[range]:
 def recomputed_blocks(graph: Graph, segment: Segment, recompute: float) -> list[Block]:
     """The segment's blocks that recompute anything. Earlier ones go up a level first."""
     blocks, computed = blocks_of(graph, segment) if recompute else [], set(segment.nodes)
-    level, higher = divmod(round(recompute * Level.ATTENTION * len(blocks)), max(len(blocks), 1))
+    levels = round(min(recompute, 1) * Level.ATTENTION * len(blocks))
+    level, higher = divmod(levels, max(len(blocks), 1))
     return [
         _block(graph, [x for x in nodes if x in computed], Level(level + (number < higher)))
         for number, nodes in enumerate(blocks if level else blocks[:higher])
     ]
+
+
+def second_forward(graph: Graph, segment: Segment, recompute: float) -> list[range]:
+    """The first blocks, which run forward once more when later ones have freed their inputs."""
+    blocks = blocks_of(graph, segment) if recompute > 1 else []
+    return blocks[: round((recompute - 1) * len(blocks))]
 
 
 def computed_twice(graph: Graph, segment: Segment, recompute: float) -> list[int]:

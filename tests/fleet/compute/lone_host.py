@@ -8,11 +8,13 @@ import numpy as np
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.tree import Span
+from samebits.config import Optimizer, Train
 from samebits.fleet import coding, hashes
 from samebits.fleet.compute.memory import ComputeMemory
 from samebits.fleet.compute.rank import fork_ranks
 from samebits.fleet.compute.replicas import Replicas
 from samebits.fleet.messages import TryId
+from samebits.job import Job
 from samebits.optim import quanta
 from samebits.optim.state_shards import shards_of
 from samebits.reference.integer_sums import IntegerSums
@@ -21,6 +23,13 @@ from samebits.system import processes
 from samebits.system.disk_arrays import in_memory
 from samebits.system.loop import Loop
 from samebits.transport.pipes import Pipe, run_clean
+
+
+def job_of(model, data, precision="int8-full", lora=None, **train):
+    train = {"steps": 9, "batch": 3, "max_tp": 4, "gradients": "integer", "delay": 1, **train}
+    return Job(
+        model, data, Train(precision=precision, **train), Optimizer(kind="muon", lr=3e-3), lora=lora
+    )
 
 
 class Sums(NamedTuple):

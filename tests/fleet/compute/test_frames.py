@@ -3,24 +3,16 @@
 import numpy as np
 import pytest
 
-from samebits.config import Optimizer, Train
 from samebits.fleet.compute import memory
 from samebits.fleet.shape import Shape
-from samebits.job import Job
 from samebits.models import LoRA
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import ExpertsConfig
 from samebits.optim import quanta, state_shards
-from tests.fleet.compute.lone_host import after, on_a_host, reference_sums
+from tests.fleet.compute.lone_host import after, job_of, on_a_host, reference_sums
 from tests.training.harness import llama, tokens
 
-MUON = Optimizer(kind="muon", lr=3e-3)
 EXPERTS = ExpertsConfig(count=12, choices=2, ffn=16, bias_rate=0.01, balancing_loss=0.01)
-
-
-def job_of(model, data, precision="int8-full", lora=None, **train):
-    train = {"steps": 9, "batch": 3, "max_tp": 4, "gradients": "integer", "delay": 1, **train}
-    return Job(model, data, Train(precision=precision, **train), MUON, lora=lora)
 
 
 def padded_chats():
@@ -39,6 +31,7 @@ JOBS = {
     "tied": lambda: job_of(*llama(8)),
     "biases and positions": gpt2,
     "experts": lambda: job_of(*llama(4, experts=EXPERTS)),
+    "deep": lambda: job_of(*llama(32, layers=6, experts=EXPERTS), batch=2),
     "lora": lambda: job_of(*llama(8), "bf16", LoRA(rank=4)),
     "padding": padded_chats,
     "a large output layer": lambda: job_of(*llama(8, vocab=70_000, tied=False), batch=2),
@@ -59,6 +52,8 @@ def cut_finely():
         ("biases and positions", Shape(tp=2, replicas=2)),
         ("experts", Shape(tp=1, threads=2)),
         ("experts", Shape(tp=4, recompute=0.5)),
+        ("deep", Shape(tp=2, recompute=1.5, attention_bytes=1 << 20)),
+        ("deep", Shape(tp=1, recompute=1.5)),
         ("lora", Shape(tp=2)),
         ("padding", Shape(tp=2)),
         pytest.param("a large output layer", Shape(tp=1), marks=pytest.mark.slow),
@@ -132,3 +127,9 @@ def test_an_embedding_sends_only_its_touched_rows_but_a_frame_for_every_shard():
     sizes, shards = on_a_host(job, Shape(tp=2), work, cut_finely)
     assert len(sizes) == shards > 8
     assert 0 in sizes and 0 < sum(sizes) < 2000
+
+
+def test_no_rank_has_room_for_a_whole_layer_of_experts(monkeypatch):
+    monkeypatch.setattr(memory, "MOST_ROUNDED", 1000)
+    graph = job_of(*llama(4, experts=ExpertsConfig(count=96, choices=2, ffn=512))).spec.graph
+    assert max(memory.scratch_values(graph, 1)) < 96 * 512 * 16 // 4

@@ -9,6 +9,7 @@ from samebits.arithmetic.floats import Array
 from samebits.fleet.shape import Shape
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import ParameterInfo
+from samebits.graph.ops.experts import Settings
 from samebits.layout.layout import Layout
 from samebits.layout.stages import stages_of
 from samebits.runtime.program import activation_bytes
@@ -18,7 +19,7 @@ from samebits.system import shared
 from samebits.system.ring import Ring
 from samebits.tensor_parallel.shared_memory import GroupMemory
 from samebits.zero.buckets import local_shape
-from samebits.zero.integer.memory import scratch_sizes
+from samebits.zero.integer.memory import BY_ROWS, scratch_sizes
 
 # That a replica rounds before it codes them. A product that is cut packs its operands again, so
 # this is more than most hidden matrices have.
@@ -44,8 +45,10 @@ def scratch_values(graph: Graph, tp: int) -> ScratchValues:
     used = {use.parameter for use in graph.uses}
     infos = [info for info in graph.parameters if info.name in used]
     largest = max(math.prod(local_shape(info, tp)) for info in infos)
-    uncut = max(scratch_sizes(graph, infos, tp).values())
-    return ScratchValues(max(min(largest, MOST_ROUNDED // tp), uncut), uncut)
+    uncut = max(scratch_sizes(graph, infos, tp, (*BY_ROWS, "expert_linear")).values())
+    layers = (node for node in graph.nodes if node.op == "expert_linear")
+    experts = [graph.types[x.inputs[1]].size // Settings(*x.ints).experts for x in layers]
+    return ScratchValues(max(min(largest, MOST_ROUNDED // tp), uncut, *experts), uncut)
 
 
 class Scratch:

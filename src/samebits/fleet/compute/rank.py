@@ -8,6 +8,7 @@ from functools import partial
 from samebits.arithmetic import float_mode, kernels, selftest
 from samebits.arithmetic.tree import Span
 from samebits.calls.group import Alone
+from samebits.fleet.compute.attention import MOST_ON_DISK, AttentionSpool
 from samebits.fleet.compute.memory import ABANDONED, NEWS, ComputeMemory
 from samebits.fleet.compute.orders import Ended, Observer, Order, Piece, Unobserved
 from samebits.fleet.compute.stream import Stream
@@ -77,8 +78,19 @@ class ComputeRank:
         group = SharedGroup(replica.group, index, spin=load <= 1) if shape.tp > 1 else Alone()
         self._clock, steals = Stopwatch(), should_steal(shape.ranks, load)
         weights = [copy.weights for copy in memory.copies]
+        self._spool = AttentionSpool(
+            shape.attention_bytes // shape.ranks, MOST_ON_DISK // shape.ranks
+        )
         self._programs = Programs(
-            spec, memory.stage, group, weights, self._own.arena, steals, self._clock
+            spec,
+            memory.stage,
+            group,
+            weights,
+            self._own.arena,
+            steals,
+            self._clock,
+            self._spool,
+            shape.shortened,
         )
         self._stream = Stream(spec, group, self._own.scratch, self._send)
         for space in memory.weight_spaces:
@@ -93,6 +105,7 @@ class ComputeRank:
             order: Order = self._own.orders.receive()
             self._observer.begin(order.step, order.request)
             result = self._run(order)
+            self._spool.clear()
             observed = self._observer.end(result is not None)
             if result and not self._is_finite(result):
                 selftest.check()  # If a bad core is the cause, the step must not just be skipped.

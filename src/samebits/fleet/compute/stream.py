@@ -83,15 +83,15 @@ class Stream:
         if (own := self._slices.get(use)) is None:
             return
         rounding = self._begin(use, own)
-        sums = np.empty((len(rows), *own.shape[1:]), np.int32)
-        terms.round_touched(sums, rows, values, rounding)
         for shard, start, stop in own.by_shard(slice(0, own.shape[0])):
             some, flags = slice(*np.searchsorted(rows, [start, stop])), rounding.flags[start:stop]
             if some.start == some.stop:
                 self._hand_over(use, shard, flags)
-            else:
-                coded = coding.encode_touched(sums[some], own.first + rows[some], self._encoder)
-                self._hand_over(use, shard, flags, *coded)
+                continue
+            sums = np.empty((some.stop - some.start, *own.shape[1:]), np.int32)
+            terms.round_touched(sums, rows[some], values[some], rounding)
+            coded = coding.encode_touched(sums, own.first + rows[some], self._encoder)
+            self._hand_over(use, shard, flags, *coded)
 
     def _begin(self, use: int, own: _Slice) -> Rounding:
         scratch, order, rows = self._scratch, self._order, own.shape[0]

@@ -101,6 +101,7 @@ class _Heads:
         operands = q.operand(self.format), k.operand(self.format), v.operand(self.format)
         out = b.new((*q.shape[:3], self.value_dim))
         b.call(kernels.attention, out.result, *operands, scale, **options)
+        b.calls[-1].attention_of = site.number
 
         def backward(dy: View) -> list[Gradient]:
             dy = b.packed(dy).reshape(*out.shape)

@@ -53,6 +53,8 @@ def operands(b: Builder, calls: Sequence[Call], boundary: Function | None = None
             out = b.outside(f"panels/{name}", shape, "f4")
             done = b.outside(f"packed/{name}", (1,), bool)
             packer = call(_once, done, call(kernels.pack, out.written, *settings))
+        elif x.lines[0].buffer in b.never_packed:
+            continue
         elif x.packs >= _LEAST_PACKS[x.format] and count * sum(depths) >= _LEAST_VALUES:
             out = b.new(panels.shape(count, depths, x.leaves, x.format))
             packer = Call(kernels.pack, (out.written, *settings), {}, divisible=x.common)

@@ -15,6 +15,7 @@ from samebits.layout.stages import Stage
 from samebits.results import metrics, worst_rows
 from samebits.runtime.padding import MOST_SHORTENED, Extents, shortest_covering
 from samebits.runtime.passes.scheduling import Slot
+from samebits.runtime.passes.spool_attention import ResultSpool
 from samebits.runtime.program import Program, private_arena
 from samebits.spec import Spec
 from samebits.system import shared
@@ -54,9 +55,12 @@ class Programs:
         shared_arena: Array,
         steals: bool,
         clock: Stopwatch,
+        spool: ResultSpool | None = None,
+        most_shortened: int = MOST_SHORTENED,
     ) -> None:
+        self._most_shortened = most_shortened
         self._spec, self._stage, self._group, self._copies = spec, stage, group, copies
-        self._steals, self._clock = steals, clock
+        self._steals, self._clock, self._spool = steals, clock, spool
         self.arena = shared_arena if steals else private_arena(len(shared_arena))
         self.made: dict[tuple[int, int, int, Extent | None], Program] = {}
         self.share_computed: dict[Program, float] = {}  # of the products of whole rows
@@ -68,7 +72,7 @@ class Programs:
 
     def get(self, copy: int, leaves: int, slot: int = 0, extent: Extent | None = None) -> Program:
         """For passes of so many leaves, on that working copy."""
-        if extent and sum(bool(key[-1]) for key in self.made) >= MOST_SHORTENED:
+        if extent and sum(bool(key[-1]) for key in self.made) >= self._most_shortened:
             alike = (key[-1] for key in self.made if key[:-1] == (copy, leaves, slot))
             extent = shortest_covering(extent, alike)
         if (key := (copy, leaves, slot, extent)) not in self.made:
@@ -119,6 +123,7 @@ class Programs:
                 arena=self.arena,
                 segment=None if extent else stage.segment,
                 slot=Slot(slot, stage.slots),
+                spool=self._spool,
             )
         # A model may have no products.
         self.share_computed[program] = (graph.flops + 1) / (spec.graph.flops + 1)

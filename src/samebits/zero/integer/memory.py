@@ -17,6 +17,7 @@ from samebits.system.tape import Tape
 from samebits.zero.buckets import local_shape
 from samebits.zero.integer.progress import Progress
 
+BY_ROWS = (*LINEAR, "embedding")
 _LINE = 16  # values in a cache line
 _SCRATCH_ROWS = 256
 # For each value. Usual sums fit. A run's first ones take nearly twice that, and are then not kept.
@@ -31,12 +32,14 @@ def accumulator_bytes(graph: Graph, summed: Sequence[ParameterInfo], tp: int) ->
     return 4 * sum(padded_size(size, _LINE) for size in (*sizes, scratch))
 
 
-def scratch_sizes(graph: Graph, infos: Sequence[ParameterInfo], tp: int) -> dict[str, int]:
+def scratch_sizes(
+    graph: Graph, infos: Sequence[ParameterInfo], tp: int, by_rows: Sequence[str] = BY_ROWS
+) -> dict[str, int]:
     """How many values of each one's gradient a rank must have room for at once.
 
-    A split linear layer's can be made some rows at a time, and an embedding's is sparse.
+    A split matrix's can be made some rows at a time, if only operations `by_rows` read it.
     """
-    needed_whole, sizes = _read_by_other_operations(graph), {}
+    needed_whole, sizes = _read_by_other_operations(graph, by_rows), {}
     for info in infos:
         rows, *rest = local_shape(info, tp)
         if info.split and info.name not in needed_whole:
@@ -45,14 +48,13 @@ def scratch_sizes(graph: Graph, infos: Sequence[ParameterInfo], tp: int) -> dict
     return sizes
 
 
-def _read_by_other_operations(graph: Graph) -> set[str]:
-    """The parameters that are read otherwise than as a linear layer's or an embedding's matrix."""
+def _read_by_other_operations(graph: Graph, by_rows: Sequence[str]) -> set[str]:
+    """The parameters that are read otherwise than as the matrix of one of those."""
     return {
         graph.nodes[source].name
         for node in graph.nodes
         for place, source in enumerate(node.inputs)
-        if graph.nodes[source].op == "parameter"
-        and not (place == 1 and node.op in (*LINEAR, "embedding"))
+        if graph.nodes[source].op == "parameter" and not (place == 1 and node.op in by_rows)
     }
 
 

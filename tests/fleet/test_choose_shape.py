@@ -1,0 +1,68 @@
+import pytest
+
+from samebits.config import LayoutWishes
+from samebits.errors import NoMemory
+from samebits.fleet.choose_shape import choose_shape, memory_of
+from samebits.job import load
+from samebits.layout.layout import HostShape
+from samebits.planning.overhead import usable_bytes
+from tests.jobs import ROOT
+
+GIB = 2**30
+FLEET = ["train.precision=int8-full", "train.gradients=integer", "train.delay=1"]
+
+
+def spec_of(name, *changes):
+    return load(ROOT / "benchmarks" / name, [*FLEET, "optimizer.kind=muon", *changes])[0].spec
+
+
+@pytest.fixture(scope="module")
+def spec():
+    return spec_of("target.toml", "model.layers=8", "data.seq=8192", "train.batch=16")
+
+
+def chosen(spec, gib, hosts=16, ranks=8, diskless=False, **wishes):
+    host = HostShape(ranks, ranks, int(gib * GIB), diskless)
+    shape = choose_shape(spec, host, LayoutWishes(**wishes), hosts)
+    assert memory_of(spec, shape, hosts).total <= usable_bytes(host)
+    return shape
+
+
+@pytest.mark.slow
+def test_a_host_with_less_memory_gives_up_the_cheapest_things_first(spec):
+    shapes = []
+    with pytest.raises(NoMemory, match="Each of 16 hosts needs"):
+        for gib in range(32 * 4, 0, -1):
+            shapes.append(chosen(spec, gib / 4))
+    costs = [(shape.recompute, -shape.copies) for shape in shapes]
+    assert costs == sorted(costs) and costs[0] == (0, -2) and costs[-1][0] > 1
+    assert (0, -1) in costs and any(0 < recompute < 1 for recompute, _ in costs)
+    assert all(shape.attention_bytes for shape in shapes if shape.recompute == 1)
+
+
+def test_a_host_without_a_disk_has_memory_for_the_shards_of_half_the_fleet(spec):
+    values = sum(info.real_size for info in spec.graph.parameters)
+    state = 3 * 4 * values / 8
+    assert chosen(spec, 11, diskless=True).owner_bytes > 2 * state > chosen(spec, 9).owner_bytes
+
+
+@pytest.mark.parametrize(
+    ("ranks", "hosts", "wishes", "expected"),
+    [
+        (8, 16, {}, (8, 1, 1)),
+        (6, 4, {}, (2, 3, 1)),
+        (32, 4, {}, (16, 2, 1)),
+        (32, 64, {}, (16, 1, 2)),
+        (8, 4, {"tp": 2}, (2, 4, 1)),
+        (4, 4, {"tp": 8}, (4, 1, 1)),
+    ],
+)
+def test_every_core_works_on_as_few_leaves_as_can_be(spec, ranks, hosts, wishes, expected):
+    shape = chosen(spec, 256, hosts, ranks, **wishes)
+    assert (shape.tp, shape.replicas, shape.threads) == expected
+
+
+@pytest.mark.slow
+def test_the_9b_model_fits_64_hosts_of_32_gib_without_a_second_forward_pass():
+    shape = chosen(spec_of("nine_billion.toml", "data.seq=8192", "train.batch=128"), 30.5, 64)
+    assert (shape.tp, shape.copies, shape.recompute) == (8, 1, 1)
