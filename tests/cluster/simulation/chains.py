@@ -178,8 +178,8 @@ class ChainPromises(Promises):
         for before, part in zip(chain, [*chain[1:], checkpoint], strict=True):
             require(part.previous[0] == before.step, "a chain has a gap")
         blocks = read_part(self.world.store, checkpoint, self.states[chain[-1]])
-        ranks = self.world.generations[checkpoint.generation].values()
         if not has_digest(blocks, checkpoint):
+            ranks = self.world.generations[checkpoint.generation].values()
             steps = range(chain[-1].step + 1, checkpoint.step + 1)
             require(any(s in each.erred for each in ranks for s in steps), "sums were misfiled")
             self.damaged.add(checkpoint)

@@ -13,7 +13,7 @@ from samebits.store.checkpoints.manifests import read_manifest
 from samebits.store.checkpoints.shards import read_shard
 from samebits.store.checkpoints.snapshot import upload_ticket, write_shards
 
-BLOCKS = 8
+BLOCKS, DIGEST_BYTES = 8, 2048
 SAVE, STOP, TRIAL = 1, 2, 4
 
 
@@ -23,7 +23,8 @@ def update(value, total, step, recipe=0):
 
 def partial_digest(blocks):
     """Each block has words of its own, so the parts add up to all the values in order."""
-    return b"".join([blocks.get(id, 0).to_bytes(8, "little") for id in range(BLOCKS)])
+    values = b"".join([blocks.get(id, 0).to_bytes(8, "little") for id in range(BLOCKS)])
+    return values.ljust(DIGEST_BYTES, b"\0")
 
 
 @cache
@@ -170,7 +171,7 @@ class Ranks:
             if (kind := world.wrong.get(self.host.address)) is not None:
                 self.blocks[self.index] ^= 1
                 self.erred[self.step] = kind
-        record = StepRecord(self.step, 1.0, 1.0, 1, world.now - self.began, "", skipped)
+        record = StepRecord(self.step, 1.0, world.grad_norm, 1, world.now - self.began, "", skipped)
         self.began = world.now
         digest, checks = partial_digest(self.blocks), self.spot_checks(self.step - 1)
         self.host.deliver(m.Stepped(self.plan.generation, record, digest, checks))

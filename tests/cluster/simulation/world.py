@@ -25,6 +25,7 @@ from samebits.cluster.protocol.requests import Request
 from samebits.cluster.protocol.terms import is_older
 from samebits.config import Checkpoints, Cluster, Settings
 from samebits.errors import Unavailable
+from samebits.fleet.messages import Table
 from tests.cluster.simulation.disk import Disk, Mount
 from tests.cluster.simulation.promises import Promises, require
 from tests.cluster.simulation.ranks import BLOCKS, Ranks
@@ -60,6 +61,8 @@ class World:
         self.excuses = set()  # the kinds of error that a host may end with
         self.ranks_class = Ranks
         self.full_bytes = 0  # of a checkpoint, if the ranks can save sums
+        self.fleet_planner = None
+        self.grad_norm = 1.0  # of every step
         self.sabotage = lambda ranks, step: False
         self.skip = ()  # the steps that change no state
         self.sweep = 0  # the kinds of piece, of which each step checks one; 0 for no spot checks
@@ -148,6 +151,7 @@ class Host:
             world.place,
             differences,
             full_bytes=world.full_bytes,
+            fleet_planner=world.fleet_planner,
         )
         self.last_step = setup.last_step
         self.protocol = setup_fields.get("terms", setup.terms).protocol
@@ -230,6 +234,8 @@ class Host:
                     world.after(world.rng.random() * world.latency, self._carry, address)
             case Orders():
                 self.ranks.obey(action)
+            case Table():
+                self.ranks.on_table(action)
             case Show(news):
                 world.promises.on_show(news)
                 self.shown.append(news)

@@ -10,6 +10,7 @@ from samebits.cluster.protocol.follower import Follower
 from samebits.cluster.protocol.requests import Reply
 from samebits.cluster.protocol.wrong_hosts import last_words
 from samebits.config import Settings
+from samebits.fleet.messages import Differed, Report
 from samebits.results.scripts import Script
 from samebits.store.log.entries import Amended
 
@@ -130,6 +131,10 @@ class Agent:
                 self._context.script = event
             case Terminate(interrupted, deadline):
                 self._follower.leave(interrupted, deadline)
+            case Report():
+                self._follower.on_report(event)
+            case Differed():
+                self._follower.on_difference(event)
             case _:
                 self._follower.on_ranks(event)
 

@@ -30,7 +30,7 @@ from samebits.cluster.protocol.requests import (
 from samebits.cluster.protocol.terms import PROTOCOL, flatten, with_given
 from samebits.config import Settings
 from samebits.errors import Damaged, Refused, Unavailable
-from samebits.fleet.messages import Report, Table
+from samebits.fleet.messages import Differed, Report, Table
 from samebits.fleet.shape import Shape
 from samebits.results.scripts import Script
 from samebits.spec import Spec
@@ -50,6 +50,7 @@ Event = (
     | m.Stacks
     | m.Activity
     | Report
+    | Differed
 )
 Action = Send | Request | StartRanks | Orders | Table | KillRanks | Show | Exit
 Then = Callable[[Any], None]

@@ -6,10 +6,10 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.actions import KillRanks, Show, StartRanks
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.fleet.layouts import plan_for_one_host
-from samebits.cluster.protocol.plans import GenerationPlan, Orders
+from samebits.cluster.protocol.plans import GenerationPlan, Orders, Peer
 from samebits.cluster.protocol.requests import ReadLease, TouchStore, WriteProof
 from samebits.cluster.protocol.wrong_hosts import finding_of
-from samebits.fleet.messages import Report, Table
+from samebits.fleet.messages import Differed, Report, Table
 
 
 class Follower:
@@ -152,11 +152,16 @@ class Follower:
             case m.Dismiss(result, failure) if (verdict := result or failure) is not None:
                 context.finish(verdict)
 
-    def on_ranks(self, event: m.Progress | m.Trouble | m.Stacks | m.Activity | Report) -> None:
-        if isinstance(event, Report):
-            if self._fleet and event.seen.generation == self._running:
-                self.tell(event)
-            return
+    def on_report(self, report: Report) -> None:
+        if self._fleet and report.seen.generation == self._running:
+            self.tell(report)
+
+    def on_difference(self, found: Differed) -> None:
+        hosts = [Peer(host.name, "", (), hostname=host.hostname) for host in found.hosts]
+        self._finding = self.unlogged = finding_of(found.generation, hosts, found.difference)
+        self._answer()
+
+    def on_ranks(self, event: m.Progress | m.Trouble | m.Stacks | m.Activity) -> None:
         if self._fleet_plan and event.generation == self._fleet_plan.generation:
             event = replace(event, generation=self._running)
         if isinstance(event, m.Activity):
@@ -167,7 +172,9 @@ class Follower:
         checks = event.spot_checks if isinstance(event, m.Stepped) else None
         plan = self._plan
         if checks and checks.difference and plan and plan.generation == event.generation:
-            self._finding = self.unlogged = finding_of(plan, checks.difference)
+            self._finding = self.unlogged = finding_of(
+                plan.generation, plan.hosts, checks.difference
+            )
             self._answer()
         elif event.generation != self._running:
             return
@@ -286,6 +293,7 @@ class Follower:
         if plan.shape:
             plan = self._fleet_plan = plan_for_one_host(plan, host, plan.shape)
             host = 0
+            self._context.left_out_until = 0.0  # Only a host that works can lead a fleet.
         if plan.ranks[host]:
             self._has_ranks = True
             self._context.actions.append(StartRanks(plan, host, self._orders))

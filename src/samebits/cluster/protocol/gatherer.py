@@ -324,7 +324,8 @@ class Gatherer:
             entry = replace(entry, cause=plan.cause)
         elif not placed.fleet:
             plan = replace(plan, kept_leaves=kept_leaves.permit_for(plan, state, pongs))
-        plan = replace(plan, donors=tuple(sorted(self.donors)), caller=_caller(plan, pongs))
+        if not placed.fleet:
+            plan = replace(plan, donors=tuple(sorted(self.donors)), caller=_caller(plan, pongs))
         if self._policy.has_failed_at(state.step):
             plan = replace(plan, lone_step=state.step + 1)
         begin = m.Begin(plan, self._admission.given(state), amended_settings(state, checkpoint))

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Sequence
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.juries import machines_in, wrong_results_of
 from samebits.cluster.protocol.membership import some
-from samebits.cluster.protocol.plans import GenerationPlan, Peer
+from samebits.cluster.protocol.plans import Peer
 from samebits.results.spot_checks import Difference
 from samebits.store.checkpoints.retention import kept_for_good
 from samebits.store.log.entries import Rewound, RunState, Steps, Swept
@@ -22,20 +22,20 @@ from samebits.trust.suspicions import not_rechecked
 JUDGES = 3  # hosts that it takes to tell which is wrong
 
 
-def finding_of(plan: GenerationPlan, difference: Difference) -> m.Finding:
+def finding_of(generation: int, hosts: Sequence[Peer], difference: Difference) -> m.Finding:
     wrong = difference.wrong
     results = [wrong] if wrong else [difference.original, difference.checker, difference.third]
-    peers = list(dict.fromkeys(plan.hosts[result.host] for result in results if result))
+    peers = list(dict.fromkeys(hosts[result.host] for result in results if result))
     piece = f"a spot check of {difference.kind} in step {difference.step}"
     if wrong and wrong.erred:
         text = (
             f"Host {peers[0].name} computes wrongly: in {piece}, another host contradicted its"
-            f" rank {wrong.rank}, on CPU {wrong.cpu}, which then failed a test of its own."
+            f" {wrong.place}, which then failed a test of its own."
         )
     elif wrong:
         text = (
             f"Host {peers[0].name} computes wrongly: in {piece}, two other hosts contradicted its"
-            f" rank {wrong.rank}, on CPU {wrong.cpu}."
+            f" {wrong.place}."
         )
     else:
         text = f"In {piece}, {some([peer.name for peer in peers])} gave different results."
@@ -43,9 +43,9 @@ def finding_of(plan: GenerationPlan, difference: Difference) -> m.Finding:
             text += " They are on two machines, and it takes a third to tell which is wrong."
         elif len(peers) > 1:
             text += " There are too few hosts to tell which is wrong."
-    others = [host for host in plan.hosts if host not in peers]
+    others = [host for host in hosts if host not in peers]
     suspects = tuple(suspect_of(peer, others, confirmed=wrong is not None) for peer in peers)
-    return m.Finding(plan.generation, difference.step, suspects, text)
+    return m.Finding(generation, difference.step, suspects, text)
 
 
 def unrecorded(pongs: Sequence[m.Pong], state: RunState) -> m.Finding | None:

@@ -69,7 +69,9 @@ class Changes:
                 leaves_at = member.deadline if works_through_notice(member.pong) else 0.0
             address = f"{peer.address.rpartition(':')[0]}:{peer.ports[0]}"
             cores = stay.ranks * stay.threads
-            hosts.append(FleetHost(Member(name, address, peer.key), cores, leaves_at))
+            hosts.append(
+                FleetHost(Member(name, address, peer.key, peer.hostname), cores, leaves_at)
+            )
         self._tracker.table.set_members(hosts, self._context.now)
         self._tracker.workers = list(self._members.working)
 
@@ -121,13 +123,13 @@ class Changes:
                     self._drop([name], f"host {name} left")
                 membership.dismiss(name, outcome)
 
-    def leave_out_laggards(self) -> list[str]:
+    def leave_out_laggards(self) -> None:
         """Quarantines those that the table names, as far as the job can spare them."""
         context, tracker = self._context, self._tracker
         if context.lacks_store:
             self._store_back_at = context.now
         if context.now < self._store_back_at + context.timeout + tracker.longest_step:
-            return []  # Every owner stands still in an outage, and must then catch up.
+            return  # Every owner stands still in an outage, and must then catch up.
         named = {x: why for x, why in tracker.table.to_drop().items() if x in self._members.working}
         names = list(named)[: max(self._spare, 0)]
         for name in names:
@@ -135,7 +137,11 @@ class Changes:
             term = self._policy.leave_out([name], f"it {reason}", round(tracker.longest_step))
             self._drop([name], f"host {name} {reason}{term}")
         self.tell_the_left_out(names)
-        return names
+
+    def is_left_out(self, name: str) -> bool:
+        """Whether it is in quarantine, and the job can do without it."""
+        is_idle = name not in self._members.working and self._spare >= 0
+        return is_idle and name in self._policy.quarantine
 
     def tell_the_left_out(self, names: Collection[str]) -> None:
         for out in self._policy.quarantine.entries(self._membership.members.keys() & names):

@@ -76,15 +76,19 @@ class FleetCommitter(BaseCommitter):
         membership = self._membership
         out = self._policy.quarantine.entries([*membership.members, *membership.absent])
         change = self.monitor.members.change(self._log.state, current, self.tracker.reached, out)
-        logged = partial(self.monitor.on_members, change)
+
+        def logged() -> None:
+            self.monitor.on_members(change, self._log.state)
+
         self._log.propose(change.entry, logged, afresh=lambda: None)
 
     def _take_step(self) -> bool:
         tracker, members = self.tracker, self.monitor.members
         if self.monitor.may_step:
-            tracker.take_step(members.named, may_clear=not members.has_departed)
+            tracker.take_step(members.named)
         if tracker.taken:
-            self._steps = tracker.take_steps()
+            passed = tracker.table.checks.take_passed(self._log.state)
+            self._steps = replace(tracker.take_steps(), passed=passed)
         return bool(tracker.taken)
 
     def _commit_step(self, whole: WholeStep) -> None:

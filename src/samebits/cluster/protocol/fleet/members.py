@@ -59,10 +59,6 @@ class FleetMembers:
     def peers(self) -> list[Peer]:
         return [stay.peer for stay in self.working.values()]
 
-    @property
-    def has_departed(self) -> bool:
-        return len(self.working) < len(self._named)
-
     def plan_with(self, plan: GenerationPlan, names: Collection[str]) -> GenerationPlan:
         """The plan, as if those of the named hosts were its hosts."""
         stays = [stay for name, stay in self._named.items() if name in names]

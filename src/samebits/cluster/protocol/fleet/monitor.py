@@ -1,5 +1,7 @@
 """Follows a fleet's generation for the leader: it sends the tables, and says when it ends."""
 
+from msgspec.structs import replace
+
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.chain_tracker import is_overlong
 from samebits.cluster.protocol.context import Context
@@ -65,13 +67,14 @@ class FleetMonitor:
         if self.running and host in self.members.working:
             self.tracker.add(host, report)
 
-    def on_members(self, change: Change) -> None:
+    def on_members(self, change: Change, state: RunState) -> None:
         """The log has that change, so its joiners may begin."""
         self._changes.on_logged(change)
         if change.is_news:
             self._membership.tell_all(m.Notice(f"The job goes on: {change.entry.cause}."))
         if change.joiners and self.running:
-            self.members.start(change.joiners, self.tracker.plan_from_here)
+            turns = state.checks.turns_in_use(state.position)
+            self.members.start(change.joiners, replace(self.tracker.plan_from_here, turns=turns))
             self._membership.ping(*self.heartbeat)
 
     def on_lost_file(self, failure: m.Failure) -> bool:
@@ -174,8 +177,11 @@ class FleetMonitor:
     def _go_on_with_others(self, state: RunState) -> None:
         context, changes, tracker = self._context, self._changes, self.tracker
         changes.release(state)
-        if context.name in changes.leave_out_laggards():
-            self.steps_down = changes.last_loss
+        changes.leave_out_laggards()
+        # A leader's decisions are checked through its own host's processes.
+        if changes.is_left_out(context.name) and not self.steps_down:
+            changes.tell_the_left_out([context.name])
+            self.steps_down = changes.last_loss or f"the leader {context.name} was left out"
         if not tracker.stopping and (others := changes.take_in_joiners(state)):
             self._stop_soon(f"{some(others)} joined")
         if (me := self._membership.members.get(context.name)) and me.pong.leaving:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from samebits.arithmetic.machine import ORACLE
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.chain_tracker import is_affordable, is_long
 from samebits.cluster.protocol.context import Context
@@ -57,6 +58,7 @@ class FleetTracker(Tracker):
             context.timeout,
             cluster.watchdog,
             now,
+            has_checks=bool(cluster.spot_checks) and plan.layout.get("isa") != ORACLE,
         )
         self.chain = plan.chain
         self.taken: WholeStep | None = None
@@ -132,8 +134,7 @@ class FleetTracker(Tracker):
             if self.plan.saves_at_once or self.is_broken:
                 self._begin_save(is_owed=self.is_broken)
 
-    def take_step(self, names: Sequence[str], may_clear: bool) -> None:
-        """No sweep `may_clear` steps for a host that has gone, and so had no part in it."""
+    def take_step(self, names: Sequence[str]) -> None:
         is_held = len(self._saves) >= MOST_SAVES and save_due(self.reached + 1, self.plan.saving)
         if self.taken or self.stopping or self.is_broken or self.trouble or is_held:
             return

@@ -1,0 +1,156 @@
+"""The other files' random schedules, for a job that takes the fleet's step.
+
+Besides the promises, at every entry of the log:
+
+1. No host gets processes before the log names it, and a step's entry names all that sent frames.
+2. No owner applies a step before its increment is committed.
+3. No frame outlives a void, a rewind or an amendment.
+
+To see one: python -m tests.cluster.simulation.fleets KIND SEED
+"""
+
+import sys
+from collections import Counter
+
+from blake3 import blake3
+
+from samebits.fleet.shape import Shape
+from samebits.store.log.entries import Amended, Generation, Members
+from tests.cluster.simulation import amendments, chains, commands, schedules
+from tests.cluster.simulation.fleet_hosts import LEAVES, FleetRanks, toy_spec
+from tests.cluster.simulation.promises import require
+from tests.cluster.simulation.ranks import partial_digest
+
+KINDS = {
+    "schedules": (schedules.make_world, schedules.run),
+    "bad hosts": (schedules.make_world, schedules.run_with_a_bad_host),
+    "commands": (commands.make_world, commands.run),
+    "amendments": (commands.make_world, amendments.run),
+}
+
+
+class ToyPlanner:
+    """The hosts that are `too_small` have no room for the job."""
+
+    def __init__(self):
+        self.too_small = set()
+
+    def serves(self, hosts, has_checkpoint):
+        return True
+
+    def spec(self):
+        return toy_spec()
+
+    def shapes(self, hosts):
+        return [None if host.name in self.too_small else Shape() for host in hosts]
+
+
+class FleetPromises(chains.ChainPromises):
+    def __init__(self, world):
+        super().__init__(world)
+        self.hosts = ()  # that the log names now
+        self.changes = []
+        self.senders = {}  # fleet: {step: the hosts whose frames an owner has added}
+        self.reached = {0}  # the steps that have had a checkpoint
+
+    @property
+    def at_work(self):
+        return {host.name for host in self.hosts if host.address}
+
+    def on_create(self, name):
+        super().on_create(name)
+        if name.startswith("log/") and isinstance(entry := self.entries[-1], Members):
+            require(entry.generation == len(self.generations), "a replaced leader changed hosts")
+            self.hosts = entry.hosts
+            self.changes.append(entry)
+
+    def _on_generation(self, entry):
+        if entry.fleet and entry.fleet < entry.number:
+            require(entry.fleet > self.rewound, "a fleet outlived a rewind")
+        super()._on_generation(entry)
+        self.hosts = entry.hosts
+
+    def _on_steps(self, entry):
+        if not (fleet := self.generations[-1].fleet):
+            super()._on_steps(entry)
+            return
+        require(entry.generation == len(self.generations), "a replaced leader committed steps")
+        require(entry.generation > self.rewound, "steps were committed past a rewind")
+        require(len(self.at_work) >= self.world.settings.cluster.min_hosts, "too few hosts")
+        (record,) = entry.records
+        named = {host.name for host in self.hosts}
+        require(self.senders[fleet][record.step] <= named, "the log lacks a host that sent frames")
+        require((len(record.rows), sum(record.rows)) == (len(named), LEAVES), "rows are miscounted")
+        right = self.reference(record.step)[1]
+        require(record.digest == right, f"step {record.step} differs from the reference")
+        self.digests[record.step] = self.logged_digests[entry.generation, record.step] = right
+        self.logged[entry.generation, record.step] = self.world.now
+
+    def _on_saved(self, checkpoint):
+        if checkpoint.is_initial:
+            found = blake3(partial_digest(self._load(checkpoint))).hexdigest()
+            require(found == checkpoint.digest == self.reference(0)[1], "the first state is wrong")
+            return
+        if self.generations[-1].fleet and not checkpoint.is_increment:  # It may be of its first.
+            self.logged.setdefault((checkpoint.generation, checkpoint.step), self.world.now)
+            super()._on_saved(checkpoint)
+            if (checkpoint.generation, checkpoint.step) not in self.logged_digests:
+                del self.logged[checkpoint.generation, checkpoint.step]
+        else:
+            super()._on_saved(checkpoint)
+        self.reached.add(checkpoint.step)
+
+    def on_start(self, host, plan):
+        if not plan.fleet:
+            super().on_start(host, plan)
+            return
+        require(host.spec == self.world.spec, "a host with another spec started ranks")
+        entries = (self.generations[plan.generation - 1], *self.changes)
+        own = (x for x in entries if isinstance(x, Generation) or x.generation == plan.generation)
+        is_named = any(each.name == host.name for entry in own for each in entry.hosts)
+        require(is_named, "a host got processes before the log named it")
+
+
+def either_ranks(host, plan, index, orders):
+    """Rechecks take the other step."""
+    return (FleetRanks if plan.fleet else chains.SummingRanks)(host, plan, index, orders)
+
+
+def as_a_fleet(world):
+    """For a world in which nothing has happened yet."""
+    chains.with_sums(world)
+    world.promises = world.disk.watcher = FleetPromises(world)
+    world.ranks_class, world.fleet_planner, world.grad_norm = either_ranks, ToyPlanner(), 0.0
+    world.start_seconds, world.acquire_seconds = 0.3, 0.4
+    world.squares = lambda step: "0"
+    world.starts, world.acquisitions = Counter(), []
+    world.sweep = 0
+    return world
+
+
+def run(kind, seed):
+    make_world, play = KINDS[kind]
+    play(world := as_a_fleet(make_world(seed)))
+    return world
+
+
+def story(world):
+    for entry in world.promises.entries:
+        if isinstance(entry, Generation | Members):
+            hosts = [host.name + "?" * (not host.address) for host in entry.hosts]
+            fleet = (
+                f"{entry.number} of fleet {entry.fleet}" if isinstance(entry, Generation) else ""
+            )
+            yield f"{type(entry).__name__} {fleet} {hosts}: {entry.cause}"
+        else:
+            yield repr(entry)[: None if isinstance(entry, Amended) else 100]
+    yield from (f"{host.name} {host.result}" for host in world.hosts)
+
+
+if __name__ == "__main__":
+    make_world, play = KINDS[sys.argv[1]]
+    world = as_a_fleet(make_world(int(sys.argv[2])))
+    try:
+        play(world)
+    finally:
+        print(*story(world), sep="\n")
