@@ -4,6 +4,7 @@ import io
 import pickle
 import struct
 import tarfile
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -24,10 +25,8 @@ def with_offsets(settings=b"", dtype="<u2"):
     return struct.pack("<I", len(items)) + offsets.tobytes() + settings + b"".join(items)
 
 
-def records(form, unit=1, checksum=b""):
-    return b"".join(
-        struct.pack(form, len(text) * unit) + checksum + text.tobytes() + checksum for text in TEXTS
-    )
+def records(form, unit=1):
+    return b"".join(struct.pack(form, len(text) * unit) + text.tobytes() for text in TEXTS)
 
 
 def archived():
@@ -57,7 +56,9 @@ CONTAINERS = {
     "a footer": BYTES + struct.pack("<Q", COUNT),
     "lengths": records("<I"),
     "lengths in bytes": records("<Q", 2),
-    "TFRecord": records("<Q", 2, b"\1\2\3\4"),
+    "TFRecord": (bytes.fromhex("1800000000000000a37f4b22") + BYTES[:28]) * 9,
+    "a JSON header": b'{"dtype": "uint16"}'.ljust(256) + BYTES,
+    "one after its length": struct.pack("<I", 20) + b'{"dtype": "uint16"} ' + BYTES,
 }
 
 
@@ -89,6 +90,30 @@ def test_offsets_before_wide_tokens_are_refused(tmp_path):
 def test_wider_tokens_are_not_read_in_parts(tmp_path, written, read):
     with pytest.raises(Refused, match=f"numbers of {8 * np.dtype(written).itemsize} bits"):
         check(tmp_path, TOKENS.astype(written).tobytes(), read)
+
+
+def test_nor_are_those_of_a_tiny_vocabulary(tmp_path):
+    with pytest.raises(Refused, match="numbers of 32 bits"):
+        check(tmp_path, (TOKENS % 5).astype("<u4").tobytes())
+    check(tmp_path, (TOKENS % 4).tobytes())
+
+
+def test_tokens_of_64_bits_are_no_lengths_of_records(tmp_path):
+    text = b"so many of its bytes are a multiple of 8, like p and h and the space " * 99
+    for start in range(69):
+        check(tmp_path, np.array(list(text[start:]), "<i8").tobytes(), "int64")
+
+
+@pytest.mark.parametrize("counted", [1, 3])
+def test_a_count_that_may_be_a_token_must_be_in_other_files_too(tmp_path, counted):
+    for number in range(3):
+        tokens = TOKENS[number * 999 :].astype("<u4")
+        if number < counted:
+            tokens[0] = len(tokens) - 1
+        tokens.tofile(tmp_path / f"{number}.bin")
+    data = Tokens(tmp_path / "*.bin", seq=8, vocab=32000, dtype="uint32")
+    with pytest.raises(Refused, match="states its length") if counted == 3 else nullcontext():
+        require_sound_files([data])
 
 
 @pytest.mark.parametrize("dtype", ["uint16", "uint32"])

@@ -5,7 +5,7 @@ with a name, states its own size, or chains its records by their lengths. Tokens
 """
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any, BinaryIO
 
 import numpy as np
@@ -17,10 +17,12 @@ _HEAD = 1 << 16  # bytes that are examined
 _FIELDS = 32  # bytes at each end of a file, in which a header or a footer may state its size
 _LEAST_COUNT = 256  # A smaller number is too likely a token.
 _RECORDS = 6  # whose lengths show a chain
+_COUNTED = "a format with a header or a footer that states its length"
 _CONTROLS = re.compile(r"[\x00-\x08\x0e-\x1f\ufffd]")
 _CONTAINERS = {
     rb"LITPKDS": "a packed chunk of lit-gpt or TinyLlama, with a header of 24 bytes",
     rb".{4}\x00{4}\{\s*\"": "a safetensors file",
+    rb"(.{4})?\{\s*\"\w{3,}\"\s*:": "a format with a header in JSON",
     rb"\x04\x22\x4d\x18|7z\xbc\xaf\x27\x1c": "compressed with LZ4 or 7-Zip",
     rb".{257}ustar": "a tar archive",
     rb"\x80[\x04\x05]\x95.{4}\x00{4}|\x80[\x02\x03](c[a-z_]{5}|[\]}]q\x00|\x8a\nl)": "a pickle",
@@ -34,11 +36,18 @@ def is_printable(text: str) -> bool:
     return not _CONTROLS.search(text)
 
 
-def require_only_tokens(path: File, dtype: np.dtype[Any] | None) -> None:
-    """Refuses a file that is more than an array of `dtype`, or if that is None, of any type."""
+def require_only_tokens(
+    path: File, dtype: np.dtype[Any] | None, peers: Sequence[File] = ()
+) -> None:
+    """Refuses a file that is more than an array of `dtype`, or if that is None, of any type.
+
+    `peers` are the bare files of the same data.
+    """
     with opened(path) as file:
         head, size = file.read(_HEAD), size_of(file)
         what = _container(file, head, size, None if dtype is None else dtype.itemsize)
+    if what == _COUNTED and dtype is not None and not _is_no_chance(path, dtype.itemsize, peers):
+        what = None
     # Wider numbers are also a chain of lengths, so they come first.
     if dtype is not None and (width := _wider_type(head, dtype)):
         raise Refused(
@@ -75,13 +84,22 @@ def _container(file: BinaryIO, head: bytes, size: int, width: int | None) -> str
         return None
     if (name := _NAME.match(head)) and not is_printable(head[:1024].decode(errors="replace")):
         return f"a format whose header begins with {name[0][:16].decode()}"
-    if _states_its_size(head, _read(file, size - _FIELDS, _FIELDS), size, width):
-        return "a format with a header or a footer that states its length"
     if _has_a_pickled_index(file, head, size):
         return "a packed file of Modalities, with a header and an index"
-    if _has_records(file, size, width):
+    if _is_tfrecord(head) or _has_records(file, size, width):
         return "a series of records that each begin with their length, as in TFRecord"
-    return None
+    return _COUNTED if _states_its_size(file, width) else None
+
+
+def _is_no_chance(path: File, width: int, peers: Sequence[File]) -> bool:
+    """A token as wide as a count may equal a short file's length. A header is in each file."""
+
+    def states_its_size(peer: File) -> bool:
+        with opened(peer) as file:
+            return _states_its_size(file, width)
+
+    others = [peer for peer in peers[:3] if peer != path]
+    return width < 4 or not others or any(map(states_its_size, others))
 
 
 def _read(file: BinaryIO, at: int, count: int) -> bytes:
@@ -107,8 +125,10 @@ def _has_a_pickled_index(file: BinaryIO, head: bytes, size: int) -> bool:
     return width in (1, 2, 4) and end < size and _read(file, end, 1) == b"\x80"
 
 
-def _states_its_size(head: bytes, tail: bytes, size: int, width: int) -> bool:
+def _states_its_size(file: BinaryIO, width: int) -> bool:
     """Whether a number at either end counts the bytes or tokens that a header would leave."""
+    size = size_of(file)
+    head, tail = _read(file, 0, _HEAD), _read(file, size - _FIELDS, _FIELDS)
     # A long header is padded with zeros to a power of two.
     padded = [1 << n for n in range(6, 13) if not any(head[(1 << n) - 16 : 1 << n])]
     sizes = [
@@ -134,18 +154,26 @@ def _counts(data: bytes, order: Any) -> Iterator[tuple[int, int]]:
             before = number
 
 
+def _is_tfrecord(head: bytes) -> bool:
+    """A length of 8 bytes, and then its CRC-32C, which is turned and shifted."""
+    crc = _number(head, 0, 8) ^ 0xFFFFFFFF
+    for _ in range(64):
+        crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+    crc ^= 0xFFFFFFFF
+    return ((crc >> 15 | crc << 17) + 0xA282EAD8) % 2**32 == _number(head, 8, 4)
+
+
 def _has_records(file: BinaryIO, size: int, width: int) -> bool:
     """Whether lengths lead from one to the next. A length is wider than a token."""
-    # The length's width, the bytes that it counts in, and those of any checksums.
-    forms = [(field, unit, 0) for field in (4, 8) for unit in (1, width) if field > width]
-    for field, unit, checksums in (*forms, (8, 1, 8)):
+    # The length's width, and the bytes that it counts in.
+    for field, unit in ((field, unit) for field in (4, 8) for unit in (1, width) if field > width):
         at = count = 0
         while at < size and count < _RECORDS:
             length = _number(_read(file, at, field), 0, field)
             if not 0 < length < 1 << 8 * width:
                 break
             count += 1
-            at += field + length * unit + checksums
+            at += field + length * unit
         if count and (at == size or (at < size and count == _RECORDS)):
             return True
     return False
@@ -156,6 +184,7 @@ def _wider_type(head: bytes, dtype: np.dtype[Any]) -> int | None:
     for width in (width for width in (8, 4, 2) if width > dtype.itemsize):
         values = np.frombuffer(head[: len(head) // width * width], f"<u{dtype.itemsize}")
         parts = values.reshape(-1, width // dtype.itemsize)
-        if len(np.unique(parts[:, 0])) > 16 and parts[:, parts.shape[1] // 2 :].max() < 4:
+        kinds, top = len(np.unique(parts[:, 0])), parts[:, parts.shape[1] // 2 :].max(initial=0)
+        if (kinds > 16 and top < 4) or (kinds > 3 and top == 0 and len(parts) > 64):
             return width
     return None

@@ -67,9 +67,10 @@ def _require_sound(tokens: Tokens) -> None:
             f"{min(map(str, twice))} and its .bin are one Megatron pair, whose tokens would be "
             "read twice. Name only the .bin files, or match both by one pattern."
         )
+    bare = [array.extent.path for array in tokens.arrays if array.is_bare]
     for array in tokens.arrays:
         if array.is_bare:
-            require_only_tokens(array.extent.path, array.dtype)
+            require_only_tokens(array.extent.path, array.dtype, bare)
         if array.index_file:
             require_end_to_end(array.index_file, array.dtype.itemsize)
         if not tokens.masks:
