@@ -154,7 +154,7 @@ def test_a_shards_read_may_queue_for_longer_than_the_wait_for_an_answer(server, 
     def queued(handler):
         time.sleep(2)
         handler.send_response(206)
-        headers = {"ETag": '"1"', "Content-Range": "bytes 0-3/4", "Content-Length": "4"}
+        headers = {"ETag": f'"{0:032}"', "Content-Range": "bytes 0-3/4", "Content-Length": "4"}
         for header in headers.items():
             handler.send_header(*header)
         handler.end_headers()

@@ -17,6 +17,7 @@ PAGES = {
     "bare": (b"<html></html>", "text/html"),
     "json": (b'{"message": "Back soon."}', "application/json"),
     "text": (b"Back soon.", "text/plain"),
+    "of no known type": (b"Back soon.", "application/octet-stream"),
 }
 FILES = {"a/web/0": b"zero", "a/web/1": b"one", "a/web/2": b"two", "a/web/in/3": b"three"}
 

@@ -67,7 +67,7 @@ class Deleter(StandIn):
 
     def reply(self, text, status=200):
         self.send_response(status)
-        self.send_header("ETag", '"1"')
+        self.send_header("ETag", f'"{md5(b"1").hexdigest()}"')
         self.send_header("Content-Length", str(len(text)))
         if self.server.versioned:
             self.send_header("x-amz-version-id", "1")

@@ -39,6 +39,7 @@ _RACERS = 4
 _RACES = 40  # Two pools of one size showed in three races of four.
 _MOST_HASHED = 8 << 20  # bytes. For more, a request is quicker than an MD5.
 _PLAIN_TYPES = ("", "binary/octet-stream", "application/octet-stream")  # of what samebits writes
+_STORES_ETAG = re.compile(r"(?i)[0-9a-f]{32}(-\d+)?|0x[0-9a-f]+")  # S3's, or Azure's
 _LONGEST_TRANSFER = 1200.0  # seconds, while the store answers other requests
 _UNEXPLAINED = (FileNotFoundError, exceptions.GenericError, exceptions.PermissionDeniedError)
 _AT_ONCE: "BackoffConfig" = {
@@ -318,12 +319,13 @@ class Bucket:
     ) -> "GetResult":
         """A reply must agree with a listing, such as `listed`, since no page passes for one.
 
-        A run's own files are spared that while they have no content type, as every page does.
+        A run's own files are spared that if they have no content type and a store's kind of ETag.
         """
         reply = obstore.get(client, name, options=options)
         if not reply.meta["e_tag"]:
             raise OSError(PAGE)
-        if not listed and reply.attributes.get("Content-Type", "") in _PLAIN_TYPES:
+        is_plain = reply.attributes.get("Content-Type", "") in _PLAIN_TYPES
+        if not listed and is_plain and _STORES_ETAG.fullmatch(bare_etag(reply.meta["e_tag"])):
             return reply
         if not any(each and each.is_of(reply.meta) for each in (listed, self._vouched.get(name))):
             files = self.listing(name.rpartition("/")[0]).files
