@@ -5,10 +5,11 @@ import pytest
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.terms import PROTOCOL, with_given
 from samebits.config import Cluster
-from samebits.errors import Refused
+from samebits.errors import Damaged, Refused
+from samebits.history.rewind import rewind
 from samebits.store.log.entries import Ended, RunState, Steps
 from tests.cluster.protocol.test_commands import before_the_leader_writes
-from tests.cluster.simulation import amendments, commands
+from tests.cluster.simulation import amendments, commands, schedules
 from tests.cluster.simulation.amendments import amend
 from tests.cluster.simulation.promises import Broken
 from tests.cluster.simulation.scenes import TIMEOUT, training
@@ -32,6 +33,20 @@ def test_the_schedules_notice_ranks_that_ignore_an_amendment(monkeypatch):
     with pytest.raises(Broken, match="differs from the reference"):
         for seed in range(SCHEDULES):
             amendments.run(commands.make_world(seed))
+
+
+def test_hosts_may_end_for_damage_that_a_rewind_clears_just_after_their_ending():
+    world = training(3)
+    for checkpoint in world.promises.kept:
+        world.damage(checkpoint)
+    schedules.kill_rank(world, world.leader)
+    assert world.run(8 * TIMEOUT, lambda: isinstance(world.promises.entries[-1], Ended))
+    commands.command(world, rewind, 0)
+    hosts = list(world.listening.values())
+    world.run(TIMEOUT)
+    assert hosts and {host.result.exit_code for host in hosts} == {Damaged.exit_code}
+    with pytest.raises(Broken, match="for no reason"):
+        world.promises.on_exit(hosts[0], m.Failure("Other damage.", Damaged.exit_code))
 
 
 def test_steps_that_ran_past_an_amendment_are_not_committed():

@@ -40,6 +40,7 @@ class Promises:
         self.kept = []
         self.saved = set()  # (generation, step)
         self.damaged = set()  # by a fault, on purpose
+        self.true_damage = set()  # the causes of the endings at which no whole checkpoint was kept
         self.digests = {}  # of the steps that are committed and not voided
         self.faults = []
         self.rewound = 0  # the last generation that a rewind has ended
@@ -80,6 +81,10 @@ class Promises:
         return len(self.logged) - self.step
 
     @property
+    def is_all_damaged(self):
+        return bool(self.kept) and self.damaged >= set(self.kept)
+
+    @property
     def wrong_steps(self):
         return [step for step, digest in self.digests.items() if digest != self.reference(step)[1]]
 
@@ -100,6 +105,8 @@ class Promises:
                 self._on_amended(entry)
             case Ended():
                 self._settle()
+                if self.is_all_damaged:  # A rewind may come before the hosts have heard of it.
+                    self.true_damage.add(entry.cause)
             case Generation():
                 self._settle()
                 self._on_generation(entry)
@@ -225,6 +232,6 @@ class Promises:
             host.excused
             or kind in self.world.excuses
             or (kind is Refused and host.spec != self.world.spec)
-            or (kind is Damaged and self.kept and self.damaged >= set(self.kept))
+            or (kind is Damaged and (self.is_all_damaged or result.text in self.true_damage))
         )
         require(excused, f"a host failed for no reason: {result.text}")
