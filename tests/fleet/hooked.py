@@ -1,0 +1,83 @@
+"""`tests.cluster.hooked` with the fleet's step turned on, and with places and faults of its own.
+
+A file named `shape` has fields of `Shape` in JSON, for every host. A file whose name ends in a
+session's id is for that host alone.
+"""
+
+import errno
+import json
+import os
+import socket
+import sys
+import time
+from pathlib import Path
+
+from tests.cluster import hooked  # first, since it sets the environment
+
+# isort: split
+import numpy as np
+from msgspec.structs import replace
+
+from samebits.cli import main
+from samebits.fleet import choice
+from samebits.fleet.host.outbox import Outbox
+from samebits.fleet.host.weights import WorkingCopies
+from samebits.system.local_disk import SpillFile
+from samebits.transport.addresses import address_of
+from samebits.transport.peers import Peers
+from tests.fleet import switch
+
+
+def install(traps):
+    def own(name):
+        return traps / f"{name}.{os.getsid(0)}"
+
+    def takes(name):
+        """Once, for this host."""
+        is_there = own(name).exists()
+        own(name).unlink(missing_ok=True)
+        return is_there
+
+    def choose_shape(*arguments, real=choice.choose_shape):
+        fields = json.loads((traps / "shape").read_text()) if (traps / "shape").exists() else {}
+        return replace(real(*arguments), **fields)
+
+    def begin_reading(copies, step, real=WorkingCopies.begin_reading):
+        copy = real(copies, step)
+        if copy is not None and takes("flip weights"):
+            copies._shards[-1].rows[copy].weights.reshape(-1).view(np.uint8)[-2] ^= 64
+        return copy
+
+    def add(outbox, parcel, frame, payload, real=Outbox.add):
+        if takes("flip frame"):
+            payload = bytearray(payload)
+            payload[0] ^= 1
+        real(outbox, parcel, frame, payload)
+
+    def append(file, data, real=SpillFile.append):
+        fault = (traps / "disk").read_text() if (traps / "disk").exists() else ""
+        (traps / "disk was used").touch()
+        if fault == "full":
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        if fault == "hangs":
+            time.sleep(1e6)
+        return real(file, memoryview(bytes(len(data))) if fault == "wrong" else data)
+
+    def tick(peers, real=Peers._tick):
+        """What this host sends to the one that its file `cut` names reaches nobody."""
+        name = own("cut").read_text() if own("cut").exists() else ""
+        if name in peers._members:
+            peers.hole = getattr(peers, "hole", None) or socket.create_server(("127.0.0.1", 0))
+            key = peers._members[name][1]
+            peers.set_members(peers._members | {name: (address_of(peers.hole), key)})
+        real(peers)
+
+    hooked.install(traps)
+    switch.turn_on()
+    choice.choose_shape, WorkingCopies.begin_reading = choose_shape, begin_reading
+    Outbox.add, SpillFile.append, Peers._tick = add, append, tick
+
+
+if __name__ == "__main__":
+    install(Path(sys.argv[1]))
+    main(sys.argv[2:])

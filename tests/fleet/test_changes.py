@@ -1,0 +1,101 @@
+"""Hosts come and go, and the others' processes go on with the reference's digests."""
+
+import signal
+
+import pytest
+
+from tests.cluster.real import kill
+from tests.fleet.real import process_of, processes_of, signal_all
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture(params=[1, 2], ids=["one copy", "two copies"])
+def copies(request, run):
+    run.shape(copies=request.param)
+
+
+def outlives(run, survivors, before, hosts=None):
+    run.works_on(hosts or survivors)
+    assert processes_of(*survivors) == before
+    assert len(set(run.fleets)) == 1 and all(run.fleets)
+    run.stop()
+
+
+def test_a_join(run, copies):
+    first = run.begin(2)
+    before = processes_of(*first)
+    outlives(run, first, before, [*first, *run.hosts(2)])
+
+
+def test_a_killed_host(run, copies):
+    *survivors, lost = run.begin(3)
+    before = processes_of(*survivors)
+    signal_all(signal.SIGKILL, lost)
+    outlives(run, survivors, before)
+
+
+def test_a_notice(run, copies):
+    *survivors, leaver = run.begin(3)
+    before = processes_of(*survivors)
+    leaver.terminate()
+    assert "Traceback" not in leaver.ends_with(75)
+    outlives(run, survivors, before)
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGTERM], ids=["killed", "noticed"])
+def test_the_leaders_loss(run, number):
+    leader, *survivors = run.begin(3)
+    before = processes_of(*survivors)
+    signal_all(number, leader)
+    leader.wait()
+    outlives(run, survivors, before)
+
+
+@pytest.mark.parametrize("place", [0, 2], ids=["leader", "follower"])
+def test_a_paused_host_is_left_behind_and_comes_back(run, place):
+    survivors = run.begin(3)
+    paused = survivors.pop(place)
+    before = processes_of(*survivors)
+    signal_all(signal.SIGSTOP, paused)
+    run.works_on(survivors)
+    signal_all(signal.SIGCONT, paused)
+    outlives(run, survivors, before, [*survivors, paused])
+
+
+@pytest.mark.parametrize("name", ["sb-host", "sb-rank-0"])
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+def test_one_process_ends_only_those_of_its_host(run, name, number):
+    *survivors, troubled = hosts = run.begin(3)
+    before, ended = processes_of(*survivors), processes_of(troubled)
+    kill(process_of(troubled, name), number=number)
+    run.wait(lambda: not ended.keys() & processes_of(troubled), "its processes to end")
+    outlives(run, survivors, before, hosts)
+
+
+@pytest.mark.parametrize("lost", [slice(2, 4), slice(0, 2)], ids=["followers", "with the leader"])
+def test_the_loss_of_half(run, lost):
+    survivors = run.begin(4)
+    gone = survivors[lost]
+    del survivors[lost]
+    before = processes_of(*survivors)
+    signal_all(signal.SIGKILL, *gone)
+    outlives(run, survivors, before)
+
+
+def test_the_loss_of_all(run):
+    signal_all(signal.SIGKILL, *run.begin(3))
+    saved = run.state.saved
+    run.works_on(run.hosts(2, "--min-hosts=2"))
+    assert all(run.fleets) and run.state.current.checkpoint.step >= saved > 0
+    run.stop()
+
+
+def test_one_cut_link(run):
+    leader, asker, other = run.begin(3)
+    before = processes_of(leader)
+    run.trap(f"cut.{asker.pid}").write_text(run.name_of(other))
+    run.wait(lambda: any("cut off" in cause for cause in run.changes), "a host to be left out")
+    run.takes_steps()
+    assert processes_of(leader) == before and run.fleets == [1]
+    run.stop()
