@@ -1,5 +1,6 @@
 """Bytes that wait in memory or on this host's disk. Any may be refused or lost."""
 
+import math
 import threading
 import time
 from collections.abc import Callable
@@ -14,7 +15,7 @@ Bytes = bytes | bytearray | memoryview
 
 SEGMENT_BYTES = 256 << 20  # A file goes with the last thing in it.
 LEFT_FREE = 2 << 30  # of the disk
-REST_SECONDS = 10.0  # for a disk that has failed or is full
+REST_SECONDS = 10.0  # for a disk that is full. One that has lost something is used no more.
 
 
 class Lost(Exception):
@@ -24,18 +25,12 @@ class Lost(Exception):
 class Spooled:
     """It keeps its room for as long as anything refers to it."""
 
-    def __init__(self, data: Bytes, read: Callable[[], Bytes], room: "_Room") -> None:
+    def __init__(self, read: Callable[[bytes], Bytes], data: Bytes, room: "_Room") -> None:
         self.nbytes, self.hash = len(data), xxh3_128_digest(data)
         self._read, self._room = read, room
 
     def read(self) -> Bytes:
-        try:
-            data = self._read()
-        except Unavailable as error:
-            raise Lost(str(error)) from None
-        if xxh3_128_digest(data) != self.hash:
-            raise Lost("it has changed since it was spooled")
-        return data
+        return self._read(self.hash)
 
 
 class _Budget:
@@ -75,27 +70,41 @@ class Spool:
     def put(self, data: Bytes) -> Spooled | None:
         """None if there is no room. Memory keeps `data` itself, so nothing may change it."""
         if (room := _Room(self._memory)).grow(len(data)):
-            return Spooled(data, lambda: data, room)
+            return Spooled(partial(_checked, data), data, room)
         with self._writing:
             if time.monotonic() < self._rests_until:
                 return None
             try:
                 return self._write(data)
             except OSError:
-                self._rest()
+                self._rest(REST_SECONDS)
                 return None
 
     def _write(self, data: Bytes) -> Spooled | None:
         file, room = self._segment = self._segment or (SpillFile(), _Room(self._disk))
         if not file.has_room(len(data) + LEFT_FREE // 2):
-            self._rest()
+            self._rest(REST_SECONDS)
             return None
         if not room.grow(len(data)):
             self._segment = None
             return None
         if room.nbytes >= self._segment_bytes:
             self._segment = None
-        return Spooled(data, partial(file.read, file.append(memoryview(data))), room)
+        return Spooled(partial(self._read, file, file.append(memoryview(data))), data, room)
 
-    def _rest(self) -> None:
-        self._segment, self._rests_until = None, time.monotonic() + REST_SECONDS
+    def _read(self, file: SpillFile, place: range, hash: bytes) -> Bytes:
+        try:
+            return _checked(file.read(place), hash)
+        except (Lost, Unavailable) as error:
+            self._rest(math.inf)
+            raise Lost(str(error)) from None
+
+    def _rest(self, seconds: float) -> None:
+        self._segment = None
+        self._rests_until = max(self._rests_until, time.monotonic() + seconds)
+
+
+def _checked(data: Bytes, hash: bytes) -> Bytes:
+    if xxh3_128_digest(data) != hash:
+        raise Lost("it has changed since it was spooled")
+    return data

@@ -20,7 +20,7 @@ from samebits.fleet.host import acquire
 from samebits.fleet.host.files import Files, FileWriter
 from samebits.fleet.host.serving import Reply, WeightServer
 from samebits.fleet.host.state import Memory, State
-from samebits.fleet.host.totals import Total
+from samebits.fleet.host.totals import ChangedFrame, Total
 from samebits.fleet.host.update import Updater
 from samebits.fleet.host.workers import UPDATE, Workers
 from samebits.optim import quanta
@@ -93,8 +93,15 @@ class OwnedShard:
         self._note_facts()
 
     def deliver(self, sender: str, frame: t.Frame, payload: memoryview, reply: Reply) -> None:
-        def added(_: None) -> None:
-            reply(t.Done(), ())
+        def add(total: Total) -> t.Answer:
+            try:
+                total.add(frame, payload, sender)
+            except ChangedFrame:  # Its sender checks its own copy before it sends that again.
+                return t.Later()
+            return t.Done()
+
+        def added(answer: t.Answer) -> None:
+            reply(answer, ())
             self.advance()
 
         if not (total := self._total(frame.id)):
@@ -102,8 +109,7 @@ class OwnedShard:
         elif len(total.lacking(frame.terms)) < len(frame.terms):
             reply(t.Done(), ())
         else:
-            add = partial(total.add, frame, payload, sender)
-            self._workers.then(self._workers.sums.submit(add, frame.id.step), added)
+            self._workers.then(self._workers.sums.submit(partial(add, total), frame.id.step), added)
 
     def lacking(self, offer: t.Offer) -> t.Answer:
         total = self._total(offer.id)

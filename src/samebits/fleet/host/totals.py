@@ -22,6 +22,10 @@ from samebits.spec import Spec
 from samebits.zero.integer import operations
 
 
+class ChangedFrame(Diverged):
+    """A payload hasn't its frame's checksum. The total is as it was."""
+
+
 class Total:
     """Any thread may use it. `leaves` has a bit for each leaf of which it has every term."""
 
@@ -53,7 +57,9 @@ class Total:
 
         After an error in between, the total is of no more use.
         """
-        if problem := self._problem_with(frame, payload):
+        if coding.checksum(payload) != frame.checksum:
+            raise ChangedFrame(str(self._misfit(sender, "it has changed since it was made")))
+        if problem := self._problem_with(frame):
             raise self._misfit(sender, problem)
         with self._lock:
             if self._error:
@@ -131,9 +137,7 @@ class Total:
             {key: (_decimal(each.units), each.targets) for key, each in sums.items()},
         )
 
-    def _problem_with(self, frame: Frame, payload: coding.Payload) -> str | None:
-        if coding.checksum(payload) != frame.checksum:
-            return "it has changed since it was made"
+    def _problem_with(self, frame: Frame) -> str | None:
         if len(set(frame.terms)) < len(frame.terms):
             return "it names a term twice"
         for leaf, use in frame.terms:
