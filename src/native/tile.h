@@ -233,6 +233,26 @@ INLINE void ask_ahead(Panels *p, long words) {
 // Every vector of a tile: row i, vector j.
 #define CELLS(i, j, rows) UNROLLED(i, rows) UNROLLED(j, TILE_VECTORS)
 
+// Adds the sums to the `merges` values under `top`, and leaves the result on the stack, whose
+// levels are `level` lines apart.
+INLINE void merge(Line *top, int level, Line *sums, int rows, int merges) {
+    for (; merges > 0; merges--) {
+        top -= level;
+        CELLS(i, j, rows) sums[i].at[j] = top[i].at[j] + sums[i].at[j];
+    }
+    CELLS(i, j, rows) top[i].at[j] = sums[i].at[j];
+}
+
+// The same for `level` floats that are at `top` already. It can round them, and every sum.
+static __attribute__((noinline)) void merge_levels(float *top, long level, long merges,
+                                                   int rounds) {
+    for (; merges > 0; merges--, top -= level)
+        VECTORS(i, level) {
+            Floats *left = (Floats *)(top - level + i), right = *(Floats *)(top + i);
+            *left = rounds ? to_bf16(*left) + to_bf16(right) : *left + right;
+        }
+}
+
 // Runs a tile's chains, from `start` or else from +0, and moves the panels past those words.
 INLINE void micro_kernel(Line *sums, const Line *start, Panels *p, long words, Mode mode) {
     if (start) {
