@@ -7,6 +7,7 @@ import pickle
 import sqlite3
 import subprocess
 import sys
+import time
 from collections import Counter
 from contextlib import closing
 
@@ -161,6 +162,27 @@ def test_a_host_reads_each_row_once_for_all_its_ranks(tmp_path):
     samebits.train(job, tmp_path, ranks=3, tp=1)
     last = [row.number for row in samebits.rows(tmp_path, 4, job=job)]
     assert {reads[row] for row in last} == {2}  # The listing has read them again.
+
+
+@pytest.mark.slow
+def test_rows_that_keep_coming_may_take_longer_than_the_watchdog(tmp_path):
+    class Slow(Stated):
+        pauses = 0
+
+        def __getitem__(self, index):
+            if self.pauses:
+                self.pauses -= 1
+                time.sleep(0.5)
+            return super().__getitem__(index)
+
+    def slow_down(record):
+        items.pauses += 40 * (record.step == 1)
+
+    items = Slow(10**6)
+    job = samebits.Job(Line(), items, samebits.Train(20, 40))
+    settings = {"cluster.watchdog": 8, "checkpoint.every": 1}
+    samebits.train(job, tmp_path, ranks=1, on_step=slow_down, overrides=settings)
+    assert not items.pauses and len(samebits.status(tmp_path).generations) == 1
 
 
 HANGS = """

@@ -19,7 +19,7 @@ from samebits.arithmetic.float_mode import OwnMode, is_standard
 from samebits.data.chunks import CheckedFiles, Memo, fingerprint_of, memo_for, sealed_as_a_file
 from samebits.data.dataset import Batch, Dataset, Indices, split_off
 from samebits.data.formats import open_npy
-from samebits.data.in_script import InScript
+from samebits.data.in_script import InScript, note_row
 from samebits.data.memo import confirmed
 from samebits.data.threads import callers_threads, one_thread
 from samebits.errors import Refused
@@ -281,6 +281,7 @@ class _MapStyle(Dataset):
 
     def _row(self, index: int, checked: bool = True) -> Batch:
         row = self._mode.call(self._items.__getitem__, index)
+        note_row()
         if isinstance(row, tuple | list) and len(row) == 2:
             row = {"inputs": row[0], "targets": row[1]}
         if not isinstance(row, Mapping):

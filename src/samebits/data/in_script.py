@@ -9,6 +9,7 @@ import os
 import pickle
 import socket
 import threading
+import time
 from collections.abc import Callable
 from contextlib import closing
 from functools import lru_cache, partial
@@ -26,6 +27,7 @@ from samebits.transport.local_sockets import has_hung_up, is_same_user, listen_l
 from samebits.transport.pipes import Pipe
 
 _ANSWERS_KEPT = 8  # A host's ranks ask for the same rows at about the same time.
+_BEAT, _BEAT_SECONDS = ..., 0.25  # A rank is sent that while its rows are being read.
 
 
 class _Starting(threading.local):
@@ -34,12 +36,21 @@ class _Starting(threading.local):
     address = b""
 
 
-_STARTING = _Starting()
+class _Answering(threading.local):
+    """The rank whose rows this thread is reading, and when it is next told of that."""
+
+    pipe: Pipe | None = None
+    due = 0.0
+
+
+_STARTING, _ANSWERING = _Starting(), _Answering()
 _DATASETS = WeakValueDictionary[bytes, "InScript"]()
 
 
 class InScript(Dataset):
     """Stands for `dataset` in the script, and in the processes that a `RowServer` answers."""
+
+    beats = 0  # that this process has heard, for the watchdog
 
     def __init__(self, dataset: Dataset) -> None:
         self.fields, self.is_callers, self._rows = dataset.fields, dataset.is_callers, len(dataset)
@@ -84,9 +95,17 @@ class InScript(Dataset):
         return _wait_for_the_script(self._address, pickle.dumps((self._key, method, arguments)))
 
 
+def note_row() -> None:
+    """Tells a waiting rank that the script has got on, so that slow rows are not called stuck."""
+    if _ANSWERING.pipe and time.monotonic() > _ANSWERING.due:
+        _ANSWERING.due = time.monotonic() + _BEAT_SECONDS
+        _ANSWERING.pipe.send(_BEAT)
+
+
 def _leave_the_script() -> None:
     """In a fork. It keeps each object, since freeing one could end what the script uses."""
     address, _STARTING.address = _STARTING.address, b""
+    _ANSWERING.pipe = None
     for dataset in _DATASETS.values():
         dataset._address = dataset._address or address
 
@@ -97,11 +116,18 @@ os.register_at_fork(after_in_child=_leave_the_script)
 def _wait_for_the_script(address: bytes, request: bytes) -> Any:
     gone = Unavailable("The script that reads the dataset's class has ended.")
     answers: list[object] = []
+
+    def hear(message: object) -> None:
+        if message is _BEAT:
+            InScript.beats += 1
+        else:
+            answers.append(message)
+
     with closing(Loop()) as loop, socket.socket(socket.AF_UNIX) as server:
         server.settimeout(None)  # The script may have set a default.
         if server.connect_ex(address):
             raise gone
-        Pipe(loop, server, answers.append, partial(answers.append, gone)).send(request)
+        Pipe(loop, server, hear, partial(answers.append, gone)).send(request)
         loop.run(lambda: answers)
     if isinstance(answers[0], SamebitsError):
         raise answers[0]
@@ -146,7 +172,11 @@ class RowServer:
 
         def hear(request: bytes) -> None:
             if not has_hung_up(rank):
-                pipe.send(self._watched(rank, partial(self._answer, request)))
+                _ANSWERING.pipe, _ANSWERING.due = pipe, time.monotonic() + _BEAT_SECONDS
+                try:
+                    pipe.send(self._watched(rank, partial(self._answer, request)))
+                finally:
+                    _ANSWERING.pipe = None
 
         self._ranks.add(rank)
         pipe = Pipe(loop, rank, hear, partial(self._ranks.discard, rank))

@@ -10,6 +10,8 @@ import socket
 import struct
 from typing import NamedTuple
 
+from samebits.data.in_script import InScript
+
 # A store that hangs is still sent small requests, and may answer them.
 FEWEST_BYTES = 16 << 10
 _COUNTS = struct.Struct("120xQQ")  # tcpi_bytes_acked and tcpi_bytes_received, of linux/tcp.h
@@ -32,11 +34,13 @@ class Traffic(NamedTuple):
 class TrafficMeter:
     def __init__(self) -> None:
         self._flows: dict[int, Flow] = {}
+        self._beats = 0
 
     def look(self) -> Traffic:
-        """Which ways a long transfer has got on since the last look."""
+        """Which ways a long transfer has got on since the last look. A script's rows count too."""
         before, self._flows = self._flows, _flows()
-        is_sending = is_receiving = False
+        beats, self._beats = self._beats, InScript.beats
+        is_sending, is_receiving = False, self._beats != beats
         for fd in before.keys() & self._flows.keys():
             old, new = before[fd], self._flows[fd]
             sent, received = new.sent - old.sent, new.received - old.received
