@@ -116,7 +116,10 @@ def test_the_index_finds_just_what_a_plain_search_does(seed):
         is_long = np.bincount(parts, is_shared)[parts] >= 2 * window
         expected += (is_long & is_shared)[targets].tolist()
     index = PassageIndex(files)
-    assert index.covered(index.find(trained)).tolist() == expected
+    matches = index.find(trained)
+    assert index.covered(matches).tolist() == expected
+    for start, stop, shift in zip(*matches, strict=True):
+        assert np.array_equal(index.tokens[start:stop], trained[start + shift : stop + shift])
 
 
 def test_another_host_takes_the_results_from_the_store(tmp_path, monkeypatch):

@@ -13,7 +13,7 @@ from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged, Refused
 from samebits.results.record import StepRecord
 from samebits.store.checkpoints.retention import is_garbage
-from samebits.store.log.entries import Amended, Generation, Redone, Rewound
+from samebits.store.log.entries import Amended, Generation, Pinned, Redone, Rewound
 from samebits.store.log.run_log import RunLog
 from samebits.trust import unproven
 from samebits.trust.faults import Fault, Suspect
@@ -404,7 +404,7 @@ def test_the_search_lasts_though_the_leader_dies_at_each_entry_about_a_redo():
     assert not world.promises.wrong_steps and goes_on_undisturbed(world, TIMEOUT)
 
 
-def redone_otherwise(is_wrong, change=lambda: None):
+def redone_otherwise(is_wrong, change=lambda world: None, **saving):
     """All hosts give other bits in the generations that are wrong. No host is to blame."""
 
     def err(ranks, step):
@@ -412,11 +412,11 @@ def redone_otherwise(is_wrong, change=lambda: None):
             ranks.blocks = {id: value ^ 4 for id, value in ranks.blocks.items()}
             ranks.erred[step] = None
 
-    world = checked(checkpoint=Checkpoints(every=50, keep=50))
+    world = checked(checkpoint=Checkpoints(**{"every": 50, "keep": 50} | saving))
     world.sabotage, world.wrong["nowhere"] = err, 0
     world.excuses.add(Diverged)
     run_to(world, 170)
-    change()
+    change(world)
     schedules.kill_rank(world, world.leader)
     world.run(10 * TIMEOUT)
     return world
@@ -434,7 +434,7 @@ def test_redos_with_other_rows_or_another_release_void_nothing(monkeypatch, othe
         record = partial(StepRecord, row_hash=rows)
         monkeypatch.setattr("tests.cluster.simulation.ranks.StepRecord", record)
 
-    def change():
+    def change(_):
         read("changed") if other == "rows" else monkeypatch.setattr("samebits.__version__", "99")
 
     read("first")
@@ -447,3 +447,15 @@ def test_a_void_by_vote_keeps_the_files_of_its_newest_checkpoint():
     state = RunLog(world.store).state
     newest = max((each for each in state.voided if each.generation == 1), key=lambda x: x.step)
     assert newest.step == 150 and not is_garbage(state, *newest.place)
+
+
+def test_and_those_of_each_that_the_user_chose_to_keep():
+    def pin(world):
+        assert RunLog(world.store).append(Pinned((150,)))
+
+    world = redone_otherwise(
+        lambda generation: generation > 1, pin, every=10, keep=3, keep_every=40
+    )
+    assert world.promises.faults[-1].kept == 0
+    voided = {each.step: each for each in RunLog(world.store).state.voided if each.generation == 1}
+    assert all(world.promises._load(voided[step]) for step in (40, 80, 120, 150, 160))
