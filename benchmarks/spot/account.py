@@ -7,14 +7,14 @@ from typing import NamedTuple
 
 from benchmarks.spot.schedule import Life
 from samebits.results.record import StepRecord
-from samebits.store.log.entries import Generation, Steps
+from samebits.store.log.entries import Generation, Members, Steps
 from samebits.store.log.run_log import RunLog
 
 KEPT = "kept"
 
 
 class Commit(NamedTuple):
-    """A step's first commit, by a generation that `began` with these machines as `members`."""
+    """A step's first commit, by these machines as `members`, which `began` together then."""
 
     time: float
     began: float
@@ -31,11 +31,13 @@ class Account:
     def __init__(self, log: RunLog, lives: Sequence[Life], calm: range) -> None:
         self._lives, self._calm = lives, calm
         self.commits: dict[int, Commit] = {}
+        members = frozenset[int]()
         for logged in log.history():
             entry = logged.entry
-            if isinstance(entry, Generation):
-                began = logged.time
-                members = frozenset(int(h.name.split("-")[0][4:]) for h in entry.hosts)
+            if isinstance(entry, Generation | Members):
+                at_work = frozenset(int(h.name.split("-")[0][4:]) for h in entry.hosts if h.address)
+                if isinstance(entry, Generation) or at_work != members:
+                    began, members = logged.time, at_work
             if isinstance(entry, Steps):
                 ends = logged.time - sum(record.seconds for record in entry.records)
                 for record in entry.records:

@@ -11,7 +11,7 @@ from msgspec import Struct
 from samebits import text
 from samebits.audit.receipts import Audits, Replay, check
 from samebits.audit.spot_checks import SpotCheckSummary, summarize
-from samebits.audit.status import Period, Run, describe_layout, period_of
+from samebits.audit.status import Period, Run, at_work, describe_layout, period_of
 from samebits.audit.verify import Verification, check_run
 from samebits.errors import Damaged
 from samebits.job.kept_rows import KEPT_ROWS
@@ -24,6 +24,8 @@ from samebits.store.log.entries import (
     Amended,
     Ended,
     Generation,
+    Host,
+    Members,
     Parent,
     Readmitted,
     Redone,
@@ -118,7 +120,7 @@ def gather(
         verification=check_run(store, found, head, weights=checkpoints, parents=parents),
         kept=tuple(checkpoint.step for checkpoint in state.checkpoints),
         checkpoints_read=checkpoints,
-        generations=tuple(filter(None, map(period_of, records))),
+        generations=_periods(records),
         events=tuple(_events(records)),
         steps=tuple(committed(records)),
         audits=check(receipts, records, state),
@@ -126,6 +128,20 @@ def gather(
         amendments=state.amendments,
         amended_data=tuple(_amended_data(store, start, state.all_amendments)),
     )
+
+
+def _periods(records: Sequence[Record]) -> tuple[Period, ...]:
+    named: dict[int, dict[str, Host]] = {}
+    for entry in (record.entry for record in records):
+        if isinstance(entry, Members):
+            hosts = named.setdefault(entry.generation, {})
+            hosts |= {host.name: host for host in at_work(entry.hosts)}
+    periods = []
+    for period in filter(None, map(period_of, records)):
+        first = {host.name for host in period.hosts}
+        later = (x for x in named.get(period.generation, {}).values() if x.name not in first)
+        periods.append(msgspec.structs.replace(period, joiners=tuple(later)))
+    return tuple(periods)
 
 
 def _amended_data(
@@ -177,6 +193,9 @@ def _describe(record: Record, after_fault: bool) -> tuple[EventKind, str] | None
             redo = f"; {text.count(redone, 'step')} to redo" if redone else ""
             layout = describe_layout(entry.layout, entry.hosts)
             return "generation", f"Generation {entry.number}{cause}: {layout}{redo}."
+        case Members():
+            layout = describe_layout(entry.layout, entry.hosts)
+            return "generation", f"Generation {entry.generation} goes on ({entry.cause}): {layout}."
         case Saved() if not entry.checkpoint.is_initial:
             return "checkpoint", f"Saved, with digest {entry.checkpoint.digest[:16]}."
         case Retired(damage=damage) if damage:

@@ -316,7 +316,8 @@ def _data_rows(table: dict[str, Any]) -> Iterator[tuple[str, str]]:
 def _machines(facts: Report) -> _Html:
     seen: dict[str, dict[str, None]] = {}
     for period in facts.generations:
-        machines = (("machines", host.machine) for host in period.hosts if host.machine)
+        hosts = *period.hosts, *period.joiners
+        machines = (("machines", host.machine) for host in hosts if host.machine)
         for label, value in (*period.versions.items(), *machines):
             seen.setdefault(label, {})[value] = None
     rows = {

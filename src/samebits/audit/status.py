@@ -3,13 +3,14 @@
 import time
 from collections.abc import Sequence
 from contextlib import suppress
-from itertools import takewhile
+from itertools import compress, islice, takewhile
 from os import PathLike
 from statistics import median
 from typing import Any
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from samebits.audit.activity import Condition, condition_of, said_by
 from samebits.errors import Damaged
@@ -19,7 +20,16 @@ from samebits.results.times import Times, against_median
 from samebits.store import open_store
 from samebits.store.checkpoints.reading import verdict_on
 from samebits.store.log.downtime import times_at
-from samebits.store.log.entries import Amended, Generation, Host, Parent, Quarantined, Start, Steps
+from samebits.store.log.entries import (
+    Amended,
+    Generation,
+    Host,
+    Members,
+    Parent,
+    Quarantined,
+    Start,
+    Steps,
+)
 from samebits.store.log.lease import read_lease
 from samebits.store.log.loading import Loading
 from samebits.store.log.records import Record, election_slots, read_record
@@ -33,10 +43,14 @@ Run = str | PathLike[str]
 
 SLOW = 0.7  # of the median host's speed
 RECOVERY_SECONDS = 600.0  # without a step, after which a recovery is not healthy
+_ENTRIES_SEARCHED = 100  # for the last change of hosts
 
 
 class Period(Struct, frozen=True):
-    """A generation. It began at `time`, after `step`, and had `redone` logged steps to do again."""
+    """A generation. It began at `time`, after `step`, and had `redone` logged steps to do again.
+
+    Where the whole log has been read, it also has the `joiners` that came while it went on.
+    """
 
     generation: int
     time: float
@@ -48,6 +62,7 @@ class Period(Struct, frozen=True):
     layout: dict[str, Any]
     versions: dict[str, str]
     quarantined: tuple[Quarantined, ...] = ()
+    joiners: tuple[Host, ...] = ()
 
 
 class HostSpeed(Struct, frozen=True):
@@ -75,6 +90,7 @@ class Status(Struct, frozen=True):
     `doubted` has the machines with a part in a step's wrong result that nothing has explained.
     `unproven` says why readers refuse the last step, and `unknown` why they can't tell.
     `loading` says where the last generation's hosts got their checkpoint from.
+    `current` is that generation with the hosts that it has now, which may have changed since.
     """
 
     url: str
@@ -104,6 +120,7 @@ class Status(Struct, frozen=True):
     doubted: tuple[str, ...] = ()
     unproven: tuple[str, ...] = ()
     unknown: str | None = None
+    current: Period | None = None
 
 
 def status(run: Run, *, all_generations: bool = False) -> Status:
@@ -123,11 +140,14 @@ def status(run: Run, *, all_generations: bool = False) -> Status:
     condition, cause = condition_of(log, lease, longest, now)
     slots = sorted(election_slots(log.store, state)) if all_generations else state.elections
     periods = tuple(filter(None, map(period_of, log.records(slots))))
-    # Other generations may have had other hosts.
+    current = _as_it_is_now(periods[-1], log) if periods else None
+    # Earlier steps may have had other hosts.
     present = [
-        each for each in latest if periods and periods[-1].step < each.step <= state.position
+        _of_hosts_at_work(each, state.current.hosts)
+        for each in latest
+        if current and state.current and current.step < each.step <= state.position
     ]
-    first = _first_steps(log)
+    first = None if state.current and state.current.fleet else _first_steps(log)
     idle = condition in ("waiting", "recovering", "stalled", "down")
     times = times_at(log, state.position, now if idle else last.time)
     if latest and latest[-1].times is None:  # `reference` keeps none, so only losses would show.
@@ -150,7 +170,7 @@ def status(run: Run, *, all_generations: bool = False) -> Status:
         seconds={name: getattr(times, name) for name in (*times.shares(), "stopped")},
         shares=times.shares(),
         compute=tuple(map(median, zip(*(each.compute for each in present), strict=False))),
-        speeds=_speeds(periods[-1] if periods else None, present, first),
+        speeds=_speeds(current, present, first),
         saturated=tuple(dict.fromkeys(name for each in recent for name in each.saturated)),
         updated=last.time,
         head=lasting_head(log),
@@ -163,7 +183,52 @@ def status(run: Run, *, all_generations: bool = False) -> Status:
         doubted=tuple(sorted(state.rechecks.doubted)),
         unproven=verdict.unproven,
         unknown=verdict.unknown,
+        current=current,
     )
+
+
+def _as_it_is_now(period: Period, log: RunLog) -> Period:
+    """A fleet's last generation, from the last change of its hosts on."""
+    now = log.state.current
+    if not (now and now.fleet):
+        return period
+    # A term in quarantine counts from its entry. One that is further back is taken to be later.
+    began = period.time
+    with suppress(Damaged):
+        for record in islice(log.newest_first(), _ENTRIES_SEARCHED if now.quarantined else 0):
+            began = record.time
+            if isinstance(record.entry, Generation | Members):
+                break
+    return replace(
+        period,
+        time=began,
+        step=now.hosts_since,
+        hosts=at_work(now.hosts),
+        layout=_layout_at_work(now.layout, now.hosts),
+        quarantined=now.quarantined,
+    )
+
+
+def at_work(hosts: Sequence[Host]) -> tuple[Host, ...]:
+    return tuple(compress(hosts, _are_at_work(hosts)))
+
+
+def _are_at_work(hosts: Sequence[Host]) -> list[bool]:
+    """One that has left a fleet has no address. Nor has the reference."""
+    flags = [bool(host.address) for host in hosts]
+    return flags if any(flags) else [True] * len(hosts)
+
+
+def _layout_at_work(layout: dict[str, Any], hosts: Sequence[Host]) -> dict[str, Any]:
+    if all(flags := _are_at_work(hosts)):
+        return layout
+    return layout | {key: [*compress(layout.get(key, ()), flags)] for key in ("ranks", "threads")}
+
+
+def _of_hosts_at_work(record: StepRecord, hosts: Sequence[Host]) -> StepRecord:
+    flags = _are_at_work(hosts)
+    rows, compute = (tuple(compress(each, flags)) for each in (record.rows, record.compute))
+    return replace(record, rows=rows, compute=compute)
 
 
 def _is_healthy(log: RunLog, condition: Condition, now: float) -> bool:
@@ -238,7 +303,7 @@ def period_of(record: Record) -> Period | None:
 
 def describe_layout(stored: dict[str, Any], hosts: Sequence[Host]) -> str:
     try:
-        return msgspec.convert(stored, Layout).describe()
+        return msgspec.convert(_layout_at_work(stored, hosts), Layout).describe()
     except (msgspec.ValidationError, ArithmeticError, LookupError, ValueError):
         # The reference has no layout, and another release may have another kind.
         return f"{count(len(hosts), 'host')}, {count(sum(host.ranks for host in hosts), 'rank')}"

@@ -52,7 +52,7 @@ def _lines(run: Status, whole: bool) -> Iterator[tuple[str, str]]:
         return
     yield from _progress(run, whole)
     lists = {"amended": [each.describe() for each in run.amendments]}
-    for current in run.generations[-1:]:
+    if current := run.current:
         yield "layout", describe_layout(current.layout, current.hosts)
         yield "hosts", "\n".join(_hosts(run, current, whole))
         lists["left out"] = list(_left_out(current))

@@ -160,6 +160,8 @@ class StoreClient:
     def _savers(self) -> tuple[str, ...]:
         """The hosts of the generation that made the last checkpoint."""
         state = self._log.state
+        if state.latest and state.current and state.current.fleet:  # It saves at every step.
+            return tuple(host.name for host in state.current.hosts)
         with suppress(Damaged):  # No start should fail for an old entry.
             for record in self._log.generations() if state.latest else ():
                 began = record.entry

@@ -303,7 +303,8 @@ class Gatherer:
         offered = [pong.host for pong in pongs]
         self._policy.on_placed(offered, placed.hosts, wrong_hosts.in_doubt(offered, state))
         until = min(pong.until for pong in pongs if pong.host in placed.hosts)
-        out = self._policy.quarantine.entries([*self._membership.members, *self._membership.absent])
+        known = *self._membership.members, *self._membership.absent, *(x.name for x in placed.hosts)
+        out = self._policy.quarantine.entries(dict.fromkeys(known))
         skipped = max(0, self.last_generation - state.generation)
         plan, entry = next_generation(
             self._setup,

@@ -6,6 +6,7 @@ The store may be down until the job has ended. The next start on any of its mach
 import os
 from contextlib import suppress
 from glob import glob
+from itertools import chain
 from pathlib import Path
 
 import msgspec
@@ -13,7 +14,7 @@ from blake3 import blake3
 
 from samebits.errors import Damaged
 from samebits.store.backends.files import Store
-from samebits.store.log.entries import Generation, RunState
+from samebits.store.log.entries import Generation, Members, RunState
 from samebits.store.log.run_log import RunLog
 from samebits.trust.faults import Finding
 from samebits.trust.spans import between
@@ -75,9 +76,16 @@ def doubt_from_a_finding(store: Store, state: RunState, step: int) -> str | None
 def _was_made_in(store: Store, finding: Finding) -> bool:
     """No host of another run has had the same name. A log that can't tell may be the finding's."""
     with suppress(Damaged):
-        for record in RunLog(store).generations():
+        log = RunLog(store)
+        for record in log.generations():
             if isinstance(began := record.entry, Generation) and began.number == finding.generation:
-                return any(host.name == finding.hosts[0].name for host in began.hosts)
+                # A fleet's hosts join at any time, and its processes outlast their generation.
+                slots = range(record.index + 1, log.state.entries if began.fleet else 0)
+                entries = chain([began], (each.entry for each in log.records(slots)))
+                named = (x.hosts for x in entries if isinstance(x, Generation | Members))
+                return any(
+                    host.name == finding.hosts[0].name for host in chain.from_iterable(named)
+                )
     return True
 
 

@@ -21,6 +21,7 @@ from samebits.store.log.entries import (
     Generation,
     Illegal,
     Lost,
+    Members,
     Number,
     RunState,
     Steps,
@@ -246,11 +247,12 @@ def scan(
 
 def _with_shared_authors(record: Record, before: RunState) -> Record:
     """An equal record. Each generation's entry repeats up to a thousand of the last one's."""
-    if not (isinstance(record.entry, Generation) and record.entry.authors and before.current):
+    entry = record.entry
+    if not (isinstance(entry, Generation | Members) and entry.authors and before.current):
         return record
     known = {stay: stay for stay in before.current.authors}
-    authors = tuple(known.get(stay, stay) for stay in record.entry.authors)
-    return replace(record, entry=replace(record.entry, authors=authors))
+    authors = tuple(known.get(stay, stay) for stay in entry.authors)
+    return replace(record, entry=replace(entry, authors=authors))
 
 
 def _read_all(

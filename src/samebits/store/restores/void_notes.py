@@ -314,6 +314,8 @@ def _note_for(fault: Fault, elections: Sequence[Record]) -> _Note:
 
 def _may_be_at_fault(then: RunState, fault: Fault) -> bool:
     """Whether the hosts of a state's generation may be those that the fault names."""
+    if then.current and then.current.fleet:  # Any host may have joined it.
+        return True
     names = then.current.hostnames if then.current else {}
     is_named = any(share_cores(name, host.hostname) for name in names for host in fault.hosts)
     return is_named or not fault.hosts

@@ -73,9 +73,9 @@ class FleetCommitter(BaseCommitter):
         return self._log.busy
 
     def _log_members(self, current: Generation) -> None:
-        membership = self._membership
-        out = self._policy.quarantine.entries([*membership.members, *membership.absent])
-        change = self.monitor.members.change(self._log.state, current, self.tracker.reached, out)
+        members = self.monitor.members
+        out = self._policy.quarantine.entries({*self._membership.members, *members.named})
+        change = members.change(self._log.state, current, self.tracker.reached, out)
 
         def logged() -> None:
             self.monitor.on_members(change, self._log.state)

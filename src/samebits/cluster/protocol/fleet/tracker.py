@@ -65,7 +65,7 @@ class FleetTracker(Tracker):
         self.is_broken = is_broken
         self.to_check: Checkpoint | None = None  # an increment that a stop is about to rely on
         self.computing: set[str] = set()  # the hosts that have had the weights of an open step
-        self._saves = {} if plan.chain else {0: _Save(now, interim=True)}  # The table begins it.
+        self._saves: dict[int, _Save] = {}
         self._full_at = now
         self._was_ready = False
         self._reports: dict[str, Report] = {}
@@ -131,7 +131,9 @@ class FleetTracker(Tracker):
             self._was_ready = True
             self.saved_at = self.stepped_at = now
             self.time_kept.on_ready(now)
-            if self.plan.saves_at_once or self.is_broken:
+            if not self.chain:  # The table has begun to save the initial state.
+                self._saves[0] = _Save(now, interim=True)
+            elif self.plan.saves_at_once or self.is_broken:
                 self._begin_save(is_owed=self.is_broken)
 
     def take_step(self, names: Sequence[str]) -> None:

@@ -1,0 +1,212 @@
+"""A fleet's joins, notices, losses and troubles end no other host's processes."""
+
+import pytest
+
+from samebits.cluster.protocol import messages as m
+from samebits.errors import Refused, SamebitsError, Unavailable
+from samebits.trust.authors import authors_of
+from tests.cluster.protocol.fleet.scenes import (
+    a_fleet,
+    an_owner,
+    fleets,
+    go_on,
+    restarted,
+    state_of,
+    training,
+)
+from tests.cluster.simulation import schedules
+from tests.cluster.simulation.scenes import TIMEOUT, errors, members, names, pick, roles
+from tests.cluster.simulation.world import Host
+
+
+def notices(host):
+    return " ".join(each.text for each in host.shown if isinstance(each, m.Notice))
+
+
+def test_a_joiner_gets_leaves_and_shards_while_the_others_go_on():
+    world = training(3)
+    joiner = Host(world, joining=True)
+    go_on(world, 6)
+    assert (fleets(world), restarted(world)) == ([1], set())
+    assert joiner.ranks.toy.owned and joiner.ranks.passes
+    assert f"host {joiner.name} joined" in notices(world.leader)
+    assert joiner.ranks.plan.hosts == (joiner.ranks.plan.hosts[0],), "it has a plan of its own"
+
+
+def test_a_joiner_with_too_little_memory_is_left_out():
+    world = training(3)
+    joiner = Host(world, joining=True)
+    world.fleet_planner.too_small.add(joiner.name)
+    go_on(world, 6)
+    assert not joiner.ranks and "doesn't fit with its memory" in notices(joiner)
+    assert not world.promises.changes
+
+
+def test_a_joiner_that_is_to_end_sooner_gets_a_generation_that_ends_there():
+    world = training(3)
+    joiner = Host(world, joining=True, until=12)
+    go_on(world, 12)
+    assert joiner.result == m.Outcome(12, 12, "until")
+    assert [each.step for each in state_of(world).full_checkpoints].count(12) == 1
+
+
+@roles
+@pytest.mark.parametrize("fault", [Host.kill, Host.destroy, Host.terminate])
+def test_a_host_that_goes_ends_no_process_of_another(role, fault):
+    world = training()
+    fault(host := pick(world, role))
+    assert go_on(world, 4) < TIMEOUT
+    assert set(fleets(world)) == {1} and not restarted(world)
+    assert len(world.promises.generations) == (2 if role == "leader" else 1)
+    assert host.name not in world.promises.at_work
+
+
+@roles
+def test_a_leaver_hands_over_every_shard(role):
+    world = training(notice=30.0)
+    host, before = pick(world, role), len(world.acquisitions)
+    shards = set(host.ranks.toy.owned)
+    host.terminate()
+    assert world.run(24, lambda: host.result) and host.result.reason == "stopped"
+    moves = {shard: donor for _, shard, _, donor in world.acquisitions[before:] if shard in shards}
+    assert shards and moves == dict.fromkeys(shards, host.name)
+
+
+def test_a_lost_host_is_an_author_of_both_steps_that_were_open():
+    """Trap 5: a wrong joiner must void its steps, and so must a host that has just gone."""
+    world = training(3)
+    joiner, joined = Host(world, joining=True), world.promises.step
+    go_on(world, 4)
+    world.run(0.1)  # for the leader to hear of that commit
+    joiner.kill()
+    lost = max(world.promises.reached)
+    go_on(world, 5)
+    state = state_of(world)
+    steps = [step for step in range(1, state.step + 1) if joiner.address in authors_of(state, step)]
+    assert joined < steps[0] <= joined + 2 and steps[-1] == lost + 2
+
+
+def test_more_than_half_are_lost_and_the_rest_keep_their_processes():
+    world = training(5)
+    for host in members(world)[:3]:
+        host.destroy()
+    go_on(world, 3, seconds=4 * TIMEOUT)
+    assert set(fleets(world)) == {1} and not restarted(world)
+
+
+def test_a_leader_that_is_cut_off_from_most_gives_way_to_them():
+    world = training(5)
+    leader = world.leader
+    world.cut([leader], members(world), 10 * TIMEOUT)
+    go_on(world, 3, seconds=3 * TIMEOUT)
+    assert len(world.promises.at_work - {leader.name}) == 4 and not restarted(world)
+
+
+@roles
+def test_a_host_that_wakes_from_a_long_pause_begins_afresh(role):
+    world = training()
+    (host := pick(world, role)).pause(TIMEOUT)
+    go_on(world, 2, seconds=TIMEOUT - 1)
+    world.run(TIMEOUT)
+    assert restarted(world) == {host.name} and host.name in world.promises.at_work
+    assert set(fleets(world)) == {1}
+
+
+def test_one_cut_link_leaves_one_of_its_ends_out():
+    """Trap 9. Both ends hear the leader."""
+    world = training()
+    ends = members(world)[:2]
+    for host in world.hosts:  # Backups of shorter leaves would get round the cut.
+        host.ranks.toy.leaf_seconds = 10.0
+    world.cut(ends[:1], ends[1:], 1000, both_ways=False)
+    go_on(world, 3, seconds=100)
+    (out,) = state_of(world).current.quarantined
+    assert out.name in names(ends) and "cut off from other hosts" in out.reason
+    assert (fleets(world), restarted(world)) == ([1], set())
+
+
+def test_no_host_is_left_out_that_min_hosts_needs():
+    world = training(3, min_hosts=3)
+    ends = members(world)
+    world.cut(ends[:1], ends[1:], 2 * TIMEOUT)
+    go_on(world, 3, seconds=3 * TIMEOUT)
+    assert not world.promises.changes and not restarted(world)
+
+
+def test_a_leader_whose_shards_stand_still_steps_down():
+    world = training(watchdog=20.0)
+    leader = world.leader
+    leader.ranks.toy.is_stuck = True
+    go_on(world, 3, seconds=60)
+    assert world.leader is not leader and leader.name not in world.promises.at_work
+    assert set(fleets(world)) == {1} and not restarted(world)
+
+
+@roles
+def test_a_killed_process_restarts_only_its_own_host(role):
+    world = training()
+    schedules.kill_rank(world, host := pick(world, role))
+    go_on(world, 4)
+    assert (fleets(world), restarted(world)) == ([1], {host.name})
+
+
+@roles
+def test_a_host_that_keeps_failing_is_left_out(role):
+    world = training()
+    (host := pick(world, role)).illness = schedules.ILLNESSES["raises"]
+    go_on(world, 12)
+    assert [out.name for out in state_of(world).current.quarantined] == [host.name]
+    assert set(fleets(world)) == {1} and restarted(world) == {host.name}
+
+
+def test_a_joiner_that_cannot_start_is_dismissed_alone():
+    world = training(3)
+    joiner = Host(world, joining=True)
+    joiner.illness, joiner.excused = ("load", "error", Refused("Can't read a.npy.")), True
+    go_on(world, 6)
+    assert errors([joiner]) == {(Refused, "Can't read a.npy.")}
+    assert (fleets(world), restarted(world)) == ([1], set())
+
+
+@pytest.mark.parametrize("hosts", [1, 2, 6])
+def test_an_error_that_follows_a_step_ends_the_job(hosts):
+    def sabotage(ranks, step):
+        if step == 6:
+            ranks.trouble("error", "A row is bad.")
+        return step == 6
+
+    world = a_fleet()
+    world.sabotage = sabotage
+    world.excuses.add(SamebitsError)
+    world.launch(hosts)
+    world.finish()
+    assert errors(world.hosts) == {(SamebitsError, "A row is bad.")}
+    assert world.promises.step in (4, 5) and state_of(world).ended.outcome == "failed"
+
+
+def test_too_few_hosts_commit_nothing_and_keep_their_processes():
+    world = training(3, min_hosts=3)
+    an_owner(world).kill()
+    world.run(1)
+    step = world.promises.step
+    world.run(3 * TIMEOUT)
+    assert world.promises.step == step
+    Host(world, joining=True)
+    go_on(world, 3, seconds=3 * TIMEOUT)
+    assert set(fleets(world)) == {1} and not restarted(world)
+
+
+def test_an_outage_of_the_store_drops_no_host():
+    world = training(watchdog=20.0)
+    world.fail_store("down", 60)
+    world.excuses.discard(Unavailable)
+    go_on(world, 3, seconds=70)
+    assert not world.promises.changes and not restarted(world)
+
+
+def test_a_host_that_loses_the_store_is_left_out_alone():
+    world = training()
+    world.fail_store("down", 1000, host := an_owner(world))
+    go_on(world, 3, seconds=3 * TIMEOUT)
+    assert host.name not in world.promises.at_work
+    assert (fleets(world), restarted(world)) == ([1], set())

@@ -1,0 +1,72 @@
+"""Random schedules of faults and commands for a fleet, and proof that they would find bugs."""
+
+import pytest
+
+from samebits.cluster.protocol import gatherer
+from samebits.cluster.protocol.fleet import members
+from samebits.cluster.protocol.fleet.tracker import FleetTracker
+from samebits.store.log import rules
+from samebits.store.log.entries import Checkpoint
+from tests.cluster.simulation import fleets
+from tests.cluster.simulation.promises import Broken
+
+SCHEDULES, CHUNK = 300, 25
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("first", range(0, SCHEDULES, CHUNK))
+@pytest.mark.parametrize("kind", fleets.KINDS)
+def test_the_promises_hold_and_training_goes_on(kind, first):
+    for seed in range(first, first + CHUNK):
+        try:
+            fleets.run(kind, seed)
+        except Exception as error:
+            error.add_note(f"To see it: python -m tests.cluster.simulation.fleets '{kind}' {seed}")
+            raise
+
+
+def test_a_seed_gives_one_history():
+    first, again, other = ([*fleets.story(fleets.run("schedules", seed))] for seed in (5, 5, 6))
+    assert first == again != other
+
+
+def a_lost_host_is_forgotten_a_step_early(patch):
+    patch(members, "OPEN_STEPS", 1)
+
+
+def a_step_is_applied_before_its_commit(patch):
+    take_step = FleetTracker.take_step
+
+    def eager(tracker, names):
+        take_step(tracker, names)
+        if tracker.taken:
+            record = tracker.taken.record
+            tracker.table.on_committed(
+                (*tracker.chain, Checkpoint(record.step, 1, record.digest, ""))
+            )
+
+    patch(FleetTracker, "take_step", eager)
+
+
+def any_processes_are_kept(patch):
+    def survivors(fleet, pongs, state):
+        return [pong for pong in pongs if pong.fleet == fleet > 0]
+
+    patch(gatherer, "survivors", survivors)
+    patch(rules, "_require_same_fleet", lambda state, entry: None)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("bug", "kind", "problem"),
+    [
+        (a_lost_host_is_forgotten_a_step_early, "schedules", "lacks a host that sent frames"),
+        (a_step_is_applied_before_its_commit, "schedules", "uncommitted step was applied"),
+        (any_processes_are_kept, "amendments", "differs from the reference|outlived a rewind"),
+    ],
+)
+def test_the_schedules_find_a_planted_bug(bug, kind, problem, monkeypatch):
+    bug(monkeypatch.setattr)
+    with pytest.raises(Broken, match=problem):
+        for seed in range(SCHEDULES):
+            fleets.run(kind, seed)
