@@ -28,7 +28,7 @@ def test_settings_and_spelled_out_defaults_leave_the_spec_alone():
     [
         ({"train__seed": 1}, "train.seed: 0 against 1"),
         ({"model__layers": 3}, "model.layers: 2 against 3"),
-        ({"data__held_out": 5}, "data (fingerprint)"),
+        ({"data__held_out": 5}, "data: other contents"),
     ],
 )
 def test_differences_name_the_field(change, line):

@@ -10,6 +10,7 @@ from samebits.api.template import init as init
 from samebits.api.tracking import TensorBoard as TensorBoard
 from samebits.api.training import join as join
 from samebits.api.training import train as train
+from samebits.audit.config_in_force import config_of as config_of
 from samebits.audit.diff import diff as diff
 from samebits.audit.inspect import inspect as inspect
 from samebits.audit.replay import replay as replay

@@ -337,13 +337,7 @@ def _implied(struct: msgspec.Struct, key: str, default: object, rest: Table) -> 
     return bool(getattr(struct, key) == (factory() if factory else default))
 
 
-_LABELS = {
-    "data": "data (fingerprint)",
-    "weights": "starting weights (fingerprint)",
-    "start": "the fork's place in the data",
-}
-
-
+OTHER_CONTENTS = "other contents"
 _NOT_IN_THE_GRAPH = ("train.steps", "train.seed", "train.skip", "train.non_finite")
 
 
@@ -351,8 +345,14 @@ def differences(a: Spec, b: Spec, form: str = "{} against {}") -> list[str]:
     """A line such as `train.seed: 0 against 1` for each field that differs."""
     left, right = (msgspec.json.decode(spec.encode()) for spec in (a, b))
     graphs = left.pop("graph"), right.pop("graph")
-    left["amends"] = right["amends"] = ""
-    lines = list(_differing("", left, right, form))
+    for key in ("amends", "data", "mixture", "start", "weights"):
+        left[key] = right[key] = None
+    lines = [*_other_data(a, b, form), *_differing("", left, right, form)]
+    if a.start != b.start:
+        steps = form.format(f"after step {a.start.step}", f"after step {b.start.step}")
+        lines.append(f"the fork's place in the data: {steps}")
+    if a.weights != b.weights:
+        lines.append(f"starting weights: {OTHER_CONTENTS}")
     # Most settings change the graph too. Name it only where nothing else explains the change.
     others = (line for line in lines if not line.startswith(_NOT_IN_THE_GRAPH))
     if not any(line.startswith(("model", "lora", "train.")) for line in others):
@@ -360,6 +360,25 @@ def differences(a: Spec, b: Spec, form: str = "{} against {}") -> list[str]:
         if first:
             lines.append(f"the model's traced operations, first at {first}")
     return lines
+
+
+def _other_data(a: Spec, b: Spec, form: str) -> Iterator[str]:
+    left, right = ({share.name: share for share in spec.mixture} for spec in (a, b))
+    for name in sorted(left.keys() | right.keys()):
+        key, was, now = f"data.sources.{name}", left.get(name), right.get(name)
+        if not (was and now):
+            sides = (f"{share.rows:,} rows" if share else "none" for share in (was, now))
+            yield f"{key}: {form.format(*sides)}"
+            continue
+        if (was.data, was.rows) != (now.data, now.rows):
+            yield f"{key}: {OTHER_CONTENTS}"
+        if repr(was.weights) != repr(now.weights):
+            yield f"{key}.weight: {form.format(brief(was.weights), brief(now.weights))}"
+    inputs = [[(x.name, x.data, x.rows) for x in spec.mixture] for spec in (a, b)]
+    if inputs[0] == inputs[1] and a.data != b.data:
+        yield f"data: {OTHER_CONTENTS}"
+    elif inputs[0] != inputs[1] and sorted(inputs[0]) == sorted(inputs[1]):
+        yield "data.sources: another order"
 
 
 def _differing(path: str, a: Any, b: Any, form: str) -> Iterator[str]:
@@ -373,9 +392,9 @@ def _differing(path: str, a: Any, b: Any, form: str) -> Iterator[str]:
         if len(a) != len(b):
             yield f"{path}: {form.format(f'{len(a)} items', len(b))}"
     elif repr(a) != repr(b):  # by repr, since 0.0 == -0.0
-        yield f"{_LABELS.get(path, path)}: {form.format(_brief(a), _brief(b))}"
+        yield f"{path}: {form.format(brief(a), brief(b))}"
 
 
-def _brief(value: Any) -> str:
+def brief(value: Any) -> str:
     text = "the default" if value is ... else msgspec.json.encode(value).decode()
     return text if len(text) <= 80 else f"{text[:77]}..."

@@ -101,7 +101,7 @@ def test_damaged_checkpoints_are_named_and_passed_over_until_none_is_left(tmp_pa
     ("setting", "message"),
     [
         ("train.seed=1", "train.seed: 0 against 1"),
-        ("data.held_out=4", "data (fingerprint)"),
+        ("data.held_out=4", "data.held_out: none against 4"),
         ("train.sed=1", "Unknown config key train.sed. Did you mean seed?"),
         ("train.lr=1", "Unknown config key train.lr. Did you mean optimizer.lr?"),
         ("model.vocab=100", "vocab"),

@@ -130,7 +130,9 @@ def test_moved_starting_weights_can_be_named_without_a_config():
     train(A, 2, "tuned", "tune.toml")
     Path("base").rename("moved")
     with pytest.raises(Refused, match=r"--set model\.pretrained=FOLDER"):
-        train({}, None, "tuned", None)
+        samebits.replay("tuned", ranks=1)
+    with pytest.raises(Refused, match="no folder"):
+        train({"model.pretrained": "./base"}, None, "tuned", None)
     assert train({"model.pretrained": "moved"}, None, "tuned", None).reason == "finished"
 
 

@@ -98,7 +98,7 @@ def test_another_revision_is_another_job(tmp_path, hub):
     hub("main", FIRST)
     path = config(tmp_path, f'pretrained = "{NAME}"\n')
     samebits.train_reference(path, tmp_path / "run", until=2)
-    with pytest.raises(Refused, match="fingerprint"):
+    with pytest.raises(Refused, match=f'model.revision: none against "{SECOND}"'):
         samebits.train_reference(path, tmp_path / "run", overrides=[f'model.revision="{SECOND}"'])
 
 

@@ -21,6 +21,7 @@ from samebits.errors import Refused
 from samebits.job import Job
 from samebits.job.amended import HostJob
 from samebits.job.data_finder import DataFinder, Era, OtherData, eras_of, memo_of
+from samebits.job.deferred_weights import deferred_weights
 from samebits.models.trained import lineage
 from samebits.spec import Place, vocab_of
 from samebits.store import Store
@@ -62,7 +63,7 @@ def stored_job(
             era = next(each for each in eras if each.has(given))
         if weights is not None and not stored_weights(log.store, era.spec.weights):
             require_fingerprint(weights, {era.spec.weights}, memo)
-        job = _job(era, data, starting_weights(era, weights, memo))
+        job = _job(era, data, weights, memo)
     if held_out is None and held_out_sets is None and "data" in era.sources:
         try:
             _hold_out_as_last_time(job, era, {}, {}, {})
@@ -117,7 +118,7 @@ def from_the_run(
     with _refusing_others():
         finder.require_used(eras)
         weights = named_weights(eras, model, memo) if model else None
-        job = _job(era, finder.dataset(era), starting_weights(era, weights, memo))
+        job = _job(era, finder.dataset(era), weights, memo)
     held_out = None if is_fed else _hold_out_as_last_time(job, era, keys, files, sets)
     host = HostJob(job, keys)
     host.held_out_record = held_out
@@ -164,7 +165,11 @@ def _refusing_others() -> Iterator[None]:
         raise Refused(f"The weights are not the run's. {error}") from None
 
 
-def _job(era: Era, data: datasets.Dataset, weights: models.Weights | None) -> Job:
+def _job(
+    era: Era, data: datasets.Dataset, given: models.Weights | None, memo: datasets.Memo | None
+) -> Job:
+    deferred = deferred_weights(era.log) if given is None else None
+    weights = deferred or starting_weights(era, given, memo)
     # Resuming takes the place in the data from the run.
     job = Job.stored(replace(era.spec, start=Place(), amends=""), data, weights)
     job.sources = era.sources

@@ -33,6 +33,8 @@ from samebits.inference.feeder import with_a_feeder
 from samebits.job import Job, resolve
 from samebits.job.amended import HostJob, for_the_run, has_spec
 from samebits.job.data_finder import eras_of, memo_of
+from samebits.job.deferred_weights import deferred_weights
+from samebits.job.differences import require_the_runs_data
 from samebits.job.feeding import require_a_function, require_a_whole_model
 from samebits.job.infinities import require_no_nan_from_infinities
 from samebits.job.inheriting import as_it_was_forked
@@ -205,9 +207,14 @@ def resolve_for(
     def stored() -> tuple[Spec, Weights | None]:
         log = RunLog.open(run, timeout)
         spec = Spec.decode(log.spec())
-        return spec, stored_weights(log.store, spec.weights, log.sources())
+        return spec, stored_weights(log.store, spec.weights, log.sources()) or deferred_weights(log)
 
-    return resolve(job, overrides, partial(recorded_sources, run, timeout), stored)
+    def to_train() -> RunLog:
+        store = open_store(run)
+        store.timeout = timeout
+        return RunLog(store)
+
+    return resolve(job, overrides, partial(recorded_sources, run, timeout), stored, to_train)
 
 
 def recorded_sources(run: str | PathLike[str], timeout: float) -> config.Table:
@@ -305,6 +312,7 @@ def job_for(
     resumed = resuming(job, (jobs_era or eras[0]).spec, log)
     if jobs_era is None:
         require_same_model(eras[0].spec, resumed.spec)
+        require_the_runs_data(resumed, eras)
         return resumed
     is_retraced = resumed.graph != job.graph and not has_only_newer_rules(job, resumed.graph)
     if is_retraced and on_event:

@@ -10,6 +10,8 @@ from samebits.audit.status import Run
 from samebits.errors import Damaged
 from samebits.graph.blocks import Block
 from samebits.graph.nodes import ParameterInfo
+from samebits.job.data_finder import Era, era_after
+from samebits.job.differences import config_differences
 from samebits.optim.optimizer import Floats
 from samebits.optim.state_shards import shards_of
 from samebits.results.record import StepRecord
@@ -71,11 +73,12 @@ def diff(a: Run, b: Run) -> Diff:
     at = [compared[0].step if compared else log.state.step + 1 for log in logs]
     if compared and any(log.state.first_step == compared[0].step for log in logs):
         at = [step + 1 for step in at]
-    specs = [_spec_of(log, step) for log, step in zip(logs, at, strict=True)]
+    eras = [_era_of(log, step) for log, step in zip(logs, at, strict=True)]
+    specs = [era.spec for era in eras]
     step, tensors = _first_kept(logs, specs, first[0].step) if first else (None, [])
     lengths = logs[0].state.step, logs[1].state.step
     amended = logs[0].state.amendments, logs[1].state.amendments
-    lines = _spec_lines(specs, max(at))
+    lines = _spec_lines(eras, max(at))
     if compared and not first and not lines:
         lines = _spec_lines_after(logs, compared[0].step)
     common = sum(all(log.state.first_step < pair[0].step for log in logs) for pair in pairs)
@@ -83,8 +86,12 @@ def diff(a: Run, b: Run) -> Diff:
     return Diff(lines, lengths, common, first, step, tuple(tensors), amended, last)
 
 
-def _spec_lines(specs: list[Spec], step: int) -> tuple[str, ...]:
-    return tuple(differences(specs[0], _placed_like(specs[0], specs[1], step)))
+def _spec_lines(eras: list[Era], step: int) -> tuple[str, ...]:
+    a, b = eras
+    placed = _placed_like(a.spec, b.spec, step)
+    if not differences(a.spec, placed):  # Then no sources need be read.
+        return ()
+    return tuple(config_differences((a.spec, a.sources), (placed, b.sources)))
 
 
 def _spec_lines_after(logs: tuple[RunLog, RunLog], compared: int) -> tuple[str, ...]:
@@ -92,17 +99,17 @@ def _spec_lines_after(logs: tuple[RunLog, RunLog], compared: int) -> tuple[str, 
     reached = min(log.state.step for log in logs)
     amended = {(each.after or 0) + 1 for log in logs for each in log.state.all_amendments}
     for step in sorted(step for step in amended if compared < step <= reached):
-        if lines := _spec_lines([_spec_of(log, step) for log in logs], step):
+        if lines := _spec_lines([_era_of(log, step) for log in logs], step):
             return lines
     return ()
 
 
-def _spec_of(log: RunLog, step: int) -> Spec:
-    """The spec of a step. An amendment that only ends the run, as superseding does, is ignored."""
+def _era_of(log: RunLog, step: int) -> Era:
+    """The era of a step. An amendment that only ends the run, as superseding does, is ignored."""
     amendments = log.state.amendments_before(step)
     while amendments and amendments[-1].steps <= (amendments[-1].after or 0):
         amendments = amendments[:-1]
-    return log.spec_after(amendments)
+    return era_after(log, amendments)
 
 
 def _records(log: RunLog) -> dict[int, StepRecord]:

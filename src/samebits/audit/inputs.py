@@ -179,9 +179,10 @@ def _published(era: Era, keys: config.Table) -> models.Weights:
 def require_fingerprint(
     weights: models.Weights, wanted: set[str | None], memo: datasets.Memo | None
 ) -> None:
-    if (found := confirmed(weights.seal, wanted, memo)) not in wanted:
-        known = " or ".join(sorted(map(str, wanted)))
-        raise Mismatch("state", f"The starting weights have fingerprint {found}, not {known}.")
+    if confirmed(weights.seal, wanted, memo) not in wanted:
+        place = weights.origin.get("pretrained") or weights.origin.get("weights")
+        named = f" in {place}" if place else ""
+        raise Mismatch("state", f"The starting weights{named} have another fingerprint.")
 
 
 def compare_specs(stored: Spec, given: Spec) -> None:

@@ -18,7 +18,8 @@ from samebits.userfiles import outage
 
 COMMANDS = (
     *("init", "prepare", "kernels", "plan", "train", "join", "reference"),
-    *("status", "log", "rows", "trace", "amend", "rewind", "readmit", "vouch", "prune", "fork"),
+    *("status", "config", "log", "rows", "trace"),
+    *("amend", "rewind", "readmit", "vouch", "prune", "fork"),
     *("backup", "restore", "recover"),
     *("eval", "score", "generate", "export"),
     *("verify", "replay", "inspect", "diff", "report"),

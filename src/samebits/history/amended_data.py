@@ -292,10 +292,9 @@ def _require_same_files(
             return
     if "tokenizer" in settings and tokenizes(source.own):
         return
-    if (found := source.open(vocab_of(era.spec)).seal()) != recorded:
+    if source.open(vocab_of(era.spec)).seal() != recorded:
         files = source.own.get("files") or [source.own["kind"]]
         raise Refused(
-            f"The data in {first_few(files, 3)} has changed: its fingerprint is {found}, and the "
-            f"run's is {recorded}. Restore it, or to train on it as it is, name it with "
-            f"{source.advice()}."
+            f"The data in {first_few(files, 3)} has changed. Restore it, or to train on it as it "
+            f"is, name it with {source.advice()}."
         )

@@ -14,12 +14,15 @@ from samebits.audit.step_history import step_record
 from samebits.cluster.protocol.terms import not_default
 from samebits.compat.callers_rows import with_the_runs_rows
 from samebits.compat.old_rows import require_the_parents_rows
+from samebits.config import Table
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.history.forked_job import Given, eras_in_force, forked_job
 from samebits.history.forked_model import require_the_parents_tensors
 from samebits.history.interject import interject
 from samebits.history.new_spec import misfits, rate_jumps
 from samebits.history.overlap import checked_sources, with_ancestors
+from samebits.job.data_finder import Era
+from samebits.job.differences import config_differences
 from samebits.job.inheriting import as_it_was_forked, kept_amendments
 from samebits.job.padding import require_plain_rows
 from samebits.job.resuming import forking, resuming
@@ -170,11 +173,12 @@ def fork(
             "in your job, name them with --set, or amend the fork.",
             stacklevel=2,
         )
-    return parentage, _changes(eras[-1].spec, new)
+    return parentage, _changes(eras[-1], new, sources)
 
 
-def _changes(old: Spec, new: Spec) -> list[str]:
-    return differences(old, replace(new, start=old.start, amends=old.amends))
+def _changes(era: Era, new: Spec, sources: Table) -> list[str]:
+    placed = replace(new, start=era.spec.start, amends=era.spec.amends)
+    return config_differences((era.spec, era.sources), (placed, sources))
 
 
 def _require_rows_known(store: Store, state: RunState, origin: Checkpoint) -> None:
@@ -220,7 +224,7 @@ def _forked_already(
             f"Its parent has saved step {saved}. Fork into a new place, or end the "
             f"parent at the earlier step with --step {parentage.step}."
         )
-    return parentage, _changes(eras[-1].spec, stored)
+    return parentage, _changes(eras[-1], stored, target.sources())
 
 
 def _has_the_same_state(

@@ -17,6 +17,7 @@ from samebits.history.amend import TRAIN_KEYS, with_recipe
 from samebits.history.amended_data import amended_table
 from samebits.job import Job
 from samebits.job.data_finder import DataFinder, Era, eras_of, memo_of
+from samebits.job.deferred_weights import deferred_weights
 from samebits.job.inheriting import PASSED_OVER, RECIPE, with_data_table, with_the_amendments
 from samebits.spec import Place, vocab_of
 from samebits.store.log.entries import RunState
@@ -87,7 +88,7 @@ def _from_the_run(era: Era, tables: Table, step: int) -> tuple[Job, Settings]:
     spec = replace(with_recipe(era, recipe, step), start=Place(), amends="")
     memo = memo_of(era.log, read_only=True)
     try:
-        weights = starting_weights(era, None, memo)
+        weights = deferred_weights(era.log) or starting_weights(era, None, memo)
     except Mismatch as error:
         raise Refused(f"The run's starting weights have changed. {error}") from None
     job = Job.stored(spec, DataFinder(None, {}, memo).dataset(era), weights)

@@ -246,8 +246,8 @@ def _own_data(trained: Trained, seq: int | None) -> tuple[datasets.Dataset, str]
         name += ", which the run has no fingerprint of"
     elif found != recorded:
         raise Refused(
-            f"The {name} of {trained.name} has changed since the run began: its fingerprint is "
-            f"{found[:16]}, not {recorded[:16]}. Restore it, or name the files to score."
+            f"The {name} of {trained.name} has changed since the run began. Restore it, or name "
+            "the files to score."
         )
     if held_out.table and seq is not None:
         kept = held_out_files(held_out.table | {"seq": seq}, trained.vocab)

@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Callable
+from contextlib import suppress
 from os import PathLike
 from pathlib import Path
 
@@ -12,20 +13,27 @@ from samebits import data as datasets
 from samebits.config import Optimizer, Schedule, Settings, Train
 from samebits.data.bucket import shared_listings
 from samebits.data.document_starts import cuts_at_a_token, with_start_tokens
-from samebits.data.table import named_sets, tokenizes
+from samebits.data.table import files_of, named_sets, tokenizes
 from samebits.data.text.tokenizer import TokenizerName
 from samebits.data.text.tokenizer_hashes import TokenizerChanged, unchanged_tokenizer
-from samebits.errors import Refused
+from samebits.errors import Damaged, Refused
 from samebits.interop.pytorch.model import Imported
+from samebits.job.data_finder import eras_of
+from samebits.job.deferred_weights import is_elsewhere
 from samebits.job.definition import Job, Recorded
 from samebits.job.hub_commits import at_the_runs_commit
+from samebits.job.pinned_files import with_the_runs_files
 from samebits.models.arrays import kept_in_the_run
 from samebits.models.trained import lineage
 from samebits.models.trained.naming import starting_arrays
 from samebits.spec import Spec, vocab_of
+from samebits.store.log.held_out import held_out_for
+from samebits.store.log.run_log import RunLog
 
 # Gives that run's spec, and its own copy of its starting weights if it has one.
 Stored = Callable[[], tuple[Spec, models.Weights | None]]
+# Opens the log of the run that a host is to train, which may not have begun.
+ToTrain = Callable[[], RunLog]
 # The keys of `[data]` for the fields of a `TokenizerName`.
 _TOKENIZER_KEYS = ("tokenizer", "tokenizer_revision", "tokenizer_rules", "tokenizer_built")
 
@@ -38,6 +46,10 @@ class _File(Settings, frozen=True, kw_only=True):
     schedule: Schedule = Schedule()
     held_out: config.Table = {}  # noqa: RUF012
     lora: models.LoRA | None = None
+
+
+class _Sources(msgspec.Struct):
+    sources: config.Table = {}
 
 
 def _with_own_paths(
@@ -65,12 +77,48 @@ def _is_same(recorded: str, resolved: str, written: str) -> bool:
     return os.path.realpath(recorded) == os.path.realpath(resolved)
 
 
-def _holds_the_model(earlier: config.Table, table: config.Table) -> bool:
+def _with_the_runs_files(file: _File, base: Path, log: RunLog) -> _File:
+    """With the files of the latest era that the config may be of.
+
+    Held-out files are the run's only while it has hosts, since a restart may bring others.
+    """
+    recipe = file.train, file.optimizer, file.schedule
+    names = config.convert(file.data, _Sources, "data").sources.keys()
+    records = []
+    for era in reversed(eras := eras_of(log)):
+        data = era.sources.get("data", {})
+        same_kind = data.get("sources", {}).keys() == names
+        if not same_kind or (era.spec.train, era.spec.optimizer, era.spec.schedule) != recipe:
+            continue
+        record = {"data": {key: data[key] for key in data if not key.startswith("held_out")}}
+        if log.state.under_way:
+            held_out = held_out_for(log, era.sources, log.state.current, search=False)
+            own = held_out.table or {}
+            record["data"] |= {key: own[key] for key in own if key.startswith("held_out")}
+            record["held_out"] = held_out.tables
+        records.append(record)
+    tables = {"data": file.data, "held_out": file.held_out}
+    known = {str(path) for era in eras for path in files_of(era.sources.get("data", {}))}
+    return msgspec.structs.replace(file, **with_the_runs_files(tables, records, known, base))
+
+
+def _with_a_lost_folder(
+    table: config.Table, written: config.Table, first: config.Table
+) -> config.Table:
+    """A base model's folder that is gone would be taken for a name on the hub."""
+    place = first.get("pretrained", "")
+    if is_elsewhere(table) and _is_same(place, table["pretrained"], written["pretrained"]):
+        return table | {"pretrained": place}
+    return table
+
+
+def _holds_the_model(earlier: config.Table, table: config.Table, trains: bool) -> bool:
     """Whether a run can stand in for this `[model]` table, and for what that names."""
     if table == {"kind": "stored"}:
         return bool(earlier)
     first = earlier.get("model", {})
-    return kept_in_the_run(earlier) and models.as_recorded(table, first) == first
+    is_spared = kept_in_the_run(earlier) or (trains and is_elsewhere(table))
+    return is_spared and models.as_recorded(table, first) == first
 
 
 def _tokenizer_of_the_weights(handed_on: list[config.Table], base: config.Table) -> config.Table:
@@ -154,11 +202,16 @@ def load(
     overrides: config.Overrides = (),
     recorded: Recorded = dict,
     stored: Stored | None = None,
+    to_train: ToTrain | None = None,
 ) -> tuple[Job, Settings]:
     """The job and settings of a TOML config. Paths in it are relative to its folder."""
     file = config.convert(config.read_tables(Path(path), overrides), _File)
     base = Path(path).absolute().parent
     table = models.resolve(file.model, base)
+    with suppress(Damaged):  # which is for the run's start to report
+        if log := to_train and to_train():
+            file = _with_the_runs_files(file, base, log)
+            table = _with_a_lost_folder(table, file.model, log.sources().get("model", {}))
     data_table = datasets.resolve(file.data, base, table.get("pretrained"))
     pinned = "pretrained" in table or "tokenizer" in data_table or table.get("kind") == "stored"
     earlier = recorded() if pinned or "weights" in table or cuts_at_a_token(data_table) else {}
@@ -176,11 +229,10 @@ def load(
                 f"The tokenizer that came with the run's weights is no longer in {place}. Give its "
                 "new place as data.tokenizer."
             )
-    if stored and _holds_the_model(earlier, table):
+    if stored and _holds_the_model(earlier, table, to_train is not None):
         data_table = datasets.pin(data_table, earlier.get("model", {}), earlier.get("data", {}))
-        return _with_stored_model(
-            file, base, recorded, earlier | {"data": data_table}, *stored()
-        ), settings
+        sources = earlier | {"data": data_table}
+        return _with_stored_model(file, base, recorded, sources, *stored()), settings
     found = models.as_recorded(table, earlier.get("model", {}))
     model, weights = models.from_table(found, base)
     if "weights" in table:
@@ -215,10 +267,11 @@ def resolve(
     overrides: config.Overrides = (),
     recorded: Recorded = dict,
     stored: Stored | None = None,
+    to_train: ToTrain | None = None,
 ) -> tuple[Job, Settings]:
     """Like `load`, but for a Job too, whose spec is fixed: only settings can be overridden."""
     if isinstance(job, str | PathLike):
-        return load(job, overrides, recorded, stored)
+        return load(job, overrides, recorded, stored, to_train)
     if not isinstance(job, Job):
         raise Refused(
             f"A job is a config's path or a Job(model, data, train), not a {type(job).__name__}."

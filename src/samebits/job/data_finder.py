@@ -114,9 +114,8 @@ class DataFinder:
         others = [each for log in {era.log for era in eras} for each in eras_of(log)]
         if self.given is not None:
             known = {era.spec.data for era in (*eras, *others)}
-            if (found := confirmed(self.given.seal, known, self._memo)) not in known:
-                wanted = eras[-1].spec.data
-                raise OtherData(f"Its fingerprint is {found}, and the run's is {wanted}.")
+            if confirmed(self.given.seal, known, self._memo) not in known:
+                raise OtherData("The data that was brought has another fingerprint than the run's.")
             if not any(era.has(self.given) for era in (*eras, *others)):
                 raise OtherData("The run never gave its sources those weights.")
             if not any(era.has(self.given) for era in eras):
@@ -166,8 +165,8 @@ class DataFinder:
         if isinstance(found, str):
             files = source.own.get("files") or [source.own.get("kind")]
             raise OtherData(
-                f"The fingerprint of {files[0]}{' and the rest' * (len(files) > 1)} is {found}, "
-                f"and the run's is {fingerprint}. Restore it, or say where it is with "
+                f"The data in {files[0]}{' and the rest' * (len(files) > 1)} has another "
+                "fingerprint than the run's. Restore it, or say where it is with "
                 f"{self._advice(source)}."
             )
         raise Refused(f"{found} If it has moved, say where with {self._advice(source)}.")
@@ -197,13 +196,13 @@ class DataFinder:
         """Why a key or a file gives none of the run's data."""
         key, file = named
         problems = []
-        for era, fingerprint, source in _sources(eras):
+        for era, _, source in _sources(eras):
             tries = (each for each, used in source.as_named(self._listed) if named in used)
             for found in (self._fingerprint(each, era, None) for each in tries):
                 if isinstance(found, str):
                     return OtherData(
-                        f"With {file or f'that data.{key}'}, its fingerprint is {found}, and the "
-                        f"run's is {fingerprint}."
+                        f"With {file or f'that data.{key}'}, it has another fingerprint than the "
+                        "run's."
                     )
                 advice = f"If it has moved, say where with {self._advice(source)}."
                 problems.append(Refused(f"{found} {advice}"))

@@ -16,6 +16,7 @@ from samebits.store.log.entries import Checkpoint, RunState
 VERSION = 13
 # A host uses this before it has met any other, so it can't take the job's value.
 TIMEOUT = "cluster.timeout"
+_HASHED = " (fingerprint)"  # ends the name of a fact whose value would tell a reader nothing
 
 
 def _shape(info: Any) -> object:
@@ -98,8 +99,12 @@ def conflicts(
         yield f"samebits protocol: {job.protocol} against {host.protocol}"
         return
     for key in sorted(job.facts.keys() | host.facts.keys()):
-        if job.facts.get(key) != host.facts.get(key):
-            yield f"{key}: {_show(job.facts.get(key))} against {_show(host.facts.get(key))}"
+        ours, theirs = job.facts.get(key), host.facts.get(key)
+        if ours != theirs and key.endswith(_HASHED):
+            sides = " against ".join("some" if each else "none" for each in (ours, theirs))
+            yield f"{key.removesuffix(_HASHED)}: {'other contents' if ours and theirs else sides}"
+        elif ours != theirs:
+            yield f"{key}: {_show(ours)} against {_show(theirs)}"
     fixed = (flatten(Settings()) if running else {}) | job.given
     for key, value in sorted(host.given.items()):
         if key not in amended and key not in host.facts and fixed.get(key, value) != value:
