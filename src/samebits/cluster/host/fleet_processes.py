@@ -13,7 +13,7 @@ from samebits.config import Cluster
 from samebits.fleet.checks.givers import RankGiver
 from samebits.fleet.compute.memory import ComputeMemory
 from samebits.fleet.compute.rank import fork_ranks
-from samebits.fleet.host.acquire import ChainDamaged
+from samebits.fleet.host.acquire import ChainDamaged, MissedHash
 from samebits.fleet.host.process import HostProcess, Identity
 from samebits.fleet.messages import Table
 from samebits.job import Job
@@ -99,6 +99,8 @@ def _trouble(context: FleetContext, who: str, error: BaseException) -> Trouble:
     failure, generation = Failure.of(processes.portable(error, who)), context.plan.generation
     if isinstance(error, ChainDamaged):
         return Trouble(generation, "damaged", failure, error.loaded)
+    if isinstance(error, MissedHash):
+        return Trouble(generation, "error", failure, error.step, missed_hash=True)
     return Trouble(
         generation, "error", failure, miscomputed=isinstance(error, selftest.WrongAnswer)
     )

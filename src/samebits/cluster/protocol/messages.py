@@ -139,6 +139,7 @@ class Trouble(Struct, frozen=True, tag=True):
 
     A `shared` trouble is with a total over all ranks, so all have it, whichever caused it.
     A rank that `miscomputed` got a known answer wrong, as in its self-test.
+    An heir with a `missed_hash` rebuilt other bits than those of the committed `step`.
     """
 
     generation: int
@@ -148,6 +149,7 @@ class Trouble(Struct, frozen=True, tag=True):
     peer: int = -1
     shared: bool = False
     miscomputed: bool = False
+    missed_hash: bool = False
 
     @property
     def is_wrong_result(self) -> bool:

@@ -79,6 +79,9 @@ class Referee:
         elif bar := wrong_hosts.singled_out(self._hosts, needed, state):
             self._halt()
             self._log.propose(bar, self._on_void, afresh=lambda: None)
+        elif missed := search.missed_hash(state, pongs):
+            self._halt()
+            self._act_on(search.Ruling(missed))
         elif (
             entry := search.evidence_in_the_ending(state)
             or self._not_finite_try(tracker)

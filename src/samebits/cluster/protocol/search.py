@@ -337,6 +337,23 @@ def not_finite_try(
     return Unproven(all_stored(state).rechecks.plus_try(earlier))
 
 
+def missed_hash(state: RunState, pongs: Iterable[m.Pong]) -> Redone | None:
+    """The entry that disputes a step of the live fleet, if an heir has rebuilt other bits for it.
+
+    To replace the heir would leave the step standing, though an earlier owner may be the wrong one.
+    """
+    fleet = state.current.fleet if state.live and state.current else 0
+    for pong in pongs if fleet and not disputed_step(state) else ():
+        host, trouble = pong.host, pong.trouble
+        if not (trouble and trouble.missed_hash and trouble.generation >= (fleet or 0)):
+            continue
+        if state.first_step < trouble.step <= state.step:
+            text = f"On host {host.name}, an update up to step {trouble.step} gave other bits."
+            redo = Dispute(trouble.step, text, ((host.name, host.hostname),))
+            return Redone(disputed=with_parties(redo, state))
+    return None
+
+
 def changed_rows(state: RunState, failures: Iterable[str]) -> Unproven | None:
     """The entry that leaves the last steps unproven, if a host has found a sampled row changed.
 

@@ -40,7 +40,9 @@ class ChainDamaged(Damaged):
 
 
 class MissedHash(Diverged):
-    """Two hosts took the same state through the same steps, and got different bits."""
+    """Two hosts took the same state through the same sums to `step`, and got different bits."""
+
+    step = 0
 
 
 def require_vouched(state: State, commit: Commit) -> None:
@@ -48,11 +50,13 @@ def require_vouched(state: State, commit: Commit) -> None:
     if state.step != commit.step or not commit.states:
         return
     if hashes.of_state(state.hashes.digest) != commit.states[state.shard.number]:
-        raise MissedHash(
+        error = MissedHash(
             f"This host's state of {state.shard.info.name} after step {state.step} is not the "
-            "committed one, though its files were intact. It or that shard's last owner computed "
-            "an update wrongly."
+            "committed one, though its files were intact. It or an earlier owner computed an "
+            "update wrongly."
         )
+        error.step = state.step
+        raise error
 
 
 class Chain:
