@@ -1,0 +1,56 @@
+"""An heir that misses the committed hash opens a dispute, which finds out who was wrong."""
+
+import signal
+
+import pytest
+
+from samebits.store.log.entries import Redone, Rewound
+from tests.cluster.real import Run, reference_digest
+from tests.fleet.real import signal_all
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture
+def hosts(run, monkeypatch):
+    def adopt(command):
+        ours = {"tests.cluster.hooked": "tests.fleet.hooked_owner"}
+        return Run.adopt(run, [ours.get(word, word) for word in command])
+
+    monkeypatch.setattr(run, "adopt", adopt)
+    settings = {"checkpoint__every": 10**6, "checkpoint__seconds": 10**6}
+    found = [run.join(1, prefix=("env", f"NODE_NAME=m{x}"), **settings) for x in range(5)]
+    run.works_on(found)
+    return sorted(found, key=lambda host: run.name_of(host) != run.state.current.leader)
+
+
+def disputes(run):
+    return [each.disputed for each in run.entries(Redone) if each.disputed]
+
+
+def trains_on_after_a_dispute(run):
+    run.wait(lambda: disputes(run), "a dispute")
+    step = disputes(run)[0].step
+    run.wait(lambda: run.state.step > step + 3 and not run.state.rechecks.dispute, "later steps")
+    last = run.records[-1]
+    assert last.digest == reference_digest(last.step, run.overrides)
+
+
+def test_a_wrong_owner_that_has_gone_has_its_steps_voided(run, hosts):
+    run.wait(lambda: run.state.checks.passed, "a sweep")  # Before one, sound hosts only stop.
+    run.trap(f"wrong update.{hosts[-1].pid}").touch()
+    run.takes_steps(2)
+    signal_all(signal.SIGKILL, hosts[-1])
+    trains_on_after_a_dispute(run)
+    assert any(each.fault for each in run.entries(Rewound))
+
+
+def test_a_wrong_heir_voids_no_sound_step(run, hosts):
+    for host in hosts[:-1]:
+        run.trap(f"wrong rebuild.{host.pid}").touch()
+    signal_all(signal.SIGKILL, hosts[-1])
+    run.wait(lambda: disputes(run), "a dispute")
+    for host in hosts[:-1]:
+        run.trap(f"wrong rebuild.{host.pid}").unlink()
+    trains_on_after_a_dispute(run)
+    run.check()
