@@ -22,8 +22,11 @@ def install(traps):
         def doubled(rows):
             return gradient(rows) * np.float32(2)
 
+        (traps / f"update {decision.step} of {old.shard.size} values.{os.getsid(0)}").touch()
         trap = traps / f"wrong {'rebuild' if is_hashed else 'update'}.{os.getsid(0)}"
-        return real(updater, spec, old, decision, doubled if trap.exists() else gradient, *is_hashed)
+        return real(
+            updater, spec, old, decision, doubled if trap.exists() else gradient, *is_hashed
+        )
 
     hooked.install(traps)
     Updater.updated = updated

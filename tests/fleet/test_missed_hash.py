@@ -9,10 +9,13 @@ from tests.cluster.real import Run, reference_digest
 from tests.fleet.real import signal_all
 
 pytestmark = pytest.mark.slow
+LARGE = 4096  # values, in each of two shards
 
 
 @pytest.fixture
 def hosts(run, monkeypatch):
+    """The last is not the leader, and owns a shard that is too large to be moved for balance."""
+
     def adopt(command):
         ours = {"tests.cluster.hooked": "tests.fleet.hooked_owner"}
         return Run.adopt(run, [ours.get(word, word) for word in command])
@@ -21,7 +24,14 @@ def hosts(run, monkeypatch):
     settings = {"checkpoint__every": 10**6, "checkpoint__seconds": 10**6}
     found = [run.join(1, prefix=("env", f"NODE_NAME=m{x}"), **settings) for x in range(5)]
     run.works_on(found)
-    return sorted(found, key=lambda host: run.name_of(host) != run.state.current.leader)
+    run.takes_steps(2)
+    leader, step = run.state.current.leader, run.state.step
+
+    def owns_a_large_shard(host):
+        return run.trap(f"update {step} of {LARGE} values.{host.pid}").exists()
+
+    victim = next(x for x in found if owns_a_large_shard(x) and run.name_of(x) != leader)
+    return [*(host for host in found if host is not victim), victim]
 
 
 def disputes(run):
