@@ -354,7 +354,7 @@ class Gatherer:
 def _caller(plan: GenerationPlan, pongs: list[m.Pong]) -> str:
     """The last host whose script should answer soonest. A short callback makes no difference."""
     scripts = {pong.host.name: min(pong.script, Script.CALLBACK) for pong in pongs}
-    able = [name for name in reversed(plan.with_whole_model) if scripts.get(name)]
+    able = [name for name in reversed(plan.with_whole_model) if scripts[name]]
     return max(able, key=scripts.__getitem__, default="")
 
 

@@ -31,7 +31,7 @@ def with_donors(
     donors: Collection[str],
 ) -> Placement | None:
     """Adds the `donors` to the hosts that are `placed`, if no other host then needs more memory."""
-    if isinstance(placed, m.Failure):
+    if isinstance(placed, m.Failure) or placed.fleet:  # A new fleet loads from the store.
         return None
     hosts = tuple(host for host in offered if host in placed.hosts or host.name in donors)
     stays = [host.name not in donors for host in hosts]

@@ -83,6 +83,26 @@ def test_hosts_stop_at_until_with_a_full_save():
     assert not state_of(world).latest.is_increment
 
 
+def test_an_idle_host_hears_of_the_end_only_after_the_last_full_save():
+    world = training(steps=10)
+    idle = Host(world, joining=True)
+    world.fleet_planner.too_small.add(idle.name)
+    world.write_seconds = 5.0
+    assert world.run(30, lambda: idle.result)
+    assert saves(world, True)[-1] == 10
+
+
+def test_a_leaver_hands_nothing_over_to_the_first_generation_of_a_fleet():
+    world = a_fleet()
+    world.fleet_planner.serves = lambda hosts, has_checkpoint: world.promises.step > 3
+    world.launch(3, joining=True, remote=True)
+    go_on(world, 5)
+    members(world)[0].terminate()
+    go_on(world, 5)
+    assert [bool(fleet) for fleet in fleets(world)] == [False, True]
+    assert len(world.promises.generations[-1].hosts) == 2
+
+
 @pytest.mark.parametrize("interrupted", [False, True])
 def test_a_signal_to_all_stops_them_with_every_step_saved(interrupted):
     world = training()

@@ -114,9 +114,11 @@ class Changes:
         """Dismisses the leavers that have handed over, and the idle hosts that are done."""
         context, membership, working = self._context, self._membership, self._members.working
         released = self._tracker.table.released()
+        # One that heard of the job's end could end those that were launched with it too soon.
+        is_ending = self._tracker.reached >= self._tracker.plan.until
         for name, member in list(membership.members.items()):
             is_needed = name in working and name not in released and context.now < member.deadline
-            if is_needed or name == context.name:
+            if is_needed or name == context.name or (is_ending and not member.pong.leaving):
                 continue
             if outcome := context.setup.release(state, member.pong.until, member.pong.leaving):
                 if name in working:

@@ -61,7 +61,8 @@ class FleetMembers:
 
     def plan_with(self, plan: GenerationPlan, names: Collection[str]) -> GenerationPlan:
         """The plan, as if those of the named hosts were its hosts."""
-        stays = [stay for name, stay in self._named.items() if name in names]
+        wanted = set(names)
+        stays = [stay for name, stay in self._named.items() if name in wanted]
         hosts, ranks = tuple(x.peer for x in stays), tuple(x.ranks for x in stays)
         return replace(plan, hosts=hosts, ranks=ranks, layout=plan.layout | _sizes(stays))
 

@@ -1,0 +1,76 @@
+"""Which jobs take the fleet's step."""
+
+import pytest
+from msgspec.structs import replace
+
+from samebits import Optimizer
+from samebits.config import Checkpoints, LayoutWishes, Settings, Trace
+from samebits.fleet import choice
+from samebits.layout.layout import HostShape
+from tests.fleet import switch
+from tests.training.harness import job_of, llama
+
+HOST, SMALL = HostShape(2, 2, 8 << 30), HostShape(2, 2, 1 << 20)
+
+
+def a_job(seq=4, **train):
+    train = {"gradients": "integer", "delay": 1, "leaf_rows": 1} | train
+    return job_of(*llama(seq), Optimizer(kind="muon"), **train)
+
+
+def serves(job=None, hosts=(HOST, HOST), has_checkpoint=False, **settings):
+    return choice.serves(job or a_job(), Settings(**settings), hosts, has_checkpoint)
+
+
+@pytest.fixture
+def tiny_jobs(monkeypatch):
+    switch.turn_on(monkeypatch.setattr)
+
+
+def test_no_job_takes_it_until_it_is_ready(tiny_jobs, monkeypatch):
+    assert serves()
+    monkeypatch.setattr(choice, "IS_READY", False)
+    assert not serves()
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"checkpoint": Checkpoints(every=5)},
+        {"checkpoint": Checkpoints(sums=False)},
+        {"layout": LayoutWishes(stages=2)},
+        {"layout": LayoutWishes(tp=4)},
+        {"trace": Trace(1, 2)},
+    ],
+    ids=["no sums by default", "no sums", "stages", "tp across hosts", "a trace"],
+)
+def test_settings_that_it_cannot_follow(tiny_jobs, settings):
+    assert not serves(**settings)
+
+
+def test_it_needs_the_delay_and_no_held_out_data(tiny_jobs):
+    assert not serves(a_job(delay=0))
+    assert not serves(a_job(delay=0, gradients="fp32"))
+    job = a_job()
+    job.held_out = job.data
+    assert not serves(job)
+
+
+def test_an_earlier_releases_sums_need_a_checkpoint(tiny_jobs):
+    job = a_job()
+    job = job.with_spec(replace(job.spec, uncapped_sums=False))
+    assert serves(job, has_checkpoint=True) and not serves(job)
+
+
+def test_most_hosts_must_have_the_memory(tiny_jobs):
+    assert serves(hosts=[HOST, HOST, SMALL]) and not serves(hosts=[HOST, SMALL])
+    first, small = choice.shapes_for(a_job().spec, [HOST, SMALL], LayoutWishes())
+    assert first and not small
+
+
+def test_only_slow_leaves_of_many_tokens_on_several_hosts_pay(monkeypatch):
+    monkeypatch.setattr(choice, "IS_READY", True)
+    long = a_job(seq=1024)
+    assert not serves(long)
+    monkeypatch.setattr(choice, "SLOW_LEAF_FLOPS", 0)
+    assert serves(long) and not serves(long, hosts=[HOST]) and not serves(a_job(seq=64))
