@@ -182,9 +182,8 @@ class Peers:
         self._account(peer, request.cost, 0 if request.cost else peer.still)
         self._dial(peer)
         if request.nbytes:
-            made = self._makers.submit(request.payload)
-            made.add_done_callback(
-                lambda _: self._loop.soon(lambda: self._made(peer, number, made))
+            self._makers.submit(request.payload).add_done_callback(
+                lambda made: self._loop.soon(lambda: self._made(peer, number, made))
             )
         else:
             self._send(peer, number, request.payload())

@@ -160,13 +160,13 @@ class Judging:
         self._decisions.close()
 
     def _then(self, future: Future[Made], then: Callable[[Made], object]) -> None:
-        def finish() -> None:
+        def finish(future: Future[Made]) -> None:
             if error := future.exception():
                 self._fail(error)
             else:
                 then(future.result())
 
-        future.add_done_callback(lambda _: self._loop.soon(finish))
+        future.add_done_callback(lambda done: self._loop.soon(partial(finish, done)))
 
     def _judge_for(self, turn: int, attempt: int) -> Member:
         """All hosts pass over the same number of judges at a turn, which spreads the work."""

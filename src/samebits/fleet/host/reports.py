@@ -5,13 +5,13 @@ from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
-from samebits.fleet.messages import Fact, Report, Serial, Table
+from samebits.fleet.messages import Added, Fact, Report, Serial, Table
 from samebits.system.loop import Loop
 
 # Between reports: so much for each member, so that the leader gets a thousand a second at most.
-GAP_A_MEMBER, LEAST_GAP, MOST_GAP = 0.001, 0.01, 0.1
+GAP_A_MEMBER, LEAST_GAP, MOST_GAP = 0.001, 0.02, 0.1
 LOOK_SECONDS = 0.1  # for news that only time makes
-QUIET_SECONDS = 0.5  # after which the same is said again
+QUIET_SECONDS = 0.3  # for what no step waits for: a total's leaves, `moves`, or nothing new
 
 
 class Reports:
@@ -48,18 +48,20 @@ class Reports:
         self._is_due = False
         table, state, now = self._table, self._state(), time.monotonic()
         number = self._last.number + 1
-        has_new_facts = self._note(state.facts, number)
-        brief = replace(state, number=self._last.number, facts=())
-        if not has_new_facts and brief == self._last and now < self._sent_at + QUIET_SECONDS:
+        self._note(state.facts, number)
+        is_awaited = any(
+            at == number and not isinstance(x, Added) for at, x in self._first_said.values()
+        )
+        is_same = replace(state, number=number - 1, facts=(), moves=self._last.moves) == self._last
+        if is_same and not is_awaited and now < self._sent_at + QUIET_SECONDS:
             return
-        self._last, self._sent_at = replace(brief, number=number), now
+        self._last, self._sent_at = replace(state, number=number, facts=()), now
         unheard = tuple(fact for at, fact in self._first_said.values() if at > table.heard)
         report = replace(self._last, facts=unheard)
         if not table.heard:
             report = replace(report, roster=table.roster, commit=table.commit)
         self._send(report)
 
-    def _note(self, facts: Iterable[Fact], number: int) -> bool:
+    def _note(self, facts: Iterable[Fact], number: int) -> None:
         said = self._first_said
         self._first_said = {id(fact): said.get(id(fact)) or (number, fact) for fact in facts}
-        return any(at == number for at, _ in self._first_said.values())

@@ -18,4 +18,4 @@ class Threads:
     ) -> None:
         """The loop raises any error of `work`."""
         future = self._pool.submit(work)
-        future.add_done_callback(lambda _: self._loop.soon(lambda: then(future.result())))
+        future.add_done_callback(lambda done: self._loop.soon(lambda: then(done.result())))

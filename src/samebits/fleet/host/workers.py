@@ -109,7 +109,8 @@ class Workers:
 
     def then(self, future: Future[Result], callback: Callable[[Result], None]) -> None:
         """Gives the result to `callback` in the loop's thread, or an error to `fail`."""
-        future.add_done_callback(lambda _: self._loop.soon(partial(self._finish, future, callback)))
+        # A callback that named `future` would make a cycle, and so keep large results for long.
+        future.add_done_callback(lambda x: self._loop.soon(partial(self._finish, x, callback)))
 
     def close(self) -> None:
         self._is_closed = True
