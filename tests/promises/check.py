@@ -539,7 +539,7 @@ def compute_times_are_the_hosts(history):
             # Only a last try has times. A late step's passes may precede its trace.
             retried = any(name.startswith("retried/") for name in record.get("metrics", ()))
             twice = retried or (integer and step <= 1 + train.get("delay", 0))
-            traced = not twice and not (train.get("delay") and step > began + 1)
+            traced = not (train.get("delay") and step > began + 1)
             share = math.ceil(batch / len(replicas)) if even else batch
             passes = {}
             for host, ranks in enumerate(hosts):
@@ -548,7 +548,8 @@ def compute_times_are_the_hosts(history):
                     passes[host] = row["forward"]
             kept = caches.hosts_with_only_kept_rows(record, generation["layout"], passes)
             for host, has_passed in passes.items():
-                if (has_passed or host in kept) != (host in timed):
+                has_rows = has_passed or host in kept
+                if has_rows != (host in timed) and not (twice and has_rows):
                     yield f"step {step} has the compute times {times}, against host {host}'s trace"
             if (
                 len(times) != len(hosts)
