@@ -14,6 +14,7 @@ from samebits.cluster.protocol import messages as protocol
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.fleet import messages as m
 from samebits.optim.state_shards import shards_of
+from samebits.results.spot_checks import Difference, Kind, Result
 from samebits.store.checkpoints.shards import Draft
 from tests.cluster.simulation.chains import read_part
 from tests.cluster.simulation.promises import require
@@ -54,9 +55,9 @@ class FleetRanks(Ranks):
         super().__init__(host, plan, index, orders)
         self.shards, self.passes, self.acquisitions = toy_shards(), [], self.world.acquisitions
         self.senders = self.world.promises.senders.setdefault(plan.fleet, {})
-        self.toy = OwningHost(self, host.name, self.world.step_seconds / 2, spools=True)
+        self.toy = OwningHost(self, host.name, self.world.step_seconds / 2, self.world.spools)
         self.toy._has_weights_at = self.now + self.world.start_seconds
-        self.has_started = False
+        self.has_started = self.differs = False
         self.confirmed, self._last, self._report_at = (), None, 0.0
         self._failing_since, self._sabotaged = None, set()
         self.world.starts[host.name] += 1
@@ -106,6 +107,7 @@ class FleetRanks(Ranks):
             if steps and (self.falls_ill("step") or self._is_sabotaged(steps)):
                 return
             self._work()
+            self._judge()
         if self.alive and toy.table.serial != m.Serial():
             self._report()
         self.later(2 * TICK, self._tick)
@@ -133,8 +135,24 @@ class FleetRanks(Ranks):
                 self.step = self.toy.loaded if is_damage else self.step
                 self.trouble("damaged" if is_damage else "error", str(error), error.exit_code)
 
+    def _judge(self):
+        """Each host checks one kind of piece of the one before it, in the next step."""
+        members, sweep = self.toy.table.roster.members, self.world.sweep
+        names = [member.name for member in members]
+        if self.differs or not sweep or self.host.name not in names:
+            return
+        me = names.index(self.host.name)
+        giver = self.reach(self.host.name, names[me - 1])
+        if giver and giver.world.erred.get(self.step) == self.step % sweep:
+            hosts = [(me - 1 + n) % len(names) for n in range(max(2, min(len(names), 3)))]
+            results = [Result(host, host, 0, str(n > 0), host) for n, host in enumerate(hosts)]
+            difference = Difference(self.step, Kind("forward", "a kernel"), *results)
+            self.differs = True
+            self.host.deliver(m.Differed(self.plan.generation, members, difference))
+
     def _report(self):
-        report = replace(self.toy.report(), checked=m.Checked(confirmed=self.confirmed))
+        checked = m.Checked(confirmed=self.confirmed, differs=self.differs)
+        report = replace(self.toy.report(), checked=checked)
         news = replace(report, number=0)
         if news != self._last or self.now >= self._report_at:
             self._last, self._report_at = news, self.now + 1
@@ -196,14 +214,20 @@ class OwningHost(ToyHost):
     def _prepare(self, shard, owned, decided):
         ranks, step = self.world, decided.id.step
         world, plan = ranks.world, ranks.plan
-        total = sum(world.promises.reference(step - 1)[0].values())
+        chain = self.table.commit.chain
+        blocks = world.promises.states[chain[-1]] if chain else world.promises.reference(0)[0]
+        total = sum(blocks.values())
         recipe = int(plan.amendments[-1].spec, 16) if plan.amendments else 0
         before = owned.states[step - 1]
         if owned.prepared != decided:
-            owned.next = {id: update(value, total, step, recipe) for id, value in before.items()}
+            owned.errs = world.wrong.get(ranks.host.address) is not None
+            owned.next = {x: update(before[x], total, step, recipe) ^ owned.errs for x in before}
             owned.prepared = decided
             self.moves += 1
-        code = json.dumps([(step, total, recipe, False)]).encode()
+            if owned.errs and before:
+                world.promises.erred[plan.fleet].add(step)
+                ranks.erred[step] = world.wrong[ranks.host.address]
+        code = json.dumps([(step, total, recipe, owned.errs)]).encode()
         self._write(shard, owned, step, dict.fromkeys(before, code), has_sums=True)
 
     def _save(self, shard, owned, step):
@@ -222,7 +246,8 @@ class OwningHost(ToyHost):
         if (place := (step, generation, has_sums)) in owned.files or ranks.falls_ill("save"):
             return
         draft = data and Draft([(id, [each]) for id, each in data.items()])
-        written = draft and draft.write(ranks.host.store, step, generation, shard, 0, has_sums)
+        part = int(self.name[1:])  # as real files have their checksums in their names
+        written = draft and draft.write(ranks.host.store, step, generation, shard, part, has_sums)
         owned.files[place] = (written,) if written else ()
         self.moves += 1
 

@@ -10,13 +10,13 @@ To see one: python -m tests.cluster.simulation.fleets KIND SEED
 """
 
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 
 from blake3 import blake3
 
 from samebits.fleet.shape import Shape
 from samebits.store.log.entries import Amended, Generation, Members
-from tests.cluster.simulation import amendments, chains, commands, schedules
+from tests.cluster.simulation import amendments, chains, commands, schedules, wrong
 from tests.cluster.simulation.fleet_hosts import LEAVES, FleetRanks, toy_spec
 from tests.cluster.simulation.promises import require
 from tests.cluster.simulation.ranks import partial_digest
@@ -26,6 +26,7 @@ KINDS = {
     "bad hosts": (schedules.make_world, schedules.run_with_a_bad_host),
     "commands": (commands.make_world, commands.run),
     "amendments": (commands.make_world, amendments.run),
+    "wrong": (wrong.make_world, wrong.run),
 }
 
 
@@ -51,6 +52,7 @@ class FleetPromises(chains.ChainPromises):
         self.hosts = ()  # that the log names now
         self.changes = []
         self.senders = {}  # fleet: {step: the hosts whose frames an owner has added}
+        self.erred = defaultdict(set)  # fleet: the steps in which an owner was wrong
         self.reached = {0}  # the steps that have had a checkpoint
 
     @property
@@ -81,9 +83,14 @@ class FleetPromises(chains.ChainPromises):
         named = {host.name for host in self.hosts}
         require(self.senders[fleet][record.step] <= named, "the log lacks a host that sent frames")
         require((len(record.rows), sum(record.rows)) == (len(named), LEAVES), "rows are miscounted")
-        right = self.reference(record.step)[1]
-        require(record.digest == right, f"step {record.step} differs from the reference")
-        self.digests[record.step] = self.logged_digests[entry.generation, record.step] = right
+        first = self.digests.setdefault(record.step, record.digest)
+        require(first == record.digest, f"step {record.step} has two digests")
+        loaded = self.generations[fleet - 1].checkpoint
+        inherited = loaded and loaded.digest != self.reference(loaded.step)[1]
+        erred = any(step <= record.step for step in self.erred[fleet])
+        right = record.digest == self.reference(record.step)[1]
+        require(right or erred or inherited, f"step {record.step} differs from the reference")
+        self.logged_digests[entry.generation, record.step] = record.digest
         self.logged[entry.generation, record.step] = self.world.now
 
     def _on_saved(self, checkpoint):
@@ -121,10 +128,10 @@ def as_a_fleet(world):
     chains.with_sums(world)
     world.promises = world.disk.watcher = FleetPromises(world)
     world.ranks_class, world.fleet_planner, world.grad_norm = either_ranks, ToyPlanner(), 0.0
-    world.start_seconds, world.acquire_seconds = 0.3, 0.4
+    world.start_seconds, world.acquire_seconds = (2.0, 3.0) if world.seed % 4 == 3 else (0.3, 0.4)
+    world.spools = world.seed % 7 != 6
     world.squares = lambda step: "0"
     world.starts, world.acquisitions = Counter(), []
-    world.sweep = 0
     return world
 
 
