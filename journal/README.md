@@ -143,6 +143,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Counting lost generations](setbacks.md)
 - [Stages on 64 real hosts](stages-on-64-hosts.md)
 - [An hour of the 2B job on a real spot fleet](an-hour-on-real-hosts.md)
+- [Leading a fleet](fleet-leader.md)
 - [Checking 0.5.0 against the earlier releases](checking-0.5.0.md)
 - [Figures that left the page of benchmarks](earlier-benchmarks.md)
 - [Freed buffers, and the room for a load](freed-buffers.md)

@@ -123,7 +123,7 @@ class Leader:
 
     def on_message(self, envelope: m.Envelope) -> None:
         name = envelope.sender
-        if not self._is_routine(name, envelope.body):
+        if not (self.has_fleet or self._is_routine(name, envelope.body)):
             self._scan_at = 0.0
         match envelope.body:
             case m.Hello() as hello:
@@ -151,12 +151,13 @@ class Leader:
             counts = {"serial": last.serial, "reports": last.reports, "activity": last.activity}
             same = replace(message, **counts) == last
             return same and (is_in_touch or not message.generation)
-        return isinstance(message, m.Stepped | Report)
+        return isinstance(message, m.Stepped)
 
     def _can_rest(self) -> bool:
         """While ranks train, all hosts are looked over after news, and else 20 times a second.
 
         Each host wakes the leader several times a second, so its work would grow with their square.
+        A fleet's hosts all have news at once when many join, so theirs waits for the timer.
         """
         monitor, now = self._monitor, self._context.now
         if not (monitor and monitor.running):

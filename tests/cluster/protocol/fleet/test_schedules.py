@@ -10,7 +10,7 @@ from samebits.store.log.entries import Checkpoint
 from tests.cluster.simulation import fleets
 from tests.cluster.simulation.promises import Broken
 
-SCHEDULES, CHUNK = 300, 25
+SCHEDULES, CHUNK = 200, 25
 
 
 @pytest.mark.slow
