@@ -22,27 +22,35 @@ _LLMC_STARTS = {50256: False, 128000: True}
 
 def require_end_tokens(datasets: Iterable[Dataset], sources: Table) -> None:
     """`datasets` are whole ones of a job that has these `sources`."""
-    for whole in datasets:
-        if isinstance(whole, Tokens | InMemoryTokens) and whole.end is not None:
-            files = whole.targets(0, len(whole) + 1)
-            files = [*files[: -1 : -(-len(files) // _MOST_FILES)], files[-1]]
-            _require_found(whole, files, whole.end)
-            if not whole.has_starts and _only_starts(whole, files, whole.end, sources):
-                raise Refused(
-                    f"Token {whole.end} seems to start the texts in {files[0].file}, but "
-                    f"documents = {whole.end} ends a document after it, which would cut each start "
-                    f"off from its text. {_way_on(whole, files[0], f'tokens == {whole.end}')}"
-                )
+    cut = [
+        (whole, _some_files(whole), whole.end)
+        for whole in datasets
+        if isinstance(whole, Tokens | InMemoryTokens) and whole.end is not None
+    ]
+    lacking = [[x for x in files if not _has(whole, x, end)] for whole, files, end in cut]
+    found = {end for (_, files, end), own in zip(cut, lacking, strict=True) if own != files}
+    for (whole, files, end), own in zip(cut, lacking, strict=True):
+        if long := [each for each in own if each.stop > _LONG or end not in found]:
+            raise _never_found(whole, long[0], end)
+        if not whole.has_starts and _only_starts(whole, files, end, sources):
+            raise Refused(
+                f"Token {end} seems to start the texts in {files[0].file}, but documents = {end} "
+                "ends a document after it, which would cut each start off from its text. "
+                f"{_way_on(whole, files[0], f'tokens == {end}')}"
+            )
 
 
-def _require_found(whole: Tokens | InMemoryTokens, files: list[Targets], end: int) -> None:
-    lacking = [each for each in files if not _has(whole, each, end)]
-    if long := [each for each in lacking if each.stop > _LONG or lacking == files]:
-        raise Refused(
-            f"documents = {end} has no effect on {long[0].file}, since that token is not among its "
-            f"first {min(long[0].stop, _SEARCHED):,}. Name the token that ends its documents, or "
-            f"leave the key out. {_way_on(whole, long[0], 'booleans')}"
-        )
+def _some_files(whole: Tokens | InMemoryTokens) -> list[Targets]:
+    files = whole.targets(0, len(whole) + 1)
+    return [*files[: -1 : -(-len(files) // _MOST_FILES)], files[-1]]
+
+
+def _never_found(whole: Tokens | InMemoryTokens, file: Targets, end: int) -> Refused:
+    return Refused(
+        f"documents = {end} has no effect on {file.file}, since that token is not among its "
+        f"first {min(file.stop, _SEARCHED):,}. Name the token that ends its documents, or "
+        f"leave the key out. {_way_on(whole, file, 'booleans')}"
+    )
 
 
 def _has(whole: Tokens | InMemoryTokens, file: Targets, token: int) -> bool:
