@@ -16,7 +16,8 @@ HEADROOM = 0.05
 SMALL = 0.8
 
 INTERPRETER_BYTES = 48 << 20  # with NumPy and the job loaded, which all processes inherit
-AGENT_BYTES = 96 << 20  # what the launcher, its signal relays, the agent and the fork server add
+# What the launcher, its signal relays, the agent with its S3 clients and the fork server add.
+AGENT_BYTES = 112 << 20
 BYTES_A_BLOCK = 200  # of the whole model: the fork server's partition, and the leader's manifest
 HELD_BYTES_A_BLOCK = 1000  # the checksums of the host's weights
 OWNED_BYTES_A_BLOCK = 2200  # an owner's views of a block's state and gradient
