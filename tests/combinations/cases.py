@@ -132,6 +132,8 @@ class Case:
     def _tokens(self, name, rows, masked=False):
         tokens = self.numbers.integers(2, self.vocab, rows * self.seq + 1)
         tokens[self.numbers.random(len(tokens)) < 0.15] = END
+        if tokens[0] == END:  # Otherwise it would look like a token that starts texts.
+            tokens[-1] = END
         np.save(self.folder / f"{name}.npy", tokens)
         if not masked:
             return {"files": f"{name}.npy"}

@@ -216,7 +216,12 @@ def test_a_source_may_have_a_dot_in_its_name():
     samebits.train_reference("dot.toml", "dot", until=3)
     samebits.amend("dot", change)
     samebits.train_reference("dot.toml", "dot", overrides=change)
-    assert bits("dot") == forks((3, {"data.sources.a.weight": 3}))
+    samebits.train_reference("dot.toml", "parent", until=3)  # A source's name keys its shuffle.
+    samebits.fork("parent", "dot.toml", "fork", overrides=change)
+    samebits.train_reference(None, "fork")
+    assert bits("dot") == bits("parent") + bits("fork")
+    samebits.train_reference(None, "parent")
+    assert bits("dot") != bits("parent")
     assert samebits.replay("dot", 4, plain=True).ok and samebits.evaluate("dot", ranks=1).loss
 
 

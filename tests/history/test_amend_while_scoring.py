@@ -1,6 +1,5 @@
 """An amendment of a step that the ranks haven't begun should cost no step."""
 
-import os
 import threading
 import time
 from pathlib import Path
@@ -8,19 +7,20 @@ from pathlib import Path
 import pytest
 
 import samebits
+from samebits.store.log.records import entry_name
 from tests.processes import wait_for
 from tests.training.test_inherited import Line, Rows
 
 
 class Waiting(Rows):
-    """A rank's read of a row that only scoring needs lasts until the run has been amended."""
+    """The read of a row that only scoring needs lasts until the run has been amended."""
 
     def __init__(self, folder):
         self.folder = folder
-        self.script = os.getpid()
 
     def read(self, index):
-        if index == 1 and os.getpid() != self.script:
+        has_begun = Path(self.folder, "run", entry_name(1)).exists()  # The start samples rows too.
+        if index == 1 and has_begun:
             Path(self.folder, "scoring").touch()
             wait_for(Path(self.folder, "amended").exists, "the amendment")
         return super().read(index)

@@ -725,5 +725,5 @@ def test_the_steps_before_a_sampled_row_is_found_changed_are_unproven(run, monke
         samebits.train_reference(own, run, on_step=on_step, overrides={"checkpoint.every": 1})
     monkeypatch.undo()
     assert is_refused(run) and not all_stored(RunLog.open(run).state).rechecks.accused
-    with pytest.raises(samebits.Diverged, match="Step 5 was redone"):
+    with pytest.raises(samebits.Diverged, match=r"Step 5 got other rows .* was redone"):
         samebits.train_reference(own, run)

@@ -102,5 +102,8 @@ def test_the_seed_decides_a_new_head_except_in_a_run_that_began_without_it(tmp_p
     first, second = (job(seed, weights).weights.read("score.weight", 0, 2) for seed in (1, 2))
     assert (first != second).all()
     samebits.train_reference(job(1, dict(weights.arrays())), tmp_path / "run", until=1)
-    samebits.train_reference(job(1, weights), tmp_path / "run")
+    with pytest.raises(samebits.Refused, match=r"other starting weights.*stored_job"):
+        samebits.train_reference(job(1, weights), tmp_path / "run")
+    stored = samebits.stored_job(tmp_path / "run", job(1, weights).data)
+    samebits.train_reference(stored, tmp_path / "run")
     assert len(samebits.committed_steps(tmp_path / "run")) == 2
